@@ -1,0 +1,1 @@
+//! The library that applications call to save and read Tiwa records.

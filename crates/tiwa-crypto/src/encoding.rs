@@ -1,0 +1,68 @@
+//! The binary encoding (postcard) of every signed, stored and transmitted value.
+
+use serde::{Serialize, de::DeserializeOwned};
+
+/// The input is not exactly one encoded value of the expected type.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// The input is truncated or holds an invalid field.
+    #[error("malformed encoding: {0}")]
+    Malformed(#[from] postcard::Error),
+    /// This many bytes follow the value.
+    #[error("{0} unexpected bytes follow the encoded value")]
+    TrailingBytes(usize),
+}
+
+/// Encodes `value`.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("encoding into a growable buffer cannot fail")
+}
+
+/// Decodes one value that occupies all of `bytes`.
+///
+/// Time and memory are linear in `bytes.len()`, which the caller bounds. No message type is
+/// recursive, so nesting depth is fixed by the type.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    match postcard::take_from_bytes(bytes)? {
+        (value, []) => Ok(value),
+        (_, remainder) => Err(DecodeError::TrailingBytes(remainder.len())),
+    }
+}
+
+/// Serde adapter for 32-byte arrays: hexadecimal in text formats, raw bytes in binary formats.
+pub mod hex_or_bytes {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    /// Serializes `bytes`.
+    pub fn serialize<S: Serializer>(bytes: &[u8; 32], serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            hex::serialize(bytes, serializer)
+        } else {
+            bytes.serialize(serializer)
+        }
+    }
+
+    /// Deserializes 32 bytes.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 32], D::Error> {
+        if deserializer.is_human_readable() {
+            hex::deserialize(deserializer)
+        } else {
+            <[u8; 32]>::deserialize(deserializer)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decode_rejects_trailing_bytes() {
+        assert_eq!(decode::<u8>(&[1, 2, 3]), Err(DecodeError::TrailingBytes(2)));
+    }
+
+    #[test]
+    fn decode_rejects_length_beyond_input() {
+        assert!(decode::<Vec<[u8; 32]>>(&encode(&(u64::MAX >> 1))).is_err());
+    }
+}

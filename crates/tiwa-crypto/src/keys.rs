@@ -1,0 +1,76 @@
+//! The keys of one record.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    encoding::hex_or_bytes,
+    hash::{Digest, hash_value},
+    secret::Secret,
+    signature::{SigningKey, VerifyingKey},
+};
+
+/// The hash of a record's public signing key. It has no `Display` and a redacted `Debug`, so it
+/// cannot reach a log by accident.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RecordId(#[serde(with = "hex_or_bytes")] [u8; 32]);
+
+impl RecordId {
+    /// Computes the ID of the record that `owner_key` signs for.
+    pub fn from_owner_key(owner_key: &VerifyingKey) -> Self {
+        Self(hash_value("tiwa/1/record-id", owner_key).0)
+    }
+
+    /// Wraps the output of [`Self::expose_bytes`].
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(bytes)
+    }
+
+    /// Returns the raw ID.
+    pub fn expose_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+}
+
+impl fmt::Debug for RecordId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("RecordId(redacted)")
+    }
+}
+
+/// Everything that an owner needs to write and read one record.
+///
+/// Without the seed, the keys of two records cannot be linked.
+#[derive(Clone, Debug)]
+pub struct RecordKeys {
+    record_secret: Secret,
+    /// Signs proposals and commits.
+    pub owner_key: SigningKey,
+    /// Proves the right to read.
+    pub read_key: SigningKey,
+}
+
+impl RecordKeys {
+    /// Derives the keys of record number `record_index` of the owner of `seed` on one network.
+    pub fn derive(seed: &Secret, network_id: &Digest, record_index: u64) -> Self {
+        let record_secret = seed.derive_secret("tiwa/1/record", &(network_id, record_index));
+        let derive_key =
+            |domain| SigningKey::from_secret(&record_secret.derive_secret(domain, &()));
+        Self {
+            owner_key: derive_key("tiwa/1/owner-key"),
+            read_key: derive_key("tiwa/1/read-key"),
+            record_secret,
+        }
+    }
+
+    /// Returns the record's ID.
+    pub fn record_id(&self) -> RecordId {
+        RecordId::from_owner_key(&self.owner_key.verifying_key())
+    }
+
+    /// Derives the part of one version's content key that no committee holds.
+    pub fn derive_inner_secret(&self, version: &impl Serialize) -> Secret {
+        self.record_secret.derive_secret("tiwa/1/inner-secret", version)
+    }
+}

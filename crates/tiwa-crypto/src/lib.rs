@@ -1,0 +1,15 @@
+//! Keys, verifiable secret sharing, record encoding and onion layers.
+//!
+//! Every function takes its randomness as an argument, so a seeded generator replays a run.
+
+pub mod aead;
+pub mod encoding;
+pub mod erasure;
+pub mod hash;
+pub mod keys;
+pub mod onion;
+pub mod record;
+pub mod secret;
+pub mod signature;
+pub mod size_class;
+pub mod vss;

@@ -1,0 +1,1 @@
+//! Load generator, fault injector, history checker and simulator for Tiwa.

@@ -1,0 +1,1 @@
+//! The Tiwa peer daemon.

@@ -1,0 +1,1 @@
+//! Messages and I/O-free state machines for Tiwa peers and clients.

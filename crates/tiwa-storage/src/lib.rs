@@ -1,0 +1,1 @@
+//! A Tiwa peer's durable state.

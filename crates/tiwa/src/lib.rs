@@ -1,0 +1,1 @@
+//! The Tiwa command line and local cluster.
