@@ -29,25 +29,33 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     }
 }
 
-/// Serde adapter for 32-byte arrays: hexadecimal in text formats, raw bytes in binary formats.
+/// Serde adapter for byte arrays: hexadecimal in text formats, raw bytes in binary formats.
 pub mod hex_or_bytes {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use serde::{Deserializer, Serializer};
 
     /// Serializes `bytes`.
-    pub fn serialize<S: Serializer>(bytes: &[u8; 32], serializer: S) -> Result<S::Ok, S::Error> {
+    pub fn serialize<S: Serializer, const N: usize>(
+        bytes: &[u8; N],
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
         if serializer.is_human_readable() {
             hex::serialize(bytes, serializer)
         } else {
-            bytes.serialize(serializer)
+            serde_bytes::serialize(bytes, serializer)
         }
     }
 
-    /// Deserializes 32 bytes.
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 32], D::Error> {
+    /// Deserializes `N` bytes.
+    pub fn deserialize<'de, D: Deserializer<'de>, const N: usize>(
+        deserializer: D,
+    ) -> Result<[u8; N], D::Error>
+    where
+        [u8; N]: hex::FromHex<Error = hex::FromHexError>,
+    {
         if deserializer.is_human_readable() {
             hex::deserialize(deserializer)
         } else {
-            <[u8; 32]>::deserialize(deserializer)
+            serde_bytes::deserialize(deserializer)
         }
     }
 }

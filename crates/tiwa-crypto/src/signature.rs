@@ -21,7 +21,7 @@ pub struct VerifyingKey(#[serde(with = "hex_or_bytes")] pub [u8; 32]);
 
 /// An Ed25519 signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Signature(#[serde(with = "serde_bytes")] pub [u8; 64]);
+pub struct Signature(#[serde(with = "hex_or_bytes")] pub [u8; 64]);
 
 /// A signature does not match its key, domain or value.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

@@ -1,0 +1,167 @@
+//! The signed first epoch, and `network.toml`, which holds it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::{
+    hash::hash_value,
+    signature::{Signature, SigningKey, VerifyingKey},
+    vss::SHARE_COUNT,
+};
+
+use super::{Directory, LinkRate, PeerId, PeerInfo, Role};
+use crate::placement::MAX_SEATS_PER_GROUP;
+
+/// Largest accepted `network.toml`.
+pub const MAX_NETWORK_FILE_BYTES: usize = 32 << 20;
+
+const FORMAT_VERSION: u32 = 1;
+const MIN_GROUP_COUNT: usize = 6;
+const GENESIS_DOMAIN: &str = "tiwa/1/genesis";
+
+/// A partner group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Group {
+    /// A name for people to read.
+    pub name: String,
+    /// Signs the genesis epoch.
+    pub key: VerifyingKey,
+}
+
+/// The first epoch of a network.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// 16 for each planned peer.
+    pub shard_count: u32,
+    /// The rate of links between storage peers.
+    pub link_rate: LinkRate,
+    /// Indexed by group ID.
+    pub groups: Vec<Group>,
+    /// Indexed by peer ID.
+    pub peers: Vec<PeerInfo>,
+}
+
+/// The unverified content of `network.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedGenesis {
+    format_version: u32,
+    /// One signature from each group, indexed by group ID.
+    pub signatures: Vec<Signature>,
+    /// The signed value.
+    pub genesis: Genesis,
+}
+
+/// `network.toml` does not describe a usable network.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    /// The file exceeds [`MAX_NETWORK_FILE_BYTES`].
+    #[error("the network file exceeds {MAX_NETWORK_FILE_BYTES} bytes")]
+    TooLarge,
+    /// The file is not TOML with the expected fields.
+    #[error("the network file is malformed: {0}")]
+    Malformed(String),
+    /// The file has this `format_version`.
+    #[error("the network file has format_version {0}, but this build reads {FORMAT_VERSION}")]
+    UnsupportedVersion(u32),
+    /// The signature of the group with this name is missing or invalid.
+    #[error("the network file lacks a valid signature from group {0:?}; it may have been edited")]
+    InvalidSignature(String),
+    /// The network breaks this requirement.
+    #[error("the network is invalid: {0}")]
+    InvalidNetwork(&'static str),
+}
+
+impl Genesis {
+    /// Signs with every group's key, in group order.
+    pub fn sign(self, group_keys: &[SigningKey]) -> SignedGenesis {
+        let network_id = hash_value(GENESIS_DOMAIN, &self);
+        let signatures =
+            group_keys.iter().map(|key| key.sign_value(GENESIS_DOMAIN, &network_id)).collect();
+        SignedGenesis { format_version: FORMAT_VERSION, signatures, genesis: self }
+    }
+
+    fn find_unmet_requirement(&self) -> Option<&'static str> {
+        let mut storage_counts = BTreeMap::<_, usize>::new();
+        for peer in self.peers.iter().filter(|peer| peer.role == Role::Storage) {
+            *storage_counts.entry(peer.group).or_default() += 1;
+        }
+        let seat_count: usize =
+            storage_counts.values().map(|&count| count.min(MAX_SEATS_PER_GROUP)).sum();
+        let identity_keys: BTreeSet<_> = self.peers.iter().map(|peer| peer.identity_key).collect();
+        let LinkRate { tick_ms, cells_per_frame } = self.link_rate;
+        let requirements = [
+            (self.shard_count > 0, "shard_count must be positive"),
+            ((5..=500).contains(&tick_ms), "tick_ms must be from 5 to 500"),
+            (
+                (1..=LinkRate::MAX_CELLS_PER_FRAME).contains(&cells_per_frame),
+                "cells_per_frame must be from 1 to 48",
+            ),
+            (
+                self.peers.iter().all(|peer| usize::from(peer.group.0) < self.groups.len()),
+                "every peer must belong to a listed group",
+            ),
+            (identity_keys.len() == self.peers.len(), "identity keys must be distinct"),
+            (storage_counts.len() >= MIN_GROUP_COUNT, "at least 6 groups must have storage peers"),
+            (seat_count >= SHARE_COUNT, "a committee needs 9 storage peers, at most 2 a group"),
+            (self.peers.iter().any(|peer| peer.role == Role::Guard), "a guard is required"),
+        ];
+        requirements.into_iter().find_map(|(is_met, text)| (!is_met).then_some(text))
+    }
+}
+
+impl SignedGenesis {
+    /// Parses the text of `network.toml`.
+    pub fn from_toml(text: &str) -> Result<Self, GenesisError> {
+        #[derive(Deserialize)]
+        struct VersionField {
+            format_version: u32,
+        }
+        if text.len() > MAX_NETWORK_FILE_BYTES {
+            return Err(GenesisError::TooLarge);
+        }
+        // The parser's own message quotes the file, which may hold terminal control characters.
+        let describe_error = |error: toml::de::Error| {
+            let offset = error.span().map_or(0, |span| span.start);
+            let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+            GenesisError::Malformed(format!(
+                "line {line_number}: {}",
+                error.message().escape_debug()
+            ))
+        };
+        match toml::from_str::<VersionField>(text).map_err(describe_error)?.format_version {
+            FORMAT_VERSION => toml::from_str(text).map_err(describe_error),
+            format_version => Err(GenesisError::UnsupportedVersion(format_version)),
+        }
+    }
+
+    /// Returns the text of `network.toml`.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every field has a TOML representation")
+    }
+
+    /// Checks every group's signature and the requirements on the membership.
+    pub fn verify(&self) -> Result<Directory, GenesisError> {
+        let genesis = &self.genesis;
+        let network_id = hash_value(GENESIS_DOMAIN, genesis);
+        for (index, group) in genesis.groups.iter().enumerate() {
+            self.signatures
+                .get(index)
+                .filter(|signature| {
+                    group.key.verify_value(GENESIS_DOMAIN, &network_id, signature).is_ok()
+                })
+                .ok_or_else(|| GenesisError::InvalidSignature(group.name.clone()))?;
+        }
+        if let Some(requirement) = genesis.find_unmet_requirement() {
+            return Err(GenesisError::InvalidNetwork(requirement));
+        }
+        Ok(Directory {
+            network_id,
+            shard_count: genesis.shard_count,
+            link_rate: genesis.link_rate,
+            peers: (0..).map(PeerId).zip(genesis.peers.iter().cloned()).collect(),
+        })
+    }
+}

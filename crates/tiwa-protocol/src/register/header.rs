@@ -1,0 +1,175 @@
+//! What an owner signs.
+
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::{
+    erasure::PieceCommitment,
+    keys::RecordId,
+    signature::{InvalidSignature, Signature, SigningKey, VerifyingKey},
+    size_class::SizeClass,
+    vss::{Commitments, THRESHOLD},
+};
+
+use crate::placement::ConfigurationId;
+
+const PROPOSAL_DOMAIN: &str = "tiwa/1/proposal";
+const COMMIT_DOMAIN: &str = "tiwa/1/commit";
+
+/// Orders the versions of one record: by `counter`, then by `random`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Version {
+    /// Above the counter of every version that the writer had seen.
+    pub counter: u64,
+    /// Breaks ties between concurrent writers.
+    pub random: u64,
+}
+
+/// What a version holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// The record is deleted. There are no shares and no pieces.
+    Deleted,
+    /// The record has content.
+    Content {
+        /// The size class and the Merkle root.
+        pieces: PieceCommitment,
+        /// `g^s`, which resharing does not change.
+        secret_commitment: [u8; 32],
+    },
+}
+
+/// The part of a version that is the same in every configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// Hashes to the record ID.
+    pub owner_key: VerifyingKey,
+    /// Verifies read proofs.
+    pub read_key: VerifyingKey,
+    /// This version.
+    pub version: Version,
+    /// The newest version that this one may overwrite, or `None` for a new record.
+    pub replaces: Option<Version>,
+    /// The content's commitments, or a deletion.
+    pub body: Body,
+}
+
+/// A header with its sharing for one configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The version.
+    pub header: Header,
+    /// The only configuration in which the proposal counts.
+    pub configuration: ConfigurationId,
+    /// The commitments to the coefficients of degree 1 to 4. All zero for a deletion.
+    pub coefficient_commitments: [[u8; 32]; THRESHOLD - 1],
+}
+
+/// The owner's request to stage a proposal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedProposal {
+    /// The signed value.
+    pub proposal: Proposal,
+    /// By the header's `owner_key`.
+    pub signature: Signature,
+}
+
+/// The owner's unverified statement that 7 members staged a proposal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The signed value.
+    pub proposal: Proposal,
+    /// By the header's `owner_key`.
+    pub signature: Signature,
+}
+
+/// A commit that the owner signed for the expected record and configuration.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedCommit(Commit);
+
+impl Proposal {
+    /// The record that this is a version of.
+    pub fn record_id(&self) -> RecordId {
+        RecordId::from_owner_key(&self.header.owner_key)
+    }
+
+    /// The version.
+    pub fn version(&self) -> Version {
+        self.header.version
+    }
+
+    /// The size class, or `None` for a deletion.
+    pub fn size_class(&self) -> Option<SizeClass> {
+        self.get_commitments().map(|(pieces, _)| pieces.size_class)
+    }
+
+    /// The number of pieces that each member holds.
+    pub fn stripe_count(&self) -> u8 {
+        self.size_class().map_or(0, SizeClass::stripe_count)
+    }
+
+    /// Returns the commitments to the pieces and to the shares, or `None` for a deletion.
+    pub fn get_commitments(&self) -> Option<(PieceCommitment, Commitments)> {
+        let Body::Content { pieces, secret_commitment } = self.header.body else { return None };
+        let [first, second, third, fourth] = self.coefficient_commitments;
+        Some((pieces, Commitments([secret_commitment, first, second, third, fourth])))
+    }
+
+    /// Signs the request to stage this proposal.
+    pub fn sign_proposal(self, owner_key: &SigningKey) -> SignedProposal {
+        SignedProposal { signature: owner_key.sign_value(PROPOSAL_DOMAIN, &self), proposal: self }
+    }
+
+    /// Signs the commit. The owner does so only after 7 members have staged the proposal.
+    pub fn sign_commit(self, owner_key: &SigningKey) -> Commit {
+        Commit { signature: owner_key.sign_value(COMMIT_DOMAIN, &self), proposal: self }
+    }
+
+    fn verify_signature(
+        &self,
+        domain: &str,
+        signature: &Signature,
+        record_id: &RecordId,
+        configuration: ConfigurationId,
+    ) -> Result<(), InvalidSignature> {
+        if self.record_id() != *record_id || self.configuration != configuration {
+            return Err(InvalidSignature);
+        }
+        self.header.owner_key.verify_value(domain, self, signature)
+    }
+}
+
+impl SignedProposal {
+    /// Checks that the owner of `record_id` signed this proposal for `configuration`.
+    pub fn verify(
+        &self,
+        record_id: &RecordId,
+        configuration: ConfigurationId,
+    ) -> Result<(), InvalidSignature> {
+        self.proposal.verify_signature(PROPOSAL_DOMAIN, &self.signature, record_id, configuration)
+    }
+}
+
+impl Commit {
+    /// Checks that the owner of `record_id` signed this commit for `configuration`.
+    pub fn verify(
+        self,
+        record_id: &RecordId,
+        configuration: ConfigurationId,
+    ) -> Result<VerifiedCommit, InvalidSignature> {
+        self.proposal.verify_signature(COMMIT_DOMAIN, &self.signature, record_id, configuration)?;
+        Ok(VerifiedCommit(self))
+    }
+}
+
+impl std::ops::Deref for VerifiedCommit {
+    type Target = Commit;
+
+    fn deref(&self) -> &Commit {
+        &self.0
+    }
+}
+
+impl From<VerifiedCommit> for Commit {
+    fn from(verified: VerifiedCommit) -> Self {
+        verified.0
+    }
+}

@@ -1,0 +1,161 @@
+//! Requests and replies between a client and a member. Each circuit carries one of each.
+//!
+//! Variants are encoded by index: add new ones at the end.
+
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::{
+    erasure::Piece,
+    keys::RecordId,
+    onion::CircuitBinding,
+    signature::{InvalidSignature, Signature, SigningKey, VerifyingKey},
+    vss::Share,
+};
+
+use super::{Commit, Receipt, SignedProposal, Version};
+use crate::placement::ConfigurationId;
+
+const READ_PROOF_DOMAIN: &str = "tiwa/1/read-proof";
+
+/// One member's share of a version, and its piece of one stripe.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    /// The member's share of `s`.
+    pub share: Share,
+    /// The stripe that `piece` belongs to.
+    pub stripe_index: u8,
+    /// The member's piece.
+    pub piece: Piece,
+}
+
+/// Asks for the member's highest commit, and optionally for one part.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRequest {
+    /// The record.
+    pub record_id: RecordId,
+    /// The version of the requested part, or `None` for the member's highest commit.
+    pub version: Option<Version>,
+    /// The stripe of the requested part, or `None` for no part.
+    pub stripe_index: Option<u8>,
+}
+
+/// Delivers one part of a version. Every request is verifiable alone, so the parts of a large
+/// record can take different paths.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreRequest<A> {
+    /// The owner's signed proposal or commit.
+    pub authorization: A,
+    /// `None` only for a deletion, or to commit a version that the member has staged.
+    pub part: Option<Part>,
+}
+
+/// A client's request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered by [`ReplyBody::State`].
+    Read {
+        /// What to read.
+        request: ReadRequest,
+        /// By the read key, over the request and the circuit's binding.
+        proof: Signature,
+    },
+    /// The first phase of a write. Answered by [`ReplyBody::Staged`], [`ReplyBody::Incomplete`],
+    /// [`ReplyBody::Conflict`] or [`ReplyBody::Preempted`].
+    Store(StoreRequest<SignedProposal>),
+    /// The second phase of a write, or a reader's write-back. Answered by
+    /// [`ReplyBody::Committed`], [`ReplyBody::Incomplete`] or [`ReplyBody::Conflict`].
+    Commit(StoreRequest<Commit>),
+}
+
+/// A member's reply. The circuit authenticates its sender.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// The member did not act on the request.
+    Refused(Refusal),
+    /// The member acted on the request.
+    Served {
+        /// The configuration in which it acted.
+        configuration: ConfigurationId,
+        /// The result.
+        body: Box<ReplyBody>,
+    },
+}
+
+/// The result of a request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ReplyBody {
+    /// The member's view of a record.
+    State {
+        /// Its highest commit.
+        commit: Option<Commit>,
+        /// The requested part, if the member holds it.
+        part: Option<Part>,
+    },
+    /// The request's part, if any, is on disk, but the member lacks other pieces of the version.
+    Incomplete,
+    /// The member's share and all its pieces are on disk.
+    Staged,
+    /// The member has this commit, which the request's version may not replace.
+    Conflict(Commit),
+    /// The member has staged this higher version.
+    Preempted(SignedProposal),
+    /// The commit is on disk. There is no receipt if the member has staged a higher version.
+    Committed(Option<Receipt>),
+}
+
+/// Why a member did not act on a request.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
+)]
+pub enum Refusal {
+    /// The request does not decode, or its fields contradict each other.
+    #[error("the request is malformed")]
+    Malformed,
+    /// The peer holds no seat in the request's configuration.
+    #[error("the peer does not serve this configuration")]
+    NotServing,
+    /// The owner's signature or the read proof is invalid.
+    #[error("the request's signature is invalid")]
+    Unauthorized,
+    /// The dealer sent a share that is not on the committed polynomial.
+    #[error("the dealer's share does not match its commitments")]
+    InvalidShare,
+    /// The dealer sent a piece that is not under the Merkle root.
+    #[error("the dealer's piece does not match its Merkle root")]
+    InvalidPiece,
+    /// The record has used up its bandwidth. The client retries later.
+    #[error("the record exceeds its rate limit")]
+    RateLimited,
+    /// The member's disk failed or is damaged.
+    #[error("the member's store failed or is damaged")]
+    StoreFailure,
+}
+
+impl ReadRequest {
+    /// Adds a proof that is valid only on the circuit that has `binding`, and so for one member.
+    pub fn sign(self, read_key: &SigningKey, binding: &CircuitBinding) -> Request {
+        Request::Read {
+            proof: read_key.sign_value(READ_PROOF_DOMAIN, &(&self, binding)),
+            request: self,
+        }
+    }
+
+    pub(super) fn verify_proof(
+        &self,
+        proof: &Signature,
+        read_key: &VerifyingKey,
+        binding: &CircuitBinding,
+    ) -> Result<(), InvalidSignature> {
+        read_key.verify_value(READ_PROOF_DOMAIN, &(self, binding), proof)
+    }
+}
+
+impl Request {
+    /// The record that the request is for.
+    pub fn record_id(&self) -> RecordId {
+        match self {
+            Self::Read { request, .. } => request.record_id,
+            Self::Store(request) => request.authorization.proposal.record_id(),
+            Self::Commit(request) => request.authorization.proposal.record_id(),
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! A record as a linearizable register on a committee of 9.
+//!
+//! [`WriteOperation`] and [`ReadOperation`] run on the client, and [`Member`] on storage peers.
+
+mod header;
+mod member;
+mod message;
+mod operation;
+mod read;
+mod receipt;
+mod record_state;
+mod replication;
+mod request_tracker;
+mod store;
+mod version_collector;
+mod write;
+
+pub use header::{Body, Commit, Header, Proposal, SignedProposal, VerifiedCommit, Version};
+pub use member::{IncomingRequest, Member};
+pub use message::{Part, ReadRequest, Refusal, Reply, ReplyBody, Request, StoreRequest};
+pub use operation::{
+    FaultKind, MemberFault, Operation, OperationError, OutgoingRequest, RequestEvent, RequestId,
+};
+pub use read::{ReadHint, ReadOperation, ReadOutcome, ReadValue};
+pub use receipt::{Receipt, SaveProof, SaveProofError};
+pub use replication::EncodedVersion;
+pub use store::{MemoryStore, PieceKey, RecordKey, RecordStore, StoreError};
+pub use write::{Precondition, WriteOperation, WriteOutcome};

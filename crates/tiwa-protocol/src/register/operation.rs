@@ -1,0 +1,154 @@
+//! The interface between a client's operation and whatever carries its requests.
+
+use std::{collections::BTreeSet, fmt};
+
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::{onion::CircuitBinding, signature::SigningKey, vss::MemberIndex};
+
+use super::{Commit, ReadRequest, Refusal, Request, StoreRequest, Version};
+use crate::{directory::PeerId, time::MonotonicTime};
+
+/// Identifies one request of one operation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+/// A request that the driver sends on a new circuit.
+pub struct OutgoingRequest {
+    /// Names the request in later [`RequestEvent`]s.
+    pub request_id: RequestId,
+    /// The member.
+    pub peer_id: PeerId,
+    pub(super) template: RequestTemplate,
+}
+
+/// A request before its circuit is known.
+pub(super) enum RequestTemplate {
+    Read(ReadRequest, SigningKey),
+    Complete(Box<Request>),
+}
+
+impl RequestTemplate {
+    /// Builds the request to commit a version that the member has staged.
+    pub fn from_commit(commit: &Commit) -> Self {
+        Self::Complete(Box::new(Request::Commit(StoreRequest {
+            authorization: commit.clone(),
+            part: None,
+        })))
+    }
+}
+
+impl OutgoingRequest {
+    /// Returns the request for the circuit whose last hop has `binding`.
+    pub fn into_request(self, binding: &CircuitBinding) -> Request {
+        match self.template {
+            RequestTemplate::Read(request, read_key) => request.sign(&read_key, binding),
+            RequestTemplate::Complete(request) => *request,
+        }
+    }
+}
+
+/// What happened to a request. Events after `Reply` or `Failed` are ignored.
+#[derive(Clone, PartialEq, Eq)]
+pub enum RequestEvent {
+    /// The member sent this encoded [`super::Reply`].
+    Reply(Vec<u8>),
+    /// The reply is late but may still arrive. The driver reports this for every lost request.
+    Overdue,
+    /// The circuit broke. The member may or may not have received the request.
+    Failed,
+}
+
+impl fmt::Debug for RequestEvent {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Reply(message) => write!(formatter, "Reply({} bytes)", message.len()),
+            Self::Overdue => formatter.write_str("Overdue"),
+            Self::Failed => formatter.write_str("Failed"),
+        }
+    }
+}
+
+/// How a member deviated from the protocol, or why it refused.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
+)]
+pub enum FaultKind {
+    /// The reply does not decode, answer the request or name the right configuration.
+    #[error("sent a malformed reply")]
+    MalformedReply,
+    /// The owner did not sign the commit or proposal in the reply.
+    #[error("sent a version that the owner did not sign")]
+    InvalidVersion,
+    /// The share is not on the version's polynomial.
+    #[error("sent an invalid share")]
+    InvalidShare,
+    /// The piece is not under the version's Merkle root.
+    #[error("sent an invalid piece")]
+    InvalidPiece,
+    /// The receipt's signature is invalid.
+    #[error("sent an invalid receipt")]
+    InvalidReceipt,
+    /// The member refused, and a retry would not help.
+    #[error("refused: {0}")]
+    Refused(Refusal),
+}
+
+/// A fault and the member that caused it.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
+)]
+#[error("peer {peer_id} (member index {member_index}) {kind}")]
+pub struct MemberFault {
+    /// The member's index in the committee.
+    pub member_index: MemberIndex,
+    /// The member.
+    pub peer_id: PeerId,
+    /// What it did.
+    pub kind: FaultKind,
+}
+
+/// Why an operation gave no result.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum OperationError {
+    /// Too few members gave usable replies. A write did not take effect.
+    #[error("too few of the record's 9 members gave usable replies; nothing was changed")]
+    Refused,
+    /// The commit was sent, but under 7 members signed receipts. It may take effect.
+    #[error("fewer than 7 members signed receipts, so the write may or may not take effect")]
+    OutcomeUnknown(Version),
+    /// The record has this version, newer than the expected one. The write did not take effect.
+    #[error("the record has a newer version (counter {}); nothing was changed", .0.counter)]
+    Conflict(Version),
+    /// The writer of this version dealt pieces that do not decode or do not decrypt.
+    #[error("the writer of version counter {} dealt pieces that do not decode", .0.counter)]
+    InvalidDealing(Version),
+}
+
+/// A client's state machine for one read or write.
+pub trait Operation {
+    /// The successful result.
+    type Output;
+
+    /// Applies an event of an earlier request.
+    fn handle_event(
+        &mut self,
+        request_id: RequestId,
+        event: RequestEvent,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    );
+
+    /// Returns the requests to send now. The driver calls this at the start, after events, and at
+    /// the time that [`Self::poll_timeout`] gives.
+    fn poll_requests(&mut self, now: MonotonicTime) -> Vec<OutgoingRequest>;
+
+    /// Returns the result, once. A saved write then continues with the remaining members.
+    fn poll_result(&mut self) -> Option<Result<Self::Output, OperationError>>;
+
+    /// Returns when to call [`Self::poll_requests`] next, or `None` if the operation has ended.
+    fn poll_timeout(&self) -> Option<MonotonicTime>;
+
+    /// The faults that the operation has detected so far.
+    fn faults(&self) -> &BTreeSet<MemberFault>;
+}

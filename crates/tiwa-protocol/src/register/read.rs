@@ -1,0 +1,347 @@
+//! The client's side of a linearizable read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::{CryptoRng, seq::SliceRandom};
+use tiwa_crypto::{
+    keys::RecordKeys,
+    record::Plaintext,
+    size_class::SizeClass,
+    vss::{MemberIndex, SHARE_COUNT, THRESHOLD},
+};
+
+use super::{
+    Commit, EncodedVersion, FaultKind, MemberFault, Operation, OperationError, OutgoingRequest,
+    ReadRequest, ReplyBody, Request, RequestEvent, RequestId, StoreRequest, Version,
+    operation::RequestTemplate,
+    request_tracker::{RequestTracker, Task, TaskKind, TaskStatus},
+    version_collector::VersionCollector,
+};
+use crate::{
+    placement::{Configuration, QUORUM},
+    time::MonotonicTime,
+};
+
+/// Pieces of each stripe that a read requests at first. Any 5 are enough.
+const PIECES_PER_STRIPE: usize = 7;
+
+/// What the client remembers of a record. A wrong hint costs a round trip, never a wrong result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ReadHint {
+    /// Nothing is known. Records up to 64 KiB take one round trip, and larger ones two.
+    #[default]
+    None,
+    /// The record had this size class, so all its stripes are requested at once.
+    SizeClass(SizeClass),
+    /// The caller has this version, and needs the content only if there is another.
+    KnownVersion(Version),
+}
+
+/// The content of a version.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReadValue {
+    /// A quorum confirmed that the record was never written, or is deleted.
+    NotFound,
+    /// The latest version is the one in [`ReadHint::KnownVersion`].
+    Unchanged,
+    /// The latest name and content.
+    Found(Plaintext),
+}
+
+/// A successful read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReadOutcome {
+    /// The latest version, or `None` if the record was never written.
+    pub version: Option<Version>,
+    /// Its content.
+    pub value: ReadValue,
+}
+
+/// The state machine of one read.
+///
+/// Once 7 members have replied, the highest commit among the replies is the target. The read
+/// returns it when it is rebuilt and 7 members hold it or a higher commit, writing it back if
+/// necessary, so no later read returns an older version.
+pub struct ReadOperation {
+    keys: RecordKeys,
+    hint: ReadHint,
+    tracker: RequestTracker,
+    /// A random order, rotated for each stripe, that spreads the stripes over the members.
+    member_order: [MemberIndex; SHARE_COUNT],
+    /// The highest commit that each member has reported.
+    member_versions: BTreeMap<MemberIndex, Option<Version>>,
+    collectors: BTreeMap<Version, VersionCollector>,
+    target: Option<Target>,
+    result: Option<Result<ReadOutcome, OperationError>>,
+    is_ended: bool,
+}
+
+struct Target {
+    version: Version,
+    rebuilt: Option<EncodedVersion>,
+    /// Members that answered the write-back's commit with `Incomplete`.
+    incomplete_members: BTreeSet<MemberIndex>,
+}
+
+impl Target {
+    fn new(version: Version) -> Self {
+        Self { version, rebuilt: None, incomplete_members: BTreeSet::new() }
+    }
+}
+
+impl ReadOperation {
+    /// Starts reading the record that has `keys`.
+    pub fn new(
+        keys: RecordKeys,
+        configuration: Configuration,
+        hint: ReadHint,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        let mut member_order = MemberIndex::ALL;
+        member_order.shuffle(rng);
+        Self {
+            tracker: RequestTracker::new(keys.record_id(), configuration, now),
+            keys,
+            hint,
+            member_order,
+            member_versions: BTreeMap::new(),
+            collectors: BTreeMap::new(),
+            target: None,
+            result: None,
+            is_ended: false,
+        }
+    }
+
+    fn handle_reply(&mut self, task: Task, body: ReplyBody) -> Result<(), FaultKind> {
+        match (task.kind, body) {
+            (TaskKind::Read, ReplyBody::State { commit, part }) => {
+                let committed = commit.map(|commit| self.add_commit(commit)).transpose()?;
+                self.raise_member_version(task.member_index, committed);
+                match part {
+                    Some(part) => task
+                        .version
+                        .or(committed)
+                        .and_then(|version| self.collectors.get_mut(&version))
+                        .filter(|_| task.stripe_index == Some(part.stripe_index))
+                        .ok_or(FaultKind::MalformedReply)?
+                        .add_part(task.member_index, &part)?,
+                    // The member has a newer commit and no longer has the target, or never had it.
+                    None if self.is_for_target(&task) && committed > task.version => {
+                        self.target = committed.map(Target::new)
+                    }
+                    None => {}
+                }
+            }
+            (TaskKind::Commit, ReplyBody::Committed(_)) => {
+                self.raise_member_version(task.member_index, task.version)
+            }
+            (TaskKind::Commit, ReplyBody::Conflict(commit)) => {
+                let committed = self.add_commit(commit)?;
+                self.raise_member_version(task.member_index, Some(committed));
+            }
+            (TaskKind::Commit, ReplyBody::Incomplete) => {
+                if self.is_for_target(&task)
+                    && let Some(target) = &mut self.target
+                {
+                    target.incomplete_members.insert(task.member_index);
+                }
+            }
+            _ => return Err(FaultKind::MalformedReply),
+        }
+        Ok(())
+    }
+
+    fn is_for_target(&self, task: &Task) -> bool {
+        self.target.as_ref().is_some_and(|target| Some(target.version) == task.version)
+    }
+
+    fn add_commit(&mut self, commit: Commit) -> Result<Version, FaultKind> {
+        let commit = self.tracker.verify_commit(commit)?;
+        let version = commit.proposal.version();
+        self.collectors.entry(version).or_insert_with(|| VersionCollector::new(commit));
+        Ok(version)
+    }
+
+    fn raise_member_version(&mut self, member_index: MemberIndex, version: Option<Version>) {
+        let highest = self.member_versions.entry(member_index).or_default();
+        *highest = version.max(*highest);
+    }
+
+    /// Returns the result if the replies so far decide it.
+    fn compute_result(&mut self) -> Result<Option<ReadOutcome>, OperationError> {
+        if self.member_versions.len() < QUORUM {
+            return Ok(None);
+        }
+        let Some(&highest) = self.member_versions.values().flatten().max() else {
+            return Ok(Some(ReadOutcome { version: None, value: ReadValue::NotFound }));
+        };
+        let target = self.target.get_or_insert_with(|| Target::new(highest));
+        let version = target.version;
+        let invalid_dealing = OperationError::InvalidDealing(version);
+        let collector = self.collectors.get_mut(&version).expect("every commit has a collector");
+        if target.rebuilt.is_none() && collector.is_complete() {
+            target.rebuilt = Some(collector.rebuild_version().ok_or(invalid_dealing.clone())?);
+        }
+        if self.member_versions.values().filter(|&&held| held >= Some(version)).count() < QUORUM {
+            return Ok(None);
+        }
+        let value = match target.rebuilt.as_ref().map(|rebuilt| &rebuilt.content) {
+            Some(None) => ReadValue::NotFound,
+            _ if self.hint == ReadHint::KnownVersion(version) => ReadValue::Unchanged,
+            Some(Some((polynomial, codeword))) => {
+                let inner_secret = self.keys.derive_inner_secret(&version);
+                let plaintext = Plaintext::decrypt(
+                    codeword.to_ciphertext(),
+                    &polynomial.to_secret(),
+                    &inner_secret,
+                );
+                ReadValue::Found(plaintext.map_err(|_| invalid_dealing)?)
+            }
+            None => return Ok(None),
+        };
+        Ok(Some(ReadOutcome { version: Some(version), value }))
+    }
+
+    fn send_read(&mut self, task: Task) {
+        let request = ReadRequest {
+            record_id: self.tracker.record_id,
+            version: task.version,
+            stripe_index: task.stripe_index,
+        };
+        self.tracker
+            .send_if_ready(task, || RequestTemplate::Read(request, self.keys.read_key.clone()));
+    }
+
+    /// Asks every member for its highest commit, and for the stripes that the hint predicts.
+    fn send_queries(&mut self) {
+        let stripe_index = (!matches!(self.hint, ReadHint::KnownVersion(_))).then_some(0);
+        for member_index in MemberIndex::ALL {
+            self.send_read(Task {
+                member_index,
+                kind: TaskKind::Read,
+                version: None,
+                stripe_index,
+            });
+        }
+        if let ReadHint::SizeClass(size_class) = self.hint {
+            for stripe_index in 1..size_class.stripe_count() {
+                self.request_stripe(None, stripe_index);
+            }
+        }
+    }
+
+    /// Tops the received and expected pieces of one stripe up to [`PIECES_PER_STRIPE`]. `version`
+    /// is `None` before the target is known.
+    fn request_stripe(&mut self, version: Option<Version>, stripe_index: u8) {
+        let get_task = |member_index, version| Task {
+            member_index,
+            kind: TaskKind::Read,
+            version,
+            stripe_index: Some(stripe_index),
+        };
+        let mut members = self.member_order;
+        members.rotate_left(usize::from(stripe_index) * PIECES_PER_STRIPE % SHARE_COUNT);
+        let (mut received_count, mut expected_count, mut candidates) = (0, 0, Vec::new());
+        for member_index in members {
+            let status = self.tracker.get_status(&get_task(member_index, version));
+            let is_received = version.map_or(status == TaskStatus::Completed, |version| {
+                self.collectors[&version].has_piece(stripe_index, member_index)
+            });
+            // A request for the member's highest commit yields the target, unless it has another.
+            let is_query_useful = self.tracker.get_status(&get_task(member_index, None))
+                == TaskStatus::InFlight
+                && self.member_versions.get(&member_index).is_none_or(|&held| held == version);
+            if is_received {
+                received_count += 1;
+            } else if status == TaskStatus::InFlight || is_query_useful {
+                expected_count += 1;
+            } else if status == TaskStatus::Ready {
+                candidates.push(member_index);
+            }
+        }
+        if received_count < THRESHOLD {
+            candidates.sort_by_key(|&member_index| self.tracker.get_suspicion_rank(member_index));
+            candidates.truncate(PIECES_PER_STRIPE.saturating_sub(received_count + expected_count));
+            for member_index in candidates {
+                self.send_read(get_task(member_index, version));
+            }
+        }
+    }
+
+    /// Fetches the target's missing pieces, and writes it back if under 7 members hold it.
+    fn send_target_requests(&mut self) {
+        let Some(target) = &self.target else { return };
+        let version = Some(target.version);
+        let commit: &Commit = &self.collectors[&target.version].commit;
+        let lagging_members: Vec<_> = MemberIndex::ALL
+            .into_iter()
+            .filter(|index| self.member_versions.get(index).is_none_or(|&held| held < version))
+            .collect();
+        if lagging_members.len() > SHARE_COUNT - QUORUM {
+            for member_index in lagging_members {
+                let task =
+                    Task { member_index, kind: TaskKind::Commit, version, stripe_index: None };
+                self.tracker.send_if_ready(task, || RequestTemplate::from_commit(commit));
+                if let Some(rebuilt) = &target.rebuilt
+                    && target.incomplete_members.contains(&member_index)
+                {
+                    rebuilt.send_parts(&mut self.tracker, member_index, TaskKind::Commit, |part| {
+                        Request::Commit(StoreRequest { authorization: commit.clone(), part })
+                    });
+                }
+            }
+        }
+        if target.rebuilt.is_none() {
+            for stripe_index in 0..commit.proposal.stripe_count() {
+                self.request_stripe(version, stripe_index);
+            }
+        }
+    }
+}
+
+impl Operation for ReadOperation {
+    type Output = ReadOutcome;
+
+    fn handle_event(
+        &mut self,
+        request_id: RequestId,
+        event: RequestEvent,
+        now: MonotonicTime,
+        _rng: &mut impl CryptoRng,
+    ) {
+        if !self.is_ended
+            && let Some((task, body)) = self.tracker.handle_event(request_id, event, now)
+        {
+            let result = self.handle_reply(task, body);
+            self.tracker.record_fault(task.member_index, result);
+        }
+    }
+
+    fn poll_requests(&mut self, now: MonotonicTime) -> Vec<OutgoingRequest> {
+        if self.is_ended {
+            return Vec::new();
+        }
+        self.tracker.set_time(now);
+        let result = self.compute_result().transpose();
+        self.result = result.or(self.tracker.is_stalled().then_some(Err(OperationError::Refused)));
+        match self.target {
+            _ if self.result.is_some() => self.is_ended = true,
+            Some(_) => self.send_target_requests(),
+            None => self.send_queries(),
+        }
+        self.tracker.take_requests()
+    }
+
+    fn poll_result(&mut self) -> Option<Result<ReadOutcome, OperationError>> {
+        self.result.take()
+    }
+
+    fn poll_timeout(&self) -> Option<MonotonicTime> {
+        (!self.is_ended).then(|| self.tracker.get_next_timeout())
+    }
+
+    fn faults(&self) -> &BTreeSet<MemberFault> {
+        &self.tracker.faults
+    }
+}

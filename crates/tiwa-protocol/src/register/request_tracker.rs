@@ -1,0 +1,208 @@
+//! Retries, hedging, faults and the stall timeout, common to reads and writes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use tiwa_crypto::{
+    encoding::decode,
+    keys::RecordId,
+    vss::{MemberIndex, SHARE_COUNT},
+};
+
+use super::{
+    Commit, FaultKind, MemberFault, OutgoingRequest, Refusal, Reply, ReplyBody, RequestEvent,
+    RequestId, VerifiedCommit, Version, operation::RequestTemplate,
+};
+use crate::{placement::Configuration, time::MonotonicTime};
+
+/// An operation ends when no task has completed for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+/// A task's first failures are retried at once, since another path probably works.
+const IMMEDIATE_RETRY_COUNT: u32 = 2;
+/// Each further failure adds this much delay, up to [`MAX_RETRY_DELAY`].
+const RETRY_DELAY_STEP: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A request that is repeated until its member answers it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Task {
+    pub member_index: MemberIndex,
+    pub kind: TaskKind,
+    /// `None` reads the member's highest commit.
+    pub version: Option<Version>,
+    pub stripe_index: Option<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum TaskKind {
+    Read,
+    Store,
+    Commit,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum TaskStatus {
+    /// Never sent, or its latest request is overdue or may be retried.
+    Ready,
+    /// Its latest request is in flight and not overdue.
+    InFlight,
+    /// Its latest request failed, and the retry delay has not passed.
+    Delayed,
+    Completed,
+}
+
+#[derive(Default)]
+struct TaskState {
+    in_flight: Option<RequestId>,
+    is_completed: bool,
+    failure_count: u32,
+    retry_at: MonotonicTime,
+}
+
+pub(super) struct RequestTracker {
+    pub record_id: RecordId,
+    pub configuration: Configuration,
+    pub faults: BTreeSet<MemberFault>,
+    tasks: BTreeMap<Task, TaskState>,
+    requests: BTreeMap<RequestId, Task>,
+    next_request_id: RequestId,
+    outgoing: Vec<OutgoingRequest>,
+    /// Failed and overdue requests to each member since its last reply.
+    failure_counts: [u32; SHARE_COUNT],
+    verified_commits: Vec<VerifiedCommit>,
+    progressed_at: MonotonicTime,
+    now: MonotonicTime,
+}
+
+impl RequestTracker {
+    pub fn new(record_id: RecordId, configuration: Configuration, now: MonotonicTime) -> Self {
+        Self {
+            record_id,
+            configuration,
+            faults: BTreeSet::new(),
+            tasks: BTreeMap::new(),
+            requests: BTreeMap::new(),
+            next_request_id: RequestId::default(),
+            outgoing: Vec::new(),
+            failure_counts: [0; SHARE_COUNT],
+            verified_commits: Vec::new(),
+            progressed_at: now,
+            now,
+        }
+    }
+
+    pub fn set_time(&mut self, now: MonotonicTime) {
+        self.now = now;
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.now >= self.progressed_at + STALL_TIMEOUT
+    }
+
+    pub fn get_next_timeout(&self) -> MonotonicTime {
+        let retry_times =
+            self.tasks.values().map(|task| task.retry_at).filter(|&time| time > self.now);
+        retry_times.fold(self.progressed_at + STALL_TIMEOUT, MonotonicTime::min)
+    }
+
+    pub fn get_status(&self, task: &Task) -> TaskStatus {
+        match self.tasks.get(task) {
+            Some(state) if state.is_completed => TaskStatus::Completed,
+            Some(state) if state.in_flight.is_some() => TaskStatus::InFlight,
+            Some(state) if state.retry_at > self.now => TaskStatus::Delayed,
+            _ => TaskStatus::Ready,
+        }
+    }
+
+    /// Returns a rank that is lower for members that are more likely to answer correctly.
+    pub fn get_suspicion_rank(&self, member_index: MemberIndex) -> (bool, u32) {
+        let is_faulty = self.faults.iter().any(|fault| fault.member_index == member_index);
+        (is_faulty, self.failure_counts[member_index.to_usize()])
+    }
+
+    /// Queues a request for `task` if its status is [`TaskStatus::Ready`].
+    pub fn send_if_ready(&mut self, task: Task, build_request: impl FnOnce() -> RequestTemplate) {
+        if self.get_status(&task) != TaskStatus::Ready {
+            return;
+        }
+        let request_id = self.next_request_id;
+        self.next_request_id.0 += 1;
+        self.tasks.entry(task).or_default().in_flight = Some(request_id);
+        self.requests.insert(request_id, task);
+        let peer_id = self.configuration.get_seat(task.member_index).peer_id;
+        self.outgoing.push(OutgoingRequest { request_id, peer_id, template: build_request() });
+    }
+
+    pub fn take_requests(&mut self) -> Vec<OutgoingRequest> {
+        std::mem::take(&mut self.outgoing)
+    }
+
+    /// Applies `event`, and returns the reply if it is the first usable one for its task.
+    pub fn handle_event(
+        &mut self,
+        request_id: RequestId,
+        event: RequestEvent,
+        now: MonotonicTime,
+    ) -> Option<(Task, ReplyBody)> {
+        self.now = now;
+        let task = match event {
+            RequestEvent::Overdue => self.requests.get(&request_id).copied(),
+            _ => self.requests.remove(&request_id),
+        }?;
+        let state = self.tasks.get_mut(&task).filter(|state| !state.is_completed)?;
+        let failure_count = &mut self.failure_counts[task.member_index.to_usize()];
+        let reply = match &event {
+            RequestEvent::Reply(message) => Some(decode::<Reply>(message)),
+            RequestEvent::Overdue | RequestEvent::Failed => None,
+        };
+        let result = match reply {
+            None | Some(Ok(Reply::Refused(Refusal::RateLimited))) => {
+                state.in_flight.take_if(|latest| *latest == request_id)?;
+                *failure_count += 1;
+                if event != RequestEvent::Overdue {
+                    state.failure_count += 1;
+                    let delay = RETRY_DELAY_STEP
+                        * state.failure_count.saturating_sub(IMMEDIATE_RETRY_COUNT);
+                    state.retry_at = now + delay.min(MAX_RETRY_DELAY);
+                }
+                return None;
+            }
+            Some(Ok(Reply::Served { configuration, body }))
+                if configuration == self.configuration.id =>
+            {
+                Ok(*body)
+            }
+            Some(Ok(Reply::Refused(refusal))) => Err(FaultKind::Refused(refusal)),
+            Some(_) => Err(FaultKind::MalformedReply),
+        };
+        state.is_completed = true;
+        *failure_count = 0;
+        self.progressed_at = now;
+        Some((task, self.record_fault(task.member_index, result)?))
+    }
+
+    /// Attributes an error in `result` to `member_index`.
+    pub fn record_fault<T>(
+        &mut self,
+        member_index: MemberIndex,
+        result: Result<T, FaultKind>,
+    ) -> Option<T> {
+        let peer_id = self.configuration.get_seat(member_index).peer_id;
+        result.map_err(|kind| self.faults.insert(MemberFault { member_index, peer_id, kind })).ok()
+    }
+
+    /// Verifies a commit from a reply. Repeats of one commit cost one verification.
+    pub fn verify_commit(&mut self, commit: Commit) -> Result<VerifiedCommit, FaultKind> {
+        if let Some(verified) = self.verified_commits.iter().find(|&verified| **verified == commit)
+        {
+            return Ok(verified.clone());
+        }
+        let verified = commit
+            .verify(&self.record_id, self.configuration.id)
+            .map_err(|_| FaultKind::InvalidVersion)?;
+        self.verified_commits.push(verified.clone());
+        Ok(verified)
+    }
+}

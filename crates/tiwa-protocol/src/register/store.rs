@@ -1,0 +1,153 @@
+//! The interface through which a member reaches its durable state.
+
+use std::collections::BTreeMap;
+
+use tiwa_crypto::keys::RecordId;
+
+use super::Version;
+use crate::placement::ConfigurationId;
+
+/// Names a record's state in one configuration. The value contains shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RecordKey {
+    /// The configuration that the shares belong to.
+    pub configuration: ConfigurationId,
+    /// The record.
+    pub record_id: RecordId,
+}
+
+/// Names one piece. Pieces are ciphertext, and do not depend on the configuration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PieceKey {
+    /// The record.
+    pub record_id: RecordId,
+    /// The version.
+    pub version: Version,
+    /// The stripe.
+    pub stripe_index: u8,
+}
+
+/// A store cannot give a trustworthy answer. The text never contains a key or a value.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// Stored bytes were modified or lost.
+    #[error("the store is damaged: {0}")]
+    Damaged(String),
+    /// The disk refused a read, write or sync.
+    #[error("the store is unavailable: {0}")]
+    Unavailable(String),
+}
+
+/// A transactional store.
+///
+/// Reads see earlier writes. `Ok(None)` means that the key is absent, never that it is unreadable.
+/// The writes between two calls of [`Self::sync`] become durable together or not at all.
+pub trait RecordStore {
+    /// Reads a record's state.
+    fn get_record(&mut self, key: &RecordKey) -> Result<Option<Vec<u8>>, StoreError>;
+
+    /// Writes a record's state. A failure is reported by the next [`Self::sync`].
+    fn put_record(&mut self, key: &RecordKey, value: &[u8]);
+
+    /// Lists the keys of all record states.
+    fn list_records(&mut self) -> Result<Vec<RecordKey>, StoreError>;
+
+    /// Reads a piece.
+    fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError>;
+
+    /// Writes a piece. A failure is reported by the next [`Self::sync`].
+    fn put_piece(&mut self, key: &PieceKey, value: &[u8]);
+
+    /// Deletes a piece if it exists. A failure is reported by the next [`Self::sync`].
+    fn delete_piece(&mut self, key: &PieceKey);
+
+    /// Makes all writes durable, or discards those since the last call and returns an error.
+    fn sync(&mut self) -> Result<(), StoreError>;
+}
+
+/// A store in memory, for tests and the simulator.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryStore {
+    records: MemoryTable<RecordKey>,
+    pieces: MemoryTable<PieceKey>,
+    /// While set, [`RecordStore::sync`] fails, as it does when a crash interrupts it.
+    pub is_sync_failing: bool,
+}
+
+#[derive(Clone, Debug)]
+struct MemoryTable<K> {
+    synced: BTreeMap<K, Vec<u8>>,
+    unsynced: BTreeMap<K, Option<Vec<u8>>>,
+}
+
+impl<K> Default for MemoryTable<K> {
+    fn default() -> Self {
+        Self { synced: BTreeMap::new(), unsynced: BTreeMap::new() }
+    }
+}
+
+impl<K: Ord> MemoryTable<K> {
+    fn get_value(&self, key: &K) -> Option<Vec<u8>> {
+        self.unsynced.get(key).cloned().unwrap_or_else(|| self.synced.get(key).cloned())
+    }
+
+    fn apply_writes(&mut self) {
+        for (key, value) in std::mem::take(&mut self.unsynced) {
+            match value {
+                Some(value) => self.synced.insert(key, value),
+                None => self.synced.remove(&key),
+            };
+        }
+    }
+}
+
+impl MemoryStore {
+    /// Loses every write since the last sync, as a power cut does.
+    pub fn discard_unsynced_writes(&mut self) {
+        self.records.unsynced.clear();
+        self.pieces.unsynced.clear();
+    }
+
+    /// Number of synced pieces.
+    pub fn piece_count(&self) -> usize {
+        self.pieces.synced.len()
+    }
+}
+
+impl RecordStore for MemoryStore {
+    fn get_record(&mut self, key: &RecordKey) -> Result<Option<Vec<u8>>, StoreError> {
+        Ok(self.records.get_value(key))
+    }
+
+    fn put_record(&mut self, key: &RecordKey, value: &[u8]) {
+        self.records.unsynced.insert(*key, Some(value.to_vec()));
+    }
+
+    fn list_records(&mut self) -> Result<Vec<RecordKey>, StoreError> {
+        let MemoryTable { synced, unsynced } = &self.records;
+        let new_keys = unsynced.keys().filter(|key| !synced.contains_key(key));
+        Ok(synced.keys().chain(new_keys).copied().collect())
+    }
+
+    fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {
+        Ok(self.pieces.get_value(key))
+    }
+
+    fn put_piece(&mut self, key: &PieceKey, value: &[u8]) {
+        self.pieces.unsynced.insert(*key, Some(value.to_vec()));
+    }
+
+    fn delete_piece(&mut self, key: &PieceKey) {
+        self.pieces.unsynced.insert(*key, None);
+    }
+
+    fn sync(&mut self) -> Result<(), StoreError> {
+        if self.is_sync_failing {
+            self.discard_unsynced_writes();
+            return Err(StoreError::Unavailable("injected sync failure".to_owned()));
+        }
+        self.records.apply_writes();
+        self.pieces.apply_writes();
+        Ok(())
+    }
+}

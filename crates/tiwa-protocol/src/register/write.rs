@@ -1,0 +1,337 @@
+//! The client's side of a write: stage on 7 members, commit, and collect 7 receipts.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use rand::{CryptoRng, RngExt};
+use tiwa_crypto::{
+    keys::RecordKeys,
+    record::{Plaintext, SizeError},
+    vss::MemberIndex,
+};
+
+use super::{
+    Commit, EncodedVersion, FaultKind, MemberFault, Operation, OperationError, OutgoingRequest,
+    Receipt, ReplyBody, Request, RequestEvent, RequestId, SaveProof, SignedProposal, StoreRequest,
+    Version,
+    operation::RequestTemplate,
+    request_tracker::{RequestTracker, Task, TaskKind, TaskStatus},
+};
+use crate::{
+    placement::{Configuration, QUORUM},
+    time::MonotonicTime,
+};
+
+/// Most versions that one write tries to stage while other writers preempt it.
+const MAX_ATTEMPT_COUNT: u32 = 8;
+/// The random delay before an attempt is up to this much for each earlier restart.
+const RESTART_DELAY_STEP: Duration = Duration::from_millis(500);
+/// How long a saved write keeps trying to reach the remaining members.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Which existing version a write may replace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Precondition {
+    /// Fail with a conflict if the record has a newer version. `None` requires a new record.
+    NotNewerThan(Option<Version>),
+    /// Replace any version. The last known version saves a round trip if it is still the newest.
+    Overwrite(Option<Version>),
+}
+
+/// A saved write.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WriteOutcome {
+    /// The commit and 7 or more verified receipts.
+    pub proof: SaveProof,
+}
+
+/// The state machine of one write or delete.
+///
+/// It tries new versions until 7 members stage one, and signs a commit for that one only. A second
+/// commit could make one write visible twice, with another writer's content in between.
+pub struct WriteOperation {
+    keys: RecordKeys,
+    plaintext: Option<Plaintext>,
+    precondition: Precondition,
+    tracker: RequestTracker,
+    attempt: Attempt,
+    attempt_count: u32,
+    commit: Option<Commit>,
+    receipts: BTreeMap<MemberIndex, Receipt>,
+    phase: Phase,
+    result: Option<Result<WriteOutcome, OperationError>>,
+}
+
+struct Attempt {
+    encoded: EncodedVersion,
+    signed: SignedProposal,
+    staged_members: BTreeSet<MemberIndex>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Backing off from another writer.
+    Delayed {
+        until: MonotonicTime,
+    },
+    Saving,
+    /// Saved, and still sending to the remaining members.
+    Completing {
+        until: MonotonicTime,
+    },
+    Ended,
+}
+
+impl Attempt {
+    fn new(
+        keys: &RecordKeys,
+        plaintext: Option<&Plaintext>,
+        above: Option<Version>,
+        replaces: Option<Version>,
+        configuration: &Configuration,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Self, SizeError> {
+        let counter = above.map_or(0, |version| version.counter).saturating_add(1);
+        let version = Version { counter, random: rng.random() };
+        let encoded =
+            EncodedVersion::deal(keys, plaintext, version, replaces, configuration.id, rng)?;
+        let signed = encoded.proposal.clone().sign_proposal(&keys.owner_key);
+        Ok(Self { encoded, signed, staged_members: BTreeSet::new() })
+    }
+}
+
+impl WriteOperation {
+    /// Starts writing `plaintext`, or deleting the record if it is `None`.
+    pub fn new(
+        keys: RecordKeys,
+        configuration: Configuration,
+        plaintext: Option<Plaintext>,
+        precondition: Precondition,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Self, SizeError> {
+        let (Precondition::NotNewerThan(replaces) | Precondition::Overwrite(replaces)) =
+            precondition;
+        Ok(Self {
+            attempt: Attempt::new(
+                &keys,
+                plaintext.as_ref(),
+                replaces,
+                replaces,
+                &configuration,
+                rng,
+            )?,
+            tracker: RequestTracker::new(keys.record_id(), configuration, now),
+            keys,
+            plaintext,
+            precondition,
+            attempt_count: 1,
+            commit: None,
+            receipts: BTreeMap::new(),
+            phase: Phase::Saving,
+            result: None,
+        })
+    }
+
+    /// Returns the commit and all receipts so far, if the write is saved.
+    pub fn get_proof(&self) -> Option<SaveProof> {
+        let commit = self.commit.clone().filter(|_| self.receipts.len() >= QUORUM)?;
+        Some(SaveProof { commit, receipts: self.receipts.values().copied().collect() })
+    }
+
+    fn version(&self) -> Version {
+        self.attempt.signed.proposal.version()
+    }
+
+    fn get_commit_task(&self, member_index: MemberIndex) -> Task {
+        Task {
+            member_index,
+            kind: TaskKind::Commit,
+            version: Some(self.version()),
+            stripe_index: None,
+        }
+    }
+
+    fn handle_reply(
+        &mut self,
+        task: Task,
+        body: ReplyBody,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), FaultKind> {
+        let proposal = &self.attempt.signed.proposal;
+        let replaces = proposal.header.replaces;
+        match (task.kind, body) {
+            (TaskKind::Store, ReplyBody::Staged) => {
+                self.attempt.staged_members.insert(task.member_index);
+                if self.commit.is_none() && self.attempt.staged_members.len() >= QUORUM {
+                    self.commit = Some(proposal.clone().sign_commit(&self.keys.owner_key));
+                }
+            }
+            (TaskKind::Store, ReplyBody::Conflict(commit)) => {
+                let newer = self.tracker.verify_commit(commit)?.proposal.version();
+                match self.precondition {
+                    _ if Some(newer) <= replaces => return Err(FaultKind::MalformedReply),
+                    _ if self.commit.is_some() => {}
+                    Precondition::NotNewerThan(_) => {
+                        self.end_with_error(OperationError::Conflict(newer))
+                    }
+                    Precondition::Overwrite(_) => self.restart_above(newer, Some(newer), now, rng),
+                }
+            }
+            (TaskKind::Store, ReplyBody::Preempted(higher)) => {
+                higher
+                    .verify(&self.tracker.record_id, proposal.configuration)
+                    .map_err(|_| FaultKind::InvalidVersion)?;
+                if higher.proposal.version() <= self.version() {
+                    return Err(FaultKind::MalformedReply);
+                } else if self.commit.is_none() {
+                    self.restart_above(higher.proposal.version(), replaces, now, rng);
+                }
+            }
+            (TaskKind::Commit, ReplyBody::Committed(Some(receipt))) => {
+                if receipt.member_index != task.member_index
+                    || receipt.verify(proposal, &self.tracker.configuration).is_err()
+                {
+                    return Err(FaultKind::InvalidReceipt);
+                }
+                self.receipts.insert(task.member_index, receipt);
+            }
+            (_, ReplyBody::Incomplete)
+            | (TaskKind::Commit, ReplyBody::Committed(None) | ReplyBody::Conflict(_)) => {}
+            _ => return Err(FaultKind::MalformedReply),
+        }
+        Ok(())
+    }
+
+    fn restart_above(
+        &mut self,
+        other: Version,
+        replaces: Option<Version>,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) {
+        if self.attempt_count == MAX_ATTEMPT_COUNT {
+            return self.end_with_error(OperationError::Refused);
+        }
+        let above = Some(other.max(self.version()));
+        self.attempt = Attempt::new(
+            &self.keys,
+            self.plaintext.as_ref(),
+            above,
+            replaces,
+            &self.tracker.configuration,
+            rng,
+        )
+        .expect("the first attempt checked the size");
+        let delay = (RESTART_DELAY_STEP * (self.attempt_count - 1)).mul_f64(rng.random());
+        self.phase = Phase::Delayed { until: now + delay };
+        self.attempt_count += 1;
+    }
+
+    fn end_with_error(&mut self, error: OperationError) {
+        self.result = Some(Err(error));
+        self.phase = Phase::Ended;
+    }
+
+    /// Counts the members that have signed no receipt and still may.
+    fn count_undecided_members(&self) -> usize {
+        let is_undecided = |&member_index: &MemberIndex| {
+            let (is_faulty, _) = self.tracker.get_suspicion_rank(member_index);
+            let may_stage = !is_faulty || self.attempt.staged_members.contains(&member_index);
+            may_stage
+                && self.tracker.get_status(&self.get_commit_task(member_index))
+                    != TaskStatus::Completed
+        };
+        MemberIndex::ALL.into_iter().filter(is_undecided).count()
+    }
+
+    fn advance_phase(&mut self, now: MonotonicTime) {
+        if matches!(self.phase, Phase::Delayed { until } if until <= now) {
+            self.phase = Phase::Saving;
+        }
+        let undecided_count = self.count_undecided_members();
+        if self.phase == Phase::Saving {
+            if let Some(proof) = self.get_proof() {
+                self.result = Some(Ok(WriteOutcome { proof }));
+                self.phase = Phase::Completing { until: now + COMPLETION_TIMEOUT };
+            } else if self.tracker.is_stalled() || self.receipts.len() + undecided_count < QUORUM {
+                self.end_with_error(match self.commit {
+                    Some(_) => OperationError::OutcomeUnknown(self.version()),
+                    None => OperationError::Refused,
+                });
+            }
+        }
+        if matches!(self.phase, Phase::Completing { until } if until <= now || undecided_count == 0)
+        {
+            self.phase = Phase::Ended;
+        }
+    }
+}
+
+impl Operation for WriteOperation {
+    type Output = WriteOutcome;
+
+    fn handle_event(
+        &mut self,
+        request_id: RequestId,
+        event: RequestEvent,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) {
+        if self.phase != Phase::Ended
+            && let Some((task, body)) = self.tracker.handle_event(request_id, event, now)
+            && task.version == Some(self.version())
+        {
+            let result = self.handle_reply(task, body, now, rng);
+            self.tracker.record_fault(task.member_index, result);
+        }
+    }
+
+    fn poll_requests(&mut self, now: MonotonicTime) -> Vec<OutgoingRequest> {
+        self.tracker.set_time(now);
+        self.advance_phase(now);
+        if matches!(self.phase, Phase::Delayed { .. } | Phase::Ended) {
+            return Vec::new();
+        }
+        for member_index in MemberIndex::ALL {
+            if !self.attempt.staged_members.contains(&member_index) {
+                self.attempt.encoded.send_parts(
+                    &mut self.tracker,
+                    member_index,
+                    TaskKind::Store,
+                    |part| {
+                        Request::Store(StoreRequest {
+                            authorization: self.attempt.signed.clone(),
+                            part,
+                        })
+                    },
+                );
+            } else if let Some(commit) = &self.commit {
+                self.tracker.send_if_ready(self.get_commit_task(member_index), || {
+                    RequestTemplate::from_commit(commit)
+                });
+            }
+        }
+        self.tracker.take_requests()
+    }
+
+    fn poll_result(&mut self) -> Option<Result<WriteOutcome, OperationError>> {
+        self.result.take()
+    }
+
+    fn poll_timeout(&self) -> Option<MonotonicTime> {
+        match self.phase {
+            Phase::Delayed { until } => Some(until),
+            Phase::Saving => Some(self.tracker.get_next_timeout()),
+            Phase::Completing { until } => Some(self.tracker.get_next_timeout().min(until)),
+            Phase::Ended => None,
+        }
+    }
+
+    fn faults(&self) -> &BTreeSet<MemberFault> {
+        &self.tracker.faults
+    }
+}
