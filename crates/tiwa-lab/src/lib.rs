@@ -1,1 +1,4 @@
 //! Load generator, fault injector, history checker and simulator for Tiwa.
+
+pub mod checker;
+pub mod history;

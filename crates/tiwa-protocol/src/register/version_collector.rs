@@ -1,6 +1,6 @@
 //! Verifies the parts of one version as they arrive, and rebuilds the version from them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 
 use tiwa_crypto::{
     erasure::{Codeword, VerifiedPiece},
@@ -27,9 +27,9 @@ impl VersionCollector {
     pub fn add_part(&mut self, member_index: MemberIndex, part: &Part) -> Result<(), FaultKind> {
         let (pieces, commitments) =
             self.commit.proposal.get_commitments().ok_or(FaultKind::MalformedReply)?;
-        if !self.shares.contains_key(&member_index) {
+        if let Entry::Vacant(entry) = self.shares.entry(member_index) {
             let share = commitments.verify_share(member_index, &part.share);
-            self.shares.insert(member_index, share.map_err(|_| FaultKind::InvalidShare)?);
+            entry.insert(share.map_err(|_| FaultKind::InvalidShare)?);
         }
         let piece = pieces
             .verify_piece(part.stripe_index, member_index, &part.piece)
