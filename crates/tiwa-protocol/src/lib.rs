@@ -4,6 +4,8 @@
 //! daemon, the client library and the simulator drive the same state machines.
 
 pub mod directory;
+pub mod link;
+pub mod overlay;
 pub mod placement;
 pub mod rate_limit;
 pub mod register;

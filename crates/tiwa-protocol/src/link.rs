@@ -1,0 +1,43 @@
+//! The first message on every TLS link, and the names that drivers give to links.
+
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::hash::Digest;
+
+/// The version of every message that follows a [`Hello`].
+pub const WIRE_VERSION: u16 = 1;
+
+/// Names one connection for its lifetime. The driver never reuses a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// What a link carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum LinkPurpose {
+    /// Access messages from an anonymous client to its guard.
+    Client,
+    /// Access messages from a guard to one of its entry relays.
+    Entry,
+    /// Constant-rate frames from a storage peer to its successor on one hash ring.
+    Ring {
+        /// The ring, from 0 to 7.
+        ring_index: u8,
+    },
+}
+
+/// Sent by the side that opened the connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The sender's [`WIRE_VERSION`]. This field comes first in every version.
+    pub wire_version: u16,
+    /// The sender's network.
+    pub network_id: Digest,
+    /// What the link carries.
+    pub purpose: LinkPurpose,
+}
+
+impl Hello {
+    /// Builds a hello with the current wire version.
+    pub fn new(network_id: Digest, purpose: LinkPurpose) -> Self {
+        Self { wire_version: WIRE_VERSION, network_id, purpose }
+    }
+}

@@ -1,0 +1,41 @@
+//! Messages on the unpadded links: client to guard, and guard to entry relay.
+
+use serde::{Deserialize, Serialize};
+
+use super::cell::{CELL_BYTES, CellBody, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE};
+use crate::directory::PeerId;
+
+/// Upper bound on the length of an encoded [`AccessMessage`].
+pub const MAX_ACCESS_MESSAGE_BYTES: usize = MAX_CELLS_PER_MESSAGE * CELL_BYTES;
+
+/// A message about one circuit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccessMessage {
+    /// Opens a circuit. Travels towards the entry relay.
+    Request {
+        /// Names the circuit on this link.
+        circuit_id: CircuitId,
+        /// The first hop.
+        entry_relay: PeerId,
+        /// All forward cells, starting with the create cell.
+        bodies: Vec<CellBody>,
+    },
+    /// Reports on a circuit. Travels towards the client.
+    Event {
+        /// Names the circuit on this link.
+        circuit_id: CircuitId,
+        /// What happened.
+        event: AccessEvent,
+    },
+}
+
+/// What happened to a circuit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccessEvent {
+    /// All backward cells. Ends the circuit.
+    Reply(Vec<CellBody>),
+    /// The guard has waited longer than a working circuit takes.
+    Overdue,
+    /// The guard or the entry relay ended the circuit.
+    Failed(FailureReason),
+}

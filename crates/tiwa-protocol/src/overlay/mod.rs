@@ -1,0 +1,29 @@
+//! Single-use onion circuits over constant-rate links.
+//!
+//! ```text
+//! Originator - Guard - entry Relay = Relay = Relay = member's Relay
+//! ```
+//!
+//! `-` links carry whole requests and replies as [`AccessMessage`]s. `=` links carry one frame of
+//! cells every tick, whether or not any circuit uses them.
+
+mod access;
+mod cell;
+mod client_circuit;
+mod fair_queue;
+mod guard;
+mod hop;
+mod originator;
+mod path;
+mod relay;
+mod replay_filter;
+mod topology;
+
+pub use access::{AccessEvent, AccessMessage, MAX_ACCESS_MESSAGE_BYTES};
+pub use cell::{
+    CELL_BYTES, CellBody, CircuitId, FailureReason, MAX_FRAME_BYTES, MAX_MESSAGE_BYTES,
+};
+pub use guard::Guard;
+pub use originator::{CircuitRequest, Originator};
+pub use relay::{CircuitHandle, Relay};
+pub use topology::{RING_COUNT, Topology, select_entry_relays, select_guards};

@@ -1,0 +1,216 @@
+//! The client's circuits through one guard connection.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use rand::CryptoRng;
+use tiwa_crypto::{
+    encoding::encode,
+    onion::{CircuitBinding, OnionPublicKey},
+};
+
+use super::{
+    access::{AccessEvent, AccessMessage},
+    cell::{CircuitId, FailureReason},
+    client_circuit::{CircuitError, ClientCircuit},
+    guard::MAX_CIRCUITS_PER_CLIENT,
+    path::{AvoidedPeers, PathSelector},
+    topology::Topology,
+};
+use crate::{
+    directory::{Directory, PeerId},
+    register::{OutgoingRequest, RequestEvent},
+    time::MonotonicTime,
+};
+
+/// Most circuits that are open and not overdue. Further requests wait.
+const MAX_AWAITED_CIRCUITS: usize = MAX_CIRCUITS_PER_CLIENT / 4;
+/// A working guard reports on every circuit within 1.5 s of receiving it.
+const GUARD_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// A request that a circuit can carry.
+pub trait CircuitRequest {
+    /// The member that the circuit ends at.
+    fn destination(&self) -> PeerId;
+
+    /// Returns at most [`super::MAX_MESSAGE_BYTES`] for the circuit whose last hop has `binding`.
+    fn into_message(self, binding: &CircuitBinding) -> Vec<u8>;
+}
+
+impl CircuitRequest for OutgoingRequest {
+    fn destination(&self) -> PeerId {
+        self.peer_id
+    }
+
+    fn into_message(self, binding: &CircuitBinding) -> Vec<u8> {
+        encode(&self.into_request(binding))
+    }
+}
+
+/// The overlay state machine of a client. `Token` identifies a request to the caller.
+pub struct Originator<Token, Request> {
+    entry_relays: Vec<PeerId>,
+    relay_count: usize,
+    /// Only the guard's own reports, so that the choice of entry relays tells it nothing new.
+    avoided_entry_relays: AvoidedPeers,
+    avoided_relays: AvoidedPeers,
+    queue: VecDeque<QueuedRequest<Token, Request>>,
+    circuits: BTreeMap<CircuitId, OpenCircuit<Token>>,
+    awaited_count: usize,
+    silent_since: MonotonicTime,
+    events: Vec<(Token, RequestEvent)>,
+}
+
+struct QueuedRequest<Token, Request> {
+    token: Token,
+    request: Request,
+    path: Vec<(PeerId, OnionPublicKey)>,
+}
+
+struct OpenCircuit<Token> {
+    token: Token,
+    circuit: ClientCircuit,
+    is_awaited: bool,
+}
+
+impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
+    /// Creates the state for a new connection to a guard that has `entry_relays`.
+    pub fn new(entry_relays: Vec<PeerId>) -> Self {
+        Self {
+            entry_relays,
+            relay_count: 0,
+            avoided_entry_relays: AvoidedPeers::default(),
+            avoided_relays: AvoidedPeers::default(),
+            queue: VecDeque::new(),
+            circuits: BTreeMap::new(),
+            awaited_count: 0,
+            silent_since: MonotonicTime::default(),
+            events: Vec::new(),
+        }
+    }
+
+    /// Chooses paths that spread `requests` over the links, and queues them.
+    pub fn queue_requests(
+        &mut self,
+        requests: Vec<(Token, Request)>,
+        directory: &Directory,
+        topology: &Topology,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) {
+        self.relay_count = topology.peer_count();
+        let avoided_entry_relays = self.avoided_entry_relays.list_peers(now);
+        let mut entry_relays = self.entry_relays.clone();
+        entry_relays.retain(|peer_id| !avoided_entry_relays.contains(peer_id));
+        let members: Vec<_> = requests.iter().map(|(_, request)| request.destination()).collect();
+        let paths = PathSelector::new(topology, &self.avoided_relays.list_peers(now)).select_paths(
+            &entry_relays,
+            &members,
+            rng,
+        );
+        let mut requests: Vec<_> = requests.into_iter().map(Some).collect();
+        for (index, path) in paths {
+            let path = path
+                .into_iter()
+                .map(|peer_id| Some((peer_id, directory.get_peer(peer_id)?.onion_key)));
+            if let Some(path) = path.collect()
+                && let Some((token, request)) = requests[index].take()
+            {
+                self.queue.push_back(QueuedRequest { token, request, path });
+            }
+        }
+        self.events
+            .extend(requests.into_iter().flatten().map(|(token, _)| (token, RequestEvent::Failed)));
+    }
+
+    /// Drops the unsent requests for which `is_needed` is false.
+    pub fn retain_queued(&mut self, is_needed: impl Fn(&Token) -> bool) {
+        self.queue.retain(|queued| is_needed(&queued.token));
+    }
+
+    /// Builds the next circuit, and returns its message for the guard.
+    pub fn poll_message(
+        &mut self,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) -> Option<AccessMessage> {
+        while self.awaited_count < MAX_AWAITED_CIRCUITS
+            && self.circuits.len() < MAX_CIRCUITS_PER_CLIENT
+        {
+            let QueuedRequest { token, request, path } = self.queue.pop_front()?;
+            let Ok((circuit, bodies)) =
+                ClientCircuit::build(&path, |binding| request.into_message(binding), rng)
+            else {
+                self.events.push((token, RequestEvent::Failed));
+                continue;
+            };
+            let entry_relay = circuit.entry_relay();
+            let circuit_id = CircuitId::generate_unused(rng, |id| self.circuits.contains_key(&id));
+            self.circuits.insert(circuit_id, OpenCircuit { token, circuit, is_awaited: true });
+            if self.awaited_count == 0 {
+                self.silent_since = now;
+            }
+            self.awaited_count += 1;
+            return Some(AccessMessage::Request { circuit_id, entry_relay, bodies });
+        }
+        None
+    }
+
+    /// Handles the guard's report on a circuit.
+    pub fn handle_event(&mut self, circuit_id: CircuitId, event: AccessEvent, now: MonotonicTime) {
+        let Some(mut open) = self.circuits.remove(&circuit_id) else { return };
+        let was_awaited = std::mem::take(&mut open.is_awaited);
+        self.awaited_count -= usize::from(was_awaited);
+        let token = open.token.clone();
+        let event = match event {
+            AccessEvent::Overdue => {
+                self.circuits.insert(circuit_id, open);
+                if !was_awaited {
+                    return;
+                }
+                RequestEvent::Overdue
+            }
+            AccessEvent::Failed(reason) => {
+                if reason == FailureReason::NextHopUnreachable {
+                    self.avoided_entry_relays.add_peer(
+                        open.circuit.entry_relay(),
+                        self.entry_relays.len(),
+                        now,
+                    );
+                }
+                RequestEvent::Failed
+            }
+            AccessEvent::Reply(bodies) => match open.circuit.open_reply(bodies) {
+                Ok(message) => RequestEvent::Reply(message),
+                Err(CircuitError::Unreachable(peer_id)) => {
+                    self.avoided_relays.add_peer(peer_id, self.relay_count, now);
+                    RequestEvent::Failed
+                }
+                Err(CircuitError::Broken) => RequestEvent::Failed,
+            },
+        };
+        self.silent_since = now;
+        self.events.push((token, event));
+    }
+
+    /// Returns the events for the callers of [`Self::queue_requests`].
+    pub fn poll_events(&mut self) -> Vec<(Token, RequestEvent)> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// Returns the time at which the driver gives up on the guard, unless it reports first.
+    pub fn poll_timeout(&self) -> Option<MonotonicTime> {
+        (self.awaited_count > 0 || !self.queue.is_empty())
+            .then(|| self.silent_since + GUARD_SILENCE_TIMEOUT)
+    }
+
+    /// Ends the connection, and returns the last event of every unfinished request.
+    pub fn close(mut self) -> Vec<(Token, RequestEvent)> {
+        let open_tokens = self.circuits.into_values().map(|open| open.token);
+        let tokens = open_tokens.chain(self.queue.into_iter().map(|queued| queued.token));
+        self.events.extend(tokens.map(|token| (token, RequestEvent::Failed)));
+        self.events
+    }
+}

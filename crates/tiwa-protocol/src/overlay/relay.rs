@@ -1,0 +1,382 @@
+//! A storage peer's circuits and links.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+use rand::{CryptoRng, seq::SliceRandom};
+use tiwa_crypto::{
+    encoding::{decode, encode},
+    onion::OnionSecretKey,
+};
+
+use super::{
+    access::{AccessEvent, AccessMessage},
+    cell::{
+        Cell, CellBody, CellKind, CircuitId, DATA_PAYLOAD_BYTES, FailureReason, decode_frame,
+        encode_frame, extract_message,
+    },
+    fair_queue::FairQueue,
+    hop::{Hop, Instruction, split_reply},
+    replay_filter::ReplayFilter,
+};
+use crate::{
+    directory::{LinkRate, PeerId},
+    link::LinkId,
+    register::IncomingRequest,
+    time::MonotonicTime,
+};
+
+/// A circuit's state is dropped after this long.
+pub(super) const CIRCUIT_LIFETIME: Duration = Duration::from_secs(10);
+/// Most open circuits that arrive on one link.
+const MAX_CIRCUITS_PER_LINK: usize = 2048;
+/// A link admits no new circuit while its queue takes longer than this to send.
+const MAX_ADMISSION_DELAY_MS: usize = 1000;
+/// A link drops the cells of admitted circuits beyond this many.
+const MAX_QUEUED_CELLS: usize = 2048;
+
+/// Names a circuit at one relay. It is never reused, so a late reply cannot enter another circuit.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CircuitHandle(u64);
+
+impl fmt::Debug for CircuitHandle {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("CircuitHandle(redacted)")
+    }
+}
+
+/// The overlay state machine of a storage peer.
+///
+/// All output leaves in [`Self::handle_tick`], so its timing does not depend on any input.
+pub struct Relay {
+    onion_key: OnionSecretKey,
+    link_rate: LinkRate,
+    replay_filter: ReplayFilter,
+    links: BTreeMap<LinkId, Link>,
+    /// In order of creation, and so of expiry.
+    circuits: BTreeMap<CircuitHandle, Circuit>,
+    next_handle: CircuitHandle,
+    requests: Vec<(CircuitHandle, IncomingRequest)>,
+}
+
+struct Link {
+    /// Circuits that reach this peer over the link.
+    inbound: BTreeMap<CircuitId, CircuitHandle>,
+    /// Circuits that this peer extended over the link.
+    outbound: BTreeMap<CircuitId, CircuitHandle>,
+    output: LinkOutput,
+}
+
+enum LinkOutput {
+    Ring { neighbor: PeerId, queue: FairQueue },
+    Guard { events: Vec<AccessMessage> },
+}
+
+struct Circuit {
+    hop: Hop,
+    previous: (LinkId, CircuitId),
+    next: NextHop,
+    /// At the entry relay, the backward cells so far.
+    reply_bodies: Vec<CellBody>,
+    expires_at: MonotonicTime,
+}
+
+enum NextHop {
+    Relay(LinkId, CircuitId),
+    /// This peer is the member, and has received these payloads.
+    Member(Vec<u8>),
+    /// No further forward cell is expected.
+    None,
+}
+
+impl Link {
+    fn get_queued_cell_count(&self) -> usize {
+        match &self.output {
+            LinkOutput::Ring { queue, .. } => queue.cell_count(),
+            LinkOutput::Guard { .. } => 0,
+        }
+    }
+
+    fn push_cell(&mut self, handle: CircuitHandle, cell: Cell) {
+        if let LinkOutput::Ring { queue, .. } = &mut self.output
+            && queue.cell_count() < MAX_QUEUED_CELLS
+        {
+            queue.push_cell(handle, cell);
+        }
+    }
+}
+
+impl Relay {
+    /// Creates a relay with no links.
+    pub fn new(onion_key: OnionSecretKey, link_rate: LinkRate) -> Self {
+        Self {
+            onion_key,
+            link_rate,
+            replay_filter: ReplayFilter::default(),
+            links: BTreeMap::new(),
+            circuits: BTreeMap::new(),
+            next_handle: CircuitHandle(0),
+            requests: Vec::new(),
+        }
+    }
+
+    /// Starts sending frames on an authenticated link to the storage peer `neighbor`.
+    pub fn add_ring_link(&mut self, link_id: LinkId, neighbor: PeerId) {
+        self.add_link(link_id, LinkOutput::Ring { neighbor, queue: FairQueue::default() });
+    }
+
+    /// Starts accepting circuits on an authenticated link to a guard.
+    pub fn add_guard_link(&mut self, link_id: LinkId) {
+        self.add_link(link_id, LinkOutput::Guard { events: Vec::new() });
+    }
+
+    /// Forgets a closed link, and reports it to the clients of the circuits that continued on it.
+    pub fn remove_link(&mut self, link_id: LinkId) {
+        let Some(link) = self.links.remove(&link_id) else { return };
+        for handle in link.inbound.into_values() {
+            self.remove_circuit(handle);
+        }
+        for handle in link.outbound.into_values() {
+            self.fail_circuit(handle, FailureReason::NextHopUnreachable);
+        }
+    }
+
+    /// Handles a frame from a ring link, or an encoded [`AccessMessage`] from a guard.
+    pub fn handle_message(
+        &mut self,
+        link_id: LinkId,
+        message: &[u8],
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) {
+        match self.links.get(&link_id).map(|link| &link.output) {
+            Some(LinkOutput::Ring { .. }) => {
+                for cell in decode_frame(message) {
+                    self.handle_cell(link_id, cell, now, rng);
+                }
+            }
+            Some(LinkOutput::Guard { .. }) => {
+                let Ok(AccessMessage::Request { circuit_id, bodies, .. }) = decode(message) else {
+                    return;
+                };
+                for (index, body) in bodies.into_iter().enumerate() {
+                    let kind = if index == 0 { CellKind::Create } else { CellKind::Forward };
+                    self.handle_cell(link_id, Cell { kind, circuit_id, body }, now, rng);
+                }
+            }
+            None => {}
+        }
+    }
+
+    /// Returns the complete requests for this peer's seats.
+    pub fn poll_requests(&mut self) -> Vec<(CircuitHandle, IncomingRequest)> {
+        std::mem::take(&mut self.requests)
+    }
+
+    /// Queues the member's reply, of at most [`super::MAX_MESSAGE_BYTES`], and ends the circuit.
+    pub fn send_reply(&mut self, handle: CircuitHandle, message: &[u8]) {
+        let mut bodies = split_reply(message).into_iter().peekable();
+        while let Some(body) = bodies.next() {
+            self.send_backward(handle, body, bodies.peek().is_none(), None);
+        }
+    }
+
+    /// Ends a circuit with a report that only its client can read.
+    pub fn fail_circuit(&mut self, handle: CircuitHandle, reason: FailureReason) {
+        self.send_backward(handle, CellBody::from_prefix(&[]), true, Some(reason));
+    }
+
+    /// Returns one frame for every ring link, and the completed replies for guards.
+    pub fn handle_tick(
+        &mut self,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) -> Vec<(LinkId, Vec<u8>)> {
+        while let Some((&handle, circuit)) = self.circuits.first_key_value()
+            && circuit.expires_at <= now
+        {
+            self.remove_circuit(handle);
+        }
+        let cells_per_frame = usize::from(self.link_rate.cells_per_frame);
+        let mut messages = Vec::new();
+        for (&link_id, link) in &mut self.links {
+            match &mut link.output {
+                LinkOutput::Ring { queue, .. } => {
+                    messages.push((
+                        link_id,
+                        encode_frame(queue.pop_batch(cells_per_frame, rng), cells_per_frame),
+                    ));
+                }
+                LinkOutput::Guard { events } => {
+                    events.shuffle(rng);
+                    messages.extend(events.drain(..).map(|event| (link_id, encode(&event))));
+                }
+            }
+        }
+        messages
+    }
+
+    fn add_link(&mut self, link_id: LinkId, output: LinkOutput) {
+        self.links
+            .insert(link_id, Link { inbound: BTreeMap::new(), outbound: BTreeMap::new(), output });
+    }
+
+    /// Returns `None` if it drops the cell.
+    fn handle_cell(
+        &mut self,
+        link_id: LinkId,
+        cell: Cell,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) -> Option<()> {
+        let link = self.links.get(&link_id)?;
+        match cell.kind {
+            CellKind::Create => self.create_circuit(link_id, cell, now, rng),
+            CellKind::Forward => self.send_forward(*link.inbound.get(&cell.circuit_id)?, cell.body),
+            CellKind::Backward | CellKind::LastBackward => {
+                let handle = *link.outbound.get(&cell.circuit_id)?;
+                self.send_backward(handle, cell.body, cell.kind == CellKind::LastBackward, None)
+            }
+        }
+    }
+
+    fn create_circuit(
+        &mut self,
+        link_id: LinkId,
+        cell: Cell,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) -> Option<()> {
+        let link = self.links.get_mut(&link_id)?;
+        if link.inbound.len() >= MAX_CIRCUITS_PER_LINK
+            || link.inbound.contains_key(&cell.circuit_id)
+        {
+            return None;
+        }
+        let is_from_guard = matches!(link.output, LinkOutput::Guard { .. });
+        let (hop, instruction) =
+            Hop::open_create_cell(&cell.body, is_from_guard, &self.onion_key).ok()?;
+        if !self.replay_filter.insert_binding(hop.binding()) {
+            return None;
+        }
+        let handle = self.next_handle;
+        self.next_handle.0 += 1;
+        link.inbound.insert(cell.circuit_id, handle);
+        let previous = (link_id, cell.circuit_id);
+        let (next, failure) = match self.follow_instruction(handle, link_id, instruction, rng) {
+            Ok(next) => (next, None),
+            Err(reason) => (NextHop::None, Some(reason)),
+        };
+        let expires_at = now + CIRCUIT_LIFETIME;
+        self.circuits
+            .insert(handle, Circuit { hop, previous, next, reply_bodies: Vec::new(), expires_at });
+        match failure {
+            Some(reason) => self.fail_circuit(handle, reason),
+            None => self.deliver_if_complete(handle),
+        }
+        Some(())
+    }
+
+    fn follow_instruction(
+        &mut self,
+        handle: CircuitHandle,
+        previous_link_id: LinkId,
+        instruction: Instruction,
+        rng: &mut impl CryptoRng,
+    ) -> Result<NextHop, FailureReason> {
+        let LinkRate { tick_ms, cells_per_frame } = self.link_rate;
+        let admission_limit =
+            usize::from(cells_per_frame) * MAX_ADMISSION_DELAY_MS / usize::from(tick_ms);
+        if self.links[&previous_link_id].get_queued_cell_count() > admission_limit {
+            return Err(FailureReason::Overloaded);
+        }
+        let (peer_id, body) = match instruction {
+            Instruction::Deliver(payload) => return Ok(NextHop::Member(payload)),
+            Instruction::Extend(peer_id, body) => (peer_id, body),
+        };
+        let (&link_id, link) = self
+            .links
+            .iter_mut()
+            .filter(|(_, link)| matches!(link.output, LinkOutput::Ring { neighbor, .. } if neighbor == peer_id))
+            .min_by_key(|(_, link)| link.get_queued_cell_count() + link.outbound.len())
+            .ok_or(FailureReason::NextHopUnreachable)?;
+        if link.get_queued_cell_count() > admission_limit {
+            return Err(FailureReason::Overloaded);
+        }
+        let circuit_id = CircuitId::generate_unused(rng, |id| link.outbound.contains_key(&id));
+        link.outbound.insert(circuit_id, handle);
+        link.push_cell(handle, Cell { kind: CellKind::Create, circuit_id, body });
+        Ok(NextHop::Relay(link_id, circuit_id))
+    }
+
+    fn send_forward(&mut self, handle: CircuitHandle, mut body: CellBody) -> Option<()> {
+        let circuit = self.circuits.get_mut(&handle)?;
+        circuit.hop.open_forward_cell(&mut body).ok()?;
+        match &mut circuit.next {
+            &mut NextHop::Relay(link_id, circuit_id) => {
+                self.links
+                    .get_mut(&link_id)?
+                    .push_cell(handle, Cell { kind: CellKind::Forward, circuit_id, body });
+            }
+            NextHop::Member(payloads) => {
+                payloads.extend_from_slice(&body.0[..DATA_PAYLOAD_BYTES]);
+                self.deliver_if_complete(handle);
+            }
+            NextHop::None => return None,
+        }
+        Some(())
+    }
+
+    fn deliver_if_complete(&mut self, handle: CircuitHandle) {
+        if let Some(circuit) = self.circuits.get_mut(&handle)
+            && let NextHop::Member(payloads) = &circuit.next
+            && let Some(message) = extract_message(payloads)
+        {
+            let request = IncomingRequest {
+                message: message.to_vec(),
+                binding: circuit.hop.binding().clone(),
+            };
+            self.requests.push((handle, request));
+            circuit.next = NextHop::None;
+        }
+    }
+
+    fn send_backward(
+        &mut self,
+        handle: CircuitHandle,
+        mut body: CellBody,
+        is_last: bool,
+        failure: Option<FailureReason>,
+    ) -> Option<()> {
+        let circuit = self.circuits.get_mut(&handle)?;
+        circuit.hop.seal_backward_cell(&mut body, failure);
+        let is_last = is_last || circuit.hop.is_backward_exhausted();
+        let (link_id, circuit_id) = circuit.previous;
+        let link = self.links.get_mut(&link_id)?;
+        if let LinkOutput::Guard { events } = &mut link.output {
+            circuit.reply_bodies.push(body);
+            if is_last {
+                let event = AccessEvent::Reply(std::mem::take(&mut circuit.reply_bodies));
+                events.push(AccessMessage::Event { circuit_id, event });
+            }
+        } else {
+            let kind = if is_last { CellKind::LastBackward } else { CellKind::Backward };
+            link.push_cell(handle, Cell { kind, circuit_id, body });
+        }
+        if is_last {
+            self.remove_circuit(handle);
+        }
+        Some(())
+    }
+
+    fn remove_circuit(&mut self, handle: CircuitHandle) {
+        let Some(circuit) = self.circuits.remove(&handle) else { return };
+        if let Some(link) = self.links.get_mut(&circuit.previous.0) {
+            link.inbound.remove(&circuit.previous.1);
+        }
+        if let NextHop::Relay(link_id, circuit_id) = circuit.next
+            && let Some(link) = self.links.get_mut(&link_id)
+        {
+            link.outbound.remove(&circuit_id);
+        }
+    }
+}
