@@ -1,0 +1,219 @@
+//! Reads and writes of single records.
+
+use std::sync::Arc;
+
+use tiwa_crypto::{keys::RecordKeys, record::Plaintext, secret::Secret};
+use tiwa_protocol::{
+    overlay::select_guards,
+    placement::Configuration,
+    register::{
+        MemberFault, Operation, Precondition, ReadHint, ReadOperation, ReadValue, RequestEvent,
+        RequestId, SaveProof, Version, WriteOperation,
+    },
+};
+use tiwa_transport::Clock;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    task::JoinHandle,
+};
+
+use crate::{
+    ClientError, NetworkView,
+    session::{Command, EventSender, Session},
+};
+
+/// Further operations wait for one of these to end.
+const MAX_CONCURRENT_OPERATIONS: u32 = 64;
+
+/// One user's connection to a network. Clones share the connection.
+#[derive(Clone)]
+pub struct Client {
+    network: Arc<NetworkView>,
+    commands: mpsc::UnboundedSender<Command>,
+    operation_permits: Arc<Semaphore>,
+    clock: Clock,
+}
+
+/// A successful read.
+#[derive(Clone, Debug)]
+pub struct CompletedRead {
+    /// The latest version, or `None` if the record was never written.
+    pub version: Option<Version>,
+    /// Its content.
+    pub value: ReadValue,
+    /// The members that refused or misbehaved.
+    pub faults: Vec<MemberFault>,
+}
+
+/// A write that 7 members have synced to disk.
+#[derive(Debug)]
+pub struct SavedWrite {
+    /// The commit and the verified receipts.
+    pub proof: SaveProof,
+    /// The committee whose members signed the receipts.
+    pub configuration: Configuration,
+    /// The members that refused or misbehaved.
+    pub faults: Vec<MemberFault>,
+    completion: JoinHandle<Option<SaveProof>>,
+}
+
+impl SavedWrite {
+    /// The saved version.
+    pub fn version(&self) -> Version {
+        self.proof.commit.proposal.version()
+    }
+
+    /// Waits up to 3 s for the remaining members, and returns the proof with their receipts too.
+    /// The client sends to them whether or not this is called.
+    pub async fn wait_for_all_receipts(self) -> SaveProof {
+        self.completion.await.ok().flatten().unwrap_or(self.proof)
+    }
+}
+
+impl Client {
+    /// Creates a client for the owner of `seed`, which selects the guard. It connects on first use.
+    ///
+    /// # Panics
+    ///
+    /// Panics outside a Tokio runtime.
+    pub fn new(network: Arc<NetworkView>, seed: &Secret) -> Self {
+        let (command_sender, commands) = mpsc::unbounded_channel();
+        let clock = Clock::start();
+        let guards = select_guards(network.directory(), seed);
+        tokio::spawn(Session { network: network.clone(), guards, commands, clock }.run());
+        let operation_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS as usize));
+        Self { network, commands: command_sender, operation_permits, clock }
+    }
+
+    /// The client's view of the network.
+    pub fn network(&self) -> Arc<NetworkView> {
+        self.network.clone()
+    }
+
+    /// Opens the guard connection, unless it is open.
+    pub async fn connect(&self) -> Result<(), ClientError> {
+        let (sender, result) = oneshot::channel();
+        let _ = self.commands.send(Command::Connect(sender));
+        result
+            .await
+            .map_err(|_| ClientError::GuardUnreachable("the runtime is shutting down".to_owned()))?
+    }
+
+    /// Returns the latest saved version of a record, or an error. It never returns an older one.
+    pub async fn read(
+        &self,
+        keys: &RecordKeys,
+        hint: ReadHint,
+    ) -> Result<CompletedRead, ClientError> {
+        let mut driver = self.start_driver().await?;
+        let configuration = self.network.get_configuration(&keys.record_id());
+        let mut operation = ReadOperation::new(
+            keys.clone(),
+            configuration,
+            hint,
+            self.clock.now(),
+            &mut rand::rng(),
+        );
+        let (outcome, faults) = driver.wait_for_result(&mut operation).await?;
+        Ok(CompletedRead { version: outcome.version, value: outcome.value, faults })
+    }
+
+    /// Saves `plaintext` as the record's next version, or deletes the record if it is `None`.
+    ///
+    /// If the future is dropped before it completes, the write may or may not take effect.
+    pub async fn write(
+        &self,
+        keys: &RecordKeys,
+        plaintext: Option<Plaintext>,
+        precondition: Precondition,
+    ) -> Result<SavedWrite, ClientError> {
+        plaintext.as_ref().map(Plaintext::get_size_class).transpose()?;
+        let mut driver = self.start_driver().await?;
+        let configuration = self.network.get_configuration(&keys.record_id());
+        let mut operation = WriteOperation::new(
+            keys.clone(),
+            configuration.clone(),
+            plaintext,
+            precondition,
+            self.clock.now(),
+            &mut rand::rng(),
+        )?;
+        let (outcome, faults) = driver.wait_for_result(&mut operation).await?;
+        let completion = tokio::spawn(async move {
+            while driver.advance_operation(&mut operation).await {}
+            operation.get_proof()
+        });
+        Ok(SavedWrite { proof: outcome.proof, configuration, faults, completion })
+    }
+
+    /// Waits until every operation has ended, so that saved writes reach their remaining members.
+    /// A program calls this before it exits.
+    pub async fn close(&self) {
+        drop(self.operation_permits.acquire_many(MAX_CONCURRENT_OPERATIONS).await);
+    }
+
+    async fn start_driver(&self) -> Result<OperationDriver, ClientError> {
+        let permit = self
+            .operation_permits
+            .clone()
+            .acquire_owned()
+            .await
+            .expect("the semaphore is never closed");
+        self.connect().await?;
+        let (event_sender, events) = mpsc::unbounded_channel();
+        Ok(OperationDriver { client: self.clone(), event_sender, events, _permit: permit })
+    }
+}
+
+/// Connects one operation's state machine to the session.
+struct OperationDriver {
+    client: Client,
+    event_sender: EventSender,
+    events: mpsc::UnboundedReceiver<(RequestId, RequestEvent)>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl OperationDriver {
+    async fn wait_for_result<O: Operation>(
+        &mut self,
+        operation: &mut O,
+    ) -> Result<(O::Output, Vec<MemberFault>), ClientError> {
+        self.send_requests(operation);
+        loop {
+            if let Some(result) = operation.poll_result() {
+                let faults = operation.faults().iter().copied().collect();
+                return match result {
+                    Ok(output) => Ok((output, faults)),
+                    Err(error) => Err(ClientError::Operation { error, faults }),
+                };
+            }
+            let is_running = self.advance_operation(operation).await;
+            assert!(is_running, "an operation ended without a result");
+        }
+    }
+
+    /// Waits for events or the timeout, and applies them. Returns false if the operation had ended.
+    async fn advance_operation(&mut self, operation: &mut impl Operation) -> bool {
+        let clock = self.client.clock;
+        let Some(deadline) = operation.poll_timeout() else { return false };
+        let mut events = Vec::new();
+        tokio::select! {
+            biased;
+            _ = self.events.recv_many(&mut events, usize::MAX) => {}
+            () = clock.sleep_until(Some(deadline)) => {}
+        }
+        for (request_id, event) in events {
+            operation.handle_event(request_id, event, clock.now(), &mut rand::rng());
+        }
+        self.send_requests(operation);
+        true
+    }
+
+    fn send_requests(&self, operation: &mut impl Operation) {
+        let requests = operation.poll_requests(self.client.clock.now());
+        if !requests.is_empty() {
+            // If the runtime has dropped the session, the operation ends at its stall timeout.
+            let _ = self.client.commands.send(Command::Send(self.event_sender.clone(), requests));
+        }
+    }
+}
