@@ -1,0 +1,142 @@
+//! Delivery, paths, and what links reveal.
+
+use std::collections::BTreeSet;
+
+use tiwa_crypto::{encoding::encode, hash::hash_value};
+use tiwa_protocol::{
+    directory::PeerId,
+    overlay::{AccessMessage, CELL_BYTES, MAX_ACCESS_MESSAGE_BYTES, MAX_MESSAGE_BYTES},
+    register::RequestEvent,
+};
+
+use crate::network::TestNetwork;
+
+const CREATE_CELL_KIND: u8 = 1;
+
+#[test]
+fn messages_of_every_boundary_length_round_trip() {
+    let mut network = TestNetwork::new(16, 1);
+    for length in [0, 1, 932, 933, 1108, 1109, MAX_MESSAGE_BYTES] {
+        let message: Vec<u8> = (0..length).map(|index| index as u8).collect();
+        let tokens = network.send_requests(&network.list_members(), &message);
+        network.run_ticks(25, |_| {});
+        for token in tokens {
+            assert_eq!(network.events[token], [RequestEvent::Reply(message.clone())]);
+        }
+    }
+    assert!(
+        network
+            .client_messages
+            .iter()
+            .all(|message| encode(message).len() <= MAX_ACCESS_MESSAGE_BYTES)
+    );
+}
+
+#[test]
+fn paths_have_three_or_four_links_and_no_repeated_peer() {
+    let mut link_counts = BTreeSet::new();
+    for peer_count in [12, 16, 64] {
+        let mut network = TestNetwork::new(peer_count, 2);
+        for member in network.list_members() {
+            let token = network.send_requests(&[member], b"request").start;
+            let mut hops = Vec::new();
+            network.run_ticks(11, |frames| {
+                let creates = frames.iter().filter(|frame| frame.bytes[0] == CREATE_CELL_KIND);
+                hops.extend(creates.map(|frame| [frame.sender, frame.receiver]));
+            });
+            assert_eq!(network.events[token], [RequestEvent::Reply(b"request".to_vec())]);
+            assert_eq!(hops.iter().flatten().collect::<BTreeSet<_>>().len(), hops.len() + 1);
+            link_counts.insert(hops.len());
+        }
+    }
+    assert!(link_counts.is_subset(&BTreeSet::from([3, 4])), "{link_counts:?}");
+}
+
+#[test]
+fn every_member_is_reachable_in_a_network_of_4000_peers() {
+    let mut network = TestNetwork::new(4000, 3);
+    // Single requests cannot be matched to entry relays, so about a third need 4 links.
+    for member in (500..4000).step_by(50).map(PeerId) {
+        network.send_requests(&[member], &[7; 3000]);
+    }
+    let mut highest_hop_index = 0;
+    network.run_ticks(11, |frames| {
+        let creates = frames.iter().filter(|frame| frame.bytes[0] == CREATE_CELL_KIND);
+        highest_hop_index = creates.map(|frame| frame.bytes[5]).fold(highest_hop_index, u8::max);
+    });
+    assert!(network.events.iter().all(|events| *events == [RequestEvent::Reply(vec![7; 3000])]));
+    assert_eq!(highest_hop_index, 4);
+}
+
+#[test]
+fn ring_traffic_is_the_same_with_and_without_load() {
+    let record_trace = |request_count| {
+        let mut network = TestNetwork::new(16, 4);
+        network.keeps_dummy_frames = true;
+        network
+            .send_requests(&network.list_members().repeat(request_count), &[1; MAX_MESSAGE_BYTES]);
+        let mut trace = Vec::new();
+        network.run_ticks(30, |frames| {
+            trace.push(
+                frames
+                    .iter()
+                    .map(|frame| (frame.link_id, frame.sender, frame.bytes.len()))
+                    .collect::<Vec<_>>(),
+            );
+        });
+        assert_eq!(network.delivered_count, 9 * request_count);
+        trace
+    };
+    let idle_trace = record_trace(0);
+    assert_eq!(idle_trace[0].len(), 13 * 16);
+    assert_eq!(idle_trace, record_trace(28));
+}
+
+#[test]
+fn no_cell_content_repeats_between_links() {
+    let mut network = TestNetwork::new(16, 5);
+    network.send_requests(&network.list_members()[..1], &[0xab; 5000]);
+    let mut blocks = BTreeSet::from([vec![0xab; 16]]);
+    network.run_ticks(12, |frames| {
+        let cells = frames.iter().flat_map(|frame| frame.bytes.chunks(CELL_BYTES));
+        for block in cells.filter(|cell| cell[0] != 0).flat_map(|cell| cell[..1000].windows(16)) {
+            assert!(blocks.insert(block.to_vec()));
+        }
+    });
+    assert!(blocks.len() > 6 * 5 * 900);
+}
+
+#[test]
+fn entry_relays_do_not_depend_on_the_committee() {
+    let list_entry_relays = |first_member: u32| {
+        let mut network = TestNetwork::new(300, 6);
+        let members: Vec<_> = (first_member..first_member + 9).map(PeerId).collect();
+        network.send_requests(&members, b"request");
+        network.run_ticks(1, |_| {});
+        let entry_relays = network.client_messages.iter().map(|message| match message {
+            AccessMessage::Request { entry_relay, .. } => *entry_relay,
+            AccessMessage::Event { .. } => panic!("the client sent an event"),
+        });
+        entry_relays.collect::<Vec<_>>()
+    };
+    assert_eq!(list_entry_relays(100).len(), 9);
+    assert_eq!(list_entry_relays(100), list_entry_relays(200));
+}
+
+/// A change of this hash is a change of the wire format, or of the order of random draws.
+#[test]
+fn wire_format_matches_snapshot() {
+    let mut network = TestNetwork::new(16, 7);
+    network.send_requests(&network.list_members()[..1], &[1; 2000]);
+    let mut cells = Vec::new();
+    network.run_ticks(12, |frames| {
+        let all_cells = frames.iter().flat_map(|frame| frame.bytes.chunks(CELL_BYTES));
+        cells.extend(all_cells.filter(|cell| cell[0] != 0).map(<[u8]>::to_vec));
+    });
+    assert_eq!(cells.len(), 12);
+    let hash = hash_value("snapshot", &(cells, &network.client_messages));
+    assert_eq!(
+        format!("{hash:?}"),
+        "05e70da2a15178933ff5fb30c53b9c0abcb15ae1de4dd80928dac5c160de87bd"
+    );
+}

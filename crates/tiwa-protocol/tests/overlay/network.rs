@@ -1,0 +1,201 @@
+//! One client, one guard and all relays, advanced tick by tick.
+
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tiwa_crypto::{
+    encoding::{decode, encode},
+    onion::CircuitBinding,
+};
+use tiwa_protocol::{
+    directory::{Directory, LinkRate, PeerId, PeerKeys, Role, generate_local_network},
+    link::LinkId,
+    overlay::{
+        AccessMessage, CircuitRequest, Guard, Originator, RING_COUNT, Relay, Topology,
+        select_entry_relays,
+    },
+    register::RequestEvent,
+    time::MonotonicTime,
+};
+
+pub const GUARD_ID: PeerId = PeerId(0);
+pub const CLIENT_LINK: LinkId = LinkId(u64::MAX);
+
+/// A request that the member answers with the same bytes.
+pub struct EchoRequest(PeerId, Vec<u8>);
+
+impl CircuitRequest for EchoRequest {
+    fn destination(&self) -> PeerId {
+        self.0
+    }
+
+    fn into_message(self, _binding: &CircuitBinding) -> Vec<u8> {
+        self.1
+    }
+}
+
+/// A frame in transit between two relays.
+#[derive(Clone)]
+pub struct Frame {
+    pub link_id: LinkId,
+    pub sender: PeerId,
+    pub receiver: PeerId,
+    pub bytes: Vec<u8>,
+}
+
+pub struct TestNetwork {
+    pub directory: Directory,
+    pub topology: Topology,
+    pub relays: BTreeMap<PeerId, Relay>,
+    pub guard: Guard,
+    pub originator: Originator<usize, EchoRequest>,
+    /// The events of each request, by the token that `send_requests` returned.
+    pub events: Vec<Vec<RequestEvent>>,
+    /// Everything that the client sent to the guard.
+    pub client_messages: Vec<AccessMessage>,
+    pub delivered_count: usize,
+    /// Whether frames with only dummy cells are passed on too.
+    pub keeps_dummy_frames: bool,
+    pub now: MonotonicTime,
+    pub rng: ChaCha8Rng,
+    /// Indexed by link ID.
+    pub links: Vec<[PeerId; 2]>,
+}
+
+impl TestNetwork {
+    pub fn new(peer_count: usize, seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let addresses = vec![SocketAddr::from(([127, 0, 0, 1], 1)); peer_count];
+        let (genesis, seeds) = generate_local_network(&addresses, LinkRate::default(), &mut rng);
+        let directory = genesis.verify().unwrap();
+        let topology = Topology::new(&directory);
+        let mut relays = BTreeMap::new();
+        let mut links = Vec::new();
+        for (peer_id, _) in directory.iter_peers_with_role(Role::Storage) {
+            let onion_key = PeerKeys::from_seed(&seeds[peer_id.0 as usize]).onion_key;
+            relays.insert(peer_id, Relay::new(onion_key, directory.link_rate()));
+            links.extend(
+                (0..RING_COUNT)
+                    .map(|ring| [peer_id, topology.get_successor(peer_id, ring).unwrap()]),
+            );
+        }
+        let entry_relays = select_entry_relays(&directory, directory.get_peer(GUARD_ID).unwrap());
+        links.extend(entry_relays.iter().map(|&entry_relay| [GUARD_ID, entry_relay]));
+        let mut guard = Guard::default();
+        guard.add_client_link(CLIENT_LINK);
+        for (link_id, &[first, second]) in (0..).map(LinkId).zip(&links) {
+            if first == GUARD_ID {
+                guard.add_entry_link(link_id, second);
+                relays.get_mut(&second).unwrap().add_guard_link(link_id);
+            } else {
+                relays.get_mut(&first).unwrap().add_ring_link(link_id, second);
+                relays.get_mut(&second).unwrap().add_ring_link(link_id, first);
+            }
+        }
+        Self {
+            directory,
+            topology,
+            relays,
+            guard,
+            originator: Originator::new(entry_relays),
+            events: Vec::new(),
+            client_messages: Vec::new(),
+            delivered_count: 0,
+            keeps_dummy_frames: false,
+            now: MonotonicTime::default(),
+            rng,
+            links,
+        }
+    }
+
+    pub fn list_members(&self) -> Vec<PeerId> {
+        self.relays.keys().copied().take(9).collect()
+    }
+
+    /// Sends `message` to each of `members`, and returns the tokens.
+    pub fn send_requests(&mut self, members: &[PeerId], message: &[u8]) -> std::ops::Range<usize> {
+        let tokens = self.events.len()..self.events.len() + members.len();
+        self.events.resize(tokens.end, Vec::new());
+        let requests = members.iter().map(|&member| EchoRequest(member, message.to_vec()));
+        self.originator.queue_requests(
+            tokens.clone().zip(requests).collect(),
+            &self.directory,
+            &self.topology,
+            self.now,
+            &mut self.rng,
+        );
+        tokens
+    }
+
+    /// Stops `peer_id`, and closes its links at their other ends.
+    pub fn kill_relay(&mut self, peer_id: PeerId) {
+        self.relays.remove(&peer_id);
+        for (link_id, _) in
+            (0..).map(LinkId).zip(&self.links).filter(|(_, ends)| ends.contains(&peer_id))
+        {
+            self.guard.remove_link(link_id);
+            self.relays.values_mut().for_each(|relay| relay.remove_link(link_id));
+        }
+    }
+
+    /// Runs `tick_count` ticks. `intercept` may inspect and change each tick's frames.
+    pub fn run_ticks(&mut self, tick_count: usize, mut intercept: impl FnMut(&mut Vec<Frame>)) {
+        for _ in 0..tick_count {
+            self.now = self.now + Duration::from_millis(self.directory.link_rate().tick_ms.into());
+            self.exchange_access_messages();
+            let mut frames = Vec::new();
+            for (&sender, relay) in &mut self.relays {
+                for (handle, request) in relay.poll_requests() {
+                    relay.send_reply(handle, &request.message);
+                    self.delivered_count += 1;
+                }
+                for (link_id, bytes) in relay.handle_tick(self.now, &mut self.rng) {
+                    match self.links[link_id.0 as usize]
+                        .into_iter()
+                        .find(|&end| end != sender)
+                        .unwrap()
+                    {
+                        GUARD_ID => {
+                            self.guard.handle_message(link_id, &bytes, self.now, &mut self.rng)
+                        }
+                        _ if bytes[0] == 0 && !self.keeps_dummy_frames => {}
+                        receiver => frames.push(Frame { link_id, sender, receiver, bytes }),
+                    }
+                }
+            }
+            intercept(&mut frames);
+            for frame in frames {
+                if let Some(relay) = self.relays.get_mut(&frame.receiver) {
+                    relay.handle_message(frame.link_id, &frame.bytes, self.now, &mut self.rng);
+                }
+            }
+        }
+    }
+
+    fn exchange_access_messages(&mut self) {
+        while let Some(message) = self.originator.poll_message(self.now, &mut self.rng) {
+            self.guard.handle_message(CLIENT_LINK, &encode(&message), self.now, &mut self.rng);
+            self.client_messages.push(message);
+        }
+        self.guard.handle_tick(self.now);
+        for (link_id, bytes) in self.guard.poll_messages() {
+            match decode(&bytes).unwrap() {
+                AccessMessage::Event { circuit_id, event } => {
+                    self.originator.handle_event(circuit_id, event, self.now)
+                }
+                AccessMessage::Request { entry_relay, .. } => {
+                    self.relays.get_mut(&entry_relay).unwrap().handle_message(
+                        link_id,
+                        &bytes,
+                        self.now,
+                        &mut self.rng,
+                    );
+                }
+            }
+        }
+        for (token, event) in self.originator.poll_events() {
+            self.events[token].push(event);
+        }
+    }
+}

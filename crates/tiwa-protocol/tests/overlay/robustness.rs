@@ -1,0 +1,128 @@
+//! Dead links, modified cells, replays, overload and malformed input.
+
+use rand::RngExt;
+use tiwa_crypto::encoding::{decode, encode};
+use tiwa_protocol::{
+    link::LinkId,
+    overlay::{AccessEvent, AccessMessage, CELL_BYTES, FailureReason, MAX_MESSAGE_BYTES},
+    register::RequestEvent,
+};
+
+use crate::network::{CLIENT_LINK, TestNetwork};
+
+#[test]
+fn first_honest_relay_drops_a_modified_cell() {
+    for modified_cell_index in [0, 1] {
+        let mut network = TestNetwork::new(16, 1);
+        network.send_requests(&network.list_members()[..1], &[1; 2000]);
+        let mut transit_count = 0;
+        network.run_ticks(220, |frames| {
+            let offset = modified_cell_index * CELL_BYTES;
+            for frame in frames.iter_mut().filter(|frame| frame.bytes[offset] != 0) {
+                frame.bytes[offset + 500] ^= 1;
+                transit_count += 1;
+            }
+        });
+        assert_eq!((transit_count, network.delivered_count), (1, 0));
+        assert_eq!(network.events[0], [RequestEvent::Overdue, RequestEvent::Failed]);
+    }
+}
+
+#[test]
+fn client_rejects_a_modified_reply() {
+    let mut network = TestNetwork::new(16, 2);
+    network.send_requests(&network.list_members()[..1], b"request");
+    network.run_ticks(3, |_| {});
+    network.run_ticks(1, |frames| frames.iter_mut().for_each(|frame| frame.bytes[500] ^= 1));
+    network.run_ticks(8, |_| {});
+    assert_eq!(network.delivered_count, 1);
+    assert_eq!(network.events[0], [RequestEvent::Failed]);
+}
+
+#[test]
+fn replayed_circuit_is_not_delivered_again() {
+    let mut network = TestNetwork::new(16, 3);
+    network.send_requests(&network.list_members()[..1], b"request");
+    let mut recorded = Vec::new();
+    network.run_ticks(12, |frames| {
+        recorded.extend(frames.iter().filter(|frame| frame.bytes[0] != 0).cloned())
+    });
+    assert_eq!(recorded.len(), 6);
+    network.run_ticks(12, |frames| frames.append(&mut recorded));
+    assert_eq!(network.delivered_count, 1);
+}
+
+#[test]
+fn client_routes_around_dead_relays_after_one_report() {
+    let mut network = TestNetwork::new(16, 4);
+    for peer_id in &network.list_members()[..2] {
+        network.kill_relay(*peer_id);
+    }
+    let mut count_failures = || {
+        let tokens = network.send_requests(&network.list_members().repeat(8), b"request");
+        network.run_ticks(12, |_| {});
+        assert!(network.events.iter().all(|events| events.len() == 1));
+        network.events[tokens].iter().filter(|events| events[0] == RequestEvent::Failed).count()
+    };
+    assert!(count_failures() > 0);
+    assert_eq!(count_failures(), 0);
+}
+
+#[test]
+fn overloaded_member_refuses_circuits_and_recovers() {
+    let mut network = TestNetwork::new(16, 5);
+    let member = network.list_members()[0];
+    for _ in 0..40 {
+        network.send_requests(&[member; 40], &[1; MAX_MESSAGE_BYTES]);
+        network.run_ticks(1, |_| {});
+    }
+    network.run_ticks(200, |_| {});
+    assert!(network.events.iter().any(|events| *events == [RequestEvent::Failed]));
+    let token = network.send_requests(&[member], b"request").start;
+    network.run_ticks(10, |_| {});
+    assert_eq!(network.events[token], [RequestEvent::Reply(b"request".to_vec())]);
+}
+
+#[test]
+fn guard_limits_one_client_and_serves_another() {
+    let mut network = TestNetwork::new(16, 6);
+    network.send_requests(&network.list_members()[..1], b"request");
+    network.run_ticks(12, |_| {});
+    let request = encode(&network.client_messages[0]);
+    let other_link = LinkId(CLIENT_LINK.0 - 1);
+    network.guard.add_client_link(other_link);
+    let mut is_refused = |link_id| {
+        network.guard.handle_message(link_id, &request, network.now, &mut network.rng);
+        let message = decode(&network.guard.poll_messages()[0].1);
+        matches!(
+            message,
+            Ok(AccessMessage::Event { event: AccessEvent::Failed(FailureReason::Overloaded), .. })
+        )
+    };
+    assert_eq!((0..2100).filter(|_| is_refused(CLIENT_LINK)).count(), 100);
+    assert!(!is_refused(other_link));
+}
+
+#[test]
+fn mutated_frames_never_produce_a_wrong_reply() {
+    let mut network = TestNetwork::new(16, 7);
+    let mut rng = network.rng.clone();
+    network.send_requests(&network.list_members().repeat(30), &[9; 3000]);
+    network.run_ticks(220, |frames| {
+        for frame in frames.iter_mut().filter(|frame| frame.bytes[0] != 0) {
+            match rng.random_range(0..12) {
+                0 => frame.bytes[0] = rng.random_range(0..6),
+                1 => frame.bytes[5] = rng.random_range(0..6),
+                2 => frame.bytes.truncate(rng.random_range(0..4000)),
+                3 => frame.bytes.copy_within(..3 * CELL_BYTES, CELL_BYTES),
+                _ => {}
+            }
+        }
+    });
+    let expected = RequestEvent::Reply(vec![9; 3000]);
+    let count_ending_with = |event: &RequestEvent| {
+        network.events.iter().filter(|events| events.last() == Some(event)).count()
+    };
+    let counts = [count_ending_with(&expected), count_ending_with(&RequestEvent::Failed)];
+    assert!(counts[0] > 0 && counts[1] > 0 && counts[0] + counts[1] == 270, "{counts:?}");
+}
