@@ -1,1 +1,15 @@
-//! A Tiwa peer's durable state.
+//! A Tiwa peer's durable state, on SQLite. `docs/storage.md` specifies the disk format.
+//!
+//! SQLite provides atomic, durable batches. It has no page checksums, so this crate verifies
+//! every value that it returns, and every absence that it reports.
+
+mod database;
+mod directory;
+mod disk_store;
+mod error;
+mod key_file;
+mod record_index;
+mod summary;
+mod table;
+
+pub use disk_store::DiskStore;

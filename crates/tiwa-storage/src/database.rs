@@ -1,0 +1,119 @@
+//! Opens the SQLite database: its settings, schema, format version and summary row.
+
+use std::{fs, fs::File, os::unix::fs::FileExt};
+
+use rusqlite::Connection;
+use tiwa_protocol::register::StoreError;
+
+use crate::{
+    directory::{DATABASE_FILE_NAME, KEY_FILE_NAME, LockedDirectory, SUMMARY_FILE_NAME},
+    error::{convert_database_error, create_fatal_damage_error},
+    summary::Summary,
+    table::{PIECES, RECORDS, execute_statement, query_value},
+};
+
+const FORMAT_VERSION: i64 = 1;
+/// `application_id` is this plus the version, so a damaged version is not taken for a newer one.
+const APPLICATION_ID_BASE: i64 = 0x5469_7700;
+
+/// The exclusive locking mode keeps the WAL index on the heap. Otherwise it is a memory-mapped
+/// file, whose truncation raises SIGBUS. `fullfsync` has an effect on macOS only.
+const CONNECTION_SETTINGS: &str = "
+    PRAGMA locking_mode = EXCLUSIVE;
+    PRAGMA page_size = 4096;
+    PRAGMA cell_size_check = ON;
+    PRAGMA synchronous = FULL;
+    PRAGMA fullfsync = ON;
+    PRAGMA journal_mode = WAL;
+    PRAGMA journal_size_limit = 8388608;
+    PRAGMA cache_size = -2048;
+    PRAGMA secure_delete = ON;
+    PRAGMA temp_store = MEMORY;";
+
+/// Opens the database in `directory`, or creates it if the directory never held a complete store.
+pub fn open_database(directory: &LockedDirectory) -> Result<Connection, StoreError> {
+    open_connection(directory).map_err(|error| match error {
+        StoreError::Damaged(cause) => create_fatal_damage_error(directory.path(), &cause),
+        StoreError::Unavailable(_) => error,
+    })
+}
+
+fn open_connection(directory: &LockedDirectory) -> Result<Connection, StoreError> {
+    let path = directory.path().join(DATABASE_FILE_NAME);
+    // These files are created after the schema is durable.
+    let was_initialized =
+        [KEY_FILE_NAME, SUMMARY_FILE_NAME].iter().any(|name| directory.path().join(name).exists());
+    // SQLite treats a file of at most one byte as a new database, and deletes its WAL.
+    if !fs::metadata(&path).is_ok_and(|metadata| metadata.len() > 1) {
+        if was_initialized {
+            return Err(StoreError::Damaged(format!("{DATABASE_FILE_NAME} is missing or empty")));
+        }
+        directory.open_file(DATABASE_FILE_NAME)?;
+    }
+    let mut connection = Connection::open(path).map_err(convert_database_error)?;
+    connection.execute_batch(CONNECTION_SETTINGS).map_err(convert_database_error)?;
+    if !was_initialized && query_value(&connection, "PRAGMA schema_version", [])? == Some(0) {
+        create_schema(&mut connection).map_err(convert_database_error)?;
+    }
+    verify_format_version(&connection)?;
+    Ok(connection)
+}
+
+fn create_schema(connection: &mut Connection) -> rusqlite::Result<()> {
+    let transaction = connection.transaction()?;
+    transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
+    transaction.pragma_update(None, "application_id", APPLICATION_ID_BASE + FORMAT_VERSION)?;
+    RECORDS.create_schema(&transaction)?;
+    PIECES.create_schema(&transaction)?;
+    transaction.execute("CREATE TABLE summary (value BLOB)", [])?;
+    transaction.execute("INSERT INTO summary VALUES (?)", [Summary::default().to_bytes()])?;
+    transaction.commit()
+}
+
+fn verify_format_version(connection: &Connection) -> Result<(), StoreError> {
+    let version: Option<i64> = query_value(connection, "PRAGMA user_version", [])?;
+    let application_id = query_value(connection, "PRAGMA application_id", [])?;
+    match version.filter(|version| application_id == Some(APPLICATION_ID_BASE + version)) {
+        Some(FORMAT_VERSION) => Ok(()),
+        Some(version) if version > FORMAT_VERSION => Err(StoreError::Unavailable(format!(
+            "its format version is {version}, and this program reads version {FORMAT_VERSION}; \
+             upgrade Tiwa"
+        ))),
+        _ => Err(StoreError::Damaged(format!("{DATABASE_FILE_NAME} has no valid format version"))),
+    }
+}
+
+/// Reads the summary row, and compares it with the copy in `summary_file`.
+///
+/// The copy is written after each commit and never synced. It can lag behind the database, and is
+/// ahead only if the database lost commits: SQLite silently drops a damaged suffix of its WAL.
+pub fn load_summary(
+    connection: &Connection,
+    summary_file: &File,
+    directory: &LockedDirectory,
+) -> Result<Summary, StoreError> {
+    let mut bytes = [0; Summary::ENCODED_BYTES];
+    let copy =
+        summary_file.read_exact_at(&mut bytes, 0).ok().and_then(|()| Summary::from_bytes(&bytes));
+    let row: Option<Vec<u8>> = match query_value(connection, "SELECT value FROM summary", []) {
+        Err(StoreError::Damaged(_)) => None,
+        result => result?,
+    };
+    match (row.as_deref().and_then(Summary::from_bytes), copy) {
+        (Some(summary), Some(copy)) if copy.commit_count > summary.commit_count => {
+            Err(StoreError::Damaged(format!(
+                "the database has {} of {} commits; delete {:?} to accept the older state",
+                summary.commit_count,
+                copy.commit_count,
+                directory.path().join(SUMMARY_FILE_NAME),
+            )))
+        }
+        (summary, copy) => summary.or(copy).ok_or_else(|| {
+            create_fatal_damage_error(directory.path(), "both copies of the summary are unreadable")
+        }),
+    }
+}
+
+pub fn write_summary(connection: &Connection, summary: Summary) -> Result<(), StoreError> {
+    execute_statement(connection, "UPDATE summary SET value = ?", [summary.to_bytes()])
+}

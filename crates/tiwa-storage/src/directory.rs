@@ -1,0 +1,83 @@
+//! The store's directory: its lock, and the creation and identity of its files.
+
+use std::{
+    fs::{self, DirBuilder, File, TryLockError},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
+    path::{self, Path, PathBuf},
+};
+
+use tiwa_protocol::register::StoreError;
+
+use crate::error::{convert_io_error, create_fatal_damage_error};
+
+pub const DATABASE_FILE_NAME: &str = "store.sqlite";
+pub const KEY_FILE_NAME: &str = "configuration-keys";
+pub const SUMMARY_FILE_NAME: &str = "last-commit";
+/// The files that a committed batch depends on.
+const DURABLE_FILE_NAMES: [&str; 3] = [DATABASE_FILE_NAME, "store.sqlite-wal", KEY_FILE_NAME];
+
+/// A directory that is exclusively locked until this value is dropped.
+pub struct LockedDirectory {
+    path: PathBuf,
+    handle: File,
+    inodes: Vec<(&'static str, u64)>,
+}
+
+impl LockedDirectory {
+    /// Creates `path` if it is absent, and locks it.
+    pub fn open(path: &Path) -> Result<Self, StoreError> {
+        let convert_error = |error| convert_io_error("open the store directory", path, error);
+        let path = path::absolute(path).map_err(convert_error)?;
+        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        DirBuilder::new().recursive(true).mode(0o700).create(&path).map_err(convert_error)?;
+        for parent in path.ancestors().skip(1).take(missing_count) {
+            File::open(parent).and_then(|parent| parent.sync_all()).map_err(convert_error)?;
+        }
+        let handle = File::open(&path).map_err(convert_error)?;
+        match handle.try_lock() {
+            Ok(()) => Ok(Self { path, handle, inodes: Vec::new() }),
+            Err(TryLockError::WouldBlock) => Err(StoreError::Unavailable(format!(
+                "{path:?} is locked by another process; stop that peer or use another directory"
+            ))),
+            Err(TryLockError::Error(error)) => Err(convert_error(error)),
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Opens `file_name` for reading and writing, and creates it with mode 0600 if it is absent.
+    pub fn open_file(&self, file_name: &str) -> Result<File, StoreError> {
+        let path = self.path.join(file_name);
+        let result = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(0o600)
+            .open(&path);
+        result.map_err(|error| convert_io_error("open", &path, error))
+    }
+
+    /// Makes the directory entries durable, and records them for [`Self::verify_entries`].
+    pub fn sync_entries(&mut self) -> Result<(), StoreError> {
+        let convert_error = |error| convert_io_error("sync", &self.path, error);
+        for file_name in DURABLE_FILE_NAMES {
+            let metadata = fs::metadata(self.path.join(file_name)).map_err(convert_error)?;
+            self.inodes.push((file_name, metadata.ino()));
+        }
+        self.handle.sync_all().map_err(convert_error)
+    }
+
+    /// Fails if an open file was unlinked. Writes to such a file succeed, and are lost on exit.
+    pub fn verify_entries(&self) -> Result<(), StoreError> {
+        for &(file_name, inode) in &self.inodes {
+            if !fs::metadata(self.path.join(file_name)).is_ok_and(|entry| entry.ino() == inode) {
+                let cause = format!("{file_name} was deleted or replaced while it was open");
+                return Err(create_fatal_damage_error(&self.path, &cause));
+            }
+        }
+        Ok(())
+    }
+}

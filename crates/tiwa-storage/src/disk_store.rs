@@ -1,0 +1,239 @@
+//! The [`RecordStore`] of a running peer.
+
+use std::{collections::BTreeMap, fs::File, mem, os::unix::fs::FileExt, path::Path};
+
+use rusqlite::Connection;
+use tiwa_crypto::{aead::AeadKey, encoding::encode};
+use tiwa_protocol::register::{PieceKey, RecordKey, RecordStore, StoreError};
+use zeroize::Zeroizing;
+
+use crate::{
+    database::{load_summary, open_database, write_summary},
+    directory::{KEY_FILE_NAME, LockedDirectory, SUMMARY_FILE_NAME},
+    error::{convert_database_error, convert_io_error},
+    key_file::KeyFile,
+    record_index::{RecordIndex, encode_record_key},
+    summary::Summary,
+    table::{PIECES, RECORDS, ScanSource},
+};
+
+/// A store in one directory. Its methods block on disk I/O.
+///
+/// Writes stay in memory until [`RecordStore::sync`], so the caller bounds the size of a batch.
+/// Reading an absent piece scans all piece keys; a record's state tells which pieces exist.
+pub struct DiskStore {
+    connection: Connection,
+    key_file: KeyFile,
+    record_index: RecordIndex,
+    summary: Summary,
+    summary_file: File,
+    batch: Batch,
+    /// Set by the first scan that finds damage, so that reads of a lost piece do not repeat it.
+    piece_index_damage: Option<StoreError>,
+    /// Declared last, so that the lock is released after the database is closed.
+    directory: LockedDirectory,
+}
+
+/// The writes since the last sync.
+#[derive(Default)]
+struct Batch {
+    records: BTreeMap<RecordKey, Zeroizing<Vec<u8>>>,
+    /// `None` deletes the piece.
+    pieces: BTreeMap<PieceKey, Option<Vec<u8>>>,
+}
+
+impl DiskStore {
+    /// Opens and exclusively locks the store in `directory`, creating both if they are absent.
+    ///
+    /// A store with damaged rows opens, and reports the damage when those rows are read.
+    pub fn open(directory: &Path) -> Result<Self, StoreError> {
+        let mut directory = LockedDirectory::open(directory)?;
+        let connection = open_database(&directory)?;
+        let key_file = KeyFile::load(directory.open_file(KEY_FILE_NAME)?).map_err(|error| {
+            convert_io_error("read", &directory.path().join(KEY_FILE_NAME), error)
+        })?;
+        let summary_file = directory.open_file(SUMMARY_FILE_NAME)?;
+        let summary = load_summary(&connection, &summary_file, &directory)?;
+        let record_index = RecordIndex::load(&connection, summary.records);
+        directory.sync_entries()?;
+        Ok(Self {
+            connection,
+            key_file,
+            record_index,
+            summary,
+            summary_file,
+            batch: Batch::default(),
+            piece_index_damage: None,
+            directory,
+        })
+    }
+
+    fn get_encryption_key(&self, key: &RecordKey) -> Result<AeadKey, StoreError> {
+        self.key_file.get_key(key.configuration).ok_or_else(create_lost_key_error)
+    }
+
+    /// Confirms a failed index search against the digest of all piece keys.
+    fn verify_piece_absence(&mut self, encoded_key: &[u8]) -> Result<(), StoreError> {
+        if let Some(error) = &self.piece_index_damage {
+            return Err(error.clone());
+        }
+        let mut is_listed = false;
+        let mut result = PIECES.scan_entries(
+            &self.connection,
+            ScanSource::KeyIndex,
+            self.summary.pieces,
+            |key, _| {
+                is_listed |= key == encoded_key;
+            },
+        );
+        if is_listed {
+            result = Err(StoreError::Damaged("the key index of pieces is out of order".to_owned()));
+        }
+        if let Err(error @ StoreError::Damaged(_)) = &result {
+            self.piece_index_damage = Some(error.clone());
+        }
+        result
+    }
+
+    /// Writes `batch` in one transaction. The state in memory changes only after the commit.
+    fn commit_batch(&mut self, batch: Batch) -> Result<(), StoreError> {
+        let mut summary = Summary { commit_count: self.summary.commit_count + 1, ..self.summary };
+        let transaction =
+            self.connection.unchecked_transaction().map_err(convert_database_error)?;
+        for (key, value) in batch.pieces {
+            let encoded_key = encode_piece_key(&key);
+            if let Some(row_id) = PIECES.find_row(&transaction, &encoded_key)? {
+                PIECES.delete_row(&transaction, &encoded_key, row_id, &mut summary.pieces)?;
+            }
+            if let Some(value) = value {
+                PIECES.insert_row(&transaction, &encoded_key, &value, &mut summary.pieces)?;
+            }
+        }
+        let mut record_rows = Vec::new();
+        for (key, value) in batch.records {
+            let encoded_key = encode_record_key(&key);
+            if let Some(row_id) = self.record_index.find_row(&key)? {
+                RECORDS.delete_row(&transaction, &encoded_key, row_id, &mut summary.records)?;
+            }
+            let ciphertext =
+                self.get_encryption_key(&key)?.seal_message(&encoded_key, &value, &mut rand::rng());
+            let row_id = RECORDS.insert_row(
+                &transaction,
+                &encoded_key,
+                &ciphertext,
+                &mut summary.records,
+            )?;
+            record_rows.push((key, row_id));
+        }
+        write_summary(&transaction, summary)?;
+        transaction.commit().map_err(convert_database_error)?;
+
+        self.record_index.insert_rows(record_rows);
+        self.summary = summary;
+        // The batch is already durable. Without this copy, only rollback detection is weaker.
+        let _ = self.summary_file.write_all_at(&summary.to_bytes(), 0);
+        Ok(())
+    }
+}
+
+impl RecordStore for DiskStore {
+    fn get_record(&mut self, key: &RecordKey) -> Result<Option<Vec<u8>>, StoreError> {
+        if let Some(value) = self.batch.records.get(key) {
+            return Ok(Some(value.to_vec()));
+        }
+        let Some(row_id) = self.record_index.find_row(key)? else { return Ok(None) };
+        let encoded_key = encode_record_key(key);
+        let ciphertext = RECORDS.read_value(&self.connection, &encoded_key, row_id)?;
+        let plaintext = self.get_encryption_key(key)?.open_message(&encoded_key, &ciphertext);
+        plaintext.map(Some).map_err(|_| create_lost_key_error())
+    }
+
+    fn put_record(&mut self, key: &RecordKey, value: &[u8]) {
+        self.batch.records.insert(*key, Zeroizing::new(value.to_vec()));
+    }
+
+    fn list_records(&mut self) -> Result<Vec<RecordKey>, StoreError> {
+        let mut keys: Vec<_> =
+            self.record_index.list_keys()?.chain(self.batch.records.keys()).copied().collect();
+        keys.sort_unstable();
+        keys.dedup();
+        Ok(keys)
+    }
+
+    fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {
+        if let Some(value) = self.batch.pieces.get(key) {
+            return Ok(value.clone());
+        }
+        let encoded_key = encode_piece_key(key);
+        match PIECES.find_row(&self.connection, &encoded_key)? {
+            Some(row_id) => PIECES.read_value(&self.connection, &encoded_key, row_id).map(Some),
+            None => self.verify_piece_absence(&encoded_key).map(|()| None),
+        }
+    }
+
+    fn put_piece(&mut self, key: &PieceKey, value: &[u8]) {
+        self.batch.pieces.insert(*key, Some(value.to_vec()));
+    }
+
+    fn delete_piece(&mut self, key: &PieceKey) {
+        self.batch.pieces.insert(*key, None);
+    }
+
+    fn sync(&mut self) -> Result<(), StoreError> {
+        let batch = mem::take(&mut self.batch);
+        if batch.records.is_empty() && batch.pieces.is_empty() {
+            return Ok(());
+        }
+        self.directory.verify_entries()?;
+        let configurations = batch.records.keys().map(|key| key.configuration).collect();
+        self.key_file.create_missing_keys(configurations).map_err(|error| {
+            convert_io_error("write", &self.directory.path().join(KEY_FILE_NAME), error)
+        })?;
+        self.commit_batch(batch)
+    }
+}
+
+fn encode_piece_key(key: &PieceKey) -> Vec<u8> {
+    encode(&(key.record_id, key.version, key.stripe_index))
+}
+
+fn create_lost_key_error() -> StoreError {
+    StoreError::Damaged(format!("{KEY_FILE_NAME} has lost the key that encrypts a record"))
+}
+
+#[cfg(test)]
+mod tests {
+    use tiwa_crypto::keys::RecordId;
+    use tiwa_protocol::placement::{ConfigurationId, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn full_database_discards_the_batch_and_stays_usable() {
+        let [first_key, second_key] = [1, 2].map(|number| RecordKey {
+            configuration: ConfigurationId { shard: ShardId(0), number },
+            record_id: RecordId::from_bytes([7; 32]),
+        });
+        let directory = tempfile::tempdir().unwrap();
+        let mut store = DiskStore::open(directory.path()).unwrap();
+        store.put_record(&first_key, b"synced");
+        store.sync().unwrap();
+
+        store.connection.pragma_update(None, "max_page_count", 10).unwrap();
+        store.put_record(&first_key, b"discarded");
+        store.put_record(&second_key, &[0; 100_000]);
+        assert!(
+            matches!(store.sync(), Err(StoreError::Unavailable(text)) if text.contains("full"))
+        );
+        assert_eq!(store.get_record(&first_key), Ok(Some(b"synced".to_vec())));
+        assert_eq!(store.get_record(&second_key), Ok(None));
+
+        store.put_record(&second_key, b"small");
+        store.sync().unwrap();
+        drop(store);
+        let mut store = DiskStore::open(directory.path()).unwrap();
+        assert_eq!(store.list_records(), Ok(vec![first_key, second_key]));
+        assert_eq!(store.get_record(&first_key), Ok(Some(b"synced".to_vec())));
+        assert_eq!(store.get_record(&second_key), Ok(Some(b"small".to_vec())));
+    }
+}

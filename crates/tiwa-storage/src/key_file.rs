@@ -1,0 +1,94 @@
+//! The encryption key of each configuration, in fixed slots outside the database.
+//!
+//! SQLite copies rows between pages and into its log. A slot never moves, so overwriting it
+//! makes every copy of the configuration's shares undecryptable.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::File,
+    io::{self, Read},
+    os::unix::fs::FileExt,
+};
+
+use tiwa_crypto::{aead::AeadKey, secret::Secret};
+use tiwa_protocol::placement::{ConfigurationId, ShardId};
+use zeroize::Zeroizing;
+
+const SLOT_BYTES: usize = 64;
+const CHECKSUM_BYTES: usize = 20;
+/// Consecutive slots that hold each key, so that one flipped byte does not lose a whole shard.
+const COPY_COUNT: usize = 2;
+
+pub struct KeyFile {
+    file: File,
+    secrets: BTreeMap<ConfigurationId, Box<Secret>>,
+    append_offset: u64,
+}
+
+impl KeyFile {
+    /// Reads the intact slots of `file`.
+    pub fn load(mut file: File) -> io::Result<Self> {
+        // The previous process may have been killed between writing a slot and syncing it.
+        file.sync_data()?;
+        let mut content = Zeroizing::new(Vec::new());
+        file.read_to_end(&mut content)?;
+        let mut secrets = BTreeMap::new();
+        for (configuration, secret) in content.chunks(SLOT_BYTES).filter_map(decode_slot) {
+            // The first slot wins: a later, different key is left over from a failed append.
+            secrets.entry(configuration).or_insert_with(|| Box::new(secret));
+        }
+        Ok(Self { file, secrets, append_offset: content.len().next_multiple_of(SLOT_BYTES) as u64 })
+    }
+
+    pub fn get_key(&self, configuration: ConfigurationId) -> Option<AeadKey> {
+        self.secrets.get(&configuration).map(|secret| AeadKey::new(secret))
+    }
+
+    /// Generates and syncs a key for each of `configurations` that has none.
+    pub fn create_missing_keys(
+        &mut self,
+        configurations: BTreeSet<ConfigurationId>,
+    ) -> io::Result<()> {
+        // Boxed, so that moves inside the collections leave no copy of a secret in freed memory.
+        let new_secrets: Vec<_> = configurations
+            .into_iter()
+            .filter(|configuration| !self.secrets.contains_key(configuration))
+            .map(|configuration| (configuration, Box::new(Secret::generate(&mut rand::rng()))))
+            .collect();
+        if new_secrets.is_empty() {
+            return Ok(());
+        }
+        let mut offset = self.append_offset;
+        for (configuration, secret) in &new_secrets {
+            let slots = Zeroizing::new(encode_slot(*configuration, secret).repeat(COPY_COUNT));
+            self.file.write_all_at(&slots, offset)?;
+            offset += slots.len() as u64;
+        }
+        self.file.sync_data()?;
+        self.append_offset = offset;
+        self.secrets.extend(new_secrets);
+        Ok(())
+    }
+}
+
+fn encode_slot(configuration: ConfigurationId, secret: &Secret) -> Zeroizing<Vec<u8>> {
+    let checksum = secret.derive_secret("tiwa/1/store-key-slot", &configuration);
+    let fields: [&[u8]; 4] = [
+        &configuration.shard.0.to_le_bytes(),
+        &configuration.number.to_le_bytes(),
+        secret.expose_bytes(),
+        &checksum.expose_bytes()[..CHECKSUM_BYTES],
+    ];
+    Zeroizing::new(fields.concat())
+}
+
+fn decode_slot(slot: &[u8]) -> Option<(ConfigurationId, Secret)> {
+    let (shard, remainder) = slot.split_first_chunk()?;
+    let (number, remainder) = remainder.split_first_chunk()?;
+    let secret = Secret::from_bytes(*remainder.first_chunk()?);
+    let configuration = ConfigurationId {
+        shard: ShardId(u32::from_le_bytes(*shard)),
+        number: u64::from_le_bytes(*number),
+    };
+    (*encode_slot(configuration, &secret) == slot).then_some((configuration, secret))
+}

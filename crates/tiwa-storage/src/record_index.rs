@@ -1,0 +1,70 @@
+//! The row ID of every record, in memory, where later disk damage cannot make a record absent.
+
+use std::collections::BTreeMap;
+
+use rusqlite::Connection;
+use tiwa_crypto::encoding::{decode, encode};
+use tiwa_protocol::register::{RecordKey, StoreError};
+
+use crate::{
+    summary::TableDigest,
+    table::{RECORDS, RowId, ScanSource},
+};
+
+pub struct RecordIndex {
+    row_ids: BTreeMap<RecordKey, RowId>,
+    /// An error if `row_ids` may lack a stored record.
+    completeness: Result<(), StoreError>,
+}
+
+impl RecordIndex {
+    /// Loads whichever copy of the keys matches `expected_digest`, or else what is left of both.
+    pub fn load(connection: &Connection, expected_digest: TableDigest) -> Self {
+        let from_index = Self::scan_source(connection, ScanSource::KeyIndex, expected_digest);
+        if from_index.completeness.is_ok() {
+            return from_index;
+        }
+        let mut from_rows = Self::scan_source(connection, ScanSource::Rows, expected_digest);
+        if from_rows.completeness.is_err() {
+            from_rows.row_ids.extend(from_index.row_ids);
+        }
+        from_rows
+    }
+
+    fn scan_source(
+        connection: &Connection,
+        source: ScanSource,
+        expected_digest: TableDigest,
+    ) -> Self {
+        let mut row_ids = BTreeMap::new();
+        let completeness =
+            RECORDS.scan_entries(connection, source, expected_digest, |key, row_id| {
+                // A key that does not decode also fails the digest.
+                if let Ok((configuration, record_id)) = decode(key) {
+                    row_ids.insert(RecordKey { configuration, record_id }, row_id);
+                }
+            });
+        Self { row_ids, completeness }
+    }
+
+    /// Returns `None` only if `key` is verified to be absent.
+    pub fn find_row(&self, key: &RecordKey) -> Result<Option<RowId>, StoreError> {
+        match self.row_ids.get(key) {
+            Some(&row_id) => Ok(Some(row_id)),
+            None => self.completeness.clone().map(|()| None),
+        }
+    }
+
+    pub fn list_keys(&self) -> Result<impl Iterator<Item = &RecordKey>, StoreError> {
+        self.completeness.clone().map(|()| self.row_ids.keys())
+    }
+
+    pub fn insert_rows(&mut self, rows: Vec<(RecordKey, RowId)>) {
+        self.row_ids.extend(rows);
+    }
+}
+
+/// The configuration comes first, so its rows are one range of the key index.
+pub fn encode_record_key(key: &RecordKey) -> Vec<u8> {
+    encode(&(key.configuration, key.record_id))
+}
