@@ -1,21 +1,21 @@
 //! The mapping from records to shards, and from shards to committees.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
-    hash::{Digest, hash_pair, hash_value},
+    hash::{Digest, hash_value},
     keys::RecordId,
     signature::VerifyingKey,
     vss::{MemberIndex, SHARE_COUNT},
 };
 
-use crate::directory::{Directory, PeerId, PeerInfo, Role};
+use crate::directory::{Directory, GroupId, PeerId, PeerInfo, PeerStatus, Role};
 
 /// Number of distinct members whose replies make a quorum.
 pub const QUORUM: usize = 7;
 /// Most seats that one partner group has in a committee.
 pub const MAX_SEATS_PER_GROUP: usize = 2;
+/// Most peers that an activation may exclude from the target committee.
+pub const MAX_SKIPPED_PEERS: usize = 2;
 
 /// A set of records that share a committee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -35,6 +35,8 @@ pub struct ConfigurationId {
 pub struct Seat {
     /// The peer that holds the seat.
     pub peer_id: PeerId,
+    /// The incarnation of the peer that was seated. A later one does not serve the seat.
+    pub incarnation: u32,
     /// Verifies the member's receipts.
     pub identity_key: VerifyingKey,
 }
@@ -66,30 +68,122 @@ pub fn get_shard(directory: &Directory, record_id: &RecordId) -> ShardId {
     ShardId((hash % u64::from(directory.shard_count())) as u32)
 }
 
-/// Computes the committee of `shard`: the top 9 storage peers by rendezvous hash, with at most 2
-/// from one group.
-pub fn compute_configuration(directory: &Directory, shard: ShardId) -> Configuration {
-    let mut seat_counts = BTreeMap::<_, usize>::new();
-    let ranking = rank_peers(directory, Role::Storage, &hash_value("tiwa/1/committee", &shard));
-    let mut eligible = ranking.into_iter().filter(|(_, peer)| {
-        let seat_count = seat_counts.entry(peer.group).or_default();
-        *seat_count += 1;
-        *seat_count <= MAX_SEATS_PER_GROUP
+/// Computes the configuration that the next handoff of `shard` must activate: the top 9 storage
+/// peers by rendezvous hash, at most 2 from one group, without the peers in `skipped`. A handoff
+/// is due when its seats differ from those of [`Directory::get_configuration`].
+///
+/// Members that stay keep their index. A silent member stays while the other 8 are active. If too
+/// few peers are eligible, current members keep the remaining seats, whatever their status.
+///
+/// # Panics
+///
+/// If `shard` is not below [`Directory::shard_count`].
+pub fn compute_target_configuration(
+    directory: &Directory,
+    shard: ShardId,
+    skipped: &[PeerId],
+) -> Configuration {
+    let active = directory.get_configuration(shard);
+    let members = active.seats.map(|seat| (seat.peer_id, directory.get_listed_peer(seat.peer_id)));
+    let active_count = members.iter().filter(|(_, peer)| peer.status == PeerStatus::Active).count();
+    let deferred_member = members
+        .iter()
+        .find(|(_, peer)| peer.status == PeerStatus::Silent && peer.drain.is_none())
+        .filter(|_| active_count == SHARE_COUNT - 1)
+        .map(|&(peer_id, peer)| Candidate::new(peer_id, peer));
+    let candidates = directory.get_candidates().iter().copied().chain(deferred_member);
+    let mut committee =
+        select_committee(shard, candidates.filter(|peer| !skipped.contains(&peer.peer_id)));
+
+    // The current members satisfy the group limit, so they can always complete the committee.
+    let mut fallback_members = members;
+    fallback_members.sort_by_key(|(peer_id, peer)| (peer.status, skipped.contains(peer_id)));
+    for (peer_id, peer) in fallback_members {
+        if committee.len() < SHARE_COUNT
+            && committee.iter().all(|member| member.peer_id != peer_id)
+            && committee.iter().filter(|member| member.group == peer.group).count()
+                < MAX_SEATS_PER_GROUP
+        {
+            committee.push(Candidate::new(peer_id, peer));
+        }
+    }
+
+    let peer_ids: Vec<_> = committee.iter().map(|member| member.peer_id).collect();
+    let mut newcomers = peer_ids.iter().filter(|&&id| active.find_member_index(id).is_none());
+    let seats = members.map(|(mut peer_id, _)| {
+        if !peer_ids.contains(&peer_id) {
+            peer_id = *newcomers.next().expect("each vacated seat has one newcomer");
+        }
+        let peer = directory.get_listed_peer(peer_id);
+        Seat { peer_id, incarnation: peer.incarnation.max(1), identity_key: peer.identity_key }
     });
-    let seats = std::array::from_fn(|_| {
-        let (peer_id, peer) = eligible.next().expect("a verified directory can seat a committee");
-        Seat { peer_id, identity_key: peer.identity_key }
-    });
-    Configuration { id: ConfigurationId { shard, number: 0 }, seats }
+    Configuration { id: ConfigurationId { shard, number: active.id.number + 1 }, seats }
 }
 
-/// Orders the peers that have `role` by the rendezvous hash of `key` and their placement seed.
+/// Orders the unremoved peers that have `role` by the rendezvous hash of `key` and their
+/// placement seed.
 pub fn rank_peers<'a>(
     directory: &'a Directory,
     role: Role,
     key: &Digest,
 ) -> Vec<(PeerId, &'a PeerInfo)> {
     let mut peers: Vec<_> = directory.iter_peers_with_role(role).collect();
-    peers.sort_by_cached_key(|(_, peer)| hash_pair(key, &peer.placement_seed).to_u64());
+    peers.sort_by_key(|(_, peer)| compute_score(key.to_u64(), peer.placement_seed.to_u64()));
     peers
+}
+
+/// The fields of a peer that placement reads.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Candidate {
+    pub peer_id: PeerId,
+    pub group: GroupId,
+    seed: u64,
+}
+
+impl Candidate {
+    pub fn new(peer_id: PeerId, peer: &PeerInfo) -> Self {
+        Self { peer_id, group: peer.group, seed: peer.placement_seed.to_u64() }
+    }
+}
+
+/// Selects up to 9 of `candidates` in rank order, in one pass.
+pub(crate) fn select_committee(
+    shard: ShardId,
+    candidates: impl Iterator<Item = Candidate>,
+) -> Vec<Candidate> {
+    let key = hash_value("tiwa/1/committee", &shard).to_u64();
+    let mut committee = Vec::<Candidate>::with_capacity(SHARE_COUNT + 1);
+    let mut max_score = u64::MAX;
+    for candidate in candidates {
+        let score = compute_score(key, candidate.seed);
+        if score > max_score {
+            continue;
+        }
+        let rank = committee.partition_point(|member| compute_score(key, member.seed) <= score);
+        committee.insert(rank, candidate);
+        let mut group_seat_count = 0;
+        committee.retain(|member| {
+            group_seat_count += usize::from(member.group == candidate.group);
+            member.group != candidate.group || group_seat_count <= MAX_SEATS_PER_GROUP
+        });
+        committee.truncate(SHARE_COUNT);
+        if let Some(last) = committee.get(SHARE_COUNT - 1) {
+            max_score = compute_score(key, last.seed);
+        }
+    }
+    committee
+}
+
+/// Whether `candidates` can fill all 9 seats within the group limit.
+pub(crate) fn can_seat_committee(candidates: impl Iterator<Item = Candidate>) -> bool {
+    select_committee(ShardId(0), candidates).len() == SHARE_COUNT
+}
+
+/// The SplitMix64 finalizer. Both inputs are hashes that no peer chooses, so the score only has
+/// to be uniform.
+fn compute_score(key: u64, seed: u64) -> u64 {
+    let mut score = key ^ seed;
+    score = (score ^ (score >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    score = (score ^ (score >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    score ^ (score >> 31)
 }

@@ -3,26 +3,25 @@
 use std::net::SocketAddr;
 
 use rand::{CryptoRng, RngExt};
-use tiwa_crypto::{hash::Digest, onion::OnionSecretKey, secret::Secret, signature::SigningKey};
+use tiwa_crypto::{hash::Digest, secret::Secret, signature::SigningKey};
 
-use super::{Genesis, Group, GroupId, LinkRate, PeerInfo, Role, SignedGenesis};
+use super::{
+    Genesis, GenesisPeer, Group, GroupId, LinkRate, Role, SignedGenesis,
+    maintenance::compute_guard_target,
+};
 
 /// Number of groups in a local network.
 pub const LOCAL_GROUP_COUNT: usize = 8;
 /// Smallest local network: 3 guards and one committee.
 pub const MIN_LOCAL_PEER_COUNT: usize = 12;
 
-const MIN_GUARD_COUNT: usize = 3;
-const PEERS_PER_GUARD: usize = 8;
 const SHARDS_PER_PEER: u32 = 16;
 
-/// A peer's private keys.
+/// A peer's long-lived private keys. Its onion key is not one: each start draws a fresh one.
 #[derive(Clone, Debug)]
 pub struct PeerKeys {
     /// Authenticates links and signs receipts.
     pub identity_key: SigningKey,
-    /// Opens the peer's layer of a circuit.
-    pub onion_key: OnionSecretKey,
 }
 
 impl PeerKeys {
@@ -30,31 +29,40 @@ impl PeerKeys {
     pub fn from_seed(seed: &Secret) -> Self {
         Self {
             identity_key: SigningKey::from_secret(&seed.derive_secret("tiwa/1/identity-key", &())),
-            onion_key: OnionSecretKey::from_secret(&seed.derive_secret("tiwa/1/onion-key", &())),
         }
     }
 }
 
-/// Generates a network with one peer at each of `addresses`, guards first. Returns the genesis
-/// epoch and each peer's seed. It verifies only with at least [`MIN_LOCAL_PEER_COUNT`] addresses.
+/// A generated network and all its secrets.
+#[derive(Clone, Debug)]
+pub struct LocalNetwork {
+    /// The content of `network.toml`.
+    pub genesis: SignedGenesis,
+    /// For [`PeerKeys::from_seed`], indexed by peer ID.
+    pub peer_seeds: Vec<Secret>,
+    /// For [`SigningKey::from_secret`], indexed by group ID.
+    pub group_seeds: Vec<Secret>,
+}
+
+/// Generates a network with one peer at each of `addresses`, guards first. Each group's quota is
+/// the number of addresses. It verifies only with at least [`MIN_LOCAL_PEER_COUNT`] addresses.
 pub fn generate_local_network(
     addresses: &[SocketAddr],
     link_rate: LinkRate,
     rng: &mut impl CryptoRng,
-) -> (SignedGenesis, Vec<Secret>) {
-    let group_keys: Vec<_> =
-        (0..LOCAL_GROUP_COUNT).map(|_| SigningKey::from_secret(&Secret::generate(rng))).collect();
-    let seeds: Vec<_> = addresses.iter().map(|_| Secret::generate(rng)).collect();
-    let guard_count = (addresses.len() / PEERS_PER_GUARD).max(MIN_GUARD_COUNT);
-    let groups = group_keys
-        .iter()
-        .enumerate()
-        .map(|(index, key)| Group { name: format!("group-{index}"), key: key.verifying_key() });
-    let peers = addresses.iter().zip(&seeds).enumerate().map(|(index, (&address, seed))| {
-        let keys = PeerKeys::from_seed(seed);
-        PeerInfo {
-            identity_key: keys.identity_key.verifying_key(),
-            onion_key: keys.onion_key.public_key(),
+) -> LocalNetwork {
+    let group_seeds: Vec<_> = (0..LOCAL_GROUP_COUNT).map(|_| Secret::generate(rng)).collect();
+    let group_keys: Vec<_> = group_seeds.iter().map(SigningKey::from_secret).collect();
+    let peer_seeds: Vec<_> = addresses.iter().map(|_| Secret::generate(rng)).collect();
+    let guard_count = compute_guard_target(addresses.len());
+    let groups = group_keys.iter().enumerate().map(|(index, key)| Group {
+        name: format!("group-{index}"),
+        key: key.verifying_key(),
+        quota: addresses.len() as u32,
+    });
+    let peers = addresses.iter().zip(&peer_seeds).enumerate().map(|(index, (&address, seed))| {
+        GenesisPeer {
+            identity_key: PeerKeys::from_seed(seed).identity_key.verifying_key(),
             group: GroupId((index % LOCAL_GROUP_COUNT) as u16),
             role: if index < guard_count { Role::Guard } else { Role::Storage },
             address,
@@ -67,5 +75,5 @@ pub fn generate_local_network(
         groups: groups.collect(),
         peers: peers.collect(),
     };
-    (genesis.sign(&group_keys), seeds)
+    LocalNetwork { genesis: genesis.sign(&group_keys), peer_seeds, group_seeds }
 }

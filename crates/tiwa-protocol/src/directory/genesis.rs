@@ -1,32 +1,50 @@
 //! The signed first epoch, and `network.toml`, which holds it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeSet, net::SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
-    hash::hash_value,
+    hash::{Digest, hash_value},
     signature::{Signature, SigningKey, VerifyingKey},
-    vss::SHARE_COUNT,
 };
 
-use super::{Directory, LinkRate, PeerId, PeerInfo, Role};
-use crate::placement::MAX_SEATS_PER_GROUP;
+use super::{
+    Directory, Group, GroupId, LinkRate, PeerId, PeerInfo, Role,
+    parameters::{MIN_GROUP_COUNT, find_invalid_parameter},
+};
+use crate::placement::{Candidate, can_seat_committee};
 
 /// Largest accepted `network.toml`.
 pub const MAX_NETWORK_FILE_BYTES: usize = 32 << 20;
 
 const FORMAT_VERSION: u32 = 1;
-const MIN_GROUP_COUNT: usize = 6;
+const MAX_SHARD_COUNT: u32 = 1 << 20;
 const GENESIS_DOMAIN: &str = "tiwa/1/genesis";
 
-/// A partner group.
+/// A founding peer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Group {
-    /// A name for people to read.
-    pub name: String,
-    /// Signs the genesis epoch.
-    pub key: VerifyingKey,
+pub struct GenesisPeer {
+    /// Authenticates the peer's links and receipts.
+    pub identity_key: VerifyingKey,
+    /// The partner group that admitted the peer.
+    pub group: GroupId,
+    /// Guard or storage.
+    pub role: Role,
+    /// Where other peers and clients connect.
+    pub address: SocketAddr,
+    /// Decides the peer's committees and links.
+    pub placement_seed: Digest,
+}
+
+/// A stable peer to ask for the directory when the listed peers are gone. It is not trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BootstrapPeer {
+    /// Authenticates the link.
+    pub identity_key: VerifyingKey,
+    /// Where to connect.
+    pub address: SocketAddr,
 }
 
 /// The first epoch of a network.
@@ -40,7 +58,7 @@ pub struct Genesis {
     /// Indexed by group ID.
     pub groups: Vec<Group>,
     /// Indexed by peer ID.
-    pub peers: Vec<PeerInfo>,
+    pub peers: Vec<GenesisPeer>,
 }
 
 /// The unverified content of `network.toml`.
@@ -50,6 +68,9 @@ pub struct SignedGenesis {
     format_version: u32,
     /// One signature from each group, indexed by group ID.
     pub signatures: Vec<Signature>,
+    /// Not signed, so operators can update the list.
+    #[serde(default)]
+    pub bootstrap_peers: Vec<BootstrapPeer>,
     /// The signed value.
     pub genesis: Genesis,
 }
@@ -80,35 +101,47 @@ impl Genesis {
         let network_id = hash_value(GENESIS_DOMAIN, &self);
         let signatures =
             group_keys.iter().map(|key| key.sign_value(GENESIS_DOMAIN, &network_id)).collect();
-        SignedGenesis { format_version: FORMAT_VERSION, signatures, genesis: self }
+        SignedGenesis {
+            format_version: FORMAT_VERSION,
+            signatures,
+            bootstrap_peers: Vec::new(),
+            genesis: self,
+        }
+    }
+
+    pub(super) fn iter_peers(&self) -> impl Iterator<Item = (PeerId, PeerInfo)> {
+        (0..).map(PeerId).zip(self.peers.iter().map(PeerInfo::from))
     }
 
     fn find_unmet_requirement(&self) -> Option<&'static str> {
-        let mut storage_counts = BTreeMap::<_, usize>::new();
-        for peer in self.peers.iter().filter(|peer| peer.role == Role::Storage) {
-            *storage_counts.entry(peer.group).or_default() += 1;
-        }
-        let seat_count: usize =
-            storage_counts.values().map(|&count| count.min(MAX_SEATS_PER_GROUP)).sum();
+        let candidates: Vec<_> = self
+            .iter_peers()
+            .filter(|(_, peer)| peer.role == Role::Storage)
+            .map(|(peer_id, peer)| Candidate::new(peer_id, &peer))
+            .collect();
+        let storage_groups: BTreeSet<_> = candidates.iter().map(|peer| peer.group).collect();
         let identity_keys: BTreeSet<_> = self.peers.iter().map(|peer| peer.identity_key).collect();
-        let LinkRate { tick_ms, cells_per_frame } = self.link_rate;
         let requirements = [
-            (self.shard_count > 0, "shard_count must be positive"),
-            ((5..=500).contains(&tick_ms), "tick_ms must be from 5 to 500"),
             (
-                (1..=LinkRate::MAX_CELLS_PER_FRAME).contains(&cells_per_frame),
-                "cells_per_frame must be from 1 to 48",
+                (1..=MAX_SHARD_COUNT).contains(&self.shard_count),
+                "shard_count must be from 1 to 1048576",
             ),
             (
                 self.peers.iter().all(|peer| usize::from(peer.group.0) < self.groups.len()),
                 "every peer must belong to a listed group",
             ),
             (identity_keys.len() == self.peers.len(), "identity keys must be distinct"),
-            (storage_counts.len() >= MIN_GROUP_COUNT, "at least 6 groups must have storage peers"),
-            (seat_count >= SHARE_COUNT, "a committee needs 9 storage peers, at most 2 a group"),
+            (storage_groups.len() >= MIN_GROUP_COUNT, "at least 6 groups must have storage peers"),
+            (
+                can_seat_committee(candidates.into_iter()),
+                "a committee needs 9 storage peers, at most 2 a group",
+            ),
             (self.peers.iter().any(|peer| peer.role == Role::Guard), "a guard is required"),
         ];
-        requirements.into_iter().find_map(|(is_met, text)| (!is_met).then_some(text))
+        requirements
+            .into_iter()
+            .find_map(|(is_met, text)| (!is_met).then_some(text))
+            .or_else(|| find_invalid_parameter(&self.groups, self.link_rate))
     }
 }
 
@@ -157,11 +190,6 @@ impl SignedGenesis {
         if let Some(requirement) = genesis.find_unmet_requirement() {
             return Err(GenesisError::InvalidNetwork(requirement));
         }
-        Ok(Directory {
-            network_id,
-            shard_count: genesis.shard_count,
-            link_rate: genesis.link_rate,
-            peers: (0..).map(PeerId).zip(genesis.peers.iter().cloned()).collect(),
-        })
+        Ok(Directory::from_genesis(network_id, genesis))
     }
 }

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     directory::{Directory, PeerId},
-    placement::{ConfigurationId, ShardId, compute_configuration, get_shard},
+    placement::{ConfigurationId, ShardId, get_shard},
     rate_limit::{RateLimit, TokenBucket},
     time::MonotonicTime,
 };
@@ -283,7 +283,7 @@ impl Member {
 
     fn find_seat(&mut self, record_id: &RecordId) -> Option<(ConfigurationId, MemberIndex)> {
         *self.seats.entry(get_shard(&self.directory, record_id)).or_insert_with_key(|&shard| {
-            let configuration = compute_configuration(&self.directory, shard);
+            let configuration = self.directory.get_configuration(shard);
             Some((configuration.id, configuration.find_member_index(self.peer_id)?))
         })
     }

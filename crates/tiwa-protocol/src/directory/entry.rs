@@ -1,0 +1,278 @@
+//! The signed requests that change the directory.
+
+use std::{collections::BTreeMap, net::SocketAddr};
+
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::{
+    hash::Digest,
+    onion::OnionPublicKey,
+    signature::{InvalidSignature, Signature, SigningKey, VerifyingKey},
+    vss::{MemberIndex, SHARE_COUNT},
+};
+
+use super::{Directory, Group, GroupId, LinkRate, PROTOCOL_VERSION, PeerId};
+use crate::placement::{Configuration, ConfigurationId};
+
+pub(super) const ACTIVATION_DOMAIN: &str = "tiwa/1/activation";
+pub(super) const ATTESTATION_DOMAIN: &str = "tiwa/1/attestation";
+pub(super) const CREDENTIAL_DOMAIN: &str = "tiwa/1/credential";
+pub(super) const DECISION_DOMAIN: &str = "tiwa/1/group-decision";
+pub(super) const STATEMENT_DOMAIN: &str = "tiwa/1/peer-statement";
+const SEAL_SUMMARY_DOMAIN: &str = "tiwa/1/seal-summary";
+
+/// A request to change the directory. Its inclusion makes it invalid, so none can be replayed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    /// Signed by the peer that it describes.
+    Statement(Statement),
+    /// Signed by 7 members of a new configuration.
+    Activation(Activation),
+    /// Signed by a quorum of authorities.
+    Verdict(Verdict),
+    /// Signed by over two thirds of the groups.
+    GroupDecision(GroupDecision),
+}
+
+/// A partner group's permission for one identity key to join.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credential {
+    /// The admitting group.
+    pub group: GroupId,
+    /// Over the network ID, `group` and the identity key.
+    pub signature: Signature,
+}
+
+impl Credential {
+    /// Admits `identity_key` to `group`.
+    pub fn sign(
+        network_id: Digest,
+        group: GroupId,
+        identity_key: &VerifyingKey,
+        group_key: &SigningKey,
+    ) -> Self {
+        let signature = group_key.sign_value(CREDENTIAL_DOMAIN, &(network_id, group, identity_key));
+        Self { group, signature }
+    }
+}
+
+/// What a peer states about itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StatementKind {
+    /// Starts a new incarnation: a join, a restart or a return from removal.
+    Announce {
+        /// A fresh key that exists only in memory.
+        onion_key: OnionPublicKey,
+        /// Where the peer listens.
+        address: SocketAddr,
+        /// Required if the directory has no record of the peer.
+        credential: Option<Credential>,
+    },
+    /// Replaces the onion key within an incarnation.
+    RotateOnionKey(OnionPublicKey),
+    /// Ends the peer's silence within an incarnation.
+    Resume,
+    /// Asks to hand off every seat and then be removed.
+    Leave,
+}
+
+/// A peer's signed statement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    /// The signer.
+    pub identity_key: VerifyingKey,
+    /// The signer's latest epoch. It must already contain the signer's previous statement.
+    pub epoch: u64,
+    /// The signer's protocol version.
+    pub protocol_version: u32,
+    /// The requested change.
+    pub kind: StatementKind,
+    /// Over the network ID, `epoch`, `protocol_version` and `kind`.
+    pub signature: Signature,
+}
+
+impl Statement {
+    /// Signs `kind` at the epoch of `directory`.
+    pub fn sign(directory: &Directory, kind: StatementKind, identity_key: &SigningKey) -> Self {
+        let epoch = directory.epoch();
+        let value = (directory.network_id(), epoch, PROTOCOL_VERSION, kind);
+        Self {
+            identity_key: identity_key.verifying_key(),
+            epoch,
+            protocol_version: PROTOCOL_VERSION,
+            kind,
+            signature: identity_key.sign_value(STATEMENT_DOMAIN, &value),
+        }
+    }
+}
+
+/// What the members of a new configuration sign.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActivationProposal {
+    /// The shard, and the number after that of its active configuration.
+    pub configuration: ConfigurationId,
+    /// The peer and incarnation at each member index.
+    pub seats: [(PeerId, u32); SHARE_COUNT],
+    /// At most 2 peers that placement excludes because they never signed.
+    pub skipped: Vec<PeerId>,
+    /// The hash of the handoff's manifest.
+    pub manifest_hash: Digest,
+    /// An epoch at most [`super::MAX_ENTRY_AGE_EPOCHS`] before the activation.
+    pub epoch: u64,
+}
+
+impl ActivationProposal {
+    /// Describes the activation of `target`, which was computed without the peers in `skipped`.
+    pub fn new(
+        target: &Configuration,
+        skipped: Vec<PeerId>,
+        manifest_hash: Digest,
+        epoch: u64,
+    ) -> Self {
+        let seats = target.seats.map(|seat| (seat.peer_id, seat.incarnation));
+        Self { configuration: target.id, seats, skipped, manifest_hash, epoch }
+    }
+
+    /// Signs as a new member.
+    pub fn sign(&self, network_id: Digest, identity_key: &SigningKey) -> Signature {
+        identity_key.sign_value(ACTIVATION_DOMAIN, &(network_id, self))
+    }
+
+    /// Checks one new member's `signature`.
+    pub fn verify(
+        &self,
+        network_id: Digest,
+        identity_key: &VerifyingKey,
+        signature: &Signature,
+    ) -> Result<(), InvalidSignature> {
+        identity_key.verify_value(ACTIVATION_DOMAIN, &(network_id, self), signature)
+    }
+}
+
+/// Starts a shard's next configuration. The seats must be the target committee at inclusion.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Activation {
+    /// The signed value.
+    pub proposal: ActivationProposal,
+    /// At least 7, all valid.
+    pub signatures: BTreeMap<MemberIndex, Signature>,
+}
+
+/// A condition that peers report and authorities confirm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Finding {
+    /// The peer sends nothing.
+    Silent(PeerId),
+    /// The peer cannot hold the link rate.
+    Slow(PeerId),
+    /// The peer supplies no seal for this active configuration.
+    SealWithheld(PeerId, ConfigurationId),
+    /// Links need a higher rate.
+    HighUtilization,
+    /// Links would carry their load at half the rate.
+    LowUtilization,
+}
+
+/// One authority's confirmation of a finding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attestation {
+    /// The log time of the signer's latest epoch.
+    pub log_time_ms: u64,
+    /// Over the network ID, the finding and `log_time_ms`.
+    pub signature: Signature,
+}
+
+impl Attestation {
+    /// Confirms `finding` at the epoch of `directory`.
+    pub fn sign(directory: &Directory, finding: Finding, identity_key: &SigningKey) -> Self {
+        let log_time_ms = directory.header.log_time_ms;
+        let value = (directory.network_id(), finding, log_time_ms);
+        Self { log_time_ms, signature: identity_key.sign_value(ATTESTATION_DOMAIN, &value) }
+    }
+}
+
+/// A finding that a quorum of authorities confirmed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// The confirmed condition.
+    pub finding: Finding,
+    /// By authority.
+    pub attestations: BTreeMap<PeerId, Attestation>,
+}
+
+/// A change that the partner groups decide.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ParameterChange {
+    /// Replaces a group, or adds one with the next ID. With a quota of 0, its peers depart.
+    SetGroup(GroupId, Group),
+    /// Sets the link rate, and the minimum to which low utilization returns it.
+    SetLinkRate(LinkRate),
+    /// Refuses statements from peers with a lower protocol version.
+    SetMinProtocolVersion(u32),
+}
+
+/// A parameter change and the groups' signatures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupDecision {
+    /// The number of earlier decisions.
+    pub sequence: u64,
+    /// The decided change.
+    pub change: ParameterChange,
+    /// Over the network ID, `sequence` and `change`.
+    pub signatures: BTreeMap<GroupId, Signature>,
+}
+
+impl GroupDecision {
+    /// Starts the next decision of `directory`, with no signature.
+    pub fn new(directory: &Directory, change: ParameterChange) -> Self {
+        let sequence = directory.get_parameters().decision_count;
+        Self { sequence, change, signatures: BTreeMap::new() }
+    }
+
+    /// Adds the signature of `group`.
+    pub fn add_signature(&mut self, network_id: Digest, group: GroupId, group_key: &SigningKey) {
+        let value = (network_id, self.sequence, &self.change);
+        self.signatures.insert(group, group_key.sign_value(DECISION_DOMAIN, &value));
+    }
+}
+
+/// A member's answer to a seal demand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealSummary {
+    /// The sealed configuration.
+    pub configuration: ConfigurationId,
+    /// The hash of the seal. `None` states that the member's store is damaged or empty.
+    pub seal_hash: Option<Digest>,
+}
+
+/// A seal summary and its member's signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedSealSummary {
+    /// The signer.
+    pub member: PeerId,
+    /// The signed value.
+    pub summary: SealSummary,
+    /// Over the network ID and `summary`.
+    pub signature: Signature,
+}
+
+impl SealSummary {
+    /// Signs as `member`.
+    pub fn sign(
+        self,
+        network_id: Digest,
+        member: PeerId,
+        identity_key: &SigningKey,
+    ) -> SignedSealSummary {
+        let signature = identity_key.sign_value(SEAL_SUMMARY_DOMAIN, &(network_id, self));
+        SignedSealSummary { member, summary: self, signature }
+    }
+}
+
+impl SignedSealSummary {
+    /// Checks the signature against the member's key in `directory`.
+    pub fn verify(&self, directory: &Directory) -> Result<(), InvalidSignature> {
+        let key = directory.get_peer(self.member).ok_or(InvalidSignature)?.identity_key;
+        let value = (directory.network_id(), self.summary);
+        key.verify_value(SEAL_SUMMARY_DOMAIN, &value, &self.signature)
+    }
+}

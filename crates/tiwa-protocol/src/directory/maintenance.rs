@@ -1,0 +1,188 @@
+//! Derives the next epoch: its entries, then the changes that follow from the state alone.
+
+use tiwa_crypto::hash::hash_value;
+
+use super::{
+    Directory, DrainReason, Entry, EntryError, PeerId, PeerInfo, PeerStatus, Role,
+    signature_cache::SignatureCache, validation::Change,
+};
+use crate::placement::can_seat_committee;
+
+/// A longer gap between epochs is an outage, during which no peer could resume.
+const MAX_LOG_TIME_STEP_MS: u64 = 4_000;
+/// Follows about 6 s of detection.
+const REMOVAL_TIMEOUT_MS: u64 = 8_000;
+const MASS_SILENCE_REMOVAL_TIMEOUT_MS: u64 = 110_000;
+const MAX_FORMER_PEERS: usize = 8_192;
+
+/// Returns the number of guards for `peer_count` peers.
+pub(super) fn compute_guard_target(peer_count: usize) -> usize {
+    (peer_count / 8).max(3)
+}
+
+impl Directory {
+    /// Checks whether the next epoch could include `entry`.
+    pub fn validate_entry(&self, entry: &Entry) -> Result<(), EntryError> {
+        self.begin_epoch(0).compute_change(entry, &mut SignatureCache::default()).map(drop)
+    }
+
+    /// Derives the next epoch from `entries` at the Unix time `time_ms`, without consensus, for
+    /// tests and simulators. The result has no certificate, so it cannot serve a sync request.
+    pub fn apply_entries(&self, entries: &[Entry], time_ms: u64) -> Result<Self, EntryError> {
+        self.derive_epoch(entries, time_ms, &mut SignatureCache::default())
+    }
+
+    pub(super) fn derive_epoch(
+        &self,
+        entries: &[Entry],
+        time_ms: u64,
+        cache: &mut SignatureCache,
+    ) -> Result<Self, EntryError> {
+        let mut next = self.begin_epoch(time_ms);
+        for entry in entries {
+            next.apply_entry(entry, cache)?;
+        }
+        next.advance_peers();
+        next.balance_guards();
+        next.update_authorities();
+        next.delist_removed_peers();
+        next.header.history_hash =
+            hash_value("tiwa/1/history", &(next.header.history_hash, entries));
+        next.complete_header();
+        Ok(next)
+    }
+
+    /// Returns the next epoch with no entry applied and an incomplete header.
+    pub(super) fn begin_epoch(&self, time_ms: u64) -> Self {
+        let mut next = self.clone();
+        let elapsed_ms = time_ms.saturating_sub(self.time_ms());
+        next.header.number += 1;
+        next.header.history_hash = self.compute_epoch_hash();
+        next.header.time_ms += elapsed_ms;
+        next.header.log_time_ms += elapsed_ms.clamp(1, MAX_LOG_TIME_STEP_MS);
+        next.certificate = None;
+        next.signers = self.get_authorities().clone();
+        next
+    }
+
+    pub(super) fn apply_entry(
+        &mut self,
+        entry: &Entry,
+        cache: &mut SignatureCache,
+    ) -> Result<(), EntryError> {
+        let epoch = self.epoch();
+        match self.compute_change(entry, cache)? {
+            Change::Peer(peer_id, peer) => self.set_peer(peer_id, peer),
+            Change::Shard(shard, row, record) => {
+                self.set_shard(shard, row);
+                self.activations.insert(shard.0, record, epoch);
+            }
+            Change::Parameters(parameters) => self.parameters.insert(0, parameters, epoch),
+        }
+        Ok(())
+    }
+
+    /// Applies timeouts, and completes the drains of peers that hold no seat.
+    fn advance_peers(&mut self) {
+        let silent_count =
+            self.iter_peers().filter(|(_, peer)| peer.status == PeerStatus::Silent).count();
+        let is_mass_silence =
+            silent_count > 3 && silent_count * 50 > self.iter_unremoved_peers().count();
+        let changed_peers: Vec<_> = self
+            .iter_unremoved_peers()
+            .filter_map(|(peer_id, peer)| {
+                let advanced = self.advance_peer(peer_id, peer.clone(), is_mass_silence);
+                (advanced != *peer).then_some((peer_id, advanced))
+            })
+            .collect();
+        for (peer_id, peer) in changed_peers {
+            self.set_peer(peer_id, peer);
+        }
+    }
+
+    fn advance_peer(&self, peer_id: PeerId, mut peer: PeerInfo, is_mass_silence: bool) -> PeerInfo {
+        let log_time_ms = self.header.log_time_ms;
+        peer.slow_until_ms.take_if(|until_ms| *until_ms <= log_time_ms);
+        if peer.status == PeerStatus::Silent {
+            // The flag outlives the mass silence, or the last 3 peers to resume would be removed.
+            peer.is_removal_deferred |= is_mass_silence;
+            let timeout_ms = if peer.is_removal_deferred {
+                MASS_SILENCE_REMOVAL_TIMEOUT_MS
+            } else {
+                REMOVAL_TIMEOUT_MS
+            };
+            if log_time_ms >= peer.status_changed_ms + timeout_ms {
+                peer.set_status(PeerStatus::Removed, log_time_ms);
+            }
+        }
+        if self.groups()[usize::from(peer.group.0)].quota == 0 {
+            peer.drain = Some(DrainReason::Departure);
+        }
+        match peer.drain.take_if(|_| self.get_seat_count(peer_id) == 0) {
+            Some(DrainReason::Promotion) => peer.role = Role::Guard,
+            Some(DrainReason::Departure) => peer.set_status(PeerStatus::Removed, log_time_ms),
+            None => {}
+        }
+        peer
+    }
+
+    /// Starts or cancels one promotion. A guard is never demoted: it has seen client addresses.
+    fn balance_guards(&mut self) {
+        let target_count = compute_guard_target(self.iter_unremoved_peers().count());
+        let guards: Vec<_> = self
+            .iter_unremoved_peers()
+            .filter(|(_, peer)| match peer.drain {
+                Some(reason) => reason == DrainReason::Promotion,
+                None => peer.role == Role::Guard,
+            })
+            .collect();
+        let iter_candidates = || self.get_candidates().iter().copied();
+        let change = if guards.len() > target_count || !can_seat_committee(iter_candidates()) {
+            guards.iter().rfind(|(_, peer)| peer.drain.is_some()).map(|&(id, _)| (id, None))
+        } else if guards.len() < target_count {
+            let mut peers: Vec<_> = self
+                .iter_peers_with_role(Role::Storage)
+                .filter(|(_, peer)| peer.is_routable() && peer.drain.is_none())
+                .collect();
+            peers.sort_by_cached_key(|&(peer_id, peer)| {
+                let group_guards = guards.iter().filter(|(_, guard)| guard.group == peer.group);
+                (group_guards.count(), peer.admitted_ms, peer_id)
+            });
+            peers
+                .into_iter()
+                .find(|(id, _)| {
+                    can_seat_committee(iter_candidates().filter(|other| other.peer_id != *id))
+                })
+                .map(|(peer_id, _)| (peer_id, Some(DrainReason::Promotion)))
+        } else {
+            None
+        };
+        if let Some((peer_id, drain)) = change {
+            self.set_peer(peer_id, PeerInfo { drain, ..self.get_listed_peer(peer_id).clone() });
+        }
+    }
+
+    fn delist_removed_peers(&mut self) {
+        let epoch = self.epoch();
+        let delisted_peers: Vec<_> = self
+            .iter_peers()
+            .filter(|&(peer_id, peer)| {
+                peer.status == PeerStatus::Removed
+                    && self.get_seat_count(peer_id) == 0
+                    && !self.get_authorities().contains(peer_id)
+            })
+            .map(|(peer_id, peer)| (peer_id, peer.clone()))
+            .collect();
+        for (peer_id, peer) in delisted_peers {
+            if self.former_peers.iter().count() == MAX_FORMER_PEERS
+                && let Some((oldest_key, _)) =
+                    self.former_peers.iter().min_by_key(|(_, peer)| peer.status_changed_ms)
+            {
+                self.former_peers.remove(oldest_key, epoch);
+            }
+            self.peers.remove(peer_id.0, epoch);
+            self.former_peers.insert(peer_id.0, peer, epoch);
+            self.reset_peer_indexes();
+        }
+    }
+}

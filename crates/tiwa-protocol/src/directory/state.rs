@@ -1,0 +1,296 @@
+//! The replicated state after one epoch.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
+
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::{
+    hash::{Digest, hash_value},
+    signature::VerifyingKey,
+    vss::SHARE_COUNT,
+};
+
+use super::{
+    AUTHORITY_COUNT, AuthoritySet, Certificate, Genesis, Group, LinkRate, PeerId, PeerInfo,
+    PeerStatus, Role, epoch::EpochHeader, parameters::Parameters, sync::AuthorityProof,
+    table::Table,
+};
+use crate::placement::{
+    Candidate, Configuration, ConfigurationId, Seat, ShardId, select_committee,
+};
+
+/// A shard's active configuration.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ShardRow {
+    pub number: u64,
+    pub seats: [(PeerId, u32); SHARE_COUNT],
+}
+
+/// What peers, but not clients, know of the handoff that started a configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActivationRecord {
+    /// The hash of the activated manifest.
+    pub manifest_hash: Digest,
+    /// The peers that the activation excluded from placement.
+    pub skipped: Vec<PeerId>,
+    /// The signed Unix time of the activating epoch.
+    pub time_ms: u64,
+}
+
+/// An immutable snapshot of a network's membership and committees.
+///
+/// Clones and successive epochs share their unmodified rows. Store one with
+/// [`Directory::to_bytes`], which adds a format version and a checksum.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Directory {
+    pub(super) network_id: Digest,
+    pub(super) header: EpochHeader,
+    /// `None` at genesis and after [`Directory::apply_entries`].
+    pub(super) certificate: Option<Certificate>,
+    /// The set that certifies `header`.
+    pub(super) signers: AuthoritySet,
+    /// One proof for each generation after the first. Empty at a client.
+    pub(super) authority_proofs: Arc<Vec<Arc<AuthorityProof>>>,
+    /// One row: the set that certifies the next epoch.
+    pub(super) authorities: Table<AuthoritySet>,
+    /// One row.
+    pub(super) parameters: Table<Parameters>,
+    pub(super) peers: Table<PeerInfo>,
+    pub(super) shards: Table<ShardRow>,
+    /// Empty at a client.
+    pub(super) activations: Table<ActivationRecord>,
+    /// Removed peers that are no longer listed. Empty at a client.
+    pub(super) former_peers: Table<PeerInfo>,
+    seat_counts: Arc<BTreeMap<PeerId, u32>>,
+    #[serde(skip)]
+    peer_ids: Arc<OnceLock<BTreeMap<VerifyingKey, PeerId>>>,
+    #[serde(skip)]
+    candidates: Arc<OnceLock<Vec<Candidate>>>,
+}
+
+impl Directory {
+    /// The hash of the genesis epoch.
+    pub fn network_id(&self) -> Digest {
+        self.network_id
+    }
+
+    /// The number of this epoch. Genesis is 0.
+    pub fn epoch(&self) -> u64 {
+        self.header.number
+    }
+
+    /// The signed Unix time of this epoch. It is 0 at genesis and never decreases.
+    pub fn time_ms(&self) -> u64 {
+        self.header.time_ms
+    }
+
+    /// The number of shards, which genesis fixes.
+    pub fn shard_count(&self) -> u32 {
+        self.get_parameters().shard_count
+    }
+
+    /// The rate of links between storage peers.
+    pub fn link_rate(&self) -> LinkRate {
+        self.get_parameters().link_rate
+    }
+
+    /// The lowest [`super::PROTOCOL_VERSION`] that the network accepts.
+    pub fn min_protocol_version(&self) -> u32 {
+        self.get_parameters().min_protocol_version
+    }
+
+    /// The partner groups, indexed by group ID.
+    pub fn groups(&self) -> &[Group] {
+        &self.get_parameters().groups
+    }
+
+    /// Computes the hash that covers this state and the whole log before it.
+    pub fn compute_epoch_hash(&self) -> Digest {
+        self.header.compute_hash()
+    }
+
+    /// Returns the set that votes on the next epoch.
+    pub fn get_authorities(&self) -> &AuthoritySet {
+        self.authorities.get(0).expect("genesis inserts the authorities")
+    }
+
+    /// Looks up a listed peer by ID.
+    pub fn get_peer(&self, peer_id: PeerId) -> Option<&PeerInfo> {
+        self.peers.get(peer_id.0)
+    }
+
+    /// Looks up a listed peer by identity key.
+    pub fn find_peer(&self, identity_key: &VerifyingKey) -> Option<(PeerId, &PeerInfo)> {
+        let build_index = || self.iter_peers().map(|(id, peer)| (peer.identity_key, id)).collect();
+        let peer_id = *self.peer_ids.get_or_init(build_index).get(identity_key)?;
+        Some((peer_id, self.get_listed_peer(peer_id)))
+    }
+
+    /// Iterates over all listed peers in ID order, removed ones included.
+    pub fn iter_peers(&self) -> impl Iterator<Item = (PeerId, &PeerInfo)> {
+        self.peers.iter().map(|(key, peer)| (PeerId(key), peer))
+    }
+
+    /// Iterates over the active and silent peers in ID order.
+    pub fn iter_unremoved_peers(&self) -> impl Iterator<Item = (PeerId, &PeerInfo)> {
+        self.iter_peers().filter(|(_, peer)| peer.status != PeerStatus::Removed)
+    }
+
+    /// Iterates over the unremoved peers that have `role`, in ID order.
+    pub fn iter_peers_with_role(&self, role: Role) -> impl Iterator<Item = (PeerId, &PeerInfo)> {
+        self.iter_unremoved_peers().filter(move |(_, peer)| peer.role == role)
+    }
+
+    /// Returns the active configuration of `shard`.
+    ///
+    /// # Panics
+    ///
+    /// If `shard` is not below [`Directory::shard_count`].
+    pub fn get_configuration(&self, shard: ShardId) -> Configuration {
+        let row = self.shards.get(shard.0).expect("the shard is below shard_count");
+        let seats = row.seats.map(|(peer_id, incarnation)| Seat {
+            peer_id,
+            incarnation,
+            identity_key: self.get_listed_peer(peer_id).identity_key,
+        });
+        Configuration { id: ConfigurationId { shard, number: row.number }, seats }
+    }
+
+    /// Returns the last activation of `shard`. `None` for configuration 0, and at a client.
+    pub fn get_activation(&self, shard: ShardId) -> Option<&ActivationRecord> {
+        self.activations.get(shard.0)
+    }
+
+    /// Returns the number of seats that any incarnation of `peer_id` holds.
+    pub fn get_seat_count(&self, peer_id: PeerId) -> u32 {
+        self.seat_counts.get(&peer_id).copied().unwrap_or(0)
+    }
+
+    /// Scans the shard table for the seats that any incarnation of `peer_id` holds.
+    pub fn iter_seated_shards(&self, peer_id: PeerId) -> impl Iterator<Item = ShardId> {
+        self.shards
+            .iter()
+            .filter(move |(_, row)| row.seats.iter().any(|&(member, _)| member == peer_id))
+            .map(|(key, _)| ShardId(key))
+    }
+
+    /// Looks up a peer that the state refers to, such as a member or an authority.
+    pub(crate) fn get_listed_peer(&self, peer_id: PeerId) -> &PeerInfo {
+        self.get_peer(peer_id).expect("members and authorities stay listed")
+    }
+
+    /// Returns the peers that placement may give a new seat.
+    pub(crate) fn get_candidates(&self) -> &[Candidate] {
+        self.candidates.get_or_init(|| {
+            self.iter_peers_with_role(Role::Storage)
+                .filter(|(_, peer)| peer.status == PeerStatus::Active && peer.drain.is_none())
+                .map(|(peer_id, peer)| Candidate::new(peer_id, peer))
+                .collect()
+        })
+    }
+
+    pub(super) fn from_genesis(network_id: Digest, genesis: &Genesis) -> Self {
+        let mut directory = Self {
+            network_id,
+            header: EpochHeader {
+                history_hash: network_id,
+                next_peer_id: genesis.peers.len() as u32,
+                ..EpochHeader::default()
+            },
+            certificate: None,
+            signers: AuthoritySet::default(),
+            authority_proofs: Arc::default(),
+            authorities: Table::default(),
+            parameters: Table::default(),
+            peers: Table::default(),
+            shards: Table::default(),
+            activations: Table::default(),
+            former_peers: Table::default(),
+            seat_counts: Arc::default(),
+            peer_ids: Arc::default(),
+            candidates: Arc::default(),
+        };
+        let parameters = Parameters {
+            shard_count: genesis.shard_count,
+            groups: genesis.groups.clone(),
+            decision_count: 0,
+            min_protocol_version: 1,
+            link_rate: genesis.link_rate,
+            min_cells_per_frame: genesis.link_rate.cells_per_frame,
+            link_rate_changed_ms: 0,
+        };
+        directory.parameters.insert(0, parameters, 0);
+        for (peer_id, peer) in genesis.iter_peers() {
+            directory.set_peer(peer_id, peer);
+        }
+        for shard in (0..genesis.shard_count).map(ShardId) {
+            let committee = select_committee(shard, directory.get_candidates().iter().copied());
+            let seats = std::array::from_fn(|index| (committee[index].peer_id, 1));
+            directory.set_shard(shard, ShardRow { number: 0, seats });
+        }
+        let mut authorities = AuthoritySet::default();
+        for _ in 0..AUTHORITY_COUNT {
+            authorities.add_member(&directory, |_, _| true);
+        }
+        directory.authorities.insert(0, authorities.clone(), 0);
+        directory.signers = authorities;
+        directory.complete_header();
+        directory
+    }
+
+    pub(super) fn get_parameters(&self) -> &Parameters {
+        self.parameters.get(0).expect("genesis inserts the parameters")
+    }
+
+    pub(super) fn set_peer(&mut self, peer_id: PeerId, peer: PeerInfo) {
+        if self.get_peer(peer_id).is_none() {
+            self.former_peers.remove(peer_id.0, self.header.number);
+            self.header.next_peer_id = self.header.next_peer_id.max(peer_id.0 + 1);
+            self.peer_ids = Arc::default();
+        }
+        self.peers.insert(peer_id.0, peer, self.header.number);
+        self.candidates = Arc::default();
+    }
+
+    pub(super) fn reset_peer_indexes(&mut self) {
+        self.peer_ids = Arc::default();
+        self.candidates = Arc::default();
+    }
+
+    pub(super) fn set_shard(&mut self, shard: ShardId, row: ShardRow) {
+        let seat_counts = Arc::make_mut(&mut self.seat_counts);
+        for (peer_id, _) in row.seats {
+            *seat_counts.entry(peer_id).or_default() += 1;
+        }
+        for (peer_id, _) in self.shards.get(shard.0).into_iter().flat_map(|old| old.seats) {
+            match seat_counts.get_mut(&peer_id) {
+                Some(seat_count) if *seat_count > 1 => *seat_count -= 1,
+                _ => drop(seat_counts.remove(&peer_id)),
+            }
+        }
+        self.shards.insert(shard.0, row, self.header.number);
+    }
+
+    pub(super) fn hash_public_tables(&self) -> Digest {
+        let hashes = [
+            self.authorities.compute_hash(),
+            self.parameters.compute_hash(),
+            self.peers.compute_hash(),
+            self.shards.compute_hash(),
+        ];
+        hash_value("tiwa/1/public-tables", &hashes)
+    }
+
+    pub(super) fn hash_peer_tables(&self) -> Digest {
+        let hashes = [self.activations.compute_hash(), self.former_peers.compute_hash()];
+        hash_value("tiwa/1/peer-tables", &hashes)
+    }
+
+    pub(super) fn complete_header(&mut self) {
+        self.header.signers_hash = self.signers.compute_hash();
+        self.header.public_tables_hash = self.hash_public_tables();
+        self.header.peer_tables_hash = self.hash_peer_tables();
+    }
+}

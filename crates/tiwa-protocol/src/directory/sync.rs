@@ -1,0 +1,265 @@
+//! Verified transfer of the state from any older epoch, and its stored form.
+//!
+//! One format serves flooding, a peer's catch-up and a client's sync: the rows that changed, the
+//! newest header with its certificate, and proofs of the authority sets in between.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::{
+    encoding::{decode, encode},
+    hash::{Digest, hash_value},
+};
+
+use super::{
+    ActivationRecord, AuthoritySet, Certificate, Directory, PeerInfo, VoteKind,
+    epoch::EpochHeader,
+    parameters::Parameters,
+    state::ShardRow,
+    table::{Table, TableDelta},
+};
+use crate::placement::ShardId;
+
+/// Largest encoded [`SyncResponse`] that a receiver has to accept.
+pub const MAX_SYNC_RESPONSE_BYTES: usize = 64 << 20;
+
+const FORMAT_VERSION: u8 = 1;
+
+/// A client's request for the changes after its epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncRequest {
+    /// The client's epoch, or any earlier one.
+    pub base_epoch: u64,
+}
+
+/// An unverified answer to a [`SyncRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SyncResponse(Option<Box<Update>>);
+
+/// A sync response is invalid. The directory is unchanged, and another peer should be asked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum SyncError {
+    /// The epoch with this number lacks the precommits of a quorum of its authorities.
+    #[error("epoch {0} is not certified by a quorum of its authorities; ask another peer")]
+    InvalidCertificate(u64),
+    /// The authority set of this generation is not endorsed by a trusted one.
+    #[error("authority generation {0} is not endorsed by the known authorities; ask another peer")]
+    UntrustedAuthorities(u64),
+    /// The rows do not produce the certified state of the epoch with this number.
+    #[error("the received rows do not match the certified state of epoch {0}; ask another peer")]
+    StateMismatch(u64),
+}
+
+/// Stored bytes are not a directory that this build can read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum DirectoryFormatError {
+    /// The bytes have this format version.
+    #[error("the stored directory has format version {0}, but this build reads {FORMAT_VERSION}")]
+    UnsupportedVersion(u8),
+    /// The bytes are truncated or modified.
+    #[error("the stored directory is damaged; sync again from the network file")]
+    Damaged,
+}
+
+/// An authority set, and one epoch that it certified.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct AuthorityProof {
+    signers: AuthoritySet,
+    header: EpochHeader,
+    certificate: Certificate,
+}
+
+impl AuthorityProof {
+    /// Whether a majority of `trusted` is among the voters. An honest authority votes only for a
+    /// header that names the true set of its epoch.
+    fn is_endorsed_by(&self, trusted: &AuthoritySet) -> bool {
+        let endorsers = trusted.members.iter().filter(|&(peer_id, key)| {
+            self.certificate.signatures.contains_key(peer_id)
+                && self.signers.members.get(peer_id) == Some(key)
+        });
+        self.signers.generation > trusted.generation
+            && endorsers.count() * 2 > trusted.members.len()
+    }
+}
+
+/// Which tables and proofs a receiver holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Scope {
+    Client,
+    Peer,
+}
+
+/// Advances any state from `base_epoch` onwards to the epoch of `header`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Update {
+    pub base_epoch: u64,
+    pub header: EpochHeader,
+    certificate: Certificate,
+    authority_proofs: Vec<Arc<AuthorityProof>>,
+    authorities: TableDelta<AuthoritySet>,
+    parameters: TableDelta<Parameters>,
+    peers: TableDelta<PeerInfo>,
+    shards: BTreeMap<u32, ShardRow>,
+    peer_tables: Option<(TableDelta<ActivationRecord>, TableDelta<PeerInfo>)>,
+}
+
+impl Directory {
+    /// Returns the request for everything after this epoch.
+    pub fn create_sync_request(&self) -> SyncRequest {
+        SyncRequest { base_epoch: self.epoch() }
+    }
+
+    /// Answers a client from a peer's directory.
+    pub fn serve_sync_request(&self, request: SyncRequest) -> SyncResponse {
+        SyncResponse(self.create_update(request.base_epoch, Scope::Client).map(Box::new))
+    }
+
+    /// Verifies `response` at a client. Returns `None` unless it holds a later epoch.
+    pub fn apply_sync_response(&self, response: &SyncResponse) -> Result<Option<Self>, SyncError> {
+        let update = response.0.as_ref().filter(|update| update.header.number > self.epoch());
+        update.map(|update| self.apply_update(update, Scope::Client)).transpose()
+    }
+
+    /// Encodes the directory for a client's cache or a peer's disk.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode_stored(self)
+    }
+
+    /// Decodes the output of [`Directory::to_bytes`]. The checksum detects damage, not forgery, so
+    /// `bytes` must come from trusted storage. The caller compares the network ID.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DirectoryFormatError> {
+        decode_stored(bytes)
+    }
+
+    /// Attaches the certificate of a derived epoch.
+    pub(super) fn set_certificate(&mut self, certificate: Certificate) {
+        if self.signers.first_epoch == self.epoch() {
+            Arc::make_mut(&mut self.authority_proofs).push(Arc::new(AuthorityProof {
+                signers: self.signers.clone(),
+                header: self.header.clone(),
+                certificate: certificate.clone(),
+            }));
+        }
+        self.certificate = Some(certificate);
+    }
+
+    pub(super) fn create_update(&self, base_epoch: u64, scope: Scope) -> Option<Update> {
+        let certificate = self.certificate.clone().filter(|_| base_epoch < self.epoch())?;
+        let proofs = &self.authority_proofs;
+        let known_count = proofs.partition_point(|proof| proof.signers.first_epoch <= base_epoch);
+        let mut authority_proofs = Vec::new();
+        let mut trusted = known_count.checked_sub(1).map(|index| &proofs[index].signers);
+        for (index, proof) in proofs.iter().enumerate().skip(known_count) {
+            // A client skips a generation if it can verify the next one directly. A peer gets
+            // every proof, because it must serve clients of every generation.
+            let is_redundant = Option::zip(trusted, proofs.get(index + 1))
+                .is_some_and(|(trusted, next)| next.is_endorsed_by(trusted));
+            if scope == Scope::Peer || !is_redundant {
+                authority_proofs.push(proof.clone());
+                trusted = Some(&proof.signers);
+            }
+        }
+        Some(Update {
+            base_epoch,
+            header: self.header.clone(),
+            certificate,
+            authority_proofs,
+            authorities: self.authorities.compute_delta(base_epoch),
+            parameters: self.parameters.compute_delta(base_epoch),
+            peers: self.peers.compute_delta(base_epoch),
+            shards: self.shards.compute_delta(base_epoch).rows,
+            peer_tables: (scope == Scope::Peer).then(|| {
+                (
+                    self.activations.compute_delta(base_epoch),
+                    self.former_peers.compute_delta(base_epoch),
+                )
+            }),
+        })
+    }
+
+    /// Verifies and applies `update`, whose epoch must be later than this one.
+    pub(super) fn apply_update(&self, update: &Update, scope: Scope) -> Result<Self, SyncError> {
+        let mut signers = &self.signers;
+        for proof in &update.authority_proofs {
+            let generation = proof.signers.generation;
+            if !proof.is_endorsed_by(signers)
+                || (scope == Scope::Peer && generation != signers.generation + 1)
+            {
+                return Err(SyncError::UntrustedAuthorities(generation));
+            }
+            self.verify_header(&proof.header, &proof.certificate, &proof.signers)?;
+            signers = &proof.signers;
+        }
+        self.verify_header(&update.header, &update.certificate, signers)?;
+
+        let (old_epoch, new_epoch) = (self.epoch(), update.header.number);
+        let mut next = self.clone();
+        next.header = update.header.clone();
+        next.certificate = Some(update.certificate.clone());
+        next.signers = signers.clone();
+        next.authorities.apply_delta(&update.authorities, old_epoch, new_epoch);
+        next.parameters.apply_delta(&update.parameters, old_epoch, new_epoch);
+        next.peers.apply_delta(&update.peers, old_epoch, new_epoch);
+        if next.peers.compute_hash() != self.peers.compute_hash() {
+            next.reset_peer_indexes();
+        }
+        for (&shard, &row) in &update.shards {
+            next.set_shard(ShardId(shard), row);
+        }
+        if scope == Scope::Client {
+            next.authority_proofs = Arc::default();
+            next.activations = Table::default();
+            next.former_peers = Table::default();
+        } else {
+            for proof in &update.authority_proofs {
+                Arc::make_mut(&mut next.authority_proofs).push(proof.clone());
+            }
+            if let Some((activations, former_peers)) = &update.peer_tables {
+                next.activations.apply_delta(activations, old_epoch, new_epoch);
+                next.former_peers.apply_delta(former_peers, old_epoch, new_epoch);
+            }
+        }
+        if next.hash_public_tables() != next.header.public_tables_hash
+            || (scope == Scope::Peer && next.hash_peer_tables() != next.header.peer_tables_hash)
+        {
+            return Err(SyncError::StateMismatch(new_epoch));
+        }
+        Ok(next)
+    }
+
+    fn verify_header(
+        &self,
+        header: &EpochHeader,
+        certificate: &Certificate,
+        signers: &AuthoritySet,
+    ) -> Result<(), SyncError> {
+        let is_valid = certificate.ballot.kind == VoteKind::Precommit
+            && certificate.ballot.epoch_hash == Some(header.compute_hash())
+            && signers.members.len() <= super::AUTHORITY_COUNT
+            && header.signers_hash == signers.compute_hash()
+            && certificate.verify(self.network_id, signers).is_ok();
+        is_valid.then_some(()).ok_or(SyncError::InvalidCertificate(header.number))
+    }
+}
+
+fn compute_checksum(body: &[u8]) -> Digest {
+    hash_value("tiwa/1/stored-directory", serde_bytes::Bytes::new(body))
+}
+
+/// Encodes `value` after a format version and a checksum.
+pub(super) fn encode_stored(value: &impl Serialize) -> Vec<u8> {
+    let body = encode(value);
+    [&[FORMAT_VERSION][..], &compute_checksum(&body).0, &body].concat()
+}
+
+pub(super) fn decode_stored<T: serde::de::DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<T, DirectoryFormatError> {
+    match bytes.split_first_chunk::<33>() {
+        Some(([FORMAT_VERSION, checksum @ ..], body)) if compute_checksum(body).0 == *checksum => {
+            decode(body).map_err(|_| DirectoryFormatError::Damaged)
+        }
+        Some(([FORMAT_VERSION, ..], _)) | None => Err(DirectoryFormatError::Damaged),
+        Some(([version, ..], _)) => Err(DirectoryFormatError::UnsupportedVersion(*version)),
+    }
+}

@@ -1,0 +1,190 @@
+//! A copy-on-write map with an incremental hash, which can list its changes since any epoch.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{Arc, OnceLock},
+};
+
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::hash::{Digest, hash_value};
+
+const KEYS_PER_CHUNK: u32 = 32;
+const MAX_LOGGED_DELETIONS: usize = 256;
+
+/// Clones share every chunk that neither has modified.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "StoredTable<V>", into = "StoredTable<V>")]
+pub(super) struct Table<V: Clone + Serialize> {
+    chunks: Arc<BTreeMap<u32, Arc<Chunk<V>>>>,
+    hash: OnceLock<Digest>,
+    deletion_log: DeletionLog,
+}
+
+#[derive(Clone, Debug)]
+struct Chunk<V> {
+    /// Sorted by key, and never empty.
+    rows: Vec<Row<V>>,
+    hash: OnceLock<Digest>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Row<V> {
+    key: u32,
+    /// The epoch at which this replica learned the value. It is local, and is not hashed.
+    modified_epoch: u64,
+    value: V,
+}
+
+/// The epoch and key of every deletion after `start_epoch`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct DeletionLog {
+    start_epoch: u64,
+    deletions: VecDeque<(u64, u32)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredTable<V>(Vec<Row<V>>, DeletionLog);
+
+/// The changes to a table since a base epoch. It also applies to any later state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct TableDelta<V> {
+    pub rows: BTreeMap<u32, V>,
+    deletions: Deletions,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Deletions {
+    Keys(Vec<u32>),
+    /// Every key outside these sorted inclusive ranges.
+    Complement(Vec<(u32, u32)>),
+}
+
+impl<V: Clone + Serialize> Default for Table<V> {
+    fn default() -> Self {
+        Self { chunks: Arc::default(), hash: OnceLock::new(), deletion_log: DeletionLog::default() }
+    }
+}
+
+impl<V: Clone + Serialize> Table<V> {
+    pub fn get(&self, key: u32) -> Option<&V> {
+        let rows = &self.chunks.get(&(key / KEYS_PER_CHUNK))?.rows;
+        rows.binary_search_by_key(&key, |row| row.key).ok().map(|index| &rows[index].value)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u32, &V)> {
+        self.iter_rows().map(|row| (row.key, &row.value))
+    }
+
+    pub fn insert(&mut self, key: u32, value: V, epoch: u64) {
+        let rows = self.modify_chunk(key);
+        let row = Row { key, modified_epoch: epoch, value };
+        match rows.binary_search_by_key(&key, |row| row.key) {
+            Ok(index) => rows[index] = row,
+            Err(index) => rows.insert(index, row),
+        }
+    }
+
+    pub fn remove(&mut self, key: u32, epoch: u64) {
+        if self.get(key).is_none() {
+            return;
+        }
+        let rows = self.modify_chunk(key);
+        rows.retain(|row| row.key != key);
+        if rows.is_empty() {
+            Arc::make_mut(&mut self.chunks).remove(&(key / KEYS_PER_CHUNK));
+        }
+        let log = &mut self.deletion_log;
+        log.deletions.push_back((epoch, key));
+        if log.deletions.len() > MAX_LOGGED_DELETIONS
+            && let Some((dropped_epoch, _)) = log.deletions.pop_front()
+        {
+            log.start_epoch = log.start_epoch.max(dropped_epoch);
+        }
+    }
+
+    pub fn compute_hash(&self) -> Digest {
+        let hash_chunk = |chunk: &Arc<Chunk<V>>| {
+            *chunk.hash.get_or_init(|| {
+                let rows: Vec<_> = chunk.rows.iter().map(|row| (row.key, &row.value)).collect();
+                hash_value("tiwa/1/table-chunk", &rows)
+            })
+        };
+        *self.hash.get_or_init(|| {
+            hash_value("tiwa/1/table", &self.chunks.values().map(hash_chunk).collect::<Vec<_>>())
+        })
+    }
+
+    pub fn compute_delta(&self, base_epoch: u64) -> TableDelta<V> {
+        let deletions = if base_epoch >= self.deletion_log.start_epoch {
+            let logged = self.deletion_log.deletions.iter();
+            Deletions::Keys(
+                logged.filter(|(epoch, _)| *epoch > base_epoch).map(|&(_, key)| key).collect(),
+            )
+        } else {
+            let mut ranges = Vec::<(u32, u32)>::new();
+            for (key, _) in self.iter() {
+                match ranges.last_mut() {
+                    Some((_, last)) if *last + 1 == key => *last = key,
+                    _ => ranges.push((key, key)),
+                }
+            }
+            Deletions::Complement(ranges)
+        };
+        let rows = self.iter_rows().filter(|row| row.modified_epoch > base_epoch);
+        TableDelta { rows: rows.map(|row| (row.key, row.value.clone())).collect(), deletions }
+    }
+
+    /// Advances the table from `old_epoch` to `new_epoch`.
+    pub fn apply_delta(&mut self, delta: &TableDelta<V>, old_epoch: u64, new_epoch: u64) {
+        let deleted_keys = match &delta.deletions {
+            Deletions::Keys(keys) => keys.clone(),
+            Deletions::Complement(ranges) => {
+                let is_deleted = |key: &u32| {
+                    let index = ranges.partition_point(|(_, last)| last < key);
+                    ranges.get(index).is_none_or(|(first, _)| key < first)
+                };
+                self.iter().map(|(key, _)| key).filter(is_deleted).collect()
+            }
+        };
+        for key in deleted_keys {
+            self.remove(key, new_epoch);
+        }
+        for (&key, value) in &delta.rows {
+            self.insert(key, value.clone(), new_epoch);
+        }
+        // A row may have been both inserted and deleted in the skipped epochs.
+        if new_epoch > old_epoch + 1 {
+            self.deletion_log = DeletionLog { start_epoch: new_epoch, deletions: VecDeque::new() };
+        }
+    }
+
+    fn iter_rows(&self) -> impl Iterator<Item = &Row<V>> {
+        self.chunks.values().flat_map(|chunk| &chunk.rows)
+    }
+
+    fn modify_chunk(&mut self, key: u32) -> &mut Vec<Row<V>> {
+        self.hash.take();
+        let chunk = Arc::make_mut(&mut self.chunks)
+            .entry(key / KEYS_PER_CHUNK)
+            .or_insert_with(|| Arc::new(Chunk { rows: Vec::new(), hash: OnceLock::new() }));
+        let chunk = Arc::make_mut(chunk);
+        chunk.hash.take();
+        &mut chunk.rows
+    }
+}
+
+impl<V: Clone + Serialize> From<Table<V>> for StoredTable<V> {
+    fn from(table: Table<V>) -> Self {
+        Self(table.iter_rows().cloned().collect(), table.deletion_log)
+    }
+}
+
+impl<V: Clone + Serialize> From<StoredTable<V>> for Table<V> {
+    fn from(StoredTable(rows, deletion_log): StoredTable<V>) -> Self {
+        let mut table = Self { deletion_log, ..Self::default() };
+        for row in rows {
+            table.insert(row.key, row.value, row.modified_epoch);
+        }
+        table
+    }
+}

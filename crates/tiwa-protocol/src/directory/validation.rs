@@ -1,0 +1,342 @@
+//! The rules that decide whether an entry is valid, and what it changes.
+
+use tiwa_crypto::{
+    hash::hash_value,
+    signature::{InvalidSignature, VerifyingKey},
+};
+
+use super::{
+    Activation, ActivationRecord, Attestation, Directory, DrainReason, Entry, Finding, GenesisPeer,
+    Group, GroupDecision, GroupId, LinkRate, ParameterChange, PeerId, PeerInfo, PeerStatus, Role,
+    Statement, StatementKind, Verdict,
+    entry::{
+        ACTIVATION_DOMAIN, ATTESTATION_DOMAIN, CREDENTIAL_DOMAIN, DECISION_DOMAIN, STATEMENT_DOMAIN,
+    },
+    parameters::{Parameters, find_invalid_parameter},
+    signature_cache::SignatureCache,
+    state::ShardRow,
+};
+use crate::placement::{
+    ConfigurationId, MAX_SKIPPED_PEERS, QUORUM, ShardId, compute_target_configuration,
+};
+
+/// Most epochs between the one that an entry names and the one that includes it.
+pub const MAX_ENTRY_AGE_EPOCHS: u64 = 4096;
+
+const MAX_ATTESTATION_AGE_MS: u64 = 10_000;
+const SLOW_PERIOD_MS: u64 = 600_000;
+/// Limits how far false reports can narrow the choice of relays.
+const PEERS_PER_SLOW_PEER: usize = 20;
+const MIN_LINK_RATE_HOLD_MS: u64 = 120_000;
+
+/// Why an entry cannot be included in the next epoch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum EntryError {
+    /// A signature is invalid, or its signer may not sign this entry.
+    #[error("the entry has an invalid signature")]
+    InvalidSignature(#[from] InvalidSignature),
+    /// The entry has too few signatures.
+    #[error("the entry has {actual} signatures, but {required} are required")]
+    TooFewSignatures {
+        /// The number of signatures in the entry.
+        actual: usize,
+        /// The minimum.
+        required: usize,
+    },
+    /// The entry, or a competing one, is already included, or the entry has expired.
+    #[error("the entry is already included, superseded or expired")]
+    Obsolete,
+    /// The entry depends on an epoch that this directory has not reached.
+    #[error("the entry depends on a later epoch; update the directory first")]
+    Premature,
+    /// The peer is not listed and has no valid credential.
+    #[error("the peer is not in the directory; ask a partner group for a credential for its key")]
+    UnknownPeer,
+    /// No group with a positive quota has this ID.
+    #[error("group {} does not exist or was expelled", .0.0)]
+    UnknownGroup(GroupId),
+    /// This group has as many peers as its quota allows.
+    #[error("group {} has reached its quota; remove a peer or raise the quota", .0.0)]
+    QuotaExceeded(GroupId),
+    /// The network requires this protocol version.
+    #[error("the network requires protocol version {0}; upgrade the peer")]
+    UnsupportedVersion(u32),
+    /// The shard does not exist, or the seats are not its target committee.
+    #[error("the seats are not the target committee of the shard")]
+    WrongPlacement,
+    /// The change would break this requirement.
+    #[error("the change is not allowed: {0}")]
+    InvalidChange(&'static str),
+}
+
+/// The effect of a valid entry.
+pub(super) enum Change {
+    Peer(PeerId, PeerInfo),
+    Shard(ShardId, ShardRow, ActivationRecord),
+    Parameters(Parameters),
+}
+
+fn require(condition: bool, error: EntryError) -> Result<(), EntryError> {
+    if condition { Ok(()) } else { Err(error) }
+}
+
+fn require_signatures(actual: usize, required: usize) -> Result<(), EntryError> {
+    require(actual >= required, EntryError::TooFewSignatures { actual, required })
+}
+
+/// In these methods `self` is the epoch under construction, from [`Directory::begin_epoch`].
+impl Directory {
+    pub(super) fn compute_change(
+        &self,
+        entry: &Entry,
+        cache: &mut SignatureCache,
+    ) -> Result<Change, EntryError> {
+        match entry {
+            Entry::Statement(statement) => self.validate_statement(statement, cache),
+            Entry::Activation(activation) => self.validate_activation(activation, cache),
+            Entry::Verdict(verdict) => self.validate_verdict(verdict, cache),
+            Entry::GroupDecision(decision) => self.validate_decision(decision, cache),
+        }
+    }
+
+    /// Looks up a listed or former peer.
+    pub(super) fn find_known_peer(&self, key: &VerifyingKey) -> Option<(PeerId, &PeerInfo)> {
+        self.find_peer(key).or_else(|| {
+            let (id, peer) =
+                self.former_peers.iter().find(|(_, peer)| peer.identity_key == *key)?;
+            Some((PeerId(id), peer))
+        })
+    }
+
+    /// Whether `configuration` is active and any incarnation of `peer_id` has a seat in it.
+    pub(super) fn is_member(&self, peer_id: PeerId, configuration: ConfigurationId) -> bool {
+        self.shards.get(configuration.shard.0).is_some_and(|row| {
+            row.number == configuration.number && row.seats.iter().any(|&(id, _)| id == peer_id)
+        })
+    }
+
+    fn require_recent_epoch(&self, epoch: u64) -> Result<(), EntryError> {
+        require(epoch < self.epoch(), EntryError::Premature)?;
+        require(self.epoch() - epoch <= MAX_ENTRY_AGE_EPOCHS, EntryError::Obsolete)
+    }
+
+    fn get_group(&self, group_id: GroupId) -> Result<&Group, EntryError> {
+        let group = self.groups().get(usize::from(group_id.0));
+        group.filter(|group| group.quota > 0).ok_or(EntryError::UnknownGroup(group_id))
+    }
+
+    fn validate_statement(
+        &self,
+        statement: &Statement,
+        cache: &mut SignatureCache,
+    ) -> Result<Change, EntryError> {
+        let &Statement { identity_key, epoch, protocol_version, kind, signature } = statement;
+        let min_version = self.min_protocol_version();
+        require(protocol_version >= min_version, EntryError::UnsupportedVersion(min_version))?;
+        self.require_recent_epoch(epoch)?;
+        let value = (self.network_id, epoch, protocol_version, kind);
+        cache.verify_value(&identity_key, STATEMENT_DOMAIN, &value, &signature)?;
+
+        let (peer_id, mut peer) = match self.find_known_peer(&identity_key) {
+            Some((peer_id, peer)) => (peer_id, peer.clone()),
+            None => (PeerId(self.header.next_peer_id), self.create_peer(statement, cache)?),
+        };
+        require(epoch >= peer.statement_epoch, EntryError::Obsolete)?;
+        peer.statement_epoch = self.epoch();
+        let log_time_ms = self.header.log_time_ms;
+        match kind {
+            StatementKind::Announce { onion_key, address, .. } => {
+                if peer.status == PeerStatus::Removed {
+                    let peers = self.iter_unremoved_peers();
+                    let peer_count = peers.filter(|(_, other)| other.group == peer.group).count();
+                    let quota = self.get_group(peer.group)?.quota as usize;
+                    require(peer_count < quota, EntryError::QuotaExceeded(peer.group))?;
+                    peer.admitted_ms = log_time_ms;
+                    peer.drain = None;
+                }
+                peer.incarnation = peer.incarnation.checked_add(1).ok_or(EntryError::Obsolete)?;
+                peer.onion_key = Some(onion_key);
+                peer.address = address;
+                peer.set_status(PeerStatus::Active, log_time_ms);
+            }
+            _ if peer.status == PeerStatus::Removed || peer.incarnation == 0 => {
+                return Err(EntryError::Obsolete);
+            }
+            StatementKind::RotateOnionKey(onion_key) => peer.onion_key = Some(onion_key),
+            StatementKind::Resume => {
+                require(peer.status == PeerStatus::Silent, EntryError::Obsolete)?;
+                peer.set_status(PeerStatus::Active, log_time_ms);
+            }
+            StatementKind::Leave => peer.drain = Some(DrainReason::Departure),
+        }
+        Ok(Change::Peer(peer_id, peer))
+    }
+
+    /// Checks a joiner's credential, and returns its row as that of a removed peer.
+    fn create_peer(
+        &self,
+        statement: &Statement,
+        cache: &mut SignatureCache,
+    ) -> Result<PeerInfo, EntryError> {
+        let StatementKind::Announce { address, credential: Some(credential), .. } = statement.kind
+        else {
+            return Err(EntryError::UnknownPeer);
+        };
+        let (identity_key, group) = (statement.identity_key, credential.group);
+        let value = (self.network_id, group, identity_key);
+        cache
+            .verify_value(
+                &self.get_group(group)?.key,
+                CREDENTIAL_DOMAIN,
+                &value,
+                &credential.signature,
+            )
+            .map_err(|_| EntryError::UnknownPeer)?;
+        // The group signed `identity_key` before this epoch's header existed.
+        let placement_seed = hash_value("tiwa/1/placement-seed", &(&self.header, identity_key));
+        let peer =
+            GenesisPeer { identity_key, group, role: Role::Storage, address, placement_seed };
+        Ok(PeerInfo { status: PeerStatus::Removed, ..PeerInfo::from(&peer) })
+    }
+
+    fn validate_activation(
+        &self,
+        Activation { proposal, signatures }: &Activation,
+        cache: &mut SignatureCache,
+    ) -> Result<Change, EntryError> {
+        let ConfigurationId { shard, number } = proposal.configuration;
+        let active_number = self.shards.get(shard.0).ok_or(EntryError::WrongPlacement)?.number;
+        require(number > active_number, EntryError::Obsolete)?;
+        self.require_recent_epoch(proposal.epoch)?;
+        require(number == active_number + 1, EntryError::WrongPlacement)?;
+        require(proposal.skipped.len() <= MAX_SKIPPED_PEERS, EntryError::WrongPlacement)?;
+        require_signatures(signatures.len(), QUORUM)?;
+        let target = compute_target_configuration(self, shard, &proposal.skipped);
+        let seats = target.seats.map(|seat| (seat.peer_id, seat.incarnation));
+        require(seats == proposal.seats, EntryError::WrongPlacement)?;
+        for (&member_index, signature) in signatures {
+            let key = &target.get_seat(member_index).identity_key;
+            cache.verify_value(key, ACTIVATION_DOMAIN, &(self.network_id, proposal), signature)?;
+        }
+        let record = ActivationRecord {
+            manifest_hash: proposal.manifest_hash,
+            skipped: proposal.skipped.clone(),
+            time_ms: self.time_ms(),
+        };
+        Ok(Change::Shard(shard, ShardRow { number, seats }, record))
+    }
+
+    fn validate_verdict(
+        &self,
+        Verdict { finding, attestations }: &Verdict,
+        cache: &mut SignatureCache,
+    ) -> Result<Change, EntryError> {
+        let change = self.evaluate_finding(*finding).ok_or(EntryError::Obsolete)?;
+        require_signatures(attestations.len(), self.get_authorities().get_quorum())?;
+        for (&authority, attestation) in attestations {
+            self.validate_attestation(*finding, authority, attestation, cache)?;
+        }
+        Ok(change)
+    }
+
+    /// Checks that `attestation` is recent, and not older than the state that `finding` changes.
+    pub(super) fn validate_attestation(
+        &self,
+        finding: Finding,
+        authority: PeerId,
+        &Attestation { log_time_ms, signature }: &Attestation,
+        cache: &mut SignatureCache,
+    ) -> Result<(), EntryError> {
+        let changed_ms = match finding {
+            Finding::Silent(id) | Finding::Slow(id) | Finding::SealWithheld(id, _) => {
+                self.get_peer(id).ok_or(EntryError::Obsolete)?.status_changed_ms
+            }
+            Finding::HighUtilization | Finding::LowUtilization => {
+                self.get_parameters().link_rate_changed_ms
+            }
+        };
+        let expired_ms = self.header.log_time_ms.saturating_sub(MAX_ATTESTATION_AGE_MS);
+        require(log_time_ms >= changed_ms.max(expired_ms), EntryError::Obsolete)?;
+        let key = self.get_authorities().members.get(&authority).ok_or(InvalidSignature)?;
+        let value = (self.network_id, finding, log_time_ms);
+        Ok(cache.verify_value(key, ATTESTATION_DOMAIN, &value, &signature)?)
+    }
+
+    /// Returns the effect that a verdict on `finding` would have, if it has one.
+    pub(super) fn evaluate_finding(&self, finding: Finding) -> Option<Change> {
+        let log_time_ms = self.header.log_time_ms;
+        let change_status = |peer_id, status| {
+            let mut peer = self.get_peer(peer_id).filter(|peer| peer.status < status)?.clone();
+            peer.set_status(status, log_time_ms);
+            Some(Change::Peer(peer_id, peer))
+        };
+        let parameters = self.get_parameters();
+        let old_cell_count = parameters.link_rate.cells_per_frame;
+        let change_rate = |cell_count: u16| {
+            let mut parameters = parameters.clone();
+            let cell_count =
+                cell_count.clamp(parameters.min_cells_per_frame, LinkRate::MAX_CELLS_PER_FRAME);
+            parameters.link_rate.cells_per_frame = cell_count;
+            parameters.link_rate_changed_ms = log_time_ms;
+            (cell_count != old_cell_count).then_some(Change::Parameters(parameters))
+        };
+        match finding {
+            Finding::Silent(peer_id) => change_status(peer_id, PeerStatus::Silent),
+            Finding::SealWithheld(peer_id, configuration) => {
+                change_status(peer_id, PeerStatus::Removed)
+                    .filter(|_| self.is_member(peer_id, configuration))
+            }
+            Finding::Slow(peer_id) => {
+                let mut peer = self.get_peer(peer_id).filter(|peer| peer.is_routable())?.clone();
+                peer.slow_until_ms = Some(log_time_ms + SLOW_PERIOD_MS);
+                let iter_relays = || self.iter_peers_with_role(Role::Storage);
+                let slow_count = iter_relays().filter(|(_, peer)| peer.is_slow()).count();
+                let is_within_limit = slow_count * PEERS_PER_SLOW_PEER < iter_relays().count();
+                (peer.role == Role::Storage && is_within_limit)
+                    .then_some(Change::Peer(peer_id, peer))
+            }
+            Finding::HighUtilization => change_rate(old_cell_count * 2),
+            Finding::LowUtilization => change_rate(old_cell_count / 2)
+                .filter(|_| log_time_ms >= parameters.link_rate_changed_ms + MIN_LINK_RATE_HOLD_MS),
+        }
+    }
+
+    fn validate_decision(
+        &self,
+        GroupDecision { sequence, change, signatures }: &GroupDecision,
+        cache: &mut SignatureCache,
+    ) -> Result<Change, EntryError> {
+        let mut parameters = self.get_parameters().clone();
+        require(*sequence >= parameters.decision_count, EntryError::Obsolete)?;
+        require(*sequence == parameters.decision_count, EntryError::Premature)?;
+        let group_count = parameters.groups.iter().filter(|group| group.quota > 0).count();
+        require_signatures(signatures.len(), group_count * 2 / 3 + 1)?;
+        for (&group, signature) in signatures {
+            let value = (self.network_id, sequence, change);
+            cache.verify_value(&self.get_group(group)?.key, DECISION_DOMAIN, &value, signature)?;
+        }
+        parameters.decision_count += 1;
+        match change.clone() {
+            ParameterChange::SetGroup(group_id, group) => {
+                let index = usize::from(group_id.0);
+                require(index <= parameters.groups.len(), EntryError::UnknownGroup(group_id))?;
+                match parameters.groups.get_mut(index) {
+                    Some(existing) => *existing = group,
+                    None => parameters.groups.push(group),
+                }
+            }
+            ParameterChange::SetLinkRate(link_rate) => {
+                parameters.link_rate = link_rate;
+                parameters.min_cells_per_frame = link_rate.cells_per_frame;
+                parameters.link_rate_changed_ms = self.header.log_time_ms;
+            }
+            ParameterChange::SetMinProtocolVersion(version) => {
+                parameters.min_protocol_version = version;
+            }
+        }
+        match find_invalid_parameter(&parameters.groups, parameters.link_rate) {
+            Some(requirement) => Err(EntryError::InvalidChange(requirement)),
+            None => Ok(Change::Parameters(parameters)),
+        }
+    }
+}
