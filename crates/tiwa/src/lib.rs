@@ -1,1 +1,3 @@
-//! The Tiwa command line and local cluster.
+//! A cluster of Tiwa peer processes on one machine.
+
+pub mod cluster;

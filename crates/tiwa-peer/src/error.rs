@@ -1,0 +1,42 @@
+//! Errors that stop a peer.
+
+use std::{
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+/// Why a peer cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+pub enum PeerError {
+    /// A file cannot be read, written or parsed.
+    #[error("cannot use {path:?}: {reason}")]
+    File {
+        /// The file.
+        path: PathBuf,
+        /// The cause.
+        reason: String,
+    },
+    /// Another process runs the peer that this file configures.
+    #[error("the peer of {0:?} is already running")]
+    AlreadyRunning(PathBuf),
+    /// The directory does not list the peer's identity key.
+    #[error("the network does not list this peer's identity key; check network_file and seed_file")]
+    NotInNetwork,
+    /// The peer cannot listen on this address.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    /// The operating system refused a thread, a signal handler or the async runtime.
+    #[error("cannot start the runtime: {0}")]
+    Runtime(io::Error),
+    /// A thread of the peer panicked.
+    #[error("a thread of the peer stopped unexpectedly; this is a bug")]
+    ThreadStopped,
+}
+
+impl PeerError {
+    /// Returns a function for `map_err` that attributes an error to `path`.
+    pub(crate) fn for_file<E: ToString>(path: &Path) -> impl Fn(E) -> Self {
+        move |error| Self::File { path: path.to_owned(), reason: error.to_string() }
+    }
+}
