@@ -9,6 +9,7 @@ pub mod hash;
 pub mod keys;
 pub mod onion;
 pub mod record;
+pub mod reshare;
 pub mod secret;
 pub mod signature;
 pub mod size_class;

@@ -29,7 +29,7 @@ impl MemberIndex {
         self.0.into()
     }
 
-    fn to_scalar(self) -> Scalar {
+    pub(crate) fn to_scalar(self) -> Scalar {
         Scalar::from(self.0 + 1)
     }
 }
@@ -82,30 +82,49 @@ pub struct VerifiedShare {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commitments(pub [[u8; 32]; THRESHOLD]);
 
+/// The commitments to the coefficients of degree 1 to 4, which resharing replaces.
+pub type CoefficientCommitments = [[u8; 32]; THRESHOLD - 1];
+
 /// A secret polynomial of degree 4, whose constant term is the shared secret `s`.
 #[derive(Zeroize, ZeroizeOnDrop)]
-pub struct Polynomial([Scalar; THRESHOLD]);
+pub struct Polynomial(pub(crate) [Scalar; THRESHOLD]);
 
 impl Share {
-    fn to_scalar(&self) -> Option<Scalar> {
+    pub(crate) fn to_scalar(&self) -> Option<Scalar> {
         Scalar::from_canonical_bytes(*self.0.expose_bytes()).into()
     }
 }
 
+/// Evaluates a committed polynomial in the exponent, by Horner's rule.
+pub(crate) fn evaluate_points(points: &[RistrettoPoint], index: MemberIndex) -> RistrettoPoint {
+    // The factor is at most 9, so additions beat a scalar multiplication.
+    points.iter().rev().fold(RistrettoPoint::default(), |sum, point| {
+        (0..=index.0).map(|_| sum).sum::<RistrettoPoint>() + point
+    })
+}
+
+pub(crate) fn decompress_point(bytes: &[u8; 32]) -> Result<RistrettoPoint, VssError> {
+    CompressedRistretto(*bytes).decompress().ok_or(VssError::InvalidCommitments)
+}
+
 impl Commitments {
+    /// Joins `g^s` and the commitments of one configuration.
+    pub fn from_parts(secret_commitment: [u8; 32], coefficients: CoefficientCommitments) -> Self {
+        let [first, second, third, fourth] = coefficients;
+        Self([secret_commitment, first, second, third, fourth])
+    }
+
+    pub(crate) fn decompress_points(&self) -> Result<Vec<RistrettoPoint>, VssError> {
+        self.0.iter().map(decompress_point).collect()
+    }
+
     /// Checks that `share` is the committed polynomial's value for `member_index`.
     pub fn verify_share(
         &self,
         member_index: MemberIndex,
         share: &Share,
     ) -> Result<VerifiedShare, VssError> {
-        let mut expected_point = RistrettoPoint::default();
-        for commitment in self.0.iter().rev() {
-            let point = CompressedRistretto(*commitment).decompress();
-            // Horner's rule. The factor is at most 9, so additions beat a scalar multiplication.
-            let product: RistrettoPoint = (0..=member_index.0).map(|_| expected_point).sum();
-            expected_point = product + point.ok_or(VssError::InvalidCommitments)?;
-        }
+        let expected_point = evaluate_points(&self.decompress_points()?, member_index);
         match share.to_scalar() {
             Some(scalar) if RistrettoPoint::mul_base(&scalar) == expected_point => {
                 Ok(VerifiedShare { member_index, share: share.clone() })
@@ -119,6 +138,18 @@ impl Polynomial {
     /// Draws a polynomial with a fresh secret.
     pub fn generate(rng: &mut impl CryptoRng) -> Self {
         Self(array::from_fn(|_| Scalar::from_bytes_mod_order_wide(&Zeroizing::new(rng.random()))))
+    }
+
+    /// Redraws every coefficient but the secret, and returns their commitments.
+    pub fn redraw_coefficients(&mut self, rng: &mut impl CryptoRng) -> CoefficientCommitments {
+        // Only doubled points can be compressed with one shared field inversion.
+        let halves = Self::generate(rng);
+        let points: Vec<_> = halves.0[1..].iter().map(RistrettoPoint::mul_base).collect();
+        for degree in 1..THRESHOLD {
+            self.0[degree] = halves.0[degree] + halves.0[degree];
+        }
+        let compressed = RistrettoPoint::double_and_compress_batch(&points);
+        array::from_fn(|index| compressed[index].0)
     }
 
     /// Rebuilds the polynomial from at least 5 shares that the same commitments verified.

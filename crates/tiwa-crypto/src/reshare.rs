@@ -1,0 +1,182 @@
+//! Verifiable resharing (Desmedt and Jajodia), with the checks of Wong, Wang and Wing.
+//!
+//! Each of 5 dealers shares its own share. A new member's share is the Lagrange combination of its
+//! 5 subshares, so the secret is never rebuilt. The member checks all its combined shares at once
+//! with [`verify_shares`], and needs [`verify_subshare`] only to find the dealer at fault.
+
+use curve25519_dalek::{RistrettoPoint, Scalar, traits::VartimeMultiscalarMul};
+use rand::{CryptoRng, RngExt};
+use zeroize::Zeroizing;
+
+use crate::{
+    secret::Secret,
+    vss::{
+        CoefficientCommitments, Commitments, MemberIndex, Polynomial, SHARE_COUNT, Share,
+        THRESHOLD, VssError, decompress_point, evaluate_points,
+    },
+};
+
+/// The Lagrange weights of 5 dealers. Computing them costs inversions, so callers reuse them.
+pub struct DealerWeights([Scalar; THRESHOLD]);
+
+/// Shares `share` on a fresh polynomial. Returns `None` if `share` is not a canonical scalar.
+pub fn deal_subshares(
+    share: &Share,
+    rng: &mut impl CryptoRng,
+) -> Option<(CoefficientCommitments, [Share; SHARE_COUNT])> {
+    let mut polynomial = Polynomial([share.to_scalar()?; THRESHOLD]);
+    let commitments = polynomial.redraw_coefficients(rng);
+    Some((commitments, MemberIndex::ALL.map(|index| polynomial.compute_share(index))))
+}
+
+/// Checks that `subshare` is the value for `recipient` of a polynomial that has the coefficients
+/// in `dealt`, and whose constant term is the share of `dealer` under `old_commitments`.
+pub fn verify_subshare(
+    old_commitments: &Commitments,
+    dealer: MemberIndex,
+    dealt: &CoefficientCommitments,
+    recipient: MemberIndex,
+    subshare: &Share,
+) -> Result<(), VssError> {
+    let constant = evaluate_points(&old_commitments.decompress_points()?, dealer);
+    Commitments::from_parts(constant.compress().0, *dealt).verify_share(recipient, subshare).map(drop)
+}
+
+/// Checks many shares of `member_index` in one multiscalar multiplication. An invalid share
+/// passes with probability 2^-128.
+pub fn verify_shares<'a>(
+    member_index: MemberIndex,
+    shares: impl IntoIterator<Item = (Commitments, &'a Share)>,
+    rng: &mut impl CryptoRng,
+) -> Result<(), VssError> {
+    let invalid_share = VssError::InvalidShare(member_index);
+    let mut weighted_sum = Zeroizing::new(Scalar::ZERO);
+    let (mut weights, mut points) = (Vec::new(), Vec::new());
+    for (commitments, share) in shares {
+        let weight = Scalar::from(rng.random::<u128>());
+        *weighted_sum += weight * share.to_scalar().ok_or(invalid_share)?;
+        weights.push(weight);
+        points.push(evaluate_points(&commitments.decompress_points()?, member_index));
+    }
+    let expected_point = RistrettoPoint::vartime_multiscalar_mul(weights, points);
+    (RistrettoPoint::mul_base(&weighted_sum) == expected_point).then_some(()).ok_or(invalid_share)
+}
+
+impl DealerWeights {
+    /// Computes the weights of `dealers`, which must be distinct.
+    pub fn new(dealers: [MemberIndex; THRESHOLD]) -> Self {
+        Self(dealers.map(|dealer| {
+            let roots = dealers.iter().filter(|&&other| other != dealer).map(|other| other.to_scalar());
+            let denominator: Scalar = roots.clone().map(|root| root - dealer.to_scalar()).product();
+            roots.product::<Scalar>() * denominator.invert()
+        }))
+    }
+
+    /// Combines the dealers' commitments into those of the new sharing. The error is the position
+    /// in `dealt` of a commitment that is not a group element.
+    pub fn combine_commitments(
+        &self,
+        dealt: [&CoefficientCommitments; THRESHOLD],
+    ) -> Result<CoefficientCommitments, usize> {
+        let mut combined = CoefficientCommitments::default();
+        for (index, output) in combined.iter_mut().enumerate() {
+            let points = (0..THRESHOLD)
+                .map(|position| decompress_point(&dealt[position][index]).map_err(|_| position))
+                .collect::<Result<Vec<_>, _>>()?;
+            *output = RistrettoPoint::vartime_multiscalar_mul(self.0, points).compress().0;
+        }
+        Ok(combined)
+    }
+
+    /// Combines one member's subshares into its new share, which is not yet verified.
+    pub fn combine_subshares(&self, subshares: [&Share; THRESHOLD]) -> Share {
+        let terms = self.0.iter().zip(subshares).map(|(weight, subshare)| {
+            weight * Scalar::from_bytes_mod_order(*subshare.0.expose_bytes())
+        });
+        Share(Secret::from_bytes(terms.sum::<Scalar>().to_bytes()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, seq::SliceRandom};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    type Sharing = (Commitments, [Share; SHARE_COUNT]);
+
+    fn generate_sharing(rng: &mut ChaCha8Rng) -> (Secret, Sharing) {
+        let polynomial = Polynomial::generate(rng);
+        let shares = MemberIndex::ALL.map(|index| polynomial.compute_share(index));
+        (polynomial.to_secret(), (polynomial.compute_commitments(), shares))
+    }
+
+    fn sample_indexes(rng: &mut ChaCha8Rng) -> [MemberIndex; THRESHOLD] {
+        let mut indexes = MemberIndex::ALL;
+        indexes.shuffle(rng);
+        *indexes.first_chunk().unwrap()
+    }
+
+    fn reshare_secret((commitments, shares): &Sharing, rng: &mut ChaCha8Rng) -> Sharing {
+        let dealers = sample_indexes(rng);
+        let dealings = dealers.map(|index| deal_subshares(&shares[index.to_usize()], rng).unwrap());
+        let weights = DealerWeights::new(dealers);
+        let combined = weights.combine_commitments(dealings.each_ref().map(|dealing| &dealing.0));
+        let shares = std::array::from_fn(|index| {
+            weights.combine_subshares(dealings.each_ref().map(|dealing| &dealing.1[index]))
+        });
+        (Commitments::from_parts(commitments.0[0], combined.unwrap()), shares)
+    }
+
+    #[test]
+    fn secret_survives_repeated_resharing() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let (secret, mut sharing) = generate_sharing(&mut rng);
+        for _ in 0..10 {
+            sharing = reshare_secret(&sharing, &mut rng);
+            let shares = sample_indexes(&mut rng)
+                .map(|index| sharing.0.verify_share(index, &sharing.1[index.to_usize()]).unwrap());
+            let rebuilt = Polynomial::interpolate(&shares).unwrap().to_secret();
+            assert_eq!(rebuilt.expose_bytes(), secret.expose_bytes());
+        }
+    }
+
+    #[test]
+    fn four_old_and_four_new_shares_do_not_rebuild_the_secret() {
+        let mut rng = ChaCha8Rng::seed_from_u64(2);
+        let (secret, old) = generate_sharing(&mut rng);
+        let new = reshare_secret(&old, &mut rng);
+        for mask in (0u8..=255).filter(|mask| mask.count_ones() == 5) {
+            let selected = (0..8).filter(|bit| mask >> bit & 1 == 1);
+            let indexes: [usize; THRESHOLD] = selected.collect::<Vec<_>>().try_into().unwrap();
+            let weights = DealerWeights::new(indexes.map(|index| MemberIndex::ALL[index]));
+            let is_secret =
+                |shares| weights.combine_subshares(shares).0.expose_bytes() == secret.expose_bytes();
+            assert!(is_secret(indexes.map(|index| &new.1[index])));
+            assert!(!is_secret(indexes.map(|index| &[&old, &new][index / 4].1[index])));
+        }
+    }
+
+    #[test]
+    fn subshare_of_another_share_or_recipient_is_rejected() {
+        let mut rng = ChaCha8Rng::seed_from_u64(3);
+        let (_, (commitments, shares)) = generate_sharing(&mut rng);
+        let [first, second, ..] = MemberIndex::ALL;
+        let (dealt, subshares) = deal_subshares(&shares[0], &mut rng).unwrap();
+        assert!(verify_subshare(&commitments, first, &dealt, second, &subshares[1]).is_ok());
+        assert!(verify_subshare(&commitments, second, &dealt, second, &subshares[1]).is_err());
+        assert!(verify_subshare(&commitments, first, &dealt, second, &subshares[2]).is_err());
+    }
+
+    #[test]
+    fn batch_rejects_errors_that_cancel_in_a_plain_sum() {
+        let mut rng = ChaCha8Rng::seed_from_u64(4);
+        let [first, second] = [(); 2].map(|()| generate_sharing(&mut rng).1);
+        let index = MemberIndex::ALL[0];
+        let valid = [(first.0, &first.1[0]), (second.0, &second.1[0])];
+        let swapped = [(first.0, &second.1[0]), (second.0, &first.1[0])];
+        assert!(verify_shares(index, valid, &mut rng).is_ok());
+        assert_eq!(verify_shares(index, swapped, &mut rng), Err(VssError::InvalidShare(index)));
+    }
+}
