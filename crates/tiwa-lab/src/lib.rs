@@ -2,3 +2,5 @@
 
 pub mod checker;
 pub mod history;
+#[cfg(test)]
+mod model;

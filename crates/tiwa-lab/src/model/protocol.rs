@@ -1,0 +1,221 @@
+//! The states and transitions of the model.
+
+use stateright::{Model, Property};
+use tiwa_crypto::vss::{SHARE_COUNT, THRESHOLD};
+use tiwa_protocol::placement::QUORUM;
+
+pub const NO_STALE_READ: &str = "no quorum hides a saved or returned version";
+pub const NO_LOST_UPDATE: &str = "version 2 never replaces a saved version 1 that it did not see";
+
+const HANDOFF_COUNT: u8 = 2;
+
+/// A rule of the protocol that a test disables.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Defect {
+    ServeAfterSeal,
+    SixSealsWithoutRemoval,
+    NoWriteBack,
+    ReceiptBelowStagedVersion,
+    AcceptUncarriedCommit,
+    TrustRestartedSeals,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct HandoffModel {
+    pub liar_count: usize,
+    /// Disks that roll back in each configuration.
+    pub rollback_count: usize,
+    pub writer_count: usize,
+    /// Whether the directory may remove any members, which enables the path with 5 or 6 seals.
+    pub has_removals: bool,
+    pub defect: Option<Defect>,
+}
+
+/// Indexed by version.
+type VersionSet = [bool; 3];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Member {
+    committed: usize,
+    /// Acknowledgements and receipts stay with the writer when the disk rolls back.
+    staged: VersionSet,
+    receipts: VersionSet,
+    is_rolled_back: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    members: Vec<Member>,
+    configuration: u8,
+    carried: usize,
+    is_unconfirmed: bool,
+    /// Commits that count in this configuration.
+    commits: VersionSet,
+    /// Commits that can still collect 7 receipts in an earlier configuration.
+    late_saves: VersionSet,
+    saved: VersionSet,
+    /// The highest version that was saved or that a read returned.
+    visible: usize,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    Store { index: usize, version: usize },
+    SignCommit(usize),
+    /// From the writer, or from a reader's write-back.
+    Commit { index: usize, version: usize },
+    Save(usize),
+    Read(usize),
+    RollBack(usize),
+    /// A sealed member's state is final, so choosing the seals at activation covers every set of
+    /// competing manifests. Bit `i` of `seal_mask` selects honest member `i`.
+    Activate { seal_mask: u16, lying_seal_count: usize },
+}
+
+impl HandoffModel {
+    fn has_quorum(&self, state: &State, predicate: impl Fn(&Member) -> bool) -> bool {
+        state.members.iter().filter(|member| predicate(member)).count() + self.liar_count >= QUORUM
+    }
+
+    fn has_defect(&self, defect: Defect) -> bool {
+        self.defect == Some(defect)
+    }
+
+    fn add_activations(&self, state: &State, actions: &mut Vec<Action>) {
+        let mut seal_masks = vec![0u16];
+        let mut offset = 0;
+        for run in state.members.chunk_by(|left, right| left == right) {
+            let extend = |mask| (0..=run.len()).map(move |count| mask | ((1 << count) - 1) << offset);
+            seal_masks = seal_masks.into_iter().flat_map(extend).collect();
+            offset += run.len();
+        }
+        for seal_mask in seal_masks {
+            let honest_count = seal_mask.count_ones() as usize;
+            // Liars can declare their stores empty, which counts as a removal.
+            let required_count = if self.has_removals || honest_count == state.members.len() {
+                THRESHOLD
+            } else {
+                QUORUM - usize::from(self.has_defect(Defect::SixSealsWithoutRemoval))
+            };
+            for lying_seal_count in required_count.saturating_sub(honest_count)..=self.liar_count {
+                actions.push(Action::Activate { seal_mask, lying_seal_count });
+            }
+        }
+    }
+
+    fn activate_manifest(&self, state: &mut State, seal_mask: u16, lying_seal_count: usize) {
+        let sealed: Vec<_> = (0..state.members.len())
+            .filter(|index| seal_mask >> index & 1 == 1)
+            .map(|index| state.members[index])
+            .collect();
+        let carried = sealed.iter().map(|member| member.committed).fold(state.carried, usize::max);
+        let continuous = sealed.iter().filter(|member| !member.is_rolled_back);
+        let is_trusted = sealed.len() + lying_seal_count >= QUORUM
+            || continuous.clone().count() + lying_seal_count >= 3
+            || self.has_defect(Defect::TrustRestartedSeals);
+        let holders = continuous.filter(|member| member.staged[carried] || member.committed == carried);
+        let is_recoverable =
+            carried == state.carried || holders.count() + lying_seal_count >= THRESHOLD;
+        for version in 1..=self.writer_count {
+            let refusal_count = sealed.iter().filter(|member| !member.receipts[version]).count();
+            state.late_saves[version] |= state.commits[version]
+                && (SHARE_COUNT - refusal_count >= QUORUM || self.has_defect(Defect::ServeAfterSeal));
+            state.commits[version] &= self.has_defect(Defect::AcceptUncarriedCommit);
+        }
+        state.members.fill(Member { committed: carried, ..Member::default() });
+        state.configuration += 1;
+        state.carried = carried;
+        state.is_unconfirmed = !is_trusted || !is_recoverable;
+    }
+}
+
+impl Model for HandoffModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let members = vec![Member::default(); SHARE_COUNT - self.liar_count];
+        vec![State { members, ..State::default() }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        if state.is_unconfirmed {
+            return;
+        }
+        let rollback_count = state.members.iter().filter(|member| member.is_rolled_back).count();
+        for (index, member) in state.members.iter().enumerate() {
+            if member.is_rolled_back || state.members[..index].last() == Some(member) {
+                continue;
+            }
+            if rollback_count < self.rollback_count {
+                actions.push(Action::RollBack(index));
+            }
+            for version in 1..=self.writer_count {
+                if member.committed == version || (member.committed == 0 && !member.staged[2]) {
+                    actions.push(Action::Store { index, version });
+                }
+                if state.commits[version] && member.committed <= version {
+                    actions.push(Action::Commit { index, version });
+                }
+            }
+        }
+        for version in 1..=self.writer_count {
+            if self.has_quorum(state, |member| member.staged[version]) {
+                actions.push(Action::SignCommit(version));
+            }
+            if state.late_saves[version] || self.has_quorum(state, |member| member.receipts[version]) {
+                actions.push(Action::Save(version));
+            }
+            let is_written_back = self.has_defect(Defect::NoWriteBack)
+                || self.has_quorum(state, |member| member.committed >= version);
+            if state.carried == version || (state.commits[version] && is_written_back) {
+                actions.push(Action::Read(version));
+            }
+        }
+        if state.configuration < HANDOFF_COUNT {
+            self.add_activations(state, actions);
+        }
+    }
+
+    fn next_state(&self, previous: &State, action: Action) -> Option<State> {
+        let mut state = previous.clone();
+        match action {
+            Action::Store { index, version } => state.members[index].staged[version] = true,
+            Action::SignCommit(version) => state.commits[version] = true,
+            Action::Commit { index, version } => {
+                let member = &mut state.members[index];
+                member.committed = version;
+                member.receipts[version] |= version == 2
+                    || !member.staged[2]
+                    || self.has_defect(Defect::ReceiptBelowStagedVersion);
+            }
+            Action::Save(version) => {
+                state.saved[version] = true;
+                state.visible = state.visible.max(version);
+            }
+            Action::Read(version) => state.visible = state.visible.max(version),
+            Action::RollBack(index) => {
+                state.members[index].committed = state.carried;
+                state.members[index].is_rolled_back = true;
+            }
+            Action::Activate { seal_mask, lying_seal_count } => {
+                self.activate_manifest(&mut state, seal_mask, lying_seal_count)
+            }
+        }
+        state.members.sort_unstable();
+        (state != *previous).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(NO_STALE_READ, |model, state| {
+                let is_stale = |member: &Member| !member.is_rolled_back && member.committed < state.visible;
+                state.is_unconfirmed || !model.has_quorum(state, is_stale)
+            }),
+            Property::<Self>::always(NO_LOST_UPDATE, |_, state| !state.saved[1] || state.visible < 2),
+            Property::<Self>::sometimes("a saved version survives every handoff", |_, state| {
+                state.configuration == HANDOFF_COUNT && state.saved[1] && !state.is_unconfirmed
+            }),
+        ]
+    }
+}
