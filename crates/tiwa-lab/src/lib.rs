@@ -1,4 +1,10 @@
 //! Load generator, fault injector, history checker and simulator for Tiwa.
 
 pub mod checker;
+pub mod emulator;
 pub mod history;
+pub mod live_shares;
+pub mod report;
+pub mod run;
+pub mod schedule;
+pub mod workload;

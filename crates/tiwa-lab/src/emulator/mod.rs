@@ -1,0 +1,139 @@
+//! Delay, loss and partitions on every link, without privileges.
+//!
+//! Each peer has its own loopback IP address, and advertises a proxy instead of its listener. The
+//! source address of a connection identifies the peer that opened it; any other source is a client.
+
+mod delay_queue;
+mod proxy;
+
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    ops::Range,
+    sync::{Arc, Mutex, MutexGuard, atomic::Ordering},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+pub use delay_queue::{DelayQueue, MAX_QUEUED_BYTES, SEGMENT_BYTES};
+use proxy::{Direction, Host, proxy_connection};
+use tiwa::cluster::PeerAddress;
+use tokio::{net::TcpListener, runtime::Handle, task::JoinSet};
+
+use crate::workload::NetworkConditions;
+
+const CLIENT_BITS_PER_S: u64 = 50_000_000;
+/// Each emulator takes a random block of this many addresses in 127.0.0.0/8.
+const BLOCK_ADDRESS_COUNT: u32 = 1 << 13;
+/// Excludes 127.0.0.0/16, where clients connect from, and the broadcast address.
+const BLOCK_INDEXES: Range<u32> = 8..2047;
+/// Below the ephemeral range, so that no connection takes the port of a stopped peer.
+const LISTEN_PORTS: Range<u16> = 9000..10_000;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// An emulated network. Dropping it closes every proxy and connection.
+pub struct Emulator {
+    runtime: Handle,
+    network: Arc<Network>,
+    first_ip: u32,
+    listeners: JoinSet<()>,
+}
+
+struct Network {
+    conditions: NetworkConditions,
+    clients: Host,
+    peers: Mutex<BTreeMap<IpAddr, Arc<Host>>>,
+}
+
+impl Emulator {
+    /// Creates a network with no peers, whose proxies run on `runtime`.
+    pub fn new(conditions: NetworkConditions, runtime: Handle) -> Self {
+        let block_offset = rand::random_range(BLOCK_INDEXES) * BLOCK_ADDRESS_COUNT;
+        Self {
+            runtime,
+            network: Arc::new(Network {
+                conditions,
+                clients: Host::default(),
+                peers: Mutex::default(),
+            }),
+            first_ip: Ipv4Addr::LOCALHOST.to_bits() + block_offset,
+            listeners: JoinSet::new(),
+        }
+    }
+
+    /// Starts the proxy of the next peer index, at any time. The peer must listen on, and connect
+    /// from, the returned `listen` address.
+    pub fn add_peer(&mut self) -> Result<PeerAddress> {
+        let peer_index = self.network.lock_peers().len();
+        ensure!(
+            peer_index < BLOCK_ADDRESS_COUNT as usize,
+            "the emulator has addresses for {BLOCK_ADDRESS_COUNT} peers"
+        );
+        let ip = self.get_peer_ip(peer_index);
+        let listener = std::net::TcpListener::bind((ip, 0)).with_context(|| {
+            format!("cannot listen on {ip}; the emulator needs all of 127.0.0.0/8 on loopback")
+        })?;
+        let listen = LISTEN_PORTS
+            .map(|port| SocketAddr::new(ip, port))
+            .find(|&address| std::net::TcpListener::bind(address).is_ok())
+            .with_context(|| format!("no port in {LISTEN_PORTS:?} is free on {ip}"))?;
+        let address = PeerAddress { listen, advertised: listener.local_addr()? };
+        listener.set_nonblocking(true)?;
+        let _runtime_context = self.runtime.enter();
+        let listener = TcpListener::from_std(listener)?;
+        let host = self.network.lock_peers().entry(ip).or_default().clone();
+        self.listeners.spawn(self.network.clone().accept_connections(listener, host, listen));
+        Ok(address)
+    }
+
+    /// Moves a peer to a partition. Clients, and peers at first, are in partition 0. Nothing
+    /// crosses between partitions, not even a close, until they are joined again.
+    pub fn set_partition(&self, peer_index: usize, partition_id: usize) {
+        let peers = self.network.lock_peers();
+        peers[&self.get_peer_ip(peer_index)].partition_id.store(partition_id, Ordering::Relaxed);
+    }
+
+    /// Returns the TCP payload bytes that peers have sent, to each other and to clients.
+    pub fn count_peer_sent_bytes(&self) -> u64 {
+        self.network.lock_peers().values().map(|host| host.sent_bytes.load(Ordering::Relaxed)).sum()
+    }
+
+    fn get_peer_ip(&self, peer_index: usize) -> IpAddr {
+        Ipv4Addr::from_bits(self.first_ip + peer_index as u32).into()
+    }
+}
+
+impl Network {
+    fn lock_peers(&self) -> MutexGuard<'_, BTreeMap<IpAddr, Arc<Host>>> {
+        self.peers.lock().expect("no holder of the lock panics")
+    }
+
+    async fn accept_connections(
+        self: Arc<Self>,
+        listener: TcpListener,
+        target: Arc<Host>,
+        listen_address: SocketAddr,
+    ) {
+        let mut connections = JoinSet::new();
+        loop {
+            let Ok((stream, source_address)) = listener.accept().await else {
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            };
+            // The endpoints of a failed connection see it close, so its error is not needed.
+            while connections.try_join_next().is_some() {}
+            let source_peer = self.lock_peers().get(&source_address.ip()).cloned();
+            let (network, target) = (self.clone(), target.clone());
+            connections.spawn(async move {
+                let bits_per_s = source_peer.is_none().then_some(CLIENT_BITS_PER_S);
+                let source = source_peer.as_deref().unwrap_or(&network.clients);
+                let [forward, backward] =
+                    [(source, &*target), (&*target, source)].map(|(sender, receiver)| {
+                        let queue = DelayQueue::new(network.conditions, bits_per_s, rand::random());
+                        Direction { sender, receiver, queue }
+                    });
+                proxy_connection(stream, listen_address, forward, backward).await
+            });
+        }
+    }
+}

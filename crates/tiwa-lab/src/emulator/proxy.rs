@@ -1,0 +1,128 @@
+//! Carries one TCP connection through a delay queue in each direction.
+
+use std::{
+    future::poll_fn,
+    io,
+    mem::MaybeUninit,
+    net::SocketAddr,
+    pin::{Pin, pin},
+    sync::atomic::{AtomicU64, AtomicUsize, Ordering},
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use tokio::{
+    io::{AsyncRead, AsyncWriteExt, ReadBuf},
+    net::{
+        TcpStream,
+        tcp::{ReadHalf, WriteHalf},
+    },
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use super::DelayQueue;
+
+const MAX_READ_BYTES: usize = 64 << 10;
+/// How often a partitioned connection with pending data checks whether the partition has healed.
+const PARTITION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// Bounds the connection attempts that accumulate during a partition.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The state of one peer, or of all clients together.
+#[derive(Default)]
+pub(super) struct Host {
+    /// Hosts reach each other only if this is equal.
+    pub partition_id: AtomicUsize,
+    pub sent_bytes: AtomicU64,
+}
+
+/// One direction of a connection.
+pub(super) struct Direction<'a> {
+    pub sender: &'a Host,
+    pub receiver: &'a Host,
+    pub queue: DelayQueue,
+}
+
+/// Connects `accepted` to `listen_address`, and returns when both directions have ended.
+pub(super) async fn proxy_connection(
+    mut accepted: TcpStream,
+    listen_address: SocketAddr,
+    mut forward: Direction<'_>,
+    mut backward: Direction<'_>,
+) -> io::Result<()> {
+    timeout(CONNECT_TIMEOUT, async {
+        while forward.is_partitioned() {
+            sleep(PARTITION_RETRY_INTERVAL).await;
+        }
+    })
+    .await?;
+    sleep(forward.queue.draw_handshake_delay() + backward.queue.draw_handshake_delay()).await;
+    let mut upstream = TcpStream::connect(listen_address).await?;
+    accepted.set_nodelay(true)?;
+    upstream.set_nodelay(true)?;
+    let (accepted_reader, accepted_writer) = accepted.split();
+    let (upstream_reader, upstream_writer) = upstream.split();
+    // A failed direction must not end the other, whose queued bytes and FIN are still in flight.
+    let (forward_result, backward_result) = tokio::join!(
+        forward.copy_stream(accepted_reader, upstream_writer),
+        backward.copy_stream(upstream_reader, accepted_writer),
+    );
+    forward_result.and(backward_result)
+}
+
+impl Direction<'_> {
+    fn is_partitioned(&self) -> bool {
+        self.sender.partition_id.load(Ordering::Relaxed)
+            != self.receiver.partition_id.load(Ordering::Relaxed)
+    }
+
+    async fn copy_stream(
+        mut self,
+        mut reader: ReadHalf<'_>,
+        mut writer: WriteHalf<'_>,
+    ) -> io::Result<()> {
+        let origin = Instant::now();
+        let mut timer = pin!(sleep_until(origin));
+        let mut is_reader_open = true;
+        loop {
+            let now = origin.elapsed();
+            let (due_bytes, wake_time) = match self.queue.peek_bytes() {
+                None => (None, None),
+                Some((_, arrival_time)) if arrival_time > now => (None, Some(arrival_time)),
+                Some(_) if self.is_partitioned() => (None, Some(now + PARTITION_RETRY_INTERVAL)),
+                Some(([], _)) => return writer.shutdown().await,
+                Some((bytes, _)) => (Some(bytes), None),
+            };
+            // A pending timer is never postponed, or a busy sender could defer a retry forever.
+            if let Some(deadline) = wake_time.map(|wake_time| origin + wake_time)
+                && (timer.is_elapsed() || deadline < timer.deadline())
+            {
+                timer.as_mut().reset(deadline);
+            }
+            let may_read = is_reader_open && self.queue.has_capacity();
+            tokio::select! {
+                biased;
+                byte_count = writer.write(due_bytes.unwrap_or_default()), if due_bytes.is_some() => {
+                    self.queue.consume_bytes(byte_count?);
+                }
+                bytes = poll_fn(|context| poll_bytes(&mut reader, context)), if may_read => {
+                    is_reader_open = !bytes.is_empty();
+                    self.sender.sent_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+                    self.queue.push_bytes(bytes, origin.elapsed());
+                }
+                () = &mut timer, if wake_time.is_some() => {}
+            }
+        }
+    }
+}
+
+/// Reads through the stack, so that an idle connection holds no buffer. The result is empty at the
+/// end of the stream and after a reset.
+fn poll_bytes(reader: &mut ReadHalf<'_>, context: &mut Context<'_>) -> Poll<Bytes> {
+    let mut storage = [const { MaybeUninit::uninit() }; MAX_READ_BYTES];
+    let mut buffer = ReadBuf::uninit(&mut storage);
+    Pin::new(reader)
+        .poll_read(context, &mut buffer)
+        .map(|_| Bytes::copy_from_slice(buffer.filled()))
+}

@@ -1,0 +1,185 @@
+//! The result of a run, as JSON and as a short summary.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+use serde::Serialize;
+use tiwa_protocol::{
+    directory::{LinkRate, PeerId},
+    register,
+};
+
+use crate::{
+    checker::Violation,
+    workload::{FaultKind, Workload},
+};
+
+const MAX_PRINTED_VIOLATIONS: usize = 10;
+
+/// The content of `REPORT.json`. `None` means that nothing was measured.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// The workload after scaling and overrides.
+    pub workload: Workload,
+    /// The factor that was applied to the workload file.
+    pub scale: f64,
+    /// The number of peers.
+    pub peers: usize,
+    /// The rate of the constant-rate links.
+    pub link_rate: LinkRate,
+    /// What the workload asked for and the run did not do, each as `field: reason`.
+    pub not_applied: Vec<String>,
+    /// Timed reads.
+    pub read: LatencySummary,
+    /// Timed reads of up to 64 KiB.
+    pub small_read: LatencySummary,
+    /// Timed writes.
+    pub write: LatencySummary,
+    /// Timed deletes.
+    pub delete: LatencySummary,
+    /// Empty, because the network has no check-ins.
+    pub check_in: LatencySummary,
+    /// `null`, because the network has no releases.
+    pub release: (),
+    /// Broken promises.
+    pub violations: Vec<Violation>,
+    /// Saved records that the final reads did not return.
+    pub lost_records: usize,
+    /// See [`crate::live_shares`].
+    pub min_live_shares: Option<usize>,
+    /// Content that successful timed operations read and wrote.
+    pub useful_bytes: u64,
+    /// `null`, because the network has no handoffs.
+    pub repair_sent_bytes: (),
+    /// Over the timed part.
+    #[serde(flatten)]
+    pub usage: ResourceUsage,
+    /// From creating the cluster until all its links were open.
+    pub cluster_start_s: Option<f64>,
+    /// Time to write the preloaded records.
+    pub preload_s: f64,
+    /// From each scheduled arrival until its task ran. Latencies include it.
+    pub scheduler_lag: LatencySummary,
+    /// The injected faults.
+    pub faults: Vec<AppliedFault>,
+    /// The faults that clients attributed to members, in all parts of the run.
+    pub member_faults: Vec<MemberFaultCount>,
+    /// The last log line of each peer that was down after all faults were undone, by peer index.
+    pub exited_peers: BTreeMap<usize, String>,
+}
+
+/// Bandwidth, CPU time and memory.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct ResourceUsage {
+    /// TCP payload that all peers sent.
+    pub peer_sent_bytes: Option<u64>,
+    /// User and system time of all peers.
+    pub peer_cpu_s: Option<f64>,
+    /// User and system time of the clients and the load generator.
+    pub client_cpu_s: Option<f64>,
+    /// User and system time of the network emulator.
+    pub emulator_cpu_s: Option<f64>,
+    /// The highest peak resident set of any peer.
+    pub peer_max_rss_bytes: Option<u64>,
+}
+
+/// A fault as it was injected. Times are offsets in the timed part.
+#[derive(Clone, Debug, Serialize)]
+pub struct AppliedFault {
+    /// What was done.
+    pub kind: FaultKind,
+    /// The affected peers.
+    pub peer_indexes: Vec<usize>,
+    /// When it was injected.
+    pub start_s: f64,
+    /// When it was undone.
+    pub end_s: f64,
+}
+
+/// How many operations attributed one kind of fault to one peer.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct MemberFaultCount {
+    /// The member.
+    pub peer_id: PeerId,
+    /// What it did.
+    pub kind: register::FaultKind,
+    /// The number of operations.
+    pub count: usize,
+}
+
+/// Nearest-rank percentiles. Refusals rank last, and a percentile that is a refusal is `None`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct LatencySummary {
+    /// All operations, refusals included.
+    pub count: usize,
+    /// Operations that were refused, or whose outcome is unknown.
+    pub refused: usize,
+    /// The median.
+    pub p50_ms: Option<f64>,
+    /// The 99th percentile.
+    pub p99_ms: Option<f64>,
+    /// The 99.9th percentile.
+    pub p999_ms: Option<f64>,
+    /// The maximum.
+    pub max_ms: Option<f64>,
+}
+
+/// Each item is a latency, or `None` for a refusal.
+impl FromIterator<Option<Duration>> for LatencySummary {
+    fn from_iter<I: IntoIterator<Item = Option<Duration>>>(samples: I) -> Self {
+        let mut count = 0usize;
+        let mut latencies: Vec<_> = samples.into_iter().inspect(|_| count += 1).flatten().collect();
+        latencies.sort_unstable();
+        let [p50_ms, p99_ms, p999_ms, max_ms] = [500, 990, 999, 1000].map(|per_mille| {
+            let index = (count * per_mille).div_ceil(1000).checked_sub(1)?;
+            Some(latencies.get(index)?.as_micros() as f64 / 1000.0)
+        });
+        Self { count, refused: count - latencies.len(), p50_ms, p99_ms, p999_ms, max_ms }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { workload, usage, peers, scale, .. } = self;
+        let Workload { name, users, duration_s, seed, .. } = workload;
+        writeln!(
+            formatter,
+            "{name:?}: {peers} peers, {users} users, {duration_s} s, scale {scale}, seed {seed}"
+        )?;
+        writeln!(formatter, "                  count  refused   p50 ms   p99 ms p99.9 ms")?;
+        for (label, summary) in [
+            ("read", self.read),
+            ("small read", self.small_read),
+            ("write", self.write),
+            ("delete", self.delete),
+            ("scheduler lag", self.scheduler_lag),
+        ] {
+            let LatencySummary { count, refused, p50_ms, p99_ms, p999_ms, .. } = summary;
+            let [p50, p99, p999] = [p50_ms, p99_ms, p999_ms].map(|value| format_value(value, 0));
+            writeln!(formatter, "{label:14}{count:9}{refused:9}{p50:>9}{p99:>9}{p999:>9}")?;
+        }
+        let overhead = usage.peer_sent_bytes.map(|bytes| bytes as f64 / self.useful_bytes as f64);
+        writeln!(
+            formatter,
+            "peer bytes per useful byte: {}; CPU seconds: peers {}, clients {}, emulator {}",
+            format_value(overhead.filter(|ratio| ratio.is_finite()), 1),
+            format_value(usage.peer_cpu_s, 1),
+            format_value(usage.client_cpu_s, 1),
+            format_value(usage.emulator_cpu_s, 1),
+        )?;
+        for violation in self.violations.iter().take(MAX_PRINTED_VIOLATIONS) {
+            writeln!(formatter, "{violation}")?;
+        }
+        write!(
+            formatter,
+            "violations: {}, lost records: {}, min live shares: {}, member faults: {}",
+            self.violations.len(),
+            self.lost_records,
+            format_value(self.min_live_shares, 0),
+            self.member_faults.iter().map(|fault| fault.count).sum::<usize>(),
+        )
+    }
+}
+
+fn format_value(value: Option<impl fmt::Display>, precision: usize) -> String {
+    value.map_or_else(|| "-".to_owned(), |value| format!("{value:.precision$}"))
+}

@@ -1,0 +1,219 @@
+//! The users' devices: runs single operations, and records everything that they return.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use rand::Rng;
+use tiwa_client::{
+    Client, ClientError, CompletedRead, MemberFault, NetworkView, Plaintext, Precondition,
+    ReadHint, ReadValue, RecordKeys, Secret, Version,
+};
+use tiwa_crypto::size_class::SizeClass;
+use tiwa_protocol::{directory::PeerId, register::FaultKind};
+use tokio::{task::JoinSet, time::Instant};
+
+use crate::{
+    history::{Action, HistoryEntry, ReadResult, WriteResult, hash_content},
+    live_shares::SavedVersion,
+};
+
+/// Every user and record of a run.
+pub struct Users {
+    network: Arc<NetworkView>,
+    users: Vec<User>,
+    records: Vec<Record>,
+    /// The zero of all recorded times.
+    origin: Instant,
+    log: Mutex<OperationLog>,
+}
+
+/// What the clients observed.
+#[derive(Default)]
+pub struct OperationLog {
+    pub history: Vec<HistoryEntry>,
+    pub member_fault_counts: BTreeMap<(PeerId, FaultKind), usize>,
+    /// Each task waits for the last receipts of one saved write.
+    pub saved_versions: JoinSet<SavedVersion>,
+}
+
+struct User {
+    seed: Secret,
+    client: Client,
+}
+
+#[derive(Default)]
+struct Record {
+    user_index: usize,
+    /// A fair lock, so the owner's writes to this record run one at a time, in order.
+    write_queue: tokio::sync::Mutex<()>,
+    cache: Mutex<CachedVersion>,
+}
+
+/// The newest version that the owner's device has saved or read.
+#[derive(Clone, Copy, Default)]
+struct CachedVersion {
+    version: Option<Version>,
+    content_bytes: Option<usize>,
+}
+
+impl Record {
+    fn lock_cache(&self) -> MutexGuard<'_, CachedVersion> {
+        self.cache.lock().expect("no holder of the lock panics")
+    }
+
+    fn update_cache(&self, version: Option<Version>, content_bytes: Option<usize>) {
+        let mut cache = self.lock_cache();
+        if version > cache.version {
+            *cache = CachedVersion { version, content_bytes };
+        }
+    }
+}
+
+impl Users {
+    /// Creates users with fresh seeds, so that runs on one network never share a record.
+    pub fn new(
+        network: Arc<NetworkView>,
+        user_count: usize,
+        record_owners: &[usize],
+        origin: Instant,
+    ) -> Self {
+        let users = (0..user_count)
+            .map(|_| Secret::generate(&mut rand::rng()))
+            .map(|seed| User { client: Client::new(network.clone(), &seed), seed })
+            .collect();
+        let records =
+            record_owners.iter().map(|&user_index| Record { user_index, ..Record::default() });
+        Self { network, users, records: records.collect(), origin, log: Mutex::default() }
+    }
+
+    pub async fn connect_user(&self, user_index: usize) -> Result<(), ClientError> {
+        self.users[user_index].client.connect().await
+    }
+
+    /// Returns the content size that the record's owner last saw, or 0.
+    pub fn get_cached_size(&self, record_index: usize) -> usize {
+        self.records[record_index].lock_cache().content_bytes.unwrap_or(0)
+    }
+
+    /// Reads a record as its owner. Returns the content size, or `None` if it is not found.
+    pub async fn read_record(
+        &self,
+        record_index: usize,
+        is_final: bool,
+    ) -> Result<Option<usize>, ClientError> {
+        let (record, client, keys) = self.open_record(record_index);
+        let size_class = record.lock_cache().content_bytes.and_then(SizeClass::from_content_bytes);
+        let start_time = self.origin.elapsed();
+        let result =
+            client.read(&keys, size_class.map_or(ReadHint::None, ReadHint::SizeClass)).await;
+        let period = [start_time, self.origin.elapsed()];
+        let (outcome, content_bytes) = match &result {
+            Ok(CompletedRead {
+                version: Some(version),
+                value: ReadValue::Found(plaintext),
+                ..
+            }) => {
+                let content_hash = hash_content(&plaintext.content);
+                (
+                    ReadResult::Found { version: *version, content_hash },
+                    Some(plaintext.content.len()),
+                )
+            }
+            // Any other reply has no content, and the checker decides whether that is right.
+            Ok(read) => (ReadResult::NotFound { version: read.version }, None),
+            Err(_) => (ReadResult::Refused, None),
+        };
+        let faults = result.as_ref().map_or_else(get_error_faults, |read| &read.faults);
+        self.log_operation(record, &keys, period, Action::Read { is_final, outcome }, faults);
+        record.update_cache(result?.version, content_bytes);
+        Ok(content_bytes)
+    }
+
+    /// Writes `content_bytes` of random content as the record's owner, or deletes it for `None`.
+    pub async fn write_record(
+        &self,
+        record_index: usize,
+        content_bytes: Option<usize>,
+    ) -> Result<(), ClientError> {
+        let _queue_head = self.records[record_index].write_queue.lock().await;
+        let (record, client, keys) = self.open_record(record_index);
+        let plaintext = content_bytes.map(|content_bytes| {
+            let mut content = vec![0; content_bytes];
+            rand::rng().fill_bytes(&mut content);
+            Plaintext { name: format!("record-{record_index}"), content }
+        });
+        let content_hash = plaintext.as_ref().map(|plaintext| hash_content(&plaintext.content));
+        let precondition = Precondition::Overwrite(record.lock_cache().version);
+        let start_time = self.origin.elapsed();
+        let result = client.write(&keys, plaintext, precondition).await;
+        let end_time = self.origin.elapsed();
+        let outcome = match &result {
+            Ok(saved) => WriteResult::from_proof(saved.proof.clone(), saved.configuration.clone()),
+            Err(ClientError::Operation { error, .. }) => WriteResult::from_error(error),
+            Err(ClientError::TooLarge(_) | ClientError::GuardUnreachable(_)) => {
+                WriteResult::Refused
+            }
+        };
+        let faults = result.as_ref().map_or_else(get_error_faults, |saved| &saved.faults);
+        let action = Action::Write { content_hash, outcome };
+        self.log_operation(record, &keys, [start_time, end_time], action, faults);
+        let saved = result?;
+        record.update_cache(Some(saved.version()), content_bytes);
+        self.lock_log().saved_versions.spawn(async move {
+            let configuration = saved.configuration.clone();
+            let receipts = saved.wait_for_all_receipts().await.receipts;
+            let signers =
+                receipts.iter().map(|receipt| configuration.get_seat(receipt.member_index).peer_id);
+            let holders = content_bytes.map(|_| signers.collect());
+            SavedVersion { record_index, save_time: end_time, holders }
+        });
+        Ok(())
+    }
+
+    pub fn take_log(&self) -> OperationLog {
+        std::mem::take(&mut self.lock_log())
+    }
+
+    fn lock_log(&self) -> MutexGuard<'_, OperationLog> {
+        self.log.lock().expect("no holder of the lock panics")
+    }
+
+    fn open_record(&self, record_index: usize) -> (&Record, &Client, RecordKeys) {
+        let record = &self.records[record_index];
+        let User { seed, client } = &self.users[record.user_index];
+        let network_id = self.network.directory().network_id();
+        (record, client, RecordKeys::derive(seed, &network_id, record_index as u64))
+    }
+
+    fn log_operation(
+        &self,
+        record: &Record,
+        keys: &RecordKeys,
+        [start_time, end_time]: [Duration; 2],
+        action: Action,
+        faults: &[MemberFault],
+    ) {
+        let entry = HistoryEntry {
+            client_id: record.user_index as u64,
+            record_id: keys.record_id(),
+            start_us: start_time.as_micros() as u64,
+            end_us: end_time.as_nanos().div_ceil(1000) as u64,
+            action,
+        };
+        let mut log = self.lock_log();
+        log.history.push(entry);
+        for fault in faults {
+            *log.member_fault_counts.entry((fault.peer_id, fault.kind)).or_default() += 1;
+        }
+    }
+}
+
+fn get_error_faults(error: &ClientError) -> &[MemberFault] {
+    match error {
+        ClientError::Operation { faults, .. } => faults,
+        _ => &[],
+    }
+}

@@ -1,0 +1,216 @@
+//! `tiwa-lab run` with real peer processes.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Child, Command, Output, Stdio},
+    sync::{Mutex, MutexGuard, PoisonError},
+};
+
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tiwa::cluster::{LocalCluster, allocate_loopback_addresses};
+use tiwa_lab::run::corrupt_files;
+use tiwa_protocol::directory::LinkRate;
+
+use crate::workload::build_workload_json;
+
+const EXECUTABLE: &str = env!("CARGO_BIN_EXE_tiwa-lab");
+
+/// One cluster at a time, because each sends at a constant rate.
+static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
+
+/// A working directory with `workload.json`, and an empty `tmp` for the lab's temporary files.
+struct Fixture {
+    directory: TempDir,
+    _cluster_lock: MutexGuard<'static, ()>,
+}
+
+impl Fixture {
+    fn new(overrides: Value) -> Self {
+        let directory = TempDir::new().unwrap();
+        fs::create_dir(directory.path().join("tmp")).unwrap();
+        fs::write(directory.path().join("workload.json"), build_workload_json(overrides)).unwrap();
+        Self {
+            directory,
+            _cluster_lock: CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner),
+        }
+    }
+
+    fn spawn_lab(&self, arguments: &str) -> Child {
+        Command::new(EXECUTABLE)
+            .args(arguments.split_whitespace())
+            .current_dir(&self.directory)
+            .env("TMPDIR", self.directory.path().join("tmp"))
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap()
+    }
+
+    /// Also checks that the lab left no file and no process.
+    #[track_caller]
+    fn wait_for_exit(&self, lab: Child, expected_code: i32) -> Output {
+        let output = lab.wait_with_output().unwrap();
+        assert_eq!(output.status.code(), Some(expected_code), "{output:?}");
+        assert_eq!(fs::read_dir(self.directory.path().join("tmp")).unwrap().count(), 0);
+        assert_eq!(self.count_peer_processes(), 0);
+        output
+    }
+
+    fn count_peer_processes(&self) -> usize {
+        let prefix = self.directory.path().join("tmp");
+        fs::read_dir("/proc")
+            .unwrap()
+            .filter_map(|entry| fs::read_to_string(entry.ok()?.path().join("cmdline")).ok())
+            .filter(|command_line| command_line.contains(prefix.to_str().unwrap()))
+            .count()
+    }
+
+    fn read_report(&self) -> Value {
+        serde_json::from_slice(&fs::read(self.directory.path().join("report.json")).unwrap())
+            .unwrap()
+    }
+}
+
+fn wait_for_timed_part(lab: &mut Child) {
+    let mut lines = BufReader::new(lab.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
+    let line = lines.find(|line| line.starts_with("running") || line.starts_with("error")).unwrap();
+    assert!(line.starts_with("running"), "{line}");
+}
+
+fn list_not_applied_fields(report: &Value) -> Vec<&str> {
+    let items = report["not_applied"].as_array().unwrap().iter();
+    items.map(|item| item.as_str().unwrap().split_once(':').unwrap().0).collect()
+}
+
+#[test]
+fn run_with_four_faults_keeps_every_promise() {
+    let faults = [
+        (0, "kill"),
+        (2, "pause"),
+        (4, "partition"),
+        (6, "corrupt"),
+        (1, "wipe"),
+        (9, "kill"),
+    ]
+    .map(|(at_s, kind)| json!({"at_s": at_s, "kind": kind, "peer_fraction": 0, "duration_s": 2}));
+    let fixture = Fixture::new(json!({"preload_records": 500, "faults": faults}));
+    let lab = fixture.spawn_lab(
+        "run workload.json --peers 16 --scale 0.02 --duration-s 8 --cells-per-frame 6 \
+         --report report.json --history history.jsonl --json",
+    );
+    let output = fixture.wait_for_exit(lab, 0);
+
+    let report = fixture.read_report();
+    assert_eq!(report, serde_json::from_slice::<Value>(&output.stdout).unwrap());
+    assert_eq!((&report["violations"], &report["lost_records"]), (&json!([]), &json!(0)));
+    let kinds: Vec<_> =
+        report["faults"].as_array().unwrap().iter().map(|fault| &fault["kind"]).collect();
+    assert_eq!(kinds, ["kill", "pause", "partition", "corrupt"]);
+    assert_eq!(
+        list_not_applied_fields(&report),
+        ["churn_percent_per_hour", "rate_per_s.check_in", "faults[4]", "faults[5]"]
+    );
+    assert!(String::from_utf8_lossy(&output.stderr).contains("not applied: churn"));
+    assert_eq!(report["link_rate"]["cells_per_frame"], 6);
+    for field in [
+        "/read/count",
+        "/write/count",
+        "/useful_bytes",
+        "/min_live_shares",
+        "/peer_sent_bytes",
+        "/peer_cpu_s",
+        "/peer_max_rss_bytes",
+    ] {
+        assert!(report.pointer(field).and_then(Value::as_f64) > Some(0.0), "{field}: {report:#}");
+    }
+    for field in ["/release", "/repair_sent_bytes", "/check_in/p50_ms"] {
+        assert_eq!(report.pointer(field), Some(&Value::Null), "{field}");
+    }
+    fixture.wait_for_exit(fixture.spawn_lab("check history.jsonl"), 0);
+}
+
+#[test]
+fn records_erased_from_an_external_cluster_fail_the_run() {
+    let rates = json!({"read": 0, "write": 0, "check_in": 0, "delete": 0});
+    let fixture = Fixture::new(json!({"users": 2, "preload_records": 3, "rate_per_s": rates}));
+    let addresses = allocate_loopback_addresses(12).unwrap();
+    let mut cluster = LocalCluster::create(
+        fixture.directory.path(),
+        Path::new(EXECUTABLE),
+        &addresses,
+        LinkRate::default(),
+    )
+    .unwrap();
+    cluster.start().unwrap();
+    let mut lab = fixture.spawn_lab(
+        "run workload.json --network network.toml --scale 1 --duration-s 3 --report report.json",
+    );
+    wait_for_timed_part(&mut lab);
+
+    signal_lab(&lab, Signal::SIGSTOP);
+    cluster.stop().unwrap();
+    for peer in cluster.list_peers().unwrap() {
+        fs::remove_dir_all(&peer.data_dir).and_then(|()| fs::create_dir(&peer.data_dir)).unwrap();
+    }
+    let restart_result = cluster.start();
+    signal_lab(&lab, Signal::SIGCONT);
+    restart_result.unwrap();
+
+    fixture.wait_for_exit(lab, 1);
+    let report = fixture.read_report();
+    assert_eq!((&report["lost_records"], &report["peer_sent_bytes"]), (&json!(3), &Value::Null));
+    assert_eq!(list_not_applied_fields(&report), ["network", "churn_percent_per_hour"]);
+}
+
+fn signal_lab(lab: &Child, signal: Signal) {
+    kill(Pid::from_raw(lab.id() as i32), signal).unwrap();
+}
+
+#[test]
+fn interrupt_stops_the_peers_and_removes_their_files() {
+    let fixture = Fixture::new(json!({"preload_records": 0}));
+    let mut lab =
+        fixture.spawn_lab("run workload.json --peers 12 --scale 0.001 --report report.json");
+    wait_for_timed_part(&mut lab);
+    let process_count = fixture.count_peer_processes();
+    signal_lab(&lab, Signal::SIGINT);
+    fixture.wait_for_exit(lab, 1);
+    assert_eq!(process_count, 12);
+    assert!(!fixture.directory.path().join("report.json").exists());
+}
+
+#[test]
+fn errors_name_the_invalid_option() {
+    let fixture = Fixture::new(json!({}));
+    for (options, expected) in [
+        ("--peers 3 --report report.json", "--peers must be from 12"),
+        ("--peers 12 --duration-s 0 --report report.json", "duration_s is 0"),
+        ("--peers 12 --scale 0.01 --tick-ms 0 --report report.json", "tick_ms must be"),
+        ("--peers 12 --report missing/report.json", "cannot write \"missing/report.json\""),
+        ("--peers 12 --report ./workload.json", "names the same file"),
+    ] {
+        let output =
+            fixture.wait_for_exit(fixture.spawn_lab(&format!("run workload.json {options}")), 1);
+        assert!(String::from_utf8_lossy(&output.stderr).contains(expected), "{output:?}");
+    }
+}
+
+#[test]
+fn corruption_inverts_one_byte_in_each_block_of_nested_files() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("nested/file");
+    fs::create_dir(path.parent().unwrap()).unwrap();
+    fs::write(&path, vec![0; (128 << 10) + 1]).unwrap();
+    corrupt_files(directory.path()).unwrap();
+    let content = fs::read(path).unwrap();
+    let counts =
+        content.chunks(64 << 10).map(|block| block.iter().filter(|&&byte| byte != 0).count());
+    assert_eq!(counts.collect::<Vec<_>>(), [1, 1, 1]);
+}
