@@ -1,6 +1,12 @@
 //! Load generator, fault injector, history checker and simulator for Tiwa.
 
 pub mod checker;
+pub mod emulator;
 pub mod history;
 #[cfg(test)]
 mod model;
+pub mod live_shares;
+pub mod report;
+pub mod run;
+pub mod schedule;
+pub mod workload;
