@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fs::File, mem, os::unix::fs::FileExt, path::Path};
 
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rusqlite::Connection;
 use tiwa_crypto::{aead::AeadKey, encoding::encode};
 use tiwa_protocol::register::{PieceKey, RecordKey, RecordStore, StoreError};
@@ -28,6 +29,7 @@ pub struct DiskStore {
     summary: Summary,
     summary_file: File,
     batch: Batch,
+    rng: StdRng,
     /// Set by the first scan that finds damage, so that reads of a lost piece do not repeat it.
     piece_index_damage: Option<StoreError>,
     /// Declared last, so that the lock is released after the database is closed.
@@ -47,6 +49,11 @@ impl DiskStore {
     ///
     /// A store with damaged rows opens, and reports the damage when those rows are read.
     pub fn open(directory: &Path) -> Result<Self, StoreError> {
+        Self::open_with_rng(directory, StdRng::from_rng(&mut rand::rng()))
+    }
+
+    /// Like [`Self::open`], with keys, nonces and salts from `rng`, so that a seed replays a test.
+    pub fn open_with_rng(directory: &Path, rng: StdRng) -> Result<Self, StoreError> {
         let mut directory = LockedDirectory::open(directory)?;
         let connection = open_database(&directory)?;
         let key_file = KeyFile::load(directory.open_file(KEY_FILE_NAME)?).map_err(|error| {
@@ -63,6 +70,7 @@ impl DiskStore {
             summary,
             summary_file,
             batch: Batch::default(),
+            rng,
             piece_index_damage: None,
             directory,
         })
@@ -106,7 +114,13 @@ impl DiskStore {
                 PIECES.delete_row(&transaction, &encoded_key, row_id, &mut summary.pieces)?;
             }
             if let Some(value) = value {
-                PIECES.insert_row(&transaction, &encoded_key, &value, &mut summary.pieces)?;
+                PIECES.insert_row(
+                    &transaction,
+                    &encoded_key,
+                    self.rng.random(),
+                    &value,
+                    &mut summary.pieces,
+                )?;
             }
         }
         let mut record_rows = Vec::new();
@@ -116,10 +130,11 @@ impl DiskStore {
                 RECORDS.delete_row(&transaction, &encoded_key, row_id, &mut summary.records)?;
             }
             let ciphertext =
-                self.get_encryption_key(&key)?.seal_message(&encoded_key, &value, &mut rand::rng());
+                self.get_encryption_key(&key)?.seal_message(&encoded_key, &value, &mut self.rng);
             let row_id = RECORDS.insert_row(
                 &transaction,
                 &encoded_key,
+                self.rng.random(),
                 &ciphertext,
                 &mut summary.records,
             )?;
@@ -186,9 +201,11 @@ impl RecordStore for DiskStore {
         }
         self.directory.verify_entries()?;
         let configurations = batch.records.keys().map(|key| key.configuration).collect();
-        self.key_file.create_missing_keys(configurations).map_err(|error| {
+        self.key_file.create_missing_keys(configurations, &mut self.rng).map_err(|error| {
             convert_io_error("write", &self.directory.path().join(KEY_FILE_NAME), error)
         })?;
+        // Reseeding makes past keys underivable from the generator's state.
+        self.rng = StdRng::from_rng(&mut self.rng);
         self.commit_batch(batch)
     }
 }

@@ -10,6 +10,7 @@ use std::{
     os::unix::fs::FileExt,
 };
 
+use rand::CryptoRng;
 use tiwa_crypto::{aead::AeadKey, secret::Secret};
 use tiwa_protocol::placement::{ConfigurationId, ShardId};
 use zeroize::Zeroizing;
@@ -48,12 +49,13 @@ impl KeyFile {
     pub fn create_missing_keys(
         &mut self,
         configurations: BTreeSet<ConfigurationId>,
+        rng: &mut impl CryptoRng,
     ) -> io::Result<()> {
         // Boxed, so that moves inside the collections leave no copy of a secret in freed memory.
         let new_secrets: Vec<_> = configurations
             .into_iter()
             .filter(|configuration| !self.secrets.contains_key(configuration))
-            .map(|configuration| (configuration, Box::new(Secret::generate(&mut rand::rng()))))
+            .map(|configuration| (configuration, Box::new(Secret::generate(rng))))
             .collect();
         if new_secrets.is_empty() {
             return Ok(());

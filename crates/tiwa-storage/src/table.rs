@@ -72,10 +72,10 @@ impl Table {
         self,
         connection: &Connection,
         key: &[u8],
+        salt: Salt,
         value: &[u8],
         digest: &mut TableDigest,
     ) -> Result<RowId, StoreError> {
-        let salt: Salt = rand::random();
         let row_id = compute_row_id(key, &salt, value);
         let sql = format!("INSERT INTO {} (id, key, salt, value) VALUES (?, ?, ?, ?)", self.name);
         execute_statement(connection, &sql, (row_id, key, salt, value))?;

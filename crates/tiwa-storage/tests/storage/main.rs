@@ -1,0 +1,6 @@
+//! Tests of `DiskStore` through its public interface and its files.
+
+mod corruption;
+mod format;
+mod operations;
+mod sample;
