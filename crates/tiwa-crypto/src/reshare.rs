@@ -72,20 +72,15 @@ impl DealerWeights {
         }))
     }
 
-    /// Combines the dealers' commitments into those of the new sharing. The error is the position
-    /// in `dealt` of a commitment that is not a group element.
-    pub fn combine_commitments(
-        &self,
-        dealt: [&CoefficientCommitments; THRESHOLD],
-    ) -> Result<CoefficientCommitments, usize> {
-        let mut combined = CoefficientCommitments::default();
-        for (index, output) in combined.iter_mut().enumerate() {
-            let points = (0..THRESHOLD)
-                .map(|position| decompress_point(&dealt[position][index]).map_err(|_| position))
-                .collect::<Result<Vec<_>, _>>()?;
-            *output = RistrettoPoint::vartime_multiscalar_mul(self.0, points).compress().0;
-        }
-        Ok(combined)
+    /// Combines the dealers' commitments into those of the new sharing.
+    ///
+    /// A commitment that is not a group element counts as the identity. If the new shares then
+    /// fail, [`verify_subshare`] names its dealer.
+    pub fn combine_commitments(&self, dealt: [&CoefficientCommitments; THRESHOLD]) -> CoefficientCommitments {
+        std::array::from_fn(|index| {
+            let points = dealt.map(|dealing| decompress_point(&dealing[index]).unwrap_or_default());
+            RistrettoPoint::vartime_multiscalar_mul(self.0, points).compress().0
+        })
     }
 
     /// Combines one member's subshares into its new share, which is not yet verified.
@@ -126,7 +121,7 @@ mod tests {
         let shares = std::array::from_fn(|index| {
             weights.combine_subshares(dealings.each_ref().map(|dealing| &dealing.1[index]))
         });
-        (Commitments::from_parts(commitments.0[0], combined.unwrap()), shares)
+        (Commitments::from_parts(commitments.0[0], combined), shares)
     }
 
     #[test]

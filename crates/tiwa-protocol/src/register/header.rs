@@ -6,7 +6,7 @@ use tiwa_crypto::{
     keys::RecordId,
     signature::{InvalidSignature, Signature, SigningKey, VerifyingKey},
     size_class::SizeClass,
-    vss::{Commitments, THRESHOLD},
+    vss::{CoefficientCommitments, Commitments},
 };
 
 use crate::placement::ConfigurationId;
@@ -60,7 +60,7 @@ pub struct Proposal {
     /// The only configuration in which the proposal counts.
     pub configuration: ConfigurationId,
     /// The commitments to the coefficients of degree 1 to 4. All zero for a deletion.
-    pub coefficient_commitments: [[u8; 32]; THRESHOLD - 1],
+    pub coefficient_commitments: CoefficientCommitments,
 }
 
 /// The owner's request to stage a proposal.
@@ -84,6 +84,31 @@ pub struct Commit {
 /// A commit that the owner signed for the expected record and configuration.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifiedCommit(Commit);
+
+/// A version that an activated manifest carried out of the configuration that its commit names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CarriedVersion {
+    /// The owner's commit.
+    pub commit: Commit,
+    /// Replaces the commitments in `commit`. The owner has signed only `g^s`.
+    pub coefficient_commitments: CoefficientCommitments,
+}
+
+/// A record as the manifest of the serving configuration describes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CarriedRecord {
+    /// The highest version that was reshared.
+    pub surviving: Option<CarriedVersion>,
+    /// Whether a higher version may have been saved.
+    pub is_unconfirmed: bool,
+}
+
+impl CarriedVersion {
+    /// Returns the committed proposal with the current commitments.
+    pub fn to_proposal(&self) -> Proposal {
+        Proposal { coefficient_commitments: self.coefficient_commitments, ..self.commit.proposal.clone() }
+    }
+}
 
 impl Proposal {
     /// The record that this is a version of.
@@ -109,8 +134,7 @@ impl Proposal {
     /// Returns the commitments to the pieces and to the shares, or `None` for a deletion.
     pub fn get_commitments(&self) -> Option<(PieceCommitment, Commitments)> {
         let Body::Content { pieces, secret_commitment } = self.header.body else { return None };
-        let [first, second, third, fourth] = self.coefficient_commitments;
-        Some((pieces, Commitments([secret_commitment, first, second, third, fourth])))
+        Some((pieces, Commitments::from_parts(secret_commitment, self.coefficient_commitments)))
     }
 
     /// Signs the request to stage this proposal.

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
     time::Duration,
 };
 
@@ -20,12 +19,13 @@ use super::{
     record_state::RecordState,
 };
 use crate::{
-    directory::{Directory, PeerId},
-    placement::{ConfigurationId, ShardId, get_shard},
+    placement::{ConfigurationId, ShardId, compute_shard},
     rate_limit::{RateLimit, TokenBucket},
     time::MonotonicTime,
 };
 
+/// Most records in one shard, so that each message of a handoff fits in 4 MiB.
+pub const MAX_RECORDS_PER_SHARD: usize = 1200;
 /// How long a superseded version stays readable.
 const SUPERSEDED_RETENTION: Duration = Duration::from_secs(30);
 /// Piece bytes of one record that a member serves and accepts.
@@ -45,54 +45,61 @@ pub struct IncomingRequest {
 
 /// The state machine of a storage peer's seats.
 pub struct Member {
-    directory: Arc<Directory>,
-    peer_id: PeerId,
     identity_key: SigningKey,
-    seats: BTreeMap<ShardId, Option<(ConfigurationId, MemberIndex)>>,
+    shard_count: u32,
+    seats: BTreeMap<ShardId, ServedSeat>,
     rate_limits: BTreeMap<RecordId, TokenBucket>,
     /// Kept in memory only, because a stored time would date a write.
     cleanups: VecDeque<Cleanup>,
     store_error: Option<StoreError>,
 }
 
+#[derive(Clone, Copy)]
+struct ServedSeat {
+    configuration: ConfigurationId,
+    member_index: MemberIndex,
+    is_absence_unconfirmed: bool,
+}
+
 struct Cleanup {
     due_at: MonotonicTime,
     key: RecordKey,
-    /// Versions below this one are dropped. `None` stands for the highest commit.
-    version: Option<Version>,
+    /// Versions below this one are dropped.
+    version: Version,
 }
 
 /// The record that a request addresses.
 struct OpenRecord {
     key: RecordKey,
     member_index: MemberIndex,
+    is_absence_unconfirmed: bool,
     state: RecordState,
 }
 
 impl Member {
-    /// Starts serving the seats of `peer_id` from `store`.
-    pub fn new(
-        directory: Arc<Directory>,
-        peer_id: PeerId,
-        identity_key: SigningKey,
-        store: &mut impl RecordStore,
-        now: MonotonicTime,
-    ) -> Self {
-        let keys = store.list_records();
-        let due_at = now + SUPERSEDED_RETENTION;
+    /// Creates a member that serves no shard.
+    pub fn new(identity_key: SigningKey) -> Self {
         Self {
-            directory,
-            peer_id,
             identity_key,
+            shard_count: 1,
             seats: BTreeMap::new(),
             rate_limits: BTreeMap::new(),
-            cleanups: keys
-                .iter()
-                .flatten()
-                .map(|&key| Cleanup { due_at, key, version: None })
-                .collect(),
-            store_error: keys.err(),
+            cleanups: VecDeque::new(),
+            store_error: None,
         }
+    }
+
+    /// Serves `configuration`, one of `shard_count` shards, from the record states in the store.
+    /// With `is_absence_unconfirmed`, a record that has no state may still have been saved.
+    pub fn start_serving(&mut self, shard_count: u32, configuration: ConfigurationId, member_index: MemberIndex, is_absence_unconfirmed: bool) {
+        self.shard_count = shard_count;
+        self.seats.insert(configuration.shard, ServedSeat { configuration, member_index, is_absence_unconfirmed });
+    }
+
+    /// Refuses all further requests for `shard`, and leaves its record states as they are.
+    pub fn stop_serving(&mut self, shard: ShardId) {
+        self.seats.remove(&shard);
+        self.cleanups.retain(|cleanup| cleanup.key.configuration.shard != shard);
     }
 
     /// Returns one reply for each of `requests`, after one sync has made their writes durable.
@@ -151,12 +158,18 @@ impl Member {
     ) -> Result<Reply, Refusal> {
         let request: Request = decode(&incoming.message).map_err(|_| Refusal::Malformed)?;
         let record_id = request.record_id();
-        let (configuration, member_index) =
-            self.find_seat(&record_id).ok_or(Refusal::NotServing)?;
+        let seat = self.seats.get(&compute_shard(self.shard_count, &record_id));
+        let &ServedSeat { configuration, member_index, is_absence_unconfirmed } = seat.ok_or(Refusal::NotServing)?;
         let key = RecordKey { configuration, record_id };
+        if key.is_metadata() {
+            return Err(Refusal::Malformed);
+        }
+        if request.get_proposal().is_some_and(|proposal| proposal.configuration != configuration) {
+            return Err(Refusal::NotServing);
+        }
         let state =
             RecordState::load(store, &key).map_err(|error| self.record_store_error(error))?;
-        let record = OpenRecord { key, member_index, state };
+        let record = OpenRecord { key, member_index, is_absence_unconfirmed, state };
         let body = match request {
             Request::Read { request, proof } => {
                 record.verify_read_proof(&request, &proof, &incoming.binding)?;
@@ -187,7 +200,10 @@ impl Member {
             _ => None,
         };
         self.apply_rate_limit(&record, part.as_ref(), now)?;
-        Ok(ReplyBody::State { commit, part })
+        Ok(match record.state.get_carried_record(record.is_absence_unconfirmed) {
+            Some(carried) => ReplyBody::CarriedState { record: Box::new(carried), part },
+            None => ReplyBody::State { commit, part },
+        })
     }
 
     fn handle_store(
@@ -211,8 +227,16 @@ impl Member {
         if part.is_none() && proposal.stripe_count() > 0 {
             return Err(Refusal::Malformed);
         }
+        let pending = record.state.pending.clone().filter(|commit| commit.proposal.header != proposal.header);
+        if let Some(held) = record.state.find_version(proposal.version())
+            && held.reshared_commitments.is_some()
+            && held.proposal.header == proposal.header
+        {
+            let is_held = held.is_complete() && !record.state.is_unconfirmed;
+            return Ok(ReplyBody::Carried(self.sign_receipt(&record, proposal).filter(|_| is_held)));
+        }
         record.verify_dealing(proposal, part.as_ref())?;
-        match record.state.get_highest_commit() {
+        match pending.or(record.state.get_highest_commit()) {
             Some(commit) if commit.proposal == *proposal => return Ok(ReplyBody::Staged),
             Some(commit) if Some(commit.proposal.version()) > proposal.header.replaces => {
                 return Ok(ReplyBody::Conflict(commit));
@@ -261,6 +285,7 @@ impl Member {
                 }
                 let is_complete = held.is_complete();
                 held.commit_signature = is_complete.then_some(commit.signature);
+if is_complete { (record.state.is_unconfirmed, record.state.pending) = (false, None); }
                 record.state.save(store, &record.key);
                 if !is_complete {
                     return Ok(ReplyBody::Incomplete);
@@ -268,24 +293,18 @@ impl Member {
                 self.cleanups.push_back(Cleanup {
                     due_at: now + SUPERSEDED_RETENTION,
                     key: record.key,
-                    version: Some(version),
+                    version,
                 });
             }
         }
-        // The writer of a higher staged version may replace this one without having seen it, so
-        // the two must not both be told that they saved.
-        let is_preempted = record.state.find_proposal_above(version).is_some();
-        Ok(ReplyBody::Committed(
-            (!is_preempted)
-                .then(|| Receipt::sign(proposal, record.member_index, &self.identity_key)),
-        ))
+        Ok(ReplyBody::Committed(self.sign_receipt(&record, proposal)))
     }
 
-    fn find_seat(&mut self, record_id: &RecordId) -> Option<(ConfigurationId, MemberIndex)> {
-        *self.seats.entry(get_shard(&self.directory, record_id)).or_insert_with_key(|&shard| {
-            let configuration = self.directory.get_configuration(shard);
-            Some((configuration.id, configuration.find_member_index(self.peer_id)?))
-        })
+    /// The writer of a higher staged version may replace `proposal` without having seen it, so the
+    /// two must not both be told that they saved.
+    fn sign_receipt(&self, record: &OpenRecord, proposal: &Proposal) -> Option<Receipt> {
+        let is_preempted = record.state.versions().iter().any(|held| held.proposal.version() > proposal.version());
+        (!is_preempted).then(|| Receipt::sign(proposal, record.member_index, &self.identity_key))
     }
 
     /// Charges `part` to its record. Callers authorize the request first, so that only the
@@ -312,6 +331,14 @@ impl Member {
 }
 
 impl OpenRecord {
+    fn verify_capacity(&self, store: &mut impl RecordStore) -> Result<(), Refusal> {
+        let is_new = self.state.versions().is_empty() && self.state.pending.is_none();
+        if is_new && store.list_configuration(self.key.configuration).0.len() >= MAX_RECORDS_PER_SHARD {
+            return Err(Refusal::ShardFull);
+        }
+        Ok(())
+    }
+
     /// A record with no versions has no read key, and its reply is empty.
     fn verify_read_proof(
         &self,
@@ -319,9 +346,10 @@ impl OpenRecord {
         proof: &Signature,
         binding: &CircuitBinding,
     ) -> Result<(), Refusal> {
-        let Some(held) = self.state.versions().last() else { return Ok(()) };
+        let pending = self.state.pending.as_ref().map(|commit| &commit.proposal);
+        let Some(proposal) = self.state.versions().last().map(|held| &held.proposal).or(pending) else { return Ok(()) };
         request
-            .verify_proof(proof, &held.proposal.header.read_key, binding)
+            .verify_proof(proof, &proposal.header.read_key, binding)
             .map_err(|_| Refusal::Unauthorized)
     }
 

@@ -11,7 +11,7 @@ use tiwa_crypto::{
     vss::Share,
 };
 
-use super::{Commit, Receipt, SignedProposal, Version};
+use super::{CarriedRecord, Commit, Proposal, Receipt, SignedProposal, Version};
 use crate::placement::ConfigurationId;
 
 const READ_PROOF_DOMAIN: &str = "tiwa/1/read-proof";
@@ -100,6 +100,15 @@ pub enum ReplyBody {
     Preempted(SignedProposal),
     /// The commit is on disk. There is no receipt if the member has staged a higher version.
     Committed(Option<Receipt>),
+    /// Replaces `State` while the record has no commit in this configuration.
+    CarriedState {
+        /// The manifest's entry. A client believes it when 5 members agree.
+        record: Box<CarriedRecord>,
+        /// The requested part, if the member holds it.
+        part: Option<Part>,
+    },
+    /// A handoff carried the version that a `Store` proposes, so it needs no further commit.
+    Carried(Option<Receipt>),
 }
 
 /// Why a member did not act on a request.
@@ -110,7 +119,7 @@ pub enum Refusal {
     /// The request does not decode, or its fields contradict each other.
     #[error("the request is malformed")]
     Malformed,
-    /// The peer holds no seat in the request's configuration.
+    /// The peer has sealed the request's configuration, or does not serve it. The client retries.
     #[error("the peer does not serve this configuration")]
     NotServing,
     /// The owner's signature or the read proof is invalid.
@@ -128,6 +137,9 @@ pub enum Refusal {
     /// The member's disk failed or is damaged.
     #[error("the member's store failed or is damaged")]
     StoreFailure,
+    /// The shard has [`super::MAX_RECORDS_PER_SHARD`] records, and this one is new.
+    #[error("the record's shard is full")]
+    ShardFull,
 }
 
 impl ReadRequest {
@@ -150,6 +162,15 @@ impl ReadRequest {
 }
 
 impl Request {
+    /// Returns the version that the request writes.
+    pub fn get_proposal(&self) -> Option<&Proposal> {
+        match self {
+            Self::Read { .. } => None,
+            Self::Store(request) => Some(&request.authorization.proposal),
+            Self::Commit(request) => Some(&request.authorization.proposal),
+        }
+    }
+
     /// The record that the request is for.
     pub fn record_id(&self) -> RecordId {
         match self {

@@ -2,6 +2,7 @@
 //!
 //! [`WriteOperation`] and [`ReadOperation`] run on the client, and [`Member`] on storage peers.
 
+mod carried_tally;
 mod header;
 mod member;
 mod message;
@@ -15,14 +16,15 @@ mod store;
 mod version_collector;
 mod write;
 
-pub use header::{Body, Commit, Header, Proposal, SignedProposal, VerifiedCommit, Version};
-pub use member::{IncomingRequest, Member};
+pub use header::{Body, CarriedRecord, CarriedVersion, Commit, Header, Proposal, SignedProposal, VerifiedCommit, Version};
+pub use member::{IncomingRequest, MAX_RECORDS_PER_SHARD, Member};
 pub use message::{Part, ReadRequest, Refusal, Reply, ReplyBody, Request, StoreRequest};
 pub use operation::{
     FaultKind, MemberFault, Operation, OperationError, OutgoingRequest, RequestEvent, RequestId,
 };
 pub use read::{ReadHint, ReadOperation, ReadOutcome, ReadValue};
 pub use receipt::{Receipt, SaveProof, SaveProofError};
+pub(crate) use record_state::RecordState;
 pub use replication::EncodedVersion;
 pub use store::{MemoryStore, PieceKey, RecordKey, RecordStore, StoreError};
 pub use write::{Precondition, WriteOperation, WriteOutcome};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::{onion::CircuitBinding, signature::SigningKey, vss::MemberIndex};
 
 use super::{Commit, ReadRequest, Refusal, Request, StoreRequest, Version};
-use crate::{directory::PeerId, time::MonotonicTime};
+use crate::{directory::PeerId, placement::Configuration, time::MonotonicTime};
 
 /// Identifies one request of one operation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -123,6 +123,9 @@ pub enum OperationError {
     /// The writer of this version dealt pieces that do not decode or do not decrypt.
     #[error("the writer of version counter {} dealt pieces that do not decode", .0.counter)]
     InvalidDealing(Version),
+    /// A handoff could not establish the record's latest version. The value is the surviving one.
+    #[error("the record's latest version is unconfirmed, because too many of its members are missing; retry later, read the surviving version or overwrite it")]
+    Unconfirmed(Option<Version>),
 }
 
 /// A client's state machine for one read or write.
@@ -138,6 +141,13 @@ pub trait Operation {
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     );
+
+    /// Continues in `configuration` if it is a later one of the record's shard. The driver then
+    /// calls [`Self::poll_requests`]. Events of earlier requests are ignored.
+    fn handle_configuration(&mut self, configuration: Configuration, now: MonotonicTime, rng: &mut impl CryptoRng);
+
+    /// The configuration that the operation addresses. It verifies a saved write's proof.
+    fn configuration(&self) -> &Configuration;
 
     /// Returns the requests to send now. The driver calls this at the start, after events, and at
     /// the time that [`Self::poll_timeout`] gives.

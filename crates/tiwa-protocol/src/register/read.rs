@@ -1,6 +1,6 @@
 //! The client's side of a linearizable read.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use rand::{CryptoRng, seq::SliceRandom};
 use tiwa_crypto::{
@@ -13,6 +13,7 @@ use tiwa_crypto::{
 use super::{
     Commit, EncodedVersion, FaultKind, MemberFault, Operation, OperationError, OutgoingRequest,
     ReadRequest, ReplyBody, Request, RequestEvent, RequestId, StoreRequest, Version,
+    carried_tally::CarriedTally,
     operation::RequestTemplate,
     request_tracker::{RequestTracker, Task, TaskKind, TaskStatus},
     version_collector::VersionCollector,
@@ -68,9 +69,11 @@ pub struct ReadOperation {
     tracker: RequestTracker,
     /// A random order, rotated for each stripe, that spreads the stripes over the members.
     member_order: [MemberIndex; SHARE_COUNT],
-    /// The highest commit that each member has reported.
+    /// The highest commit of this configuration that each member has reported.
     member_versions: BTreeMap<MemberIndex, Option<Version>>,
     collectors: BTreeMap<Version, VersionCollector>,
+    carried: CarriedTally,
+    accepts_unconfirmed: bool,
     target: Option<Target>,
     result: Option<Result<ReadOutcome, OperationError>>,
     is_ended: bool,
@@ -107,10 +110,42 @@ impl ReadOperation {
             member_order,
             member_versions: BTreeMap::new(),
             collectors: BTreeMap::new(),
+            carried: CarriedTally::default(),
+            accepts_unconfirmed: false,
             target: None,
             result: None,
             is_ended: false,
         }
+    }
+
+    /// Makes the read return the surviving version instead of [`OperationError::Unconfirmed`].
+    /// That version may be stale, so only the owner's explicit request justifies this.
+    pub fn accept_unconfirmed(mut self) -> Self {
+        self.accepts_unconfirmed = true;
+        self
+    }
+
+    /// Verifies the buffered parts once 5 members agree on the carried version.
+    fn collect_carried_parts(&mut self) -> Result<(), FaultKind> {
+        for member_index in self.carried.iter_dissenters() {
+            self.tracker.record_fault::<()>(member_index, Err(FaultKind::InvalidVersion));
+        }
+        let Some(carried) = self.carried.agreed.as_ref().and_then(|agreed| agreed.surviving.as_ref()) else { return Ok(()) };
+        let collector = match self.collectors.entry(carried.commit.proposal.version()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(VersionCollector::new(self.tracker.verify_earlier_commit(carried.commit.clone())?)),
+        };
+        collector.set_commitments(carried.coefficient_commitments);
+        for (member_index, part) in self.carried.parts.drain(..) {
+            self.tracker.record_fault(member_index, collector.add_part(member_index, &part));
+        }
+        Ok(())
+    }
+
+    /// Whether every later read sees `version`: the manifest has it, or 7 members have committed it.
+    fn is_stable(&self, version: Version) -> bool {
+        self.carried.get_agreed_version() == Some(version)
+            || self.member_versions.values().filter(|&&held| held >= Some(version)).count() >= QUORUM
     }
 
     fn handle_reply(&mut self, task: Task, body: ReplyBody) -> Result<(), FaultKind> {
@@ -132,6 +167,14 @@ impl ReadOperation {
                     }
                     None => {}
                 }
+            }
+            (TaskKind::Read, ReplyBody::CarriedState { record, mut part }) => {
+                self.carried.add_report(task.member_index, *record);
+                let carried_part = part.take_if(|_| task.version.is_none());
+                self.carried.parts.extend(carried_part.map(|part| (task.member_index, part)));
+                self.raise_member_version(task.member_index, None);
+                self.collect_carried_parts()?;
+                self.handle_reply(task, ReplyBody::State { commit: None, part })?;
             }
             (TaskKind::Commit, ReplyBody::Committed(_)) => {
                 self.raise_member_version(task.member_index, task.version)
@@ -173,17 +216,28 @@ impl ReadOperation {
         if self.member_versions.len() < QUORUM {
             return Ok(None);
         }
-        let Some(&highest) = self.member_versions.values().flatten().max() else {
+        let committed = self.member_versions.values().flatten().max().copied();
+        let carried = self.carried.get_agreed_version();
+        match &self.carried.agreed {
+            _ if committed > carried => {}
+            Some(agreed) if agreed.is_unconfirmed && !self.accepts_unconfirmed => {
+                return Err(OperationError::Unconfirmed(carried));
+            }
+            None if self.member_versions.len() - self.carried.report_count() < THRESHOLD => return Ok(None),
+            _ => {}
+        }
+        let Some(highest) = committed.max(carried) else {
             return Ok(Some(ReadOutcome { version: None, value: ReadValue::NotFound }));
         };
+        let is_stable = self.is_stable(self.target.as_ref().map_or(highest, |target| target.version));
         let target = self.target.get_or_insert_with(|| Target::new(highest));
         let version = target.version;
         let invalid_dealing = OperationError::InvalidDealing(version);
-        let collector = self.collectors.get_mut(&version).expect("every commit has a collector");
+        let collector = self.collectors.get_mut(&version).ok_or(OperationError::Refused)?;
         if target.rebuilt.is_none() && collector.is_complete() {
             target.rebuilt = Some(collector.rebuild_version().ok_or(invalid_dealing.clone())?);
         }
-        if self.member_versions.values().filter(|&&held| held >= Some(version)).count() < QUORUM {
+        if !is_stable {
             return Ok(None);
         }
         let value = match target.rebuilt.as_ref().map(|rebuilt| &rebuilt.content) {
@@ -251,7 +305,7 @@ impl ReadOperation {
             // A request for the member's highest commit yields the target, unless it has another.
             let is_query_useful = self.tracker.get_status(&get_task(member_index, None))
                 == TaskStatus::InFlight
-                && self.member_versions.get(&member_index).is_none_or(|&held| held == version);
+                && self.member_versions.get(&member_index).is_none_or(|&held| held.or(self.carried.get_agreed_version()) == version);
             if is_received {
                 received_count += 1;
             } else if status == TaskStatus::InFlight || is_query_useful {
@@ -278,7 +332,7 @@ impl ReadOperation {
             .into_iter()
             .filter(|index| self.member_versions.get(index).is_none_or(|&held| held < version))
             .collect();
-        if lagging_members.len() > SHARE_COUNT - QUORUM {
+        if !self.is_stable(target.version) {
             for member_index in lagging_members {
                 let task =
                     Task { member_index, kind: TaskKind::Commit, version, stripe_index: None };
@@ -316,6 +370,19 @@ impl Operation for ReadOperation {
             let result = self.handle_reply(task, body);
             self.tracker.record_fault(task.member_index, result);
         }
+    }
+
+    fn handle_configuration(&mut self, configuration: Configuration, now: MonotonicTime, _rng: &mut impl CryptoRng) {
+        if !self.is_ended && self.tracker.restart_in(configuration, now) {
+            self.member_versions.clear();
+            self.collectors.clear();
+            self.carried = CarriedTally::default();
+            self.target = None;
+        }
+    }
+
+    fn configuration(&self) -> &Configuration {
+        &self.tracker.configuration
     }
 
     fn poll_requests(&mut self, now: MonotonicTime) -> Vec<OutgoingRequest> {

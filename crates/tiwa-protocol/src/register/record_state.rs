@@ -4,11 +4,12 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
     encoding::{decode, encode},
     signature::Signature,
-    vss::Share,
+    erasure::PieceCommitment,
+    vss::{CoefficientCommitments, Commitments, MemberIndex, Share},
 };
 
 use super::{
-    Commit, Part, PieceKey, Proposal, RecordKey, RecordStore, SignedProposal, StoreError, Version,
+    CarriedRecord, CarriedVersion, Commit, Part, PieceKey, Proposal, RecordKey, RecordStore, SignedProposal, StoreError, Version,
 };
 
 /// Most versions above the highest commit. Beyond it the lowest is dropped.
@@ -18,21 +19,28 @@ const MAX_SUPERSEDED_VERSIONS: usize = 8;
 
 /// One version that the member holds, in whole or in part.
 #[derive(Serialize, Deserialize)]
-pub(super) struct HeldVersion {
+pub(crate) struct HeldVersion {
     pub proposal: Proposal,
     /// Present if the version arrived in a `Store` request.
     pub proposal_signature: Option<Signature>,
     /// Present if the member has committed the version, which requires all its pieces.
     pub commit_signature: Option<Signature>,
-    share: Option<Share>,
+    /// Present if a handoff carried the version. `share` then matches these commitments.
+    pub reshared_commitments: Option<CoefficientCommitments>,
+    pub member_index: MemberIndex,
+    pub share: Option<Share>,
     /// Bit `i` is set if the piece of stripe `i` is stored.
     stripe_mask: u32,
 }
 
 /// The versions of one record, in ascending order.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct RecordState {
+pub(crate) struct RecordState {
     versions: Vec<HeldVersion>,
+    /// Whether a version above the carried one may have been saved. A commit clears it.
+    pub is_unconfirmed: bool,
+    /// That version's commit, if it is known.
+    pub pending: Option<Commit>,
 }
 
 /// The disk format.
@@ -42,12 +50,42 @@ enum EncodedRecordState<S> {
 }
 
 impl HeldVersion {
+    fn new(proposal: &Proposal, member_index: MemberIndex) -> Self {
+        Self {
+            proposal: proposal.clone(),
+            proposal_signature: None,
+            commit_signature: None,
+            reshared_commitments: None,
+            member_index,
+            share: None,
+            stripe_mask: 0,
+        }
+    }
+
+    /// Returns the commitments that the held pieces and share match, or `None` for a deletion.
+    pub fn get_commitments(&self) -> Option<(PieceCommitment, Commitments)> {
+        let (pieces, Commitments([secret, dealt @ ..])) = self.proposal.get_commitments()?;
+        Some((pieces, Commitments::from_parts(secret, self.reshared_commitments.unwrap_or(dealt))))
+    }
+
     pub fn is_complete(&self) -> bool {
+        self.has_all_pieces() && (self.share.is_some() || self.proposal.stripe_count() == 0)
+    }
+
+    pub fn mark_pieces_stored(&mut self) {
+        self.stripe_mask = (1 << self.proposal.stripe_count()) - 1;
+    }
+
+    pub fn mark_pieces_lost(&mut self) {
+        self.stripe_mask = 0;
+    }
+
+    pub fn has_all_pieces(&self) -> bool {
         self.stripe_mask.count_ones() == u32::from(self.proposal.stripe_count())
     }
 
     /// Stores a part that the caller has verified.
-    pub fn put_part(&mut self, store: &mut impl RecordStore, part: Part) {
+    pub fn put_part(&mut self, store: &mut dyn RecordStore, part: Part) {
         store.put_piece(&self.get_piece_key(part.stripe_index), &encode(&part.piece));
         self.stripe_mask |= 1 << part.stripe_index;
         self.share = Some(part.share);
@@ -56,7 +94,7 @@ impl HeldVersion {
     /// Returns `None` if the member never stored the part, and an error if it has lost the part.
     pub fn get_part(
         &self,
-        store: &mut impl RecordStore,
+        store: &mut dyn RecordStore,
         stripe_index: u8,
     ) -> Result<Option<Part>, StoreError> {
         let is_stored = self.stripe_mask.checked_shr(stripe_index.into()).unwrap_or(0) & 1 == 1;
@@ -72,13 +110,14 @@ impl HeldVersion {
         PieceKey {
             record_id: self.proposal.record_id(),
             version: self.proposal.version(),
+            member_index: self.member_index,
             stripe_index,
         }
     }
 }
 
 impl RecordState {
-    pub fn load(store: &mut impl RecordStore, key: &RecordKey) -> Result<Self, StoreError> {
+    pub fn load(store: &mut dyn RecordStore, key: &RecordKey) -> Result<Self, StoreError> {
         let Some(bytes) = store.get_record(key)? else { return Ok(Self::default()) };
         let EncodedRecordState::V1(state) = decode(&bytes)
             .map_err(|error| StoreError::Damaged(format!("record state: {error}")))?;
@@ -86,7 +125,7 @@ impl RecordState {
     }
 
     /// Drops the versions beyond the limits, and writes the state.
-    pub fn save(&mut self, store: &mut impl RecordStore, key: &RecordKey) {
+    pub fn save(&mut self, store: &mut dyn RecordStore, key: &RecordKey) {
         let committed_index = self.find_committed_index();
         let first_staged_index = committed_index.map_or(0, |index| index + 1);
         let excess_count =
@@ -111,17 +150,38 @@ impl RecordState {
         let search =
             self.versions.binary_search_by_key(&proposal.version(), |held| held.proposal.version());
         let index = search.unwrap_or_else(|index| {
-            let held = HeldVersion {
-                proposal: proposal.clone(),
-                proposal_signature: None,
-                commit_signature: None,
-                share: None,
-                stripe_mask: 0,
-            };
-            self.versions.insert(index, held);
+            self.versions.insert(index, HeldVersion::new(proposal, member_index));
             index
         });
         &mut self.versions[index]
+    }
+
+    pub fn find_version_mut(&mut self, version: Version) -> Option<&mut HeldVersion> {
+        self.versions.iter_mut().find(|held| held.proposal.version() == version)
+    }
+
+    /// Makes `carried` the only version.
+    pub fn insert_carried_version(&mut self, carried: &CarriedVersion, member_index: MemberIndex, share: Option<Share>) -> &mut HeldVersion {
+        self.versions = vec![HeldVersion {
+            commit_signature: Some(carried.commit.signature),
+            reshared_commitments: Some(carried.coefficient_commitments),
+            share,
+            ..HeldVersion::new(&carried.commit.proposal, member_index)
+        }];
+        &mut self.versions[0]
+    }
+
+    /// Returns the manifest's entry, unless a commit has replaced it or the record is confirmed absent.
+    pub fn get_carried_record(&self, is_absence_unconfirmed: bool) -> Option<CarriedRecord> {
+        let Some(index) = self.find_committed_index() else {
+            let is_unconfirmed = self.is_unconfirmed || is_absence_unconfirmed;
+            return is_unconfirmed.then_some(CarriedRecord { surviving: None, is_unconfirmed });
+        };
+        let surviving = CarriedVersion {
+            coefficient_commitments: self.versions[index].reshared_commitments?,
+            commit: self.get_highest_commit()?,
+        };
+        Some(CarriedRecord { surviving: Some(surviving), is_unconfirmed: self.is_unconfirmed })
     }
 
     pub fn get_highest_commit(&self) -> Option<Commit> {
@@ -144,7 +204,7 @@ impl RecordState {
     /// Drops every version below `version`, and returns whether there was one.
     pub fn remove_versions_below(
         &mut self,
-        store: &mut impl RecordStore,
+        store: &mut dyn RecordStore,
         version: Version,
     ) -> bool {
         let version_count = self.versions.partition_point(|held| held.proposal.version() < version);
@@ -156,7 +216,7 @@ impl RecordState {
         self.versions.iter().rposition(|held| held.commit_signature.is_some())
     }
 
-    fn remove_versions(&mut self, store: &mut impl RecordStore, range: std::ops::Range<usize>) {
+    fn remove_versions(&mut self, store: &mut dyn RecordStore, range: std::ops::Range<usize>) {
         for held in self.versions.drain(range) {
             for stripe_index in 0..held.proposal.stripe_count() {
                 store.delete_piece(&held.get_piece_key(stripe_index));

@@ -57,6 +57,14 @@ impl EncodedVersion {
         Ok(Self { proposal, content: Some((polynomial, codeword)) })
     }
 
+    /// Shares the same secret on a fresh polynomial, for `configuration`.
+    pub(super) fn redeal(&mut self, configuration: ConfigurationId, rng: &mut impl CryptoRng) {
+        self.proposal.configuration = configuration;
+        if let Some((polynomial, _)) = &mut self.content {
+            self.proposal.coefficient_commitments = polynomial.redraw_coefficients(rng);
+        }
+    }
+
     /// Returns a member's share and piece, or `None` if the version has no such stripe.
     pub fn get_part(&self, stripe_index: u8, member_index: MemberIndex) -> Option<Part> {
         let (polynomial, codeword) =

@@ -24,6 +24,8 @@ const IMMEDIATE_RETRY_COUNT: u32 = 2;
 /// Each further failure adds this much delay, up to [`MAX_RETRY_DELAY`].
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The fixed delay after a member has answered that it is sealed or not yet serving.
+const HANDOFF_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// A request that is repeated until its member answers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,6 +67,8 @@ pub(super) struct RequestTracker {
     pub record_id: RecordId,
     pub configuration: Configuration,
     pub faults: BTreeSet<MemberFault>,
+    /// The members with a fault in this configuration.
+    faulty_members: BTreeSet<MemberIndex>,
     tasks: BTreeMap<Task, TaskState>,
     requests: BTreeMap<RequestId, Task>,
     next_request_id: RequestId,
@@ -82,6 +86,7 @@ impl RequestTracker {
             record_id,
             configuration,
             faults: BTreeSet::new(),
+            faulty_members: BTreeSet::new(),
             tasks: BTreeMap::new(),
             requests: BTreeMap::new(),
             next_request_id: RequestId::default(),
@@ -91,6 +96,16 @@ impl RequestTracker {
             progressed_at: now,
             now,
         }
+    }
+
+    /// Forgets every task and returns true if `configuration` succeeds the current one.
+    pub fn restart_in(&mut self, configuration: Configuration, now: MonotonicTime) -> bool {
+        let is_later = configuration.id.shard == self.configuration.id.shard && configuration.id > self.configuration.id;
+        if is_later {
+            let (faults, next_request_id) = (std::mem::take(&mut self.faults), self.next_request_id);
+            *self = Self { faults, next_request_id, ..Self::new(self.record_id, configuration, now) };
+        }
+        is_later
     }
 
     pub fn set_time(&mut self, now: MonotonicTime) {
@@ -118,7 +133,7 @@ impl RequestTracker {
 
     /// Returns a rank that is lower for members that are more likely to answer correctly.
     pub fn get_suspicion_rank(&self, member_index: MemberIndex) -> (bool, u32) {
-        let is_faulty = self.faults.iter().any(|fault| fault.member_index == member_index);
+        let is_faulty = self.faulty_members.contains(&member_index);
         (is_faulty, self.failure_counts[member_index.to_usize()])
     }
 
@@ -157,7 +172,20 @@ impl RequestTracker {
             RequestEvent::Reply(message) => Some(decode::<Reply>(message)),
             RequestEvent::Overdue | RequestEvent::Failed => None,
         };
+        let is_handing_off = match &reply {
+            Some(Ok(Reply::Refused(refusal))) => *refusal == Refusal::NotServing,
+            Some(Ok(Reply::Served { configuration, .. })) => {
+                configuration.shard == self.configuration.id.shard && *configuration != self.configuration.id
+            }
+            _ => false,
+        };
         let result = match reply {
+            _ if is_handing_off => {
+                state.in_flight.take_if(|latest| *latest == request_id)?;
+                *failure_count += 1;
+                state.retry_at = now + HANDOFF_RETRY_DELAY;
+                return None;
+            }
             None | Some(Ok(Reply::Refused(Refusal::RateLimited))) => {
                 state.in_flight.take_if(|latest| *latest == request_id)?;
                 *failure_count += 1;
@@ -190,7 +218,15 @@ impl RequestTracker {
         result: Result<T, FaultKind>,
     ) -> Option<T> {
         let peer_id = self.configuration.get_seat(member_index).peer_id;
+        self.faulty_members.extend(result.is_err().then_some(member_index));
         result.map_err(|kind| self.faults.insert(MemberFault { member_index, peer_id, kind })).ok()
+    }
+
+    /// Verifies a commit of an earlier configuration, which does not show that it was carried.
+    pub fn verify_earlier_commit(&self, commit: Commit) -> Result<VerifiedCommit, FaultKind> {
+        let (named, current) = (commit.proposal.configuration, self.configuration.id);
+        let verified = commit.verify(&self.record_id, named).ok();
+        verified.filter(|_| named.shard == current.shard && named < current).ok_or(FaultKind::InvalidVersion)
     }
 
     /// Verifies a commit from a reply. Repeats of one commit cost one verification.

@@ -1,8 +1,8 @@
 //! The interface through which a member reaches its durable state.
 
-use std::collections::BTreeMap;
+use std::{collections::{BTreeMap, BTreeSet}, ops::RangeInclusive};
 
-use tiwa_crypto::keys::RecordId;
+use tiwa_crypto::{hash::Digest, keys::RecordId, vss::MemberIndex};
 
 use super::Version;
 use crate::placement::ConfigurationId;
@@ -16,6 +16,26 @@ pub struct RecordKey {
     pub record_id: RecordId,
 }
 
+/// Starts the IDs of a configuration's own rows. Finding an owner key for one takes 2^128 hashes.
+const METADATA_PREFIX: [u8; 16] = [0; 16];
+
+impl RecordKey {
+    /// Returns the range of all keys of `configuration`.
+    pub fn get_range(configuration: ConfigurationId) -> RangeInclusive<Self> {
+        let get_bound = |byte| Self { configuration, record_id: RecordId::from_bytes([byte; 32]) };
+        get_bound(0)..=get_bound(u8::MAX)
+    }
+
+    pub(crate) fn for_metadata(configuration: ConfigurationId, Digest(mut name): Digest) -> Self {
+        name[..METADATA_PREFIX.len()].copy_from_slice(&METADATA_PREFIX);
+        Self { configuration, record_id: RecordId::from_bytes(name) }
+    }
+
+    pub(crate) fn is_metadata(&self) -> bool {
+        self.record_id.expose_bytes().starts_with(&METADATA_PREFIX)
+    }
+}
+
 /// Names one piece. Pieces are ciphertext, and do not depend on the configuration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PieceKey {
@@ -23,6 +43,8 @@ pub struct PieceKey {
     pub record_id: RecordId,
     /// The version.
     pub version: Version,
+    /// The index that the piece was coded for. A peer can hold several across configurations.
+    pub member_index: MemberIndex,
     /// The stripe.
     pub stripe_index: u8,
 }
@@ -51,6 +73,15 @@ pub trait RecordStore {
 
     /// Lists the keys of all record states.
     fn list_records(&mut self) -> Result<Vec<RecordKey>, StoreError>;
+
+    /// Lists the known keys of `configuration`, with an error if the list may be incomplete.
+    fn list_configuration(&mut self, configuration: ConfigurationId) -> (Vec<RecordKey>, Result<(), StoreError>);
+
+    /// Lists the configurations that have synced record states or an encryption key.
+    fn list_configurations(&mut self) -> BTreeSet<ConfigurationId>;
+
+    /// Syncs, and makes every record state of `configuration` unrecoverable.
+    fn erase_configuration(&mut self, configuration: ConfigurationId) -> Result<(), StoreError>;
 
     /// Reads a piece.
     fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError>;
@@ -127,6 +158,23 @@ impl RecordStore for MemoryStore {
         let MemoryTable { synced, unsynced } = &self.records;
         let new_keys = unsynced.keys().filter(|key| !synced.contains_key(key));
         Ok(synced.keys().chain(new_keys).copied().collect())
+    }
+
+    fn list_configuration(&mut self, configuration: ConfigurationId) -> (Vec<RecordKey>, Result<(), StoreError>) {
+        let range = RecordKey::get_range(configuration);
+        let mut keys: BTreeSet<_> = self.records.synced.range(range.clone()).map(|(&key, _)| key).collect();
+        keys.extend(self.records.unsynced.range(range).map(|(&key, _)| key));
+        (keys.into_iter().collect(), Ok(()))
+    }
+
+    fn list_configurations(&mut self) -> BTreeSet<ConfigurationId> {
+        self.records.synced.keys().map(|key| key.configuration).collect()
+    }
+
+    fn erase_configuration(&mut self, configuration: ConfigurationId) -> Result<(), StoreError> {
+        self.sync()?;
+        self.records.synced.retain(|key, _| key.configuration != configuration);
+        Ok(())
     }
 
     fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, btree_map::Entry};
 
 use tiwa_crypto::{
     erasure::{Codeword, VerifiedPiece},
-    vss::{MemberIndex, Polynomial, THRESHOLD, VerifiedShare},
+    vss::{CoefficientCommitments, MemberIndex, Polynomial, THRESHOLD, VerifiedShare},
 };
 
-use super::{EncodedVersion, FaultKind, Part, VerifiedCommit};
+use super::{EncodedVersion, FaultKind, Part, Proposal, VerifiedCommit};
 
 pub(super) struct VersionCollector {
     pub commit: VerifiedCommit,
+    /// The committed proposal, with the commitments of the serving configuration.
+    proposal: Proposal,
     shares: BTreeMap<MemberIndex, VerifiedShare>,
     /// Indexed by stripe.
     pieces: Vec<BTreeMap<MemberIndex, VerifiedPiece>>,
@@ -19,14 +21,14 @@ pub(super) struct VersionCollector {
 impl VersionCollector {
     pub fn new(commit: VerifiedCommit) -> Self {
         let pieces = (0..commit.proposal.stripe_count()).map(|_| BTreeMap::new()).collect();
-        Self { commit, shares: BTreeMap::new(), pieces }
+        Self { proposal: commit.proposal.clone(), commit, shares: BTreeMap::new(), pieces }
     }
 
     /// Accepts a piece only from a member that has supplied a valid share, so 5 pieces of any
     /// stripe imply 5 shares.
     pub fn add_part(&mut self, member_index: MemberIndex, part: &Part) -> Result<(), FaultKind> {
         let (pieces, commitments) =
-            self.commit.proposal.get_commitments().ok_or(FaultKind::MalformedReply)?;
+            self.proposal.get_commitments().ok_or(FaultKind::MalformedReply)?;
         if let Entry::Vacant(entry) = self.shares.entry(member_index) {
             let share = commitments.verify_share(member_index, &part.share);
             entry.insert(share.map_err(|_| FaultKind::InvalidShare)?);
@@ -36,6 +38,14 @@ impl VersionCollector {
             .map_err(|_| FaultKind::InvalidPiece)?;
         self.pieces[usize::from(part.stripe_index)].insert(member_index, piece);
         Ok(())
+    }
+
+    /// Replaces the commitments, and discards what different ones had verified.
+    pub fn set_commitments(&mut self, commitments: CoefficientCommitments) {
+        if self.proposal.coefficient_commitments != commitments {
+            *self = Self::new(self.commit.clone());
+            self.proposal.coefficient_commitments = commitments;
+        }
     }
 
     pub fn has_piece(&self, stripe_index: u8, member_index: MemberIndex) -> bool {
@@ -49,7 +59,7 @@ impl VersionCollector {
     /// Consumes the pieces of a complete collector. Returns `None` if the dealer's encoding is
     /// inconsistent.
     pub fn rebuild_version(&mut self) -> Option<EncodedVersion> {
-        let proposal = self.commit.proposal.clone();
+        let proposal = self.proposal.clone();
         let Some((commitment, _)) = proposal.get_commitments() else {
             return Some(EncodedVersion { proposal, content: None });
         };

@@ -9,7 +9,7 @@ use rand::{CryptoRng, RngExt};
 use tiwa_crypto::{
     keys::RecordKeys,
     record::{Plaintext, SizeError},
-    vss::MemberIndex,
+    vss::{MemberIndex, THRESHOLD},
 };
 
 use super::{
@@ -58,7 +58,10 @@ pub struct WriteOperation {
     tracker: RequestTracker,
     attempt: Attempt,
     attempt_count: u32,
+    /// The commit for the current configuration.
     commit: Option<Commit>,
+    /// Whether a commit was signed in any configuration, which fixes the version.
+    has_committed: bool,
     receipts: BTreeMap<MemberIndex, Receipt>,
     phase: Phase,
     result: Option<Result<WriteOutcome, OperationError>>,
@@ -129,6 +132,7 @@ impl WriteOperation {
             precondition,
             attempt_count: 1,
             commit: None,
+            has_committed: false,
             receipts: BTreeMap::new(),
             phase: Phase::Saving,
             result: None,
@@ -137,7 +141,12 @@ impl WriteOperation {
 
     /// Returns the commit and all receipts so far, if the write is saved.
     pub fn get_proof(&self) -> Option<SaveProof> {
-        let commit = self.commit.clone().filter(|_| self.receipts.len() >= QUORUM)?;
+        if self.receipts.len() < QUORUM {
+            return None;
+        }
+        // A carried version gets its receipts without a commit in this configuration.
+        let sign_commit = || self.attempt.signed.proposal.clone().sign_commit(&self.keys.owner_key);
+        let commit = self.commit.clone().unwrap_or_else(sign_commit);
         Some(SaveProof { commit, receipts: self.receipts.values().copied().collect() })
     }
 
@@ -167,14 +176,25 @@ impl WriteOperation {
             (TaskKind::Store, ReplyBody::Staged) => {
                 self.attempt.staged_members.insert(task.member_index);
                 if self.commit.is_none() && self.attempt.staged_members.len() >= QUORUM {
+                    self.has_committed = true;
                     self.commit = Some(proposal.clone().sign_commit(&self.keys.owner_key));
                 }
             }
             (TaskKind::Store, ReplyBody::Conflict(commit)) => {
-                let newer = self.tracker.verify_commit(commit)?.proposal.version();
+                let is_current = commit.proposal.configuration == proposal.configuration;
+                let verified = if is_current { self.tracker.verify_commit(commit) } else { self.tracker.verify_earlier_commit(commit) };
+                let newer = verified?.proposal.version();
                 match self.precondition {
                     _ if Some(newer) <= replaces => return Err(FaultKind::MalformedReply),
-                    _ if self.commit.is_some() => {}
+                    _ if self.has_committed => self.attempt.record_rejection(task.member_index, newer),
+                    // A liar can replay a commit that no manifest carried.
+                    Precondition::NotNewerThan(_) if !is_current => {
+                        let conflicts = &mut self.attempt.carried_conflicts;
+                        conflicts.insert(task.member_index, newer);
+                        if conflicts.values().filter(|&&version| version == newer).count() >= THRESHOLD {
+                            self.end_with_error(OperationError::Conflict(newer))
+                        }
+                    }
                     Precondition::NotNewerThan(_) => {
                         self.end_with_error(OperationError::Conflict(newer))
                     }
@@ -191,14 +211,11 @@ impl WriteOperation {
                     self.restart_above(higher.proposal.version(), replaces, now, rng);
                 }
             }
-            (TaskKind::Commit, ReplyBody::Committed(Some(receipt))) => {
-                if receipt.member_index != task.member_index
-                    || receipt.verify(proposal, &self.tracker.configuration).is_err()
-                {
-                    return Err(FaultKind::InvalidReceipt);
-                }
-                self.receipts.insert(task.member_index, receipt);
+            (TaskKind::Store, ReplyBody::Carried(receipt)) if self.has_committed => {
+                self.attempt.carrying_members.insert(task.member_index);
+                receipt.map_or(Ok(()), |receipt| self.add_receipt(task.member_index, receipt))?
             }
+            (TaskKind::Commit, ReplyBody::Committed(Some(receipt))) => self.add_receipt(task.member_index, receipt)?,
             (_, ReplyBody::Incomplete)
             | (TaskKind::Commit, ReplyBody::Committed(None) | ReplyBody::Conflict(_)) => {}
             _ => return Err(FaultKind::MalformedReply),
@@ -241,7 +258,8 @@ impl WriteOperation {
         let is_undecided = |&member_index: &MemberIndex| {
             let (is_faulty, _) = self.tracker.get_suspicion_rank(member_index);
             let may_stage = !is_faulty || self.attempt.staged_members.contains(&member_index);
-            may_stage
+            let is_rejected = self.has_committed && self.attempt.rejecting_members.contains(&member_index) && !self.attempt.staged_members.contains(&member_index);
+            may_stage && !is_rejected && !self.attempt.carrying_members.contains(&member_index)
                 && self.tracker.get_status(&self.get_commit_task(member_index))
                     != TaskStatus::Completed
         };
@@ -258,9 +276,7 @@ impl WriteOperation {
                 self.result = Some(Ok(WriteOutcome { proof }));
                 self.phase = Phase::Completing { until: now + COMPLETION_TIMEOUT };
             } else if self.tracker.is_stalled() || self.receipts.len() + undecided_count < QUORUM {
-                self.end_with_error(match self.commit {
-                    Some(_) => OperationError::OutcomeUnknown(self.version()),
-                    None => OperationError::Refused,
+                self.end_with_error(if self.has_committed { OperationError::OutcomeUnknown(self.version()) } else { OperationError::Refused
                 });
             }
         }
@@ -288,6 +304,26 @@ impl Operation for WriteOperation {
             let result = self.handle_reply(task, body, now, rng);
             self.tracker.record_fault(task.member_index, result);
         }
+    }
+
+    fn handle_configuration(&mut self, configuration: Configuration, now: MonotonicTime, rng: &mut impl CryptoRng) {
+        let is_decided = self.phase == Phase::Ended || self.receipts.len() >= QUORUM;
+        if is_decided || !self.tracker.restart_in(configuration, now) {
+            return;
+        }
+        let attempt = &mut self.attempt;
+        attempt.encoded.redeal(self.tracker.configuration.id, rng);
+        attempt.signed = attempt.encoded.proposal.clone().sign_proposal(&self.keys.owner_key);
+        attempt.staged_members.clear();
+        attempt.rejecting_members.clear();
+        attempt.carried_conflicts.clear();
+        attempt.carrying_members.clear();
+        self.commit = None;
+        self.receipts.clear();
+    }
+
+    fn configuration(&self) -> &Configuration {
+        &self.tracker.configuration
     }
 
     fn poll_requests(&mut self, now: MonotonicTime) -> Vec<OutgoingRequest> {

@@ -1,0 +1,229 @@
+//! A coordinator's work from the seal request to the activation.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use tiwa_crypto::vss::{CoefficientCommitments, MemberIndex};
+
+use super::{
+    Complaint, Contribution, HostAction, Manifest, ManifestProposal, Message, Offer, Seal, SealedPart,
+    context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
+    contribution::CommitTable,
+};
+use crate::{
+    directory::{Activation, ActivationProposal, PeerId, PeerStatus},
+    placement::{Configuration, QUORUM},
+    time::MonotonicTime,
+};
+
+const RETRY_STEP: Duration = Duration::from_secs(1);
+/// How long to wait for further seals that may confirm a record.
+const SEAL_GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// How long to wait for the eighth and ninth signatures.
+const SIGNATURE_GRACE_PERIOD: Duration = Duration::from_millis(1200);
+
+pub(super) struct Attempt {
+    target: Configuration,
+    skipped: Vec<PeerId>,
+    offers: BTreeMap<MemberIndex, Offer>,
+    pub started_at: MonotonicTime,
+    seal_timer: RetryTimer,
+    /// In order of arrival, without their commits.
+    contributions: Vec<(PeerId, Contribution)>,
+    commits: CommitTable,
+    complaints: Vec<Complaint>,
+    /// The number of contributions in the last merge that left a record unconfirmed.
+    merged_count: usize,
+    ballot: Option<Ballot>,
+}
+
+/// A proposed manifest and its signatures.
+struct Ballot {
+    activation: Activation,
+    /// The manifest merges this many of the first contributions.
+    seal_count: usize,
+    commitments: Vec<CoefficientCommitments>,
+    /// The members whose shares did not verify.
+    objectors: BTreeSet<MemberIndex>,
+    quorum_at: Option<MonotonicTime>,
+    propose_timer: RetryTimer,
+    submit_timer: RetryTimer,
+}
+
+impl Attempt {
+    pub fn new(target: Configuration, skipped: Vec<PeerId>, offers: BTreeMap<MemberIndex, Offer>, now: MonotonicTime) -> Self {
+        Self {
+            target,
+            skipped,
+            offers,
+            started_at: now,
+            seal_timer: RetryTimer::default(),
+            contributions: Vec::new(),
+            commits: CommitTable::default(),
+            complaints: Vec::new(),
+            merged_count: 0,
+            ballot: None,
+        }
+    }
+
+    pub fn is_submitted(&self) -> bool {
+        self.ballot.as_ref().is_some_and(|ballot| ballot.submit_timer.attempt_count > 0)
+    }
+
+    /// Lists the members that were sent a proposal and have not signed it.
+    pub fn list_non_signers(&self) -> Vec<MemberIndex> {
+        let Some(ballot) = &self.ballot else { return Vec::new() };
+        self.offers.keys().copied().filter(|index| !ballot.activation.signatures.contains_key(index)).collect()
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, base: &Manifest, from: PeerId, reply: Message) -> StepResult {
+        if let Message::Contribution(contribution) = reply {
+            return self.add_contribution(context, base, *contribution);
+        }
+        let network_id = context.directory.network_id();
+        let (member_index, ballot) = self.target.find_member_index(from).zip(self.ballot.as_mut()).ok_or(StepError::Ignored)?;
+        match reply {
+            Message::Signature(signature) => {
+                let key = &self.target.get_seat(member_index).identity_key;
+                ballot.activation.proposal.verify(network_id, key, &signature)?;
+                ballot.activation.signatures.insert(member_index, signature);
+            }
+            Message::InvalidShares if ballot.objectors.insert(member_index) => {
+                // The complaint follows the next retransmission.
+                ballot.quorum_at = Some(context.now + RETRY_STEP);
+            }
+            Message::Complaint(complaint) => {
+                let seal_id = complaint.part.signed.seal.get_id();
+                ignore_unless(self.complaints.iter().all(|other| other.part.signed.seal.get_id() != seal_id))?;
+                context.shared.faulty_dealers.insert(complaint.verify(base, network_id)?);
+                self.complaints.push(*complaint);
+                (self.ballot, self.merged_count) = (None, 0);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn advance(&mut self, context: &mut Context, base: &Manifest) {
+        let now = context.now;
+        if self.ballot.is_none() {
+            self.ballot = self.build_ballot(context, base);
+        }
+        let non_signers = self.list_non_signers();
+        let Some(ballot) = &mut self.ballot else { return self.request_seals(context, base) };
+        if ballot.activation.signatures.len() >= QUORUM {
+            let deadline = *ballot.quorum_at.get_or_insert(now) + SIGNATURE_GRACE_PERIOD;
+            if (non_signers.is_empty() || now >= deadline) && ballot.submit_timer.start_attempt(RETRY_STEP, now) {
+                context.shared.actions.push_back(HostAction::SubmitActivation(Box::new(ballot.activation.clone())));
+            }
+        }
+        if ballot.propose_timer.start_attempt(RETRY_STEP, now) {
+            for member_index in non_signers {
+                self.send_proposal(context, base, member_index);
+            }
+        }
+    }
+
+    fn add_contribution(&mut self, context: &Context, base: &Manifest, mut contribution: Contribution) -> StepResult {
+        let seal = &contribution.signed.seal;
+        ignore_unless(!self.has_seal(seal.get_id()))?;
+        let dealer = contribution.signed.verify(base, context.directory.network_id())?;
+        ignore_unless(contribution.commitments.len() == seal.sharing_hashes.len())?;
+        ignore_unless(Seal::hash_item(&contribution.commitments) == seal.commitments_hash)?;
+        ignore_unless(contribution.commits.len() == seal.commit_hashes.len())?;
+        if seal.sharing_hashes.is_empty() {
+            contribution.ciphertexts.clear();
+        } else {
+            ignore_unless(self.offers.iter().all(|(index, offer)| {
+                let ciphertext = contribution.ciphertexts.get(index);
+                ciphertext.is_some_and(|ciphertext| seal.names_part(*index, offer.keys[&dealer], ciphertext))
+            }))?;
+        }
+        self.commits.insert_commits(std::mem::take(&mut contribution.commits), context.directory)?;
+        ignore_unless(self.commits.contains_commits(seal))?;
+        self.contributions.push((dealer, contribution));
+        Ok(())
+    }
+
+    fn has_seal(&self, seal_id: (u64, MemberIndex)) -> bool {
+        self.contributions.iter().any(|(_, contribution)| contribution.signed.seal.get_id() == seal_id)
+    }
+
+    fn iter_missing_dealers(&self, source: &Configuration) -> impl Iterator<Item = PeerId> {
+        let missing = MemberIndex::ALL.into_iter().filter(|&index| !self.has_seal((source.id.number, index)));
+        missing.map(|index| source.get_seat(index).peer_id)
+    }
+
+    fn request_seals(&mut self, context: &mut Context, base: &Manifest) {
+        if !self.seal_timer.start_attempt(RETRY_STEP, context.now) {
+            return;
+        }
+        let configuration = base.configuration.id;
+        let dealers: BTreeSet<_> = base.iter_sources().flat_map(|source| self.iter_missing_dealers(source)).collect();
+        for dealer in dealers {
+            context.send_message(dealer, configuration, &self.skipped, Message::Seal(self.offers.clone()));
+        }
+        if context.now >= self.started_at + SEAL_GRACE_PERIOD {
+            for member in self.iter_missing_dealers(&base.configuration) {
+                if context.get_peer_status(member) != PeerStatus::Removed {
+                    context.shared.actions.push_back(HostAction::ReportMissingSeal { member, configuration });
+                }
+            }
+        }
+    }
+
+    fn build_ballot(&mut self, context: &mut Context, base: &Manifest) -> Option<Ballot> {
+        let may_wait = context.now < self.started_at + SEAL_GRACE_PERIOD
+            && base.iter_sources().flat_map(|source| self.iter_missing_dealers(source)).any(|dealer| context.is_active(dealer));
+        let seal_count = self.contributions.len();
+        if may_wait && seal_count == self.merged_count {
+            return None;
+        }
+        self.contributions.sort_by_key(|(dealer, _)| context.shared.faulty_dealers.contains(dealer));
+        let seals: Vec<_> = self.contributions.iter().map(|(_, contribution)| &contribution.signed.seal).collect();
+        let mut plan = base.merge_seals(context, &self.target, &seals, &self.commits, &self.complaints)?;
+        if may_wait && !plan.manifest.unresolved.is_empty() {
+            self.merged_count = seal_count;
+            return None;
+        }
+        let mut commitments = Vec::new();
+        for reshare in &plan.reshares {
+            let dealt = reshare.positions.map(|(seal_index, item_index)| &self.contributions[seal_index].1.commitments[item_index]);
+            commitments.push(plan.weights[&reshare.dealers].combine_commitments(dealt));
+        }
+        plan.set_commitments(&commitments);
+        let proposal = ActivationProposal::new(&self.target, self.skipped.clone(), plan.manifest.compute_hash(), context.directory.epoch());
+        Some(Ballot {
+            activation: Activation { proposal, signatures: BTreeMap::new() },
+            seal_count,
+            commitments,
+            objectors: BTreeSet::new(),
+            quorum_at: None,
+            propose_timer: RetryTimer::default(),
+            submit_timer: RetryTimer::default(),
+        })
+    }
+
+    fn send_proposal(&self, context: &mut Context, base: &Manifest, member_index: MemberIndex) {
+        let Some(ballot) = &self.ballot else { return };
+        let contributions = self.contributions[..ballot.seal_count].iter().map(|(_, contribution)| contribution);
+        let hashes: BTreeSet<_> = contributions.clone().flat_map(|contribution| &contribution.signed.seal.commit_hashes).collect();
+        let get_part = |contribution: &Contribution| SealedPart {
+            signed: contribution.signed.clone(),
+            ciphertext: contribution.ciphertexts.get(&member_index).cloned().unwrap_or_default(),
+        };
+        let dealings = contributions.clone().filter(|_| ballot.objectors.contains(&member_index));
+        let proposal = ManifestProposal {
+            epoch: ballot.activation.proposal.epoch,
+            parts: contributions.map(get_part).collect(),
+            commits: hashes.into_iter().map(|hash| self.commits.0[hash].clone()).collect(),
+            complaints: self.complaints.clone(),
+            commitments: ballot.commitments.clone(),
+            dealt_commitments: dealings.map(|contribution| contribution.commitments.clone()).collect(),
+        };
+        let peer_id = self.target.get_seat(member_index).peer_id;
+        context.send_message(peer_id, base.configuration.id, &self.skipped, Message::Propose(proposal));
+    }
+}

@@ -1,0 +1,149 @@
+//! Anti-entropy and disk scrubbing. A lost fragment is repaired, and any other gap needs a handoff.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::RngExt;
+use tiwa_crypto::{keys::RecordId, vss::SHARE_COUNT};
+
+use super::{
+    FragmentId, Message, Seal,
+    context::{Context, StepError, StepResult},
+    durable::{RecordScan, Row, Tenure},
+    repair::{get_fragment_bytes, load_fragment, verify_fragment},
+    shard::Shard,
+};
+use crate::{
+    register::{Commit, MAX_RECORDS_PER_SHARD, RecordKey, RecordState, Version},
+    time::MonotonicTime,
+};
+
+const AUDIT_INTERVAL: Duration = Duration::from_secs(120);
+/// A commit that another member has must arrive within this time. A write stalls for at most 20 s.
+const GAP_CONFIRMATION_DELAY: Duration = Duration::from_secs(25);
+/// Fragment bytes that one audit reads and verifies.
+const SCRUB_BYTES: usize = 256 << 10;
+const BUCKET_COUNT: usize = 64;
+
+pub(super) struct Audit {
+    due_at: MonotonicTime,
+    /// The last scrubbed record.
+    scrub_cursor: RecordId,
+    /// Versions that other members have committed.
+    reported: BTreeMap<RecordId, Version>,
+    reported_at: MonotonicTime,
+    /// Rotates the member that is asked for its inventory.
+    request_count: usize,
+}
+
+impl Audit {
+    /// The first audit has a random delay, so that a peer's shards are not scanned together.
+    pub fn new(context: &mut Context) -> Self {
+        Self {
+            due_at: context.now + AUDIT_INTERVAL.mul_f64(context.rng.random()),
+            scrub_cursor: RecordId::from_bytes(context.rng.random()),
+            reported: BTreeMap::new(),
+            reported_at: context.now,
+            request_count: context.rng.random_range(0..SHARE_COUNT),
+        }
+    }
+
+    pub fn add_reported_commits<'a>(&mut self, commits: impl Iterator<Item = &'a Commit>, now: MonotonicTime) {
+        if self.reported.is_empty() {
+            let versions = commits.map(|commit| (commit.proposal.record_id(), commit.proposal.version()));
+            (self.reported, self.reported_at) = (versions.take(MAX_RECORDS_PER_SHARD).collect(), now);
+        }
+    }
+}
+
+fn get_bucket_index(commit: &Commit) -> usize {
+    usize::from(commit.proposal.header.owner_key.0[0]) % BUCKET_COUNT
+}
+
+fn compute_digests(commits: &[Commit]) -> Vec<u64> {
+    let mut digests = vec![0; BUCKET_COUNT];
+    for commit in commits {
+        digests[get_bucket_index(commit)] ^= Seal::hash_item(commit).to_u64();
+    }
+    digests
+}
+
+impl Shard {
+    pub fn advance_audit(&mut self, context: &mut Context) -> StepResult {
+        if !self.has_served || self.sealed_at.is_some() {
+            return Ok(());
+        }
+        let configuration = self.active.id;
+        if context.now >= self.audit.reported_at + GAP_CONFIRMATION_DELAY {
+            for (record_id, version) in std::mem::take(&mut self.audit.reported) {
+                let state = RecordState::load(context.store, &RecordKey { configuration, record_id })?;
+                self.has_gap |= state.get_highest_commit().is_none_or(|commit| commit.proposal.version() < version);
+            }
+        }
+        if context.now < self.audit.due_at {
+            return Ok(());
+        }
+        self.audit.due_at = context.now + AUDIT_INTERVAL;
+        let mut scan = RecordScan::load(context.store, configuration);
+        self.request_inventory(context, false, compute_digests(&scan.list_new_commits()));
+        self.scrub_fragments(context, &mut scan);
+        context.store.sync()?;
+        let error = scan.error.or(Row::Tenure.load::<Tenure>(context.store, configuration).err());
+        self.has_gap |= error.is_some() || self.load_stored_manifest(context).is_none();
+        error.map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    /// Asks the next active member for its inventory.
+    pub fn request_inventory(&mut self, context: &mut Context, needs_manifest: bool, digests: Vec<u64>) {
+        let members = self.active.seats.iter().map(|seat| seat.peer_id);
+        let members: Vec<_> = members.filter(|&id| id != context.peer_id && context.is_active(id)).collect();
+        self.audit.request_count += 1;
+        if let Some(index) = self.audit.request_count.checked_rem(members.len()) {
+            let message = Message::GetInventory { needs_manifest, digests };
+            context.send_message(members[index], self.active.id, &self.signer.skipped, message);
+        }
+    }
+
+    pub fn send_inventory(&self, context: &mut Context, requester: PeerId, needs_manifest: bool, digests: &[u64]) -> StepResult {
+        let mut manifest = None;
+        if needs_manifest {
+            let loaded = self.base.as_deref().cloned().or_else(|| Some(self.load_stored_manifest(context)?.manifest));
+            manifest = Some(Box::new(loaded.ok_or(StepError::Ignored)?));
+        }
+        let mut commits = RecordScan::load(context.store, self.active.id).list_new_commits();
+        let own_digests = compute_digests(&commits);
+        commits.retain(|commit| {
+            let bucket_index = get_bucket_index(commit);
+            digests.get(bucket_index) != own_digests.get(bucket_index)
+        });
+        context.send_message(requester, self.active.id, &[], Message::Inventory { manifest, commits });
+        Ok(())
+    }
+
+    /// Verifies the fragments after the cursor, and queues every one that is damaged or missing.
+    fn scrub_fragments(&mut self, context: &mut Context, scan: &mut RecordScan) {
+        self.repair.clear_unavailable();
+        let mut states: Vec<_> = scan.states.iter_mut().collect();
+        let first_index = states.partition_point(|(id, _)| **id <= self.audit.scrub_cursor);
+        states.rotate_left(first_index);
+        let mut scrubbed_bytes = 0;
+        for (&record_id, state) in states {
+            let Some(Commit { proposal, .. }) = state.get_highest_commit() else { continue };
+            let Some(((commitment, _), held)) = proposal.get_commitments().zip(state.find_version_mut(proposal.version())) else { continue };
+            let id = FragmentId::new(&proposal, held.member_index);
+            if held.has_all_pieces() {
+                if scrubbed_bytes >= SCRUB_BYTES {
+                    continue;
+                }
+                scrubbed_bytes += get_fragment_bytes(&commitment);
+                self.audit.scrub_cursor = record_id;
+                let pieces = load_fragment(context.store, id, &commitment).unwrap_or_default();
+                if verify_fragment(&pieces, id.member_index, &commitment).is_some() {
+                    continue;
+                }
+                held.mark_pieces_lost();
+                state.save(context.store, &RecordKey { configuration: self.active.id, record_id });
+            }
+            self.repair.add_fragment(&proposal, id.member_index, &self.active);
+        }
+    }
+}

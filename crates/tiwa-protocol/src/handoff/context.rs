@@ -1,0 +1,143 @@
+//! What every step of a handoff reads and writes.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use rand::CryptoRng;
+use tiwa_crypto::{
+    encoding::encode,
+    signature::{InvalidSignature, SigningKey},
+    vss::MemberIndex,
+};
+
+use super::{Envelope, HostAction, MAX_PEER_MESSAGE_BYTES, Message};
+use crate::{
+    directory::{Directory, PeerId, PeerStatus},
+    placement::{Configuration, ConfigurationId},
+    rate_limit::{RateLimit, TokenBucket},
+    register::{Member, RecordStore, StoreError},
+    time::MonotonicTime,
+};
+
+/// No shard is sealed after this long without a new epoch, since it could not be activated.
+const DIRECTORY_STALL_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// The state that a peer's shards have in common.
+pub(super) struct SharedState {
+    pub identity_key: SigningKey,
+    pub member: Member,
+    pub actions: VecDeque<HostAction>,
+    /// Messages from this peer to itself.
+    pub loopback: VecDeque<Envelope>,
+    pub repair_limit: RateLimit,
+    pub repair_bucket: TokenBucket,
+    /// Peers that signed an invalid dealing. They deal only when no other holder can.
+    pub faulty_dealers: BTreeSet<PeerId>,
+    /// How many more shards this peer may seal now, as a coordinator.
+    pub free_seal_slots: usize,
+    pub directory_advanced_at: MonotonicTime,
+    pub store_error: Option<StoreError>,
+}
+
+pub(super) struct Context<'a> {
+    pub shared: &'a mut SharedState,
+    pub store: &'a mut dyn RecordStore,
+    pub rng: &'a mut dyn CryptoRng,
+    pub directory: &'a Directory,
+    pub peer_id: PeerId,
+    pub incarnation: u32,
+    pub now: MonotonicTime,
+}
+
+/// Why a step ended early. A timer or the sender repeats it.
+pub(super) enum StepError {
+    /// The input is invalid, or does not apply to the current state.
+    Ignored,
+    Store(StoreError),
+}
+
+pub(super) type StepResult<T = ()> = Result<T, StepError>;
+
+/// A timer whose interval grows with each use.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RetryTimer {
+    due_at: MonotonicTime,
+    pub attempt_count: u32,
+}
+
+impl RetryTimer {
+    const MAX_STEP_COUNT: u32 = 20;
+
+    /// Returns whether an attempt is due. Each one adds `step` to the interval, up to 20 steps.
+    pub fn start_attempt(&mut self, step: Duration, now: MonotonicTime) -> bool {
+        let is_due = now >= self.due_at;
+        if is_due {
+            self.attempt_count = self.attempt_count.saturating_add(1);
+            self.due_at = now + step * self.attempt_count.min(Self::MAX_STEP_COUNT);
+        }
+        is_due
+    }
+}
+
+impl From<StoreError> for StepError {
+    fn from(error: StoreError) -> Self {
+        Self::Store(error)
+    }
+}
+
+impl From<InvalidSignature> for StepError {
+    fn from(_: InvalidSignature) -> Self {
+        Self::Ignored
+    }
+}
+
+pub(super) fn ignore_unless(condition: bool) -> StepResult {
+    condition.then_some(()).ok_or(StepError::Ignored)
+}
+
+impl Context<'_> {
+    pub fn send_message(
+        &mut self,
+        to: PeerId,
+        active: ConfigurationId,
+        skipped: &[PeerId],
+        message: Message,
+    ) {
+        let is_bulk = matches!(message, Message::Fragments(_) | Message::Inventory { .. });
+        let envelope = Envelope::V1 { active, skipped: skipped.to_vec(), message };
+        if to == self.peer_id {
+            self.shared.loopback.push_back(envelope);
+        } else if self.directory.get_peer(to).is_some() {
+            let message = encode(&envelope);
+            if message.len() <= MAX_PEER_MESSAGE_BYTES {
+                self.shared.actions.push_back(HostAction::Send { to, message, is_bulk });
+            }
+        }
+    }
+
+    pub fn record_error(&mut self, result: StepResult) {
+        if let Err(StepError::Store(error)) = result {
+            self.shared.store_error = Some(error);
+        }
+    }
+
+    /// Returns the index at which `configuration` seats this incarnation.
+    pub fn find_seat(&self, configuration: &Configuration) -> Option<MemberIndex> {
+        let member_index = configuration.find_member_index(self.peer_id)?;
+        (configuration.get_seat(member_index).incarnation == self.incarnation).then_some(member_index)
+    }
+
+    pub fn is_directory_advancing(&self) -> bool {
+        self.now < self.shared.directory_advanced_at + DIRECTORY_STALL_TIMEOUT
+    }
+
+    pub fn get_peer_status(&self, peer_id: PeerId) -> PeerStatus {
+        self.directory.get_peer(peer_id).map_or(PeerStatus::Removed, |peer| peer.status)
+    }
+
+    pub fn is_active(&self, peer_id: PeerId) -> bool {
+        self.get_peer_status(peer_id) == PeerStatus::Active
+    }
+}

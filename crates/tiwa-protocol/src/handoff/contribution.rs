@@ -1,0 +1,187 @@
+//! An old member's signed seal and dealing, and the proof that a dealing is invalid.
+
+use std::collections::{BTreeMap, btree_map::Entry};
+
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::{
+    encoding::decode,
+    hash::{Digest, hash_value},
+    onion::{OnionPublicKey, OnionSecretKey},
+    reshare::verify_subshare,
+    secret::Secret,
+    signature::{Signature, SigningKey},
+    vss::{CoefficientCommitments, Commitments, MemberIndex, Share},
+};
+use zeroize::Zeroizing;
+
+use super::{
+    Manifest,
+    context::{StepError, StepResult, ignore_unless},
+};
+use crate::{
+    directory::{Directory, PeerId},
+    placement::{ConfigurationId, get_shard},
+    register::{Commit, MAX_RECORDS_PER_SHARD},
+};
+
+/// Most versions in one dealing: each record's highest commit, and some staged or superseded ones.
+pub(super) const MAX_DEALT_SHARINGS: usize = MAX_RECORDS_PER_SHARD * 5 / 4;
+
+const MAX_CIPHERTEXT_BYTES: usize = 32 * MAX_DEALT_SHARINGS + 64;
+const SEAL_DOMAIN: &str = "tiwa/1/seal";
+
+/// What a member states once it has stopped serving a configuration.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Seal {
+    /// The sealed configuration.
+    pub source: ConfigurationId,
+    /// The signer's index in `source`.
+    pub dealer: MemberIndex,
+    /// Whether `commit_hashes` is exhaustive. False for a damaged or empty store.
+    pub is_complete: bool,
+    /// Whether one process served `source` until the seal, so that no rollback was possible.
+    pub is_continuous: bool,
+    /// The hash of each record's highest commit that names `source`.
+    pub commit_hashes: Vec<Digest>,
+    /// The hash of the old commitments of each dealt version.
+    pub sharing_hashes: Vec<Digest>,
+    /// The hash of the dealing's commitments.
+    pub commitments_hash: Digest,
+    /// The key and the hash of the ciphertext for each new member.
+    pub recipients: BTreeMap<MemberIndex, (OnionPublicKey, Digest)>,
+}
+
+/// A seal and its member's signature.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SignedSeal {
+    /// The signed value.
+    pub seal: Seal,
+    signature: Signature,
+}
+
+/// A seal with every value that it names by hash.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Contribution {
+    /// The seal.
+    pub signed: SignedSeal,
+    /// The sealed commits.
+    pub commits: Vec<Commit>,
+    /// The commitments to the dealer's polynomial for each dealt version.
+    pub commitments: Vec<CoefficientCommitments>,
+    /// Each new member's encrypted subshares.
+    pub ciphertexts: BTreeMap<MemberIndex, serde_bytes::ByteBuf>,
+}
+
+/// A seal with one new member's encrypted subshares.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SealedPart {
+    pub(super) signed: SignedSeal,
+    pub(super) ciphertext: serde_bytes::ByteBuf,
+}
+
+/// Proof that a dealer signed a part that does not decrypt or does not match its commitments.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Complaint {
+    pub(super) part: SealedPart,
+    pub(super) recipient: MemberIndex,
+    /// Opens only the accused dealer's parts for `recipient`.
+    pub(super) key_seed: Secret,
+    /// The old commitments of the affected version, and all commitments of the dealing. `None` if
+    /// the part does not decrypt.
+    pub(super) evidence: Option<(Commitments, Vec<CoefficientCommitments>)>,
+}
+
+/// Commits whose owner signed them for the configuration that they name, by hash.
+#[derive(Default)]
+pub(super) struct CommitTable(pub BTreeMap<Digest, Commit>);
+
+impl CommitTable {
+    pub fn insert_commits(&mut self, commits: Vec<Commit>, directory: &Directory) -> StepResult {
+        for commit in commits {
+            if let Entry::Vacant(entry) = self.0.entry(Seal::hash_item(&commit)) {
+                let (record_id, source) = (commit.proposal.record_id(), commit.proposal.configuration);
+                ignore_unless(get_shard(directory, &record_id) == source.shard)?;
+                entry.insert(commit.verify(&record_id, source)?.into());
+            }
+        }
+        Ok(())
+    }
+
+    pub fn contains_commits(&self, seal: &Seal) -> bool {
+        seal.commit_hashes.iter().all(|hash| {
+            self.0.get(hash).is_some_and(|commit| commit.proposal.configuration == seal.source)
+        })
+    }
+}
+
+impl Seal {
+    /// Hashes a value that a seal names.
+    pub fn hash_item<T: Serialize + ?Sized>(value: &T) -> Digest {
+        hash_value("tiwa/1/seal-item", value)
+    }
+
+    /// Signs as the dealer.
+    pub fn sign(self, network_id: Digest, identity_key: &SigningKey) -> SignedSeal {
+        let signature = identity_key.sign_value(SEAL_DOMAIN, &(network_id, Self::hash_item(&self)));
+        SignedSeal { seal: self, signature }
+    }
+
+    /// Returns the source's number and the dealer's index, which are unique in a proposal.
+    pub(super) fn get_id(&self) -> (u64, MemberIndex) {
+        (self.source.number, self.dealer)
+    }
+
+    pub(super) fn names_part(&self, recipient: MemberIndex, key: OnionPublicKey, ciphertext: &serde_bytes::ByteBuf) -> bool {
+        ciphertext.len() <= MAX_CIPHERTEXT_BYTES
+            && self.recipients.get(&recipient) == Some(&(key, Self::hash_item(ciphertext)))
+    }
+}
+
+impl SignedSeal {
+    /// Checks that a member of one of the sources of `base` signed, and returns that member.
+    pub(super) fn verify(&self, base: &Manifest, network_id: Digest) -> StepResult<PeerId> {
+        let seal = &self.seal;
+        let source = base.iter_sources().find(|source| source.id == seal.source);
+        let seat = source.ok_or(StepError::Ignored)?.get_seat(seal.dealer);
+        ignore_unless(seal.commit_hashes.len() <= MAX_RECORDS_PER_SHARD)?;
+        ignore_unless(seal.sharing_hashes.len() <= MAX_DEALT_SHARINGS)?;
+        let value = (network_id, Seal::hash_item(seal));
+        seat.identity_key.verify_value(SEAL_DOMAIN, &value, &self.signature)?;
+        Ok(seat.peer_id)
+    }
+}
+
+impl SealedPart {
+    /// Decrypts one subshare for each dealt version. `Ok(None)` is the dealer's fault, and an error
+    /// means that the dealer did not address this ciphertext to this key.
+    pub(super) fn open_subshares(&self, recipient: MemberIndex, key_seed: &Secret) -> StepResult<Option<Vec<Share>>> {
+        let (key, seal) = (OnionSecretKey::from_secret(key_seed), &self.signed.seal);
+        if seal.sharing_hashes.is_empty() {
+            return Ok(Some(Vec::new()));
+        }
+        ignore_unless(seal.names_part(recipient, key.public_key(), &self.ciphertext))?;
+        let Ok((plaintext, _)) = key.open_layer(&self.ciphertext) else { return Ok(None) };
+        let subshares = decode::<Vec<Share>>(&Zeroizing::new(plaintext)).ok();
+        Ok(subshares.filter(|subshares| subshares.len() == seal.sharing_hashes.len()))
+    }
+}
+
+impl Complaint {
+    /// Returns the accused dealer if the proof is valid.
+    pub(super) fn verify(&self, base: &Manifest, network_id: Digest) -> StepResult<PeerId> {
+        let dealer = self.part.signed.verify(base, network_id)?;
+        let seal = &self.part.signed.seal;
+        let Some(subshares) = self.part.open_subshares(self.recipient, &self.key_seed)? else {
+            return Ok(dealer);
+        };
+        let (old, dealt) = self.evidence.as_ref().ok_or(StepError::Ignored)?;
+        ignore_unless(Seal::hash_item(dealt) == seal.commitments_hash)?;
+        let sharing_hash = Seal::hash_item(old);
+        let mut items = seal.sharing_hashes.iter().zip(dealt).zip(&subshares);
+        ignore_unless(items.any(|((hash, dealt), subshare)| {
+            *hash == sharing_hash
+                && verify_subshare(old, seal.dealer, dealt, self.recipient, subshare).is_err()
+        }))?;
+        Ok(dealer)
+    }
+}

@@ -1,0 +1,165 @@
+//! Drives one handoff. Every new member can coordinate, and no other peer trusts it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use tiwa_crypto::vss::{MemberIndex, SHARE_COUNT};
+
+use super::{
+    Manifest, Message, Offer,
+    attempt::Attempt,
+    context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
+    shard::Shard,
+};
+use crate::{
+    directory::PeerId,
+    placement::{Configuration, MAX_SKIPPED_PEERS, QUORUM, compute_target_configuration},
+    time::MonotonicTime,
+};
+
+/// The coordinator of rank `r` acts after `r` times this long without progress.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
+const PREPARE_RETRY_STEP: Duration = Duration::from_millis(200);
+/// A new member that does not answer for this long is skipped.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(8);
+/// After this long, 7 members go on, and the others finish their copies after the activation.
+const COPY_TIMEOUT: Duration = Duration::from_secs(120);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(super) struct Coordinator {
+    target: Configuration,
+    skipped: Vec<PeerId>,
+    started_at: MonotonicTime,
+    prepare_timer: RetryTimer,
+    offers: BTreeMap<MemberIndex, Offer>,
+    copying_members: BTreeSet<MemberIndex>,
+    /// Present from the first seal request.
+    attempt: Option<Attempt>,
+}
+
+impl Shard {
+    pub fn advance_coordinator(&mut self, context: &mut Context) {
+        let (now, shard) = (context.now, self.active.id.shard);
+        let Some(rank) = self.due_since.and_then(|_| self.find_coordinator_rank(context)) else {
+            self.coordinator = None;
+            return;
+        };
+        self.coordinator.take_if(|coordinator| {
+            coordinator.target != compute_target_configuration(context.directory, shard, &coordinator.skipped)
+        });
+        let is_turn = now >= self.progressed_at + TAKEOVER_DELAY * rank && context.is_directory_advancing();
+        if is_turn && self.coordinator.is_none() && self.base.is_some() {
+            self.coordinator = Some(Box::new(Coordinator::new(self.target.clone(), self.skipped.clone(), now)));
+        }
+        let Some((coordinator, base)) = self.coordinator.as_mut().zip(self.base.as_ref()) else { return };
+        if coordinator.attempt.is_none() {
+            if coordinator.is_waiting_for_copies(context) {
+                self.progressed_at = now;
+            }
+            if !coordinator.collect_offers(context, base) || !is_turn || context.shared.free_seal_slots == 0 {
+                return;
+            }
+            context.shared.free_seal_slots -= 1;
+            let Coordinator { target, skipped, offers, .. } = &**coordinator;
+            coordinator.attempt = Some(Attempt::new(target.clone(), skipped.clone(), offers.clone(), now));
+        }
+        if let Some(attempt) = &mut coordinator.attempt {
+            attempt.advance(context, base);
+            if now >= attempt.started_at + ATTEMPT_TIMEOUT {
+                let non_signers = attempt.list_non_signers();
+                if !coordinator.skip_members(context, &non_signers) {
+                    self.coordinator = None;
+                }
+            }
+        }
+    }
+
+    /// Ranks the active new members: those that stay come first, in an order that rotates with
+    /// each configuration.
+    fn find_coordinator_rank(&self, context: &Context) -> Option<u32> {
+        let mut seats = self.target.seats;
+        let rotation = u64::from(self.active.id.shard.0) + self.active.id.number;
+        seats.rotate_left((rotation % SHARE_COUNT as u64) as usize);
+        seats.sort_by_key(|seat| (!context.is_active(seat.peer_id), self.active.find_member_index(seat.peer_id).is_none()));
+        seats.iter().position(|seat| seat.peer_id == context.peer_id).map(|rank| rank as u32)
+    }
+}
+
+impl Coordinator {
+    fn new(target: Configuration, skipped: Vec<PeerId>, now: MonotonicTime) -> Self {
+        Self {
+            target,
+            skipped,
+            started_at: now,
+            prepare_timer: RetryTimer::default(),
+            offers: BTreeMap::new(),
+            copying_members: BTreeSet::new(),
+            attempt: None,
+        }
+    }
+
+    /// Whether the handoff counts against the limit on concurrent seals. A stalled one does not.
+    pub fn occupies_seal_slot(&self, now: MonotonicTime) -> bool {
+        self.attempt.as_ref().is_some_and(|attempt| !attempt.is_submitted() && now < attempt.started_at + TAKEOVER_DELAY)
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, base: &Manifest, from: PeerId, reply: Message) -> StepResult {
+        if let Some(attempt) = &mut self.attempt {
+            return attempt.handle_reply(context, base, from, reply);
+        }
+        let member_index = self.target.find_member_index(from).ok_or(StepError::Ignored)?;
+        match reply {
+            Message::Copying => drop(self.copying_members.insert(member_index)),
+            Message::Offer(offer) => {
+                ignore_unless(offer.keys.keys().eq(&base.list_dealers()))?;
+                offer.verify(context.directory.network_id(), &self.target, member_index)?;
+                self.offers.insert(member_index, offer);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn list_awaited_members(&self, context: &Context) -> Vec<MemberIndex> {
+        let is_awaited = |index: &MemberIndex| !self.offers.contains_key(index) && context.is_active(self.target.get_seat(*index).peer_id);
+        MemberIndex::ALL.into_iter().filter(is_awaited).collect()
+    }
+
+    fn is_waiting_for_copies(&self, context: &Context) -> bool {
+        context.now < self.started_at + COPY_TIMEOUT
+            && self.list_awaited_members(context).iter().any(|index| self.copying_members.contains(index))
+    }
+
+    /// Requests the missing offers, and returns whether the shard can be sealed.
+    fn collect_offers(&mut self, context: &mut Context, base: &Manifest) -> bool {
+        if self.prepare_timer.start_attempt(PREPARE_RETRY_STEP, context.now) {
+            for index in MemberIndex::ALL.into_iter().filter(|index| !self.offers.contains_key(index)) {
+                let peer_id = self.target.get_seat(index).peer_id;
+                context.send_message(peer_id, base.configuration.id, &self.skipped, Message::Prepare);
+            }
+        }
+        let awaited_members = self.list_awaited_members(context);
+        let is_waiting = !awaited_members.is_empty()
+            && (context.now < self.started_at + OFFER_TIMEOUT
+                || self.is_waiting_for_copies(context)
+                || (self.copying_members.iter().all(|index| !awaited_members.contains(index))
+                    && self.skip_members(context, &awaited_members)));
+        !is_waiting && self.offers.len() >= QUORUM
+    }
+
+    /// Starts again without as many of `members` as placement allows, if that changes the seats.
+    fn skip_members(&mut self, context: &Context, members: &[MemberIndex]) -> bool {
+        let peer_ids = members.iter().map(|&index| self.target.get_seat(index).peer_id);
+        let mut skipped = self.skipped.clone();
+        skipped.extend(peer_ids.filter(|id| *id != context.peer_id && !self.skipped.contains(id)));
+        skipped.truncate(MAX_SKIPPED_PEERS);
+        let target = compute_target_configuration(context.directory, self.target.id.shard, &skipped);
+        let is_changed = target != self.target && target.seats.iter().all(|seat| context.is_active(seat.peer_id));
+        if is_changed {
+            *self = Self::new(target, skipped, context.now);
+        }
+        is_changed
+    }
+}

@@ -1,0 +1,163 @@
+//! An old member's side of a handoff: it seals, and deals its shares to the new members.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tiwa_crypto::{
+    encoding::encode,
+    hash::Digest,
+    reshare::deal_subshares,
+    vss::{Commitments, MemberIndex, Share},
+};
+use zeroize::Zeroizing;
+
+use super::{
+    Contribution, Message, Offer, Seal,
+    context::{Context, RetryTimer, StepResult, ignore_unless},
+    contribution::MAX_DEALT_SHARINGS,
+    durable::{RecordScan, Row, Tenure},
+    shard::Shard,
+};
+use crate::{
+    directory::{PeerId, SealSummary},
+    placement::{Configuration, QUORUM},
+    time::MonotonicTime,
+};
+
+/// How long a handoff must have been due before a dealer accepts newly skipped peers. Two
+/// coordinators can finish first, so one alone cannot choose among committees.
+const MIN_SKIP_DELAY: Duration = Duration::from_secs(6);
+const DEALING_INTERVAL_STEP: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct DealerState {
+    first_requested_at: Option<MonotonicTime>,
+    /// The hash of the latest offers, and the contributions for them.
+    cache: Option<(Digest, Vec<Contribution>)>,
+    /// Limits the rate of new dealings for each coordinator.
+    timers: BTreeMap<PeerId, RetryTimer>,
+}
+
+impl Shard {
+    /// Stops serving the active configuration. A later process is another incarnation, so the seal
+    /// holds even if the sync fails.
+    pub fn seal_configuration(&mut self, context: &mut Context) -> StepResult {
+        if self.sealed_at.is_some() {
+            return Ok(());
+        }
+        self.sealed_at = Some(context.now);
+        context.shared.member.stop_serving(self.active.id.shard);
+        if let Some(member_index) = self.active.find_member_index(context.peer_id).filter(|_| self.has_served) {
+            let tenure = Tenure { member_index, is_sealed_continuously: true };
+            Row::Tenure.save(context.store, self.active.id, &tenure);
+        }
+        Ok(context.store.sync()?)
+    }
+
+    pub fn handle_seal_demand(&mut self, context: &mut Context) -> SealSummary {
+        let configuration = self.active.id;
+        let is_sealed = self.seal_configuration(context).is_ok();
+        let scan = RecordScan::load(context.store, configuration);
+        let has_tenure = matches!(Row::Tenure.load::<Tenure>(context.store, configuration), Ok(Some(_)));
+        let is_complete = is_sealed && has_tenure && scan.error.is_none();
+        SealSummary { configuration, seal_hash: is_complete.then(|| Seal::hash_item(&scan.list_new_commits())) }
+    }
+
+    pub fn handle_seal(
+        &mut self,
+        context: &mut Context,
+        coordinator: PeerId,
+        skipped: &[PeerId],
+        target: &Configuration,
+        offers: &BTreeMap<MemberIndex, Offer>,
+    ) -> StepResult {
+        let now = context.now;
+        ignore_unless(offers.len() >= QUORUM && self.is_handoff_allowed(now))?;
+        ignore_unless(self.sealed_at.is_some() || context.is_directory_advancing())?;
+        let requested_at = *self.dealer.first_requested_at.get_or_insert(self.due_since.unwrap_or(now));
+        ignore_unless(skipped == self.skipped || now >= requested_at + MIN_SKIP_DELAY)?;
+        let offers_hash = Seal::hash_item(offers);
+        if self.dealer.cache.as_ref().is_none_or(|(hash, _)| *hash != offers_hash) {
+            for (&member_index, offer) in offers {
+                offer.verify(context.directory.network_id(), target, member_index)?;
+            }
+            let timer = self.dealer.timers.entry(coordinator).or_default();
+            ignore_unless(timer.start_attempt(DEALING_INTERVAL_STEP, now))?;
+            let mut sources: Vec<_> = self.held.range(..self.active.id.number).copied().collect();
+            sources.retain(|&number| self.retirement.may_be_unresolved(number));
+            if self.active.find_member_index(context.peer_id).is_some() {
+                self.load_base(context)?;
+                self.seal_configuration(context)?;
+                sources.push(self.active.id.number);
+            }
+            let build = |number| self.build_contribution(context, number, offers);
+            self.dealer.cache = Some((offers_hash, sources.into_iter().filter_map(build).collect()));
+        }
+        for contribution in self.dealer.cache.iter().flat_map(|(_, contributions)| contributions) {
+            let message = Message::Contribution(Box::new(contribution.clone()));
+            context.send_message(coordinator, self.active.id, skipped, message);
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if this peer has no evidence of a seat in configuration `number`.
+    fn build_contribution(&self, context: &mut Context, number: u64, offers: &BTreeMap<MemberIndex, Offer>) -> Option<Contribution> {
+        let source = self.get_configuration_id(number);
+        let tenure: Option<Tenure> = Row::Tenure.load(context.store, source).ok().flatten();
+        let dealer = match &tenure {
+            Some(tenure) => tenure.member_index,
+            None => self.active.find_member_index(context.peer_id).filter(|_| source == self.active.id)?,
+        };
+        let scan = RecordScan::load(context.store, source);
+        let (mut sharing_hashes, mut commitments) = (Vec::new(), Vec::new());
+        let shares = list_shares(&scan);
+        // A reallocation would leave subshares in freed memory.
+        let mut subshares = Vec::with_capacity(shares.len());
+        for (old_commitments, share) in shares {
+            let (dealt, parts) = deal_subshares(share, &mut context.rng)?;
+            sharing_hashes.push(Seal::hash_item(&old_commitments));
+            commitments.push(dealt);
+            subshares.push(parts);
+        }
+        let (mut recipients, mut ciphertexts) = (BTreeMap::new(), BTreeMap::new());
+        for (&member_index, offer) in offers.iter().filter(|_| !subshares.is_empty()) {
+            let Some(&key) = offer.keys.get(&context.peer_id) else { continue };
+            let part: Vec<_> = subshares.iter().map(|parts| &parts[member_index.to_usize()]).collect();
+            // A member that offers an unusable key gets an empty ciphertext.
+            let layer = key.start_layer(&mut context.rng);
+            let ciphertext = layer.map(|(layer, _)| layer.seal_layer(&Zeroizing::new(encode(&part))));
+            let ciphertext = serde_bytes::ByteBuf::from(ciphertext.unwrap_or_default());
+            recipients.insert(member_index, (key, Seal::hash_item(&ciphertext)));
+            ciphertexts.insert(member_index, ciphertext);
+        }
+        let commits = scan.list_new_commits();
+        let seal = Seal {
+            source,
+            dealer,
+            is_complete: tenure.is_some() && scan.error.is_none(),
+            is_continuous: tenure.is_some_and(|tenure| tenure.is_sealed_continuously),
+            commit_hashes: commits.iter().map(Seal::hash_item).collect(),
+            sharing_hashes,
+            commitments_hash: Seal::hash_item(&commitments),
+            recipients,
+        };
+        let signed = seal.sign(context.directory.network_id(), &context.shared.identity_key);
+        Some(Contribution { signed, commits, commitments, ciphertexts })
+    }
+}
+
+/// Lists the shares of every held version, highest commits first. The dealing travels with the
+/// seal, before the merge has decided which version of each record is carried.
+fn list_shares(scan: &RecordScan) -> Vec<(Commitments, &Share)> {
+    let mut shares = Vec::new();
+    for state in scan.states.values() {
+        let highest = state.get_highest_commit().map(|commit| commit.proposal.version());
+        for held in state.versions() {
+            if let Some(((_, commitments), share)) = held.get_commitments().zip(held.share.as_ref()) {
+                let version = Some(held.proposal.version());
+                shares.push(((version != highest, version < highest), (commitments, share)));
+            }
+        }
+    }
+    shares.sort_by_key(|&(priority, _)| priority);
+    shares.into_iter().take(MAX_DEALT_SHARINGS).map(|(_, share)| share).collect()
+}

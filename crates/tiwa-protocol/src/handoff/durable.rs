@@ -1,0 +1,101 @@
+//! The rows that handoffs store beside a configuration's records, under the same key.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tiwa_crypto::{
+    encoding::{decode, encode},
+    hash::{Digest, hash_value},
+    keys::RecordId,
+    vss::Share,
+};
+use zeroize::Zeroizing;
+
+use super::{FragmentId, Manifest};
+use crate::{
+    placement::ConfigurationId,
+    register::{Commit, RecordKey, RecordState, RecordStore, StoreError},
+};
+
+/// Names a row. A new format of a row gets a new variant, at the end.
+#[derive(Clone, Copy, Serialize)]
+pub(super) enum Row {
+    /// A [`Tenure`]. Without it, the store proves nothing about absent records.
+    Tenure,
+    /// A [`FragmentLedger`] of the fragments that were copied for this configuration.
+    CopiedFragments,
+    /// The [`StoredManifest`] with this hash.
+    Manifest(Digest),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Tenure {
+    pub member_index: MemberIndex,
+    /// Whether the process that installed the configuration also sealed it.
+    pub is_sealed_continuously: bool,
+}
+
+/// The stripe count of each fragment.
+pub(super) type FragmentLedger = BTreeMap<FragmentId, u8>;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredManifest {
+    pub manifest: Manifest,
+    /// `None` once the shares have moved into the records' states.
+    pub shares: Option<BTreeMap<RecordId, Share>>,
+}
+
+/// The readable records of one configuration.
+pub(super) struct RecordScan {
+    configuration: ConfigurationId,
+    pub states: BTreeMap<RecordId, RecordState>,
+    /// Set if `states` may lack a record.
+    pub error: Option<StoreError>,
+}
+
+impl Row {
+    fn get_key(self, configuration: ConfigurationId) -> RecordKey {
+        RecordKey::for_metadata(configuration, hash_value("tiwa/1/handoff-row", &self))
+    }
+
+    pub fn load<T: DeserializeOwned>(self, store: &mut dyn RecordStore, configuration: ConfigurationId) -> Result<Option<T>, StoreError> {
+        let bytes = store.get_record(&self.get_key(configuration))?.map(Zeroizing::new);
+        let value = bytes.map(|bytes| decode(&bytes)).transpose();
+        value.map_err(|error| StoreError::Damaged(format!("handoff state: {error}")))
+    }
+
+    pub fn save(self, store: &mut dyn RecordStore, configuration: ConfigurationId, value: &impl Serialize) {
+        store.put_record(&self.get_key(configuration), &Zeroizing::new(encode(value)));
+    }
+}
+
+/// An unreadable ledger counts as empty, so its fragments are fetched again.
+pub(super) fn load_ledger(store: &mut dyn RecordStore, configuration: ConfigurationId) -> FragmentLedger {
+    Row::CopiedFragments.load(store, configuration).ok().flatten().unwrap_or_default()
+}
+
+impl RecordScan {
+    pub fn load(store: &mut dyn RecordStore, configuration: ConfigurationId) -> Self {
+        let (keys, completeness) = store.list_configuration(configuration);
+        let mut scan = Self { configuration, states: BTreeMap::new(), error: completeness.err() };
+        for key in keys.iter().filter(|key| !key.is_metadata()) {
+            match RecordState::load(store, key) {
+                Ok(state) => drop(scan.states.insert(key.record_id, state)),
+                Err(error) => scan.error = Some(error),
+            }
+        }
+        scan
+    }
+
+    /// Lists each record's highest commit, unless the manifest already has it.
+    pub fn list_new_commits(&self) -> Vec<Commit> {
+        let commits = self.states.values().filter_map(RecordState::get_highest_commit);
+        commits.filter(|commit| commit.proposal.configuration == self.configuration).collect()
+    }
+
+    pub fn iter_fragments(&self) -> impl Iterator<Item = (FragmentId, u8)> {
+        self.states.values().flat_map(RecordState::versions).map(|held| {
+            (FragmentId::new(&held.proposal, held.member_index), held.proposal.stripe_count())
+        })
+    }
+}

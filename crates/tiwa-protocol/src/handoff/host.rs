@@ -1,0 +1,248 @@
+//! The state machine of a storage peer: reads, writes and handoffs for all its shards.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
+
+use rand::CryptoRng;
+use tiwa_crypto::{encoding::decode, signature::SigningKey};
+
+use super::{
+    Envelope, MAX_PEER_MESSAGE_BYTES, Message,
+    context::{Context, SharedState, StepError, StepResult, ignore_unless},
+    shard::Shard,
+};
+use crate::{
+    directory::{Activation, Directory, PeerId, SignedSealSummary},
+    placement::{ConfigurationId, ShardId},
+    rate_limit::RateLimit,
+    register::{IncomingRequest, Member, RecordStore, Reply, StoreError},
+    time::MonotonicTime,
+};
+
+/// The default cap on the fragment bytes that a peer requests: 50 Mbit/s.
+pub const DEFAULT_REPAIR_BYTES_PER_S: u64 = 6_250_000;
+
+/// Most shards that one coordinator has sealed at once. The others keep serving while they wait.
+const MAX_CONCURRENT_SEALS: usize = 1;
+
+/// What the driver must do.
+#[derive(Clone, PartialEq, Eq)]
+pub enum HostAction {
+    /// Send `message` on a direct link. It may be dropped.
+    Send {
+        /// A listed peer, never this one.
+        to: PeerId,
+        /// At most [`MAX_PEER_MESSAGE_BYTES`].
+        message: Vec<u8>,
+        /// Whether other messages should overtake this one.
+        is_bulk: bool,
+    },
+    /// Submit this entry to the directory. The action repeats until the directory shows a result.
+    SubmitActivation(Box<Activation>),
+    /// Ask the authorities to demand a seal. The action repeats while the handoff lacks seals.
+    ReportMissingSeal {
+        /// The member that has not sealed.
+        member: PeerId,
+        /// The active configuration.
+        configuration: ConfigurationId,
+    },
+}
+
+/// One peer's view of one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ShardStatus {
+    /// The active configuration.
+    pub configuration: ConfigurationId,
+    /// Whether the peer answers clients.
+    pub is_serving: bool,
+    /// Whether the peer was seated in `configuration` and knows of no missing share or fragment.
+    pub has_all_shares: bool,
+    /// When the peer sealed `configuration`.
+    pub sealed_at: Option<MonotonicTime>,
+    /// The time from the peer's seal of the previous configuration until it saw this one.
+    pub last_seal_duration: Option<Duration>,
+    /// The number of earlier configurations that the peer has not erased.
+    pub unerased_count: usize,
+}
+
+type Shards = BTreeMap<ShardId, Shard>;
+
+/// The state machine of a storage peer. Every method syncs its writes before it returns.
+///
+/// The driver drains [`Self::poll_action`] after each call.
+pub struct ShardHost {
+    shared: SharedState,
+    /// The latest directory, this peer's ID and its incarnation, once the directory has accepted it.
+    membership: Option<(Arc<Directory>, PeerId, u32)>,
+    shards: Shards,
+}
+
+impl ShardHost {
+    /// Creates a host that serves nothing until [`Self::handle_directory`] gives it an incarnation.
+    pub fn new(identity_key: SigningKey, repair_bytes_per_s: u64) -> Self {
+        let shared = SharedState {
+            member: Member::new(identity_key.clone()),
+            identity_key,
+            actions: Default::default(),
+            loopback: Default::default(),
+            repair_limit: RateLimit { bytes_per_s: repair_bytes_per_s.max(1), burst: Duration::from_millis(500) },
+            repair_bucket: Default::default(),
+            faulty_dealers: BTreeSet::new(),
+            free_seal_slots: MAX_CONCURRENT_SEALS,
+            directory_advanced_at: MonotonicTime::default(),
+            store_error: None,
+        };
+        Self { shared, membership: None, shards: BTreeMap::new() }
+    }
+
+    /// Returns one reply for each of `requests`, after one sync has made their writes durable.
+    pub fn handle_requests(&mut self, store: &mut impl RecordStore, requests: &[IncomingRequest], now: MonotonicTime) -> Vec<Reply> {
+        self.shared.member.handle_requests(store, requests, now)
+    }
+
+    /// Applies a new epoch. Epochs may be skipped.
+    ///
+    /// `incarnation` must come from an announcement of this process, never of an earlier one. With
+    /// `None`, the host keeps the incarnation that it has, if any.
+    pub fn handle_directory(
+        &mut self,
+        store: &mut impl RecordStore,
+        directory: Arc<Directory>,
+        incarnation: Option<u32>,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) {
+        let listed = directory.find_peer(&self.shared.identity_key.verifying_key());
+        let previous = self.membership.as_ref().map(|&(_, peer_id, incarnation)| (peer_id, incarnation));
+        let previous_epoch = self.membership.as_ref().map(|(directory, ..)| directory.epoch());
+        let identity = listed.map(|(peer_id, _)| peer_id).zip(incarnation).or(previous);
+        let Some((peer_id, incarnation)) = identity.filter(|_| previous_epoch <= Some(directory.epoch())) else { return };
+        if previous_epoch < Some(directory.epoch()) {
+            self.shared.directory_advanced_at = now;
+        }
+        self.membership = Some((directory, peer_id, incarnation));
+        self.run_step(store, now, rng, |shards, context| {
+            let mut tracked: BTreeMap<_, BTreeSet<_>> =
+                context.directory.iter_seated_shards(peer_id).map(|shard| (shard, BTreeSet::new())).collect();
+            if previous.is_none() {
+                for ConfigurationId { shard, number } in context.store.list_configurations() {
+                    tracked.entry(shard).or_default().insert(number);
+                }
+                tracked.retain(|shard, _| shard.0 < context.directory.shard_count());
+            }
+            for (shard, held) in tracked {
+                shards.entry(shard).or_insert_with(|| Shard::new(context, shard, held));
+            }
+            for shard in shards.values_mut() {
+                let result = shard.handle_directory(context);
+                context.record_error(result);
+            }
+            advance_shards(shards, context);
+        });
+    }
+
+    /// Handles the `message` of a [`HostAction::Send`] of peer `from`. Invalid ones are dropped.
+    pub fn handle_peer_message(&mut self, store: &mut impl RecordStore, from: PeerId, message: &[u8], now: MonotonicTime, rng: &mut impl CryptoRng) {
+        if message.len() <= MAX_PEER_MESSAGE_BYTES
+            && let Ok(envelope) = decode(message)
+        {
+            self.run_step(store, now, rng, |shards, context| {
+                let result = dispatch_envelope(shards, context, from, envelope);
+                context.record_error(result);
+            });
+        }
+    }
+
+    /// Runs the timers. The driver calls this every 100 ms.
+    pub fn handle_timeout(&mut self, store: &mut impl RecordStore, now: MonotonicTime, rng: &mut impl CryptoRng) {
+        self.shared.member.handle_timeout(store, now);
+        self.run_step(store, now, rng, advance_shards);
+    }
+
+    /// Seals `configuration` for an authority. Returns `None` unless it is active and seats this peer.
+    pub fn handle_seal_demand(
+        &mut self,
+        store: &mut impl RecordStore,
+        configuration: ConfigurationId,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) -> Option<SignedSealSummary> {
+        self.run_step(store, now, rng, |shards, context| {
+            let shard = shards.get_mut(&configuration.shard).filter(|shard| shard.active.id == configuration)?;
+            shard.active.find_member_index(context.peer_id)?;
+            let summary = shard.handle_seal_demand(context);
+            Some(summary.sign(context.directory.network_id(), context.peer_id, &context.shared.identity_key))
+        })?
+    }
+
+    /// Returns the next action.
+    pub fn poll_action(&mut self) -> Option<HostAction> {
+        self.shared.actions.pop_front()
+    }
+
+    /// Returns the latest store error since the last call, for the operator's log.
+    pub fn poll_store_error(&mut self) -> Option<StoreError> {
+        self.shared.member.poll_store_error().or(self.shared.store_error.take())
+    }
+
+    /// Describes each shard in which this peer has, had or is about to get a seat.
+    pub fn get_status(&self) -> Vec<ShardStatus> {
+        self.shards.values().map(Shard::get_status).collect()
+    }
+
+    /// Runs `step`, and then delivers the messages that this peer sent to itself.
+    fn run_step<T>(
+        &mut self,
+        store: &mut dyn RecordStore,
+        now: MonotonicTime,
+        rng: &mut dyn CryptoRng,
+        step: impl FnOnce(&mut Shards, &mut Context) -> T,
+    ) -> Option<T> {
+        let &(ref directory, peer_id, incarnation) = self.membership.as_ref()?;
+        let mut context = Context { shared: &mut self.shared, store, rng, directory, peer_id, incarnation, now };
+        let output = step(&mut self.shards, &mut context);
+        while let Some(envelope) = context.shared.loopback.pop_front() {
+            let result = dispatch_envelope(&mut self.shards, &mut context, peer_id, envelope);
+            context.record_error(result);
+        }
+        Some(output)
+    }
+}
+
+fn dispatch_envelope(shards: &mut Shards, context: &mut Context, from: PeerId, envelope: Envelope) -> StepResult {
+    let Envelope::V1 { active, skipped, message } = envelope;
+    ignore_unless(active.shard.0 < context.directory.shard_count())?;
+    match shards.entry(active.shard) {
+        Entry::Occupied(entry) => entry.into_mut().handle_message(context, from, active, &skipped, message),
+        Entry::Vacant(entry) => {
+            ignore_unless(matches!(message, Message::Prepare | Message::RequestHandoff))?;
+            let mut shard = Shard::new(context, active.shard, BTreeSet::new());
+            shard.handle_message(context, from, active, &skipped, message)?;
+            shard.handle_timeout(context)?;
+            ignore_unless(shard.signer.is_candidate())?;
+            entry.insert(shard);
+            Ok(())
+        }
+    }
+}
+
+/// Runs each shard's timers. Sealed shards, and then those with the fewest live members, are first
+/// to take repair bandwidth and seal slots.
+fn advance_shards(shards: &mut Shards, context: &mut Context) {
+    shards.retain(|_, shard| {
+        !shard.held.is_empty() || shard.signer.is_candidate() || shard.active.find_member_index(context.peer_id).is_some()
+    });
+    let coordinators = shards.values().filter_map(|shard| shard.coordinator.as_ref());
+    let sealing_count = coordinators.filter(|coordinator| coordinator.occupies_seal_slot(context.now)).count();
+    context.shared.free_seal_slots = MAX_CONCURRENT_SEALS.saturating_sub(sealing_count);
+    let mut ordered: Vec<_> = shards.values_mut().collect();
+    ordered.sort_by_key(|shard| (!shard.repair.is_urgent && shard.sealed_at.is_none(), shard.live_member_count));
+    for shard in ordered {
+        shard.advance_repair(context);
+        let result = shard.handle_timeout(context);
+        context.record_error(result);
+    }
+}

@@ -1,0 +1,259 @@
+//! The state with which a configuration starts, and the merge of seals that produces it.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::{
+    hash::{Digest, hash_value},
+    keys::RecordId,
+    reshare::DealerWeights,
+    vss::{CoefficientCommitments, Commitments, MemberIndex, SHARE_COUNT, THRESHOLD},
+};
+
+use super::{Complaint, Seal, context::Context, contribution::CommitTable};
+use crate::{
+    directory::{PeerId, PeerStatus},
+    placement::{Configuration, QUORUM},
+    register::CarriedVersion,
+};
+
+/// Any 3 members include one of a saved version's 7 holders.
+const MIN_CONTINUOUS_SEALS: usize = SHARE_COUNT - QUORUM + 1;
+
+/// The records of a shard at the start of one configuration.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Manifest {
+    pub(super) configuration: Configuration,
+    pub(super) records: BTreeMap<RecordId, ManifestEntry>,
+    /// Earlier configurations from which a late seal or dealing can still help, by number.
+    pub(super) unresolved: BTreeMap<u64, SealedConfiguration>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct ManifestEntry {
+    /// The highest version that was reshared.
+    pub surviving: Option<CarriedVersion>,
+    /// A higher, possibly saved version that had under 5 dealers.
+    pub pending: Option<Sharing>,
+}
+
+/// A version as the members of configuration number `source` hold it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Sharing {
+    pub source: u64,
+    pub version: CarriedVersion,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct SealedConfiguration {
+    configuration: Configuration,
+    /// `is_continuous` of every complete seal that a manifest has merged.
+    seals: BTreeMap<MemberIndex, bool>,
+    /// The members that took part in the latest handoff.
+    contributors: BTreeSet<MemberIndex>,
+}
+
+/// A manifest that lacks only its new commitments.
+pub(super) struct MergePlan {
+    pub manifest: Manifest,
+    /// In record ID order.
+    pub reshares: Vec<Reshare>,
+    pub weights: BTreeMap<[MemberIndex; THRESHOLD], DealerWeights>,
+}
+
+pub(super) struct Reshare {
+    pub record_id: RecordId,
+    pub source: u64,
+    pub old_commitments: Commitments,
+    pub dealers: [MemberIndex; THRESHOLD],
+    /// For each dealer, the index of its seal and the index of the version in its dealing.
+    pub positions: [(usize, usize); THRESHOLD],
+}
+
+impl SealedConfiguration {
+    /// Whether the merged seals show every saved version.
+    fn is_trusted(&self) -> bool {
+        let continuous_count = self.seals.values().filter(|&&is_continuous| is_continuous).count();
+        self.seals.len() >= QUORUM || continuous_count >= MIN_CONTINUOUS_SEALS
+    }
+}
+
+impl Manifest {
+    pub(super) fn new(configuration: Configuration) -> Self {
+        Self { configuration, records: BTreeMap::new(), unresolved: BTreeMap::new() }
+    }
+
+    pub(super) fn compute_hash(&self) -> Digest {
+        hash_value("tiwa/1/manifest", self)
+    }
+
+    /// Iterates over the configurations whose members seal and deal in the next handoff.
+    pub(super) fn iter_sources(&self) -> impl Iterator<Item = &Configuration> {
+        self.unresolved.values().map(|sealed| &sealed.configuration).chain([&self.configuration])
+    }
+
+    pub(super) fn list_dealers(&self) -> BTreeSet<PeerId> {
+        self.iter_sources().flat_map(|source| source.seats).map(|seat| seat.peer_id).collect()
+    }
+
+    /// Lists the earlier members whose return justifies a handoff.
+    pub(super) fn list_awaited_dealers(&self) -> BTreeSet<PeerId> {
+        let mut dealers = BTreeSet::new();
+        for sealed in self.unresolved.values() {
+            let absent = MemberIndex::ALL.into_iter().filter(|index| !sealed.contributors.contains(index));
+            dealers.extend(absent.map(|index| sealed.configuration.get_seat(index).peer_id));
+        }
+        dealers
+    }
+
+    /// Whether a version above the surviving one of `entry` may have been saved.
+    pub(super) fn is_unconfirmed(&self, entry: &ManifestEntry) -> bool {
+        let surviving = entry.surviving.as_ref();
+        let written_in = surviving.map_or(0, |version| version.commit.proposal.configuration.number);
+        entry.pending.is_some()
+            || self.unresolved.range(written_in..).any(|(_, sealed)| !sealed.is_trusted())
+    }
+
+    /// Whether `seals` has 7 complete seals of this configuration, or 5 and a seal of every
+    /// unremoved member.
+    fn has_enough_seals(&self, context: &Context, seals: &[&Seal]) -> bool {
+        let seals = seals.iter().filter(|seal| seal.source == self.configuration.id);
+        let is_accounted_for = |index| {
+            context.get_peer_status(self.configuration.get_seat(index).peer_id) == PeerStatus::Removed
+                || seals.clone().any(|seal| seal.dealer == index)
+        };
+        let complete_count = seals.clone().filter(|seal| seal.is_complete).count();
+        complete_count >= QUORUM
+            || (complete_count >= THRESHOLD && MemberIndex::ALL.into_iter().all(is_accounted_for))
+    }
+
+    /// Merges verified `seals` into this manifest. Returns `None` if they are too few, repeat a
+    /// dealer, or name a commit that is not in `commits`.
+    pub(super) fn merge_seals(
+        &self,
+        context: &Context,
+        target: &Configuration,
+        seals: &[&Seal],
+        commits: &CommitTable,
+        complaints: &[Complaint],
+    ) -> Option<MergePlan> {
+        let seal_ids: BTreeSet<_> = seals.iter().map(|seal| seal.get_id()).collect();
+        if seal_ids.len() < seals.len()
+            || !self.has_enough_seals(context, seals)
+            || !seals.iter().all(|seal| commits.contains_commits(seal))
+        {
+            return None;
+        }
+        let holders = index_holders(seals, complaints);
+        let mut manifest = Self::new(target.clone());
+        manifest.unresolved = self.tally_seals(seals);
+        let (mut reshares, mut weights) = (Vec::new(), BTreeMap::new());
+        let mut awaited_sources = BTreeSet::new();
+        for (record_id, candidates) in self.list_candidates(seals, commits) {
+            let entry = manifest.records.entry(record_id).or_default();
+            for (rank, Sharing { source, version }) in candidates.into_iter().enumerate() {
+                if let Some((_, old_commitments)) = version.to_proposal().get_commitments() {
+                    let positions = holders.get(&(source, Seal::hash_item(&old_commitments)));
+                    let positions = positions.map_or(&[][..], Vec::as_slice);
+                    let Some(&positions) = positions.first_chunk() else {
+                        if rank == 0 {
+                            let sealed = manifest.unresolved.get(&source);
+                            let absent_count = sealed.map_or(0, |sealed| SHARE_COUNT - sealed.contributors.len());
+                            if positions.len() + absent_count >= THRESHOLD {
+                                awaited_sources.insert(source);
+                            }
+                            entry.pending = Some(Sharing { source, version });
+                        }
+                        continue;
+                    };
+                    let dealers = positions.map(|(seal_index, _)| seals[seal_index].dealer);
+                    weights.entry(dealers).or_insert_with(|| DealerWeights::new(dealers));
+                    reshares.push(Reshare { record_id, source, old_commitments, dealers, positions });
+                }
+                entry.surviving = Some(version);
+                break;
+            }
+        }
+        manifest.unresolved.retain(|number, sealed| !sealed.is_trusted() || awaited_sources.contains(number));
+        Some(MergePlan { manifest, reshares, weights })
+    }
+
+    fn tally_seals(&self, seals: &[&Seal]) -> BTreeMap<u64, SealedConfiguration> {
+        let tally_source = |source: &Configuration| {
+            let earlier = self.unresolved.get(&source.id.number);
+            let mut sealed = SealedConfiguration {
+                configuration: source.clone(),
+                seals: earlier.map(|sealed| sealed.seals.clone()).unwrap_or_default(),
+                contributors: BTreeSet::new(),
+            };
+            for seal in seals.iter().filter(|seal| seal.source == source.id) {
+                sealed.contributors.insert(seal.dealer);
+                if seal.is_complete {
+                    *sealed.seals.entry(seal.dealer).or_default() |= seal.is_continuous;
+                }
+            }
+            (source.id.number, sealed)
+        };
+        self.iter_sources().map(tally_source).collect()
+    }
+
+    /// Lists each record's versions that count, newest first.
+    fn list_candidates(&self, seals: &[&Seal], commits: &CommitTable) -> BTreeMap<RecordId, Vec<Sharing>> {
+        let mut candidates = BTreeMap::<_, Vec<_>>::new();
+        for (&record_id, entry) in &self.records {
+            let source = self.configuration.id.number;
+            let surviving = entry.surviving.clone().map(|version| Sharing { source, version });
+            candidates.insert(record_id, surviving.into_iter().chain(entry.pending.clone()).collect());
+        }
+        // Once a configuration's seals are trusted, reads have relied on their merge.
+        let is_decided = |seal: &Seal| self.unresolved.get(&seal.source.number).is_some_and(SealedConfiguration::is_trusted);
+        let hashes: BTreeSet<_> =
+            seals.iter().filter(|seal| !is_decided(seal)).flat_map(|seal| &seal.commit_hashes).collect();
+        for hash in hashes {
+            let commit = commits.0[hash].clone();
+            let sharings = candidates.entry(commit.proposal.record_id()).or_default();
+            sharings.push(Sharing {
+                source: commit.proposal.configuration.number,
+                version: CarriedVersion { coefficient_commitments: commit.proposal.coefficient_commitments, commit },
+            });
+        }
+        for sharings in candidates.values_mut() {
+            sharings.sort_by_key(|sharing| {
+                let proposal = &sharing.version.commit.proposal;
+                Reverse((proposal.configuration.number, proposal.version()))
+            });
+        }
+        candidates
+    }
+}
+
+impl MergePlan {
+    /// Completes the manifest with the new commitments of each of `reshares`.
+    pub fn set_commitments(&mut self, commitments: &[CoefficientCommitments]) {
+        for (reshare, &commitments) in self.reshares.iter().zip(commitments) {
+            let entry = self.manifest.records.get_mut(&reshare.record_id);
+            let surviving = entry.and_then(|entry| entry.surviving.as_mut());
+            surviving.expect("a reshared version survives").coefficient_commitments = commitments;
+        }
+    }
+}
+
+/// Maps each source number and sharing hash to its positions in distinct, unaccused dealings.
+fn index_holders(seals: &[&Seal], complaints: &[Complaint]) -> BTreeMap<(u64, Digest), Vec<(usize, usize)>> {
+    let mut holders = BTreeMap::<_, Vec<(usize, usize)>>::new();
+    for (seal_index, seal) in seals.iter().enumerate() {
+        if complaints.iter().any(|complaint| complaint.part.signed.seal.get_id() == seal.get_id()) {
+            continue;
+        }
+        for (item_index, &hash) in seal.sharing_hashes.iter().enumerate() {
+            let positions = holders.entry((seal.source.number, hash)).or_default();
+            if positions.last().is_none_or(|&(last_index, _)| last_index != seal_index) {
+                positions.push((seal_index, item_index));
+            }
+        }
+    }
+    holders
+}

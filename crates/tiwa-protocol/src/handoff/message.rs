@@ -1,0 +1,166 @@
+//! Messages between storage peers. Their link authenticates the sender, and may lose them.
+//!
+//! Variants are encoded by index: add new ones at the end.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::{
+    erasure::Piece,
+    hash::Digest,
+    keys::RecordId,
+    onion::OnionPublicKey,
+    signature::{InvalidSignature, Signature, SigningKey},
+    vss::{CoefficientCommitments, MemberIndex},
+};
+
+use super::{Complaint, Contribution, Manifest, SealedPart};
+use crate::{
+    directory::PeerId,
+    placement::{Configuration, ConfigurationId},
+    register::{Commit, PieceKey, Proposal, Version},
+};
+
+/// Largest encoded [`Envelope`].
+pub const MAX_PEER_MESSAGE_BYTES: usize = 4 << 20;
+
+const OFFER_DOMAIN: &str = "tiwa/1/handoff-offer";
+
+/// The wire format.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Envelope {
+    /// The first version.
+    V1 {
+        /// The shard's active configuration, in the sender's directory.
+        active: ConfigurationId,
+        /// The peers that the sender excludes from the target committee.
+        skipped: Vec<PeerId>,
+        /// The content.
+        message: Message,
+    },
+}
+
+/// A request or a reply. The requester repeats a request until it has the reply.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Message {
+    /// From a coordinator to a new member. Answered by `Copying` or `Offer`.
+    Prepare,
+    /// The new member is still fetching the manifest or its fragments.
+    Copying,
+    /// The new member is ready for the seal.
+    Offer(Offer),
+    /// From a coordinator to an old member. Answered by `Contribution`.
+    Seal(BTreeMap<MemberIndex, Offer>),
+    /// A seal and a dealing.
+    Contribution(Box<Contribution>),
+    /// From a coordinator to a new member. Answered by `Signature`, `InvalidShares` or `Complaint`.
+    Propose(ManifestProposal),
+    /// The new member's signature on the activation.
+    Signature(Signature),
+    /// The new member needs the dealers' commitments, to find the one at fault.
+    InvalidShares,
+    /// Proof that a dealer is faulty.
+    Complaint(Box<Complaint>),
+    /// Answered by `Inventory`.
+    GetInventory {
+        /// Whether to include the active manifest.
+        needs_manifest: bool,
+        /// The requester's digest of each bucket of records. Empty requests every bucket.
+        digests: Vec<u64>,
+    },
+    /// What a member knows of its shard.
+    Inventory {
+        /// The active manifest, if requested.
+        manifest: Option<Box<Manifest>>,
+        /// The highest commits of the active configuration, in the buckets that differ.
+        commits: Vec<Commit>,
+    },
+    /// Answered by `Fragments`.
+    GetFragments(Vec<FragmentId>),
+    /// The pieces of each requested fragment, in stripe order. Empty if the sender lacks it.
+    Fragments(Vec<(FragmentId, Vec<Piece>)>),
+    /// From a holder of an earlier configuration to a member. Answered by `Status`.
+    GetStatus,
+    /// Decides whether earlier configurations can be erased.
+    Status(MemberStatus),
+    /// The sender, a member, knows a reason for a handoff.
+    RequestHandoff,
+}
+
+/// A new member's ephemeral keys for one handoff.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Offer {
+    /// One key for each dealer, so that a complaint reveals only the accused dealer's part.
+    pub keys: BTreeMap<PeerId, OnionPublicKey>,
+    signature: Signature,
+}
+
+/// The inputs from which one new member computes a manifest and its shares.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ManifestProposal {
+    /// The epoch that the activation names.
+    pub epoch: u64,
+    /// The seals, each with the recipient's part. A version's first 5 holders are its dealers.
+    pub parts: Vec<SealedPart>,
+    /// Every commit that a seal names.
+    pub commits: Vec<Commit>,
+    /// The accused dealers' seals count, but their dealings do not.
+    pub complaints: Vec<Complaint>,
+    /// The new commitments of each reshared record, in ID order.
+    pub commitments: Vec<CoefficientCommitments>,
+    /// The commitments of each dealing in `parts`. Empty unless the recipient needs them.
+    pub dealt_commitments: Vec<Vec<CoefficientCommitments>>,
+}
+
+/// A member's state in the active configuration.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// Whether it has synced all its shares and fragments.
+    pub is_complete: bool,
+    /// The numbers of the earlier configurations that the manifest still depends on.
+    pub unresolved: BTreeSet<u64>,
+}
+
+/// Names all the pieces of one version for one member index.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FragmentId {
+    pub(super) record_id: RecordId,
+    pub(super) version: Version,
+    pub(super) member_index: MemberIndex,
+}
+
+impl FragmentId {
+    pub(super) fn new(proposal: &Proposal, member_index: MemberIndex) -> Self {
+        Self { record_id: proposal.record_id(), version: proposal.version(), member_index }
+    }
+
+    pub(super) fn get_piece_key(self, stripe_index: u8) -> PieceKey {
+        let Self { record_id, version, member_index } = self;
+        PieceKey { record_id, version, member_index, stripe_index }
+    }
+}
+
+impl Offer {
+    /// Signs `keys` for the seat of `incarnation` in `target`.
+    pub fn sign(
+        keys: BTreeMap<PeerId, OnionPublicKey>,
+        network_id: Digest,
+        target: ConfigurationId,
+        incarnation: u32,
+        identity_key: &SigningKey,
+    ) -> Self {
+        let value = (network_id, target, incarnation, &keys);
+        Self { signature: identity_key.sign_value(OFFER_DOMAIN, &value), keys }
+    }
+
+    pub(super) fn verify(
+        &self,
+        network_id: Digest,
+        target: &Configuration,
+        member_index: MemberIndex,
+    ) -> Result<(), InvalidSignature> {
+        let seat = target.get_seat(member_index);
+        let value = (network_id, target.id, seat.incarnation, &self.keys);
+        seat.identity_key.verify_value(OFFER_DOMAIN, &value, &self.signature)
+    }
+}

@@ -1,0 +1,25 @@
+//! Moves shards from one configuration to the next. `docs/handoff.md` describes the protocol.
+//!
+//! [`ShardHost`] is the only state machine that a storage peer's driver runs.
+
+mod attempt;
+mod audit;
+mod context;
+mod contribution;
+mod coordinator;
+mod dealer;
+mod durable;
+mod host;
+mod manifest;
+mod message;
+mod repair;
+mod retirement;
+mod shard;
+mod signer;
+
+pub use contribution::{Complaint, Contribution, Seal, SealedPart, SignedSeal};
+pub use host::{DEFAULT_REPAIR_BYTES_PER_S, HostAction, ShardHost, ShardStatus};
+pub use manifest::Manifest;
+pub use message::{
+    Envelope, FragmentId, MAX_PEER_MESSAGE_BYTES, ManifestProposal, MemberStatus, Message, Offer,
+};

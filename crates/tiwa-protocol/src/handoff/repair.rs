@@ -1,0 +1,265 @@
+//! Fetches a fragment from the previous holder of its index, or rebuilds it from 5 others.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use tiwa_crypto::{
+    encoding::{decode, encode},
+    erasure::{Codeword, Piece, PieceCommitment, VerifiedPiece},
+    vss::{MemberIndex, SHARE_COUNT, THRESHOLD},
+};
+
+use super::{
+    FragmentId, Message,
+    context::{Context, StepResult},
+    durable::{Row, load_ledger},
+    shard::Shard,
+};
+use crate::{
+    directory::{PeerId, PeerStatus},
+    placement::Configuration,
+    register::{MAX_RECORDS_PER_SHARD, Proposal, RecordKey, RecordState, RecordStore},
+    time::MonotonicTime,
+};
+
+/// A shard fetches further fragments only while those in progress are smaller than this.
+const WINDOW_BYTES: usize = 512 << 10;
+const MAX_REPLY_BYTES: usize = 2 << 20;
+/// Each request to one source waits this much longer than the one before, up to 8 steps.
+const TIMEOUT_STEP: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct RepairQueue {
+    tasks: BTreeMap<FragmentId, RepairTask>,
+    /// Fragments of which under 5 sources have pieces. The next audit queues them again.
+    unavailable: BTreeSet<FragmentId>,
+    /// Fragments whose owner dealt pieces that are not a codeword.
+    undecodable: BTreeSet<FragmentId>,
+    /// Whether a sealed shard waits for this queue.
+    pub is_urgent: bool,
+}
+
+struct RepairTask {
+    commitment: PieceCommitment,
+    holders: [PeerId; SHARE_COUNT],
+    sources: BTreeMap<MemberIndex, Source>,
+}
+
+enum Source {
+    Requested { request_count: u32, timeout_at: MonotonicTime },
+    Received(Vec<VerifiedPiece>),
+    Absent,
+}
+
+impl RepairQueue {
+    pub fn add_fragment(&mut self, proposal: &Proposal, member_index: MemberIndex, source: &Configuration) {
+        let id = FragmentId::new(proposal, member_index);
+        if let Some((commitment, _)) = proposal.get_commitments().filter(|_| !self.undecodable.contains(&id)) {
+            let holders = source.seats.map(|seat| seat.peer_id);
+            self.unavailable.remove(&id);
+            self.tasks.entry(id).or_insert(RepairTask { commitment, holders, sources: BTreeMap::new() });
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.tasks.is_empty()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.is_idle() && self.unavailable.is_empty()
+    }
+
+    pub fn clear_unavailable(&mut self) {
+        self.unavailable.clear();
+    }
+}
+
+impl RepairTask {
+    /// Returns the sources to ask now, or `None` if the remaining ones cannot supply the fragment.
+    fn select_sources(&self, context: &Context, own_index: MemberIndex) -> Option<Vec<MemberIndex>> {
+        let (mut candidates, mut expected_count) = (Vec::new(), 0);
+        for index in MemberIndex::ALL {
+            let holder = self.holders[index.to_usize()];
+            let status = context.get_peer_status(holder);
+            match self.sources.get(&index) {
+                Some(Source::Received(_)) => expected_count += 1,
+                Some(Source::Absent) => {}
+                _ if status == PeerStatus::Removed || (index, holder) == (own_index, context.peer_id) => {}
+                Some(&Source::Requested { timeout_at, .. }) if context.now < timeout_at => {
+                    if index == own_index {
+                        return Some(Vec::new());
+                    }
+                    expected_count += 1;
+                }
+                Some(&Source::Requested { request_count, .. }) => candidates.push((request_count, status, index)),
+                None if index == own_index && status == PeerStatus::Active => return Some(vec![index]),
+                None => candidates.push((0, status, index)),
+            }
+        }
+        let has_direct_source = candidates.iter().any(|&(.., index)| index == own_index);
+        if expected_count + candidates.len() < THRESHOLD && !has_direct_source {
+            return None;
+        }
+        candidates.sort_by_key(|&(request_count, status, index)| (request_count, status, index < own_index));
+        candidates.truncate(THRESHOLD.saturating_sub(expected_count));
+        Some(candidates.into_iter().map(|(.., index)| index).collect())
+    }
+
+    fn count_received(&self) -> usize {
+        self.sources.values().filter(|source| matches!(source, Source::Received(_))).count()
+    }
+
+    /// Consumes the received pieces. Returns `None` if they are not a codeword.
+    fn rebuild_fragment(&mut self, member_index: MemberIndex) -> Option<Vec<Piece>> {
+        let received = std::mem::take(&mut self.sources).into_values().flat_map(|source| match source {
+            Source::Received(pieces) => pieces,
+            _ => Vec::new(),
+        });
+        let codeword = Codeword::rebuild(&self.commitment, received).ok()?;
+        let stripes = 0..self.commitment.size_class.stripe_count();
+        Some(stripes.map(|stripe_index| codeword.get_piece(stripe_index, member_index)).collect())
+    }
+}
+
+pub(super) fn get_fragment_bytes(commitment: &PieceCommitment) -> usize {
+    commitment.size_class.ciphertext_bytes() / THRESHOLD
+}
+
+pub(super) fn load_fragment(store: &mut dyn RecordStore, id: FragmentId, commitment: &PieceCommitment) -> Option<Vec<Piece>> {
+    let load_piece = |stripe_index| decode(&store.get_piece(&id.get_piece_key(stripe_index)).ok()??).ok();
+    (0..commitment.size_class.stripe_count()).map(load_piece).collect()
+}
+
+pub(super) fn verify_fragment(pieces: &[Piece], member_index: MemberIndex, commitment: &PieceCommitment) -> Option<Vec<VerifiedPiece>> {
+    let verify_piece = |stripe_index| commitment.verify_piece(stripe_index, member_index, pieces.get(usize::from(stripe_index))?).ok();
+    (0..commitment.size_class.stripe_count()).map(verify_piece).collect()
+}
+
+impl Shard {
+    /// Returns the commitment of fragment `id` if the state of any held configuration lists it.
+    pub fn find_fragment(&self, context: &mut Context, id: FragmentId) -> Option<PieceCommitment> {
+        self.held.iter().rev().find_map(|&number| {
+            let key = RecordKey { configuration: self.get_configuration_id(number), record_id: id.record_id };
+            let state = RecordState::load(context.store, &key).ok()?;
+            let held = state.find_version(id.version)?;
+            let (commitment, _) = held.get_commitments()?;
+            (held.member_index == id.member_index && held.has_all_pieces()).then_some(commitment)
+        })
+    }
+
+    /// Queues each of `fragments` that is not stored, with the configuration that holds it.
+    pub fn queue_missing_fragments<'a>(
+        &mut self,
+        context: &mut Context,
+        member_index: MemberIndex,
+        fragments: impl Iterator<Item = (&'a Proposal, &'a Configuration)>,
+    ) {
+        let ledger = load_ledger(context.store, self.target.id);
+        for (proposal, source) in fragments {
+            let id = FragmentId::new(proposal, member_index);
+            if !ledger.contains_key(&id) && self.find_fragment(context, id).is_none() {
+                self.repair.add_fragment(proposal, member_index, source);
+            }
+        }
+    }
+
+    pub fn advance_repair(&mut self, context: &mut Context) {
+        let (now, limit) = (context.now, context.shared.repair_limit);
+        let mut requests = BTreeMap::<_, Vec<_>>::new();
+        let mut window_bytes = 0;
+        let RepairQueue { tasks, unavailable, .. } = &mut self.repair;
+        for (&id, task) in tasks.iter_mut() {
+            if window_bytes >= WINDOW_BYTES || context.shared.repair_bucket.is_empty(limit, now) {
+                break;
+            }
+            let Some(sources) = task.select_sources(context, id.member_index) else {
+                unavailable.insert(id);
+                continue;
+            };
+            let fragment_bytes = get_fragment_bytes(&task.commitment);
+            window_bytes += fragment_bytes;
+            for member_index in sources {
+                let request_count = match task.sources.get(&member_index) {
+                    Some(Source::Requested { request_count, .. }) => request_count + 1,
+                    _ => 1,
+                };
+                let timeout_at = now + TIMEOUT_STEP * request_count.min(8);
+                task.sources.insert(member_index, Source::Requested { request_count, timeout_at });
+                requests.entry(task.holders[member_index.to_usize()]).or_default().push(FragmentId { member_index, ..id });
+                context.shared.repair_bucket.consume_bytes(fragment_bytes, limit, now);
+            }
+        }
+        tasks.retain(|id, _| !unavailable.contains(id));
+        for (holder, ids) in requests {
+            context.send_message(holder, self.active.id, &self.signer.skipped, Message::GetFragments(ids));
+        }
+    }
+
+    pub fn send_fragments(&self, context: &mut Context, requester: PeerId, ids: &[FragmentId]) {
+        let (mut fragments, mut reply_bytes) = (Vec::new(), 0);
+        for &id in ids.iter().take(MAX_RECORDS_PER_SHARD) {
+            let commitment = self.find_fragment(context, id);
+            reply_bytes += commitment.as_ref().map_or(0, get_fragment_bytes);
+            if reply_bytes > MAX_REPLY_BYTES {
+                break;
+            }
+            let pieces = commitment.and_then(|commitment| load_fragment(context.store, id, &commitment));
+            fragments.push((id, pieces.unwrap_or_default()));
+        }
+        context.send_message(requester, self.active.id, &[], Message::Fragments(fragments));
+    }
+
+    pub fn handle_fragments(&mut self, context: &mut Context, from: PeerId, fragments: Vec<(FragmentId, Vec<Piece>)>) -> StepResult {
+        let mut finished = BTreeMap::new();
+        for (source_id, pieces) in fragments {
+            let source_index = source_id.member_index;
+            for id in MemberIndex::ALL.map(|member_index| FragmentId { member_index, ..source_id }) {
+                let task = self.repair.tasks.get_mut(&id);
+                let Some(task) = task.filter(|task| task.holders[source_index.to_usize()] == from) else { continue };
+                let verified = verify_fragment(&pieces, source_index, &task.commitment);
+                if id == source_id && verified.is_some() {
+                    finished.insert(id, Some(pieces[..task.commitment.size_class.stripe_count().into()].to_vec()));
+                    continue;
+                }
+                task.sources.insert(source_index, verified.map_or(Source::Absent, Source::Received));
+                if task.count_received() >= THRESHOLD {
+                    finished.insert(id, task.rebuild_fragment(id.member_index));
+                }
+            }
+        }
+        self.store_fragments(context, finished.iter().filter_map(|(&id, pieces)| Some((id, pieces.as_deref()?))))?;
+        for (id, pieces) in finished {
+            self.repair.tasks.remove(&id);
+            self.repair.undecodable.extend(pieces.is_none().then_some(id));
+        }
+        self.advance_signer(context)
+    }
+
+    /// Syncs `fragments`, each listed in its record's state or in the next configuration's ledger.
+    fn store_fragments<'a>(&mut self, context: &mut Context, fragments: impl Iterator<Item = (FragmentId, &'a [Piece])>) -> StepResult {
+        let mut copied = BTreeMap::new();
+        for (id, pieces) in fragments {
+            for (stripe_index, piece) in (0..).zip(pieces) {
+                context.store.put_piece(&id.get_piece_key(stripe_index), &encode(piece));
+            }
+            let key = RecordKey { configuration: self.active.id, record_id: id.record_id };
+            if let Ok(mut state) = RecordState::load(context.store, &key)
+                && let Some(held) = state.find_version_mut(id.version)
+                && held.member_index == id.member_index
+            {
+                held.mark_pieces_stored();
+                state.save(context.store, &key);
+            } else {
+                copied.insert(id, pieces.len() as u8);
+            }
+        }
+        if !copied.is_empty() {
+            copied.append(&mut load_ledger(context.store, self.target.id));
+            Row::CopiedFragments.save(context.store, self.target.id, &copied);
+            self.held.insert(self.target.id.number);
+        }
+        Ok(context.store.sync()?)
+    }
+}

@@ -1,0 +1,286 @@
+//! One peer's state for one shard: the active configuration, and when to leave it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use tiwa_crypto::{hash::Digest, keys::RecordId, vss::{Share, THRESHOLD}};
+
+use super::{
+    Manifest, Message, ShardStatus,
+    audit::Audit,
+    context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
+    coordinator::Coordinator,
+    dealer::DealerState,
+    durable::{Row, StoredManifest, Tenure, load_ledger},
+    manifest::ManifestEntry,
+    message::FragmentId,
+    repair::RepairQueue,
+    retirement::Retirement,
+    signer::SignerState,
+};
+use crate::{
+    directory::PeerId,
+    placement::{Configuration, ConfigurationId, MAX_SKIPPED_PEERS, ShardId, compute_target_configuration},
+    register::{RecordKey, RecordState},
+    time::MonotonicTime,
+};
+
+/// How long a configuration serves before anything but placement can end it.
+const MIN_SERVING_PERIOD: Duration = Duration::from_secs(5);
+const REFRESH_INTERVAL_MS: u64 = 24 * 3_600_000;
+/// How long a skipped peer stays out of the shard.
+const SKIP_PERIOD_MS: u64 = 600_000;
+const REQUEST_RETRY_STEP: Duration = Duration::from_secs(1);
+
+/// Everything but `held` is reset when the directory activates another configuration.
+pub(super) struct Shard {
+    /// The numbers of the configurations that have rows in the store.
+    pub held: BTreeSet<u64>,
+    pub active: Configuration,
+    /// `None` for configuration 0.
+    pub manifest_hash: Option<Digest>,
+    /// The peers that the activation skipped, until [`SKIP_PERIOD_MS`] has passed.
+    pub skipped: Vec<PeerId>,
+    pub target: Configuration,
+    pub created_at: MonotonicTime,
+    pub live_member_count: usize,
+    last_seal_duration: Option<Duration>,
+    /// The active manifest, in memory only during a handoff.
+    pub base: Option<Arc<Manifest>>,
+    /// Whether this process has served `active`.
+    pub has_served: bool,
+    /// Whether this member lacks a share or a commit.
+    pub has_gap: bool,
+    pub is_handoff_requested: bool,
+    pub due_since: Option<MonotonicTime>,
+    pub sealed_at: Option<MonotonicTime>,
+    /// When the handoff last advanced. Coordinators take over at fixed delays after it.
+    pub progressed_at: MonotonicTime,
+    seen_coordinators: BTreeSet<(PeerId, bool)>,
+    request_timer: RetryTimer,
+    pub coordinator: Option<Box<Coordinator>>,
+    pub dealer: DealerState,
+    pub signer: SignerState,
+    pub repair: RepairQueue,
+    pub audit: Audit,
+    pub retirement: Retirement,
+}
+
+impl Shard {
+    pub fn new(context: &mut Context, shard: ShardId, held: BTreeSet<u64>) -> Self {
+        let active = context.directory.get_configuration(shard);
+        let activation = context.directory.get_activation(shard);
+        let mut state = Self {
+            held,
+            target: active.clone(),
+            active,
+            manifest_hash: activation.map(|activation| activation.manifest_hash),
+            skipped: Vec::new(),
+            created_at: context.now,
+            live_member_count: 0,
+            last_seal_duration: None,
+            base: None,
+            has_served: false,
+            has_gap: false,
+            is_handoff_requested: false,
+            due_since: None,
+            sealed_at: None,
+            progressed_at: context.now,
+            seen_coordinators: BTreeSet::new(),
+            request_timer: RetryTimer::default(),
+            coordinator: None,
+            dealer: DealerState::default(),
+            signer: SignerState::new(context),
+            repair: RepairQueue::default(),
+            audit: Audit::new(context),
+            retirement: Retirement::default(),
+        };
+        state.update_target(context);
+        state
+    }
+
+    pub fn handle_directory(&mut self, context: &mut Context) -> StepResult {
+        let shard = self.active.id.shard;
+        let is_superseded = context.directory.get_configuration(shard).id != self.active.id;
+        let seal_duration = self.sealed_at.map(|sealed_at| context.now.duration_since(sealed_at));
+        let must_seal = self.has_served && (is_superseded || context.find_seat(&self.active).is_none());
+        let seal_result = if must_seal { self.seal_configuration(context) } else { Ok(()) };
+        if is_superseded {
+            *self = Self::new(context, shard, std::mem::take(&mut self.held));
+            self.last_seal_duration = seal_duration;
+        } else {
+            self.update_target(context);
+        }
+        seal_result
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context) -> StepResult {
+        self.update_due_time(context);
+        self.advance_signer(context)?;
+        self.advance_coordinator(context);
+        self.advance_retirement(context);
+        self.advance_audit(context)
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: PeerId,
+        active: ConfigurationId,
+        skipped: &[PeerId],
+        message: Message,
+    ) -> StepResult {
+        let is_repair = matches!(message, Message::GetFragments(_) | Message::Fragments(_));
+        ignore_unless((is_repair || active == self.active.id) && skipped.len() <= MAX_SKIPPED_PEERS)?;
+        let target = compute_target_configuration(context.directory, active.shard, skipped);
+        let is_old_member = self.active.find_member_index(from).is_some();
+        let is_new_member = target.find_member_index(from).is_some();
+        if is_new_member
+            && matches!(message, Message::Seal(_) | Message::Propose(_))
+            && self.seen_coordinators.insert((from, matches!(message, Message::Seal(_))))
+        {
+            self.progressed_at = context.now;
+        }
+        match message {
+            Message::GetStatus => self.send_status(context, from),
+            Message::Fragments(fragments) => self.handle_fragments(context, from, fragments)?,
+            Message::GetFragments(ids) if is_old_member || is_new_member => self.send_fragments(context, from, &ids),
+            Message::GetInventory { needs_manifest, digests } if is_old_member || is_new_member => {
+                self.send_inventory(context, from, needs_manifest, &digests)?
+            }
+            Message::Inventory { manifest, commits } if is_old_member => self.handle_inventory(context, manifest, commits)?,
+            Message::Status(status) if is_old_member => self.handle_status(context, from, status)?,
+            Message::RequestHandoff if is_old_member => self.is_handoff_requested = true,
+            Message::Prepare if is_new_member => self.handle_prepare(context, from, skipped, &target)?,
+            Message::Seal(offers) if is_new_member => self.handle_seal(context, from, skipped, &target, &offers)?,
+            Message::Propose(proposal) if is_new_member => self.handle_proposal(context, from, skipped, &target, proposal)?,
+            reply => {
+                let (coordinator, base) = self.coordinator.as_mut().zip(self.base.as_ref()).ok_or(StepError::Ignored)?;
+                coordinator.handle_reply(context, base, from, reply)?;
+                self.advance_coordinator(context);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_configuration_id(&self, number: u64) -> ConfigurationId {
+        ConfigurationId { number, ..self.active.id }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.has_served && !self.has_gap && self.repair.is_complete()
+    }
+
+    pub fn get_status(&self) -> ShardStatus {
+        ShardStatus {
+            configuration: self.active.id,
+            is_serving: self.has_served && self.sealed_at.is_none(),
+            has_all_shares: self.is_complete(),
+            sealed_at: self.sealed_at,
+            last_seal_duration: self.last_seal_duration,
+            unerased_count: self.held.range(..self.active.id.number).count(),
+        }
+    }
+
+    pub fn is_handoff_allowed(&self, now: MonotonicTime) -> bool {
+        self.target.seats != self.active.seats || now >= self.created_at + MIN_SERVING_PERIOD
+    }
+
+    pub fn load_stored_manifest(&self, context: &mut Context) -> Option<StoredManifest> {
+        let Some(hash) = self.manifest_hash else {
+            return Some(StoredManifest { manifest: Manifest::new(self.active.clone()), shares: None });
+        };
+        // An unreadable manifest is fetched from another member.
+        Row::Manifest(hash).load(context.store, self.active.id).ok().flatten()
+    }
+
+    /// Takes the active manifest from the store or from a peer, and installs it if necessary.
+    pub fn accept_manifest(&mut self, context: &mut Context, stored: StoredManifest) -> StepResult {
+        let StoredManifest { manifest, shares } = stored;
+        let seat = context.find_seat(&self.active).filter(|_| !self.has_served && self.sealed_at.is_none());
+        // A later incarnation installs only shares that it finds. Its store may have been wiped.
+        if seat.is_some() || shares.is_some() {
+            self.install_manifest(context, &manifest, shares.unwrap_or_default())?;
+        }
+        let Some(member_index) = seat else {
+            self.base = Some(Arc::new(manifest));
+            return Ok(());
+        };
+        let is_absence_unconfirmed = manifest.is_unconfirmed(&ManifestEntry::default());
+        context.shared.member.start_serving(self.active.id, member_index, is_absence_unconfirmed);
+        self.retirement.set_manifest(&manifest);
+        self.has_served = true;
+        Ok(())
+    }
+
+    /// Writes the first state of every record in the active configuration.
+    fn install_manifest(&mut self, context: &mut Context, manifest: &Manifest, mut shares: BTreeMap<RecordId, Share>) -> StepResult {
+        let member_index = self.active.find_member_index(context.peer_id).ok_or(StepError::Ignored)?;
+        let configuration = self.active.id;
+        let ledger = load_ledger(context.store, configuration);
+        for (&record_id, entry) in &manifest.records {
+            let mut state = RecordState::default();
+            state.is_unconfirmed = manifest.is_unconfirmed(entry);
+            state.pending = entry.pending.as_ref().map(|sharing| sharing.version.commit.clone());
+            if let Some(surviving) = &entry.surviving {
+                let proposal = &surviving.commit.proposal;
+                let (id, share) = (FragmentId::new(proposal, member_index), shares.remove(&record_id));
+                self.has_gap |= share.is_none() && proposal.stripe_count() > 0;
+                let held = state.insert_carried_version(surviving, member_index, share);
+                if ledger.contains_key(&id) || self.find_fragment(context, id).is_some() {
+                    held.mark_pieces_stored();
+                } else {
+                    self.repair.add_fragment(proposal, member_index, &self.active);
+                }
+            }
+            state.save(context.store, &RecordKey { configuration, record_id });
+        }
+        Row::Tenure.save(context.store, configuration, &Tenure { member_index, is_sealed_continuously: false });
+        if let Some(hash) = self.manifest_hash {
+            let stored = StoredManifest { manifest: manifest.clone(), shares: None };
+            Row::Manifest(hash).save(context.store, configuration, &stored);
+        }
+        self.held.insert(configuration.number);
+        Ok(context.store.sync()?)
+    }
+
+    fn update_target(&mut self, context: &Context) {
+        let (directory, shard) = (context.directory, self.active.id.shard);
+        // Genesis has no signed time.
+        let (age_ms, skipped) = match directory.get_activation(shard) {
+            Some(activation) => (directory.time_ms() - activation.time_ms, &activation.skipped[..]),
+            None => (context.now.duration_since(self.created_at).as_millis() as u64, &[][..]),
+        };
+        self.skipped = if age_ms < SKIP_PERIOD_MS { skipped.to_vec() } else { Vec::new() };
+        self.target = compute_target_configuration(directory, shard, &self.skipped);
+        self.live_member_count = self.active.seats.iter().filter(|seat| context.is_active(seat.peer_id)).count();
+        self.is_handoff_requested |= age_ms >= REFRESH_INTERVAL_MS;
+    }
+
+    fn update_due_time(&mut self, context: &mut Context) {
+        let now = context.now;
+        let has_local_reason = self.has_gap || self.sealed_at.is_some();
+        let has_reason = has_local_reason || self.is_handoff_requested || self.target.seats != self.active.seats;
+        if !has_reason || !self.is_handoff_allowed(now) {
+            self.due_since = None;
+            return;
+        }
+        if self.due_since.is_none() {
+            (self.due_since, self.progressed_at) = (Some(now), now);
+        }
+        // Newcomers do not track the shard, and must coordinate if only liars may stay.
+        let staying = self.active.seats.iter().filter(|seat| self.target.find_member_index(seat.peer_id).is_some());
+        if (has_local_reason || staying.count() < THRESHOLD)
+            && self.active.find_member_index(context.peer_id).is_some()
+            && (self.has_gap || now >= self.progressed_at + REQUEST_RETRY_STEP)
+            && self.request_timer.start_attempt(REQUEST_RETRY_STEP, now)
+        {
+            for seat in self.target.seats {
+                context.send_message(seat.peer_id, self.active.id, &self.skipped, Message::RequestHandoff);
+            }
+        }
+    }
+}
