@@ -166,10 +166,10 @@ pub enum Finding {
     Slow(PeerId),
     /// The peer supplies no seal for this active configuration.
     SealWithheld(PeerId, ConfigurationId),
-    /// Links need a higher rate.
-    HighUtilization,
-    /// Links would carry their load at half the rate.
-    LowUtilization,
+    /// Links need more than this `cells_per_frame`.
+    HighUtilization(u16),
+    /// Links would carry their load at half this `cells_per_frame`.
+    LowUtilization(u16),
 }
 
 /// One authority's confirmation of a finding.

@@ -1,6 +1,7 @@
 //! The replicated log of a network's membership and committees.
 //!
 //! A [`Directory`] is the state after one epoch, and an [`Entry`] is a request to change it.
+//! Every peer runs a [`DirectoryNode`]. Clients follow the log with a [`SyncRequest`].
 
 mod authority;
 mod entry;
@@ -8,6 +9,7 @@ mod epoch;
 mod founding;
 mod genesis;
 mod maintenance;
+mod node;
 mod parameters;
 mod peer;
 mod signature_cache;
@@ -27,6 +29,10 @@ pub use founding::{
 };
 pub use genesis::{
     BootstrapPeer, Genesis, GenesisError, GenesisPeer, MAX_NETWORK_FILE_BYTES, SignedGenesis,
+};
+pub use node::{
+    Block, ClockReading, ConsensusMessage, DirectoryAction, DirectoryNode, Envelope,
+    MAX_MESSAGE_BYTES, Membership, Message, NodeConfig, Proposal, UpdateChunk, Vote,
 };
 pub use parameters::{Group, GroupId, LinkRate, PROTOCOL_VERSION};
 pub use peer::{DrainReason, PeerId, PeerInfo, PeerStatus, Role};

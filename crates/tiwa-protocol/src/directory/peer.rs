@@ -71,6 +71,8 @@ pub struct PeerInfo {
     pub drain: Option<DrainReason>,
     /// The log time at which the peer is routed through again.
     pub(super) slow_until_ms: Option<u64>,
+    /// The log time until which announcements are refused, after a withheld seal.
+    pub(super) suspended_until_ms: u64,
     /// The log time of the peer's admission or its last return from removal.
     pub(super) admitted_ms: u64,
     /// The log time of the last announcement or change of `status`.
@@ -117,6 +119,7 @@ impl From<&GenesisPeer> for PeerInfo {
             status: PeerStatus::Active,
             drain: None,
             slow_until_ms: None,
+            suspended_until_ms: 0,
             admitted_ms: 0,
             status_changed_ms: 0,
             is_removal_deferred: false,

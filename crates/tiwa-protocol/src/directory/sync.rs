@@ -56,6 +56,9 @@ pub enum DirectoryFormatError {
     /// The bytes have this format version.
     #[error("the stored directory has format version {0}, but this build reads {FORMAT_VERSION}")]
     UnsupportedVersion(u8),
+    /// The bytes describe a network with another genesis epoch.
+    #[error("the stored directory belongs to another network; use that network's file")]
+    WrongNetwork,
     /// The bytes are truncated or modified.
     #[error("the stored directory is damaged; sync again from the network file")]
     Damaged,
@@ -242,24 +245,26 @@ impl Directory {
     }
 }
 
-fn compute_checksum(body: &[u8]) -> Digest {
-    hash_value("tiwa/1/stored-directory", serde_bytes::Bytes::new(body))
+fn compute_checksum(version: u8, body: &[u8]) -> Digest {
+    hash_value("tiwa/1/stored-directory", &(version, serde_bytes::Bytes::new(body)))
 }
 
 /// Encodes `value` after a format version and a checksum.
 pub(super) fn encode_stored(value: &impl Serialize) -> Vec<u8> {
     let body = encode(value);
-    [&[FORMAT_VERSION][..], &compute_checksum(&body).0, &body].concat()
+    [&[FORMAT_VERSION][..], &compute_checksum(FORMAT_VERSION, &body).0, &body].concat()
 }
 
 pub(super) fn decode_stored<T: serde::de::DeserializeOwned>(
     bytes: &[u8],
 ) -> Result<T, DirectoryFormatError> {
-    match bytes.split_first_chunk::<33>() {
-        Some(([FORMAT_VERSION, checksum @ ..], body)) if compute_checksum(body).0 == *checksum => {
-            decode(body).map_err(|_| DirectoryFormatError::Damaged)
-        }
-        Some(([FORMAT_VERSION, ..], _)) | None => Err(DirectoryFormatError::Damaged),
-        Some(([version, ..], _)) => Err(DirectoryFormatError::UnsupportedVersion(*version)),
+    let ([version, checksum @ ..], body) =
+        bytes.split_first_chunk::<33>().ok_or(DirectoryFormatError::Damaged)?;
+    if compute_checksum(*version, body).0 != *checksum {
+        return Err(DirectoryFormatError::Damaged);
     }
+    if *version != FORMAT_VERSION {
+        return Err(DirectoryFormatError::UnsupportedVersion(*version));
+    }
+    decode(body).map_err(|_| DirectoryFormatError::Damaged)
 }

@@ -24,6 +24,8 @@ use crate::placement::{
 pub const MAX_ENTRY_AGE_EPOCHS: u64 = 4096;
 
 const MAX_ATTESTATION_AGE_MS: u64 = 10_000;
+/// Keeps a reachable peer that withheld a seal from returning before its shards are repaired.
+const SUSPENSION_MS: u64 = 300_000;
 const SLOW_PERIOD_MS: u64 = 600_000;
 /// Limits how far false reports can narrow the choice of relays.
 const PEERS_PER_SLOW_PEER: usize = 20;
@@ -58,6 +60,12 @@ pub enum EntryError {
     /// This group has as many peers as its quota allows.
     #[error("group {} has reached its quota; remove a peer or raise the quota", .0.0)]
     QuotaExceeded(GroupId),
+    /// The peer was recently removed for withholding a seal.
+    #[error("the peer was removed for withholding a seal; it can return 5 minutes after that")]
+    Suspended,
+    /// Too many submitted entries are waiting for an epoch.
+    #[error("the queue of submitted entries is full; submit again after the next epoch")]
+    QueueFull,
     /// The network requires this protocol version.
     #[error("the network requires protocol version {0}; upgrade the peer")]
     UnsupportedVersion(u32),
@@ -147,6 +155,7 @@ impl Directory {
         match kind {
             StatementKind::Announce { onion_key, address, .. } => {
                 if peer.status == PeerStatus::Removed {
+                    require(log_time_ms >= peer.suspended_until_ms, EntryError::Suspended)?;
                     let peers = self.iter_unremoved_peers();
                     let peer_count = peers.filter(|(_, other)| other.group == peer.group).count();
                     let quota = self.get_group(peer.group)?.quota as usize;
@@ -251,7 +260,7 @@ impl Directory {
             Finding::Silent(id) | Finding::Slow(id) | Finding::SealWithheld(id, _) => {
                 self.get_peer(id).ok_or(EntryError::Obsolete)?.status_changed_ms
             }
-            Finding::HighUtilization | Finding::LowUtilization => {
+            Finding::HighUtilization(_) | Finding::LowUtilization(_) => {
                 self.get_parameters().link_rate_changed_ms
             }
         };
@@ -267,6 +276,9 @@ impl Directory {
         let log_time_ms = self.header.log_time_ms;
         let change_status = |peer_id, status| {
             let mut peer = self.get_peer(peer_id).filter(|peer| peer.status < status)?.clone();
+            if (peer.status, status) == (PeerStatus::Active, PeerStatus::Removed) {
+                peer.suspended_until_ms = log_time_ms + SUSPENSION_MS;
+            }
             peer.set_status(status, log_time_ms);
             Some(Change::Peer(peer_id, peer))
         };
@@ -295,8 +307,13 @@ impl Directory {
                 (peer.role == Role::Storage && is_within_limit)
                     .then_some(Change::Peer(peer_id, peer))
             }
-            Finding::HighUtilization => change_rate(old_cell_count * 2),
-            Finding::LowUtilization => change_rate(old_cell_count / 2)
+            Finding::HighUtilization(cell_count) | Finding::LowUtilization(cell_count)
+                if cell_count != old_cell_count =>
+            {
+                None
+            }
+            Finding::HighUtilization(_) => change_rate(old_cell_count * 2),
+            Finding::LowUtilization(_) => change_rate(old_cell_count / 2)
                 .filter(|_| log_time_ms >= parameters.link_rate_changed_ms + MIN_LINK_RATE_HOLD_MS),
         }
     }

@@ -1,0 +1,75 @@
+//! The proposed content of an epoch: entries and signed clock readings.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::signature::{Signature, SigningKey};
+
+use super::message::PayloadBudget;
+use crate::directory::{Directory, Entry, PeerId, signature_cache::SignatureCache};
+
+const CLOCK_DOMAIN: &str = "tiwa/1/clock-reading";
+
+/// An authority's wall clock, read after it learned the previous epoch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockReading {
+    time_ms: u64,
+    signature: Signature,
+}
+
+impl ClockReading {
+    /// Signs the Unix time `time_ms` for the epoch after `directory`.
+    pub fn sign(directory: &Directory, time_ms: u64, identity_key: &SigningKey) -> Self {
+        let value = (directory.network_id(), directory.epoch(), time_ms);
+        Self { time_ms, signature: identity_key.sign_value(CLOCK_DOMAIN, &value) }
+    }
+
+    pub(super) fn is_signed_by(
+        &self,
+        authority: PeerId,
+        directory: &Directory,
+        cache: &mut SignatureCache,
+    ) -> bool {
+        let value = (directory.network_id(), directory.epoch(), self.time_ms);
+        let key = directory.get_authorities().members.get(&authority);
+        key.is_some_and(|key| {
+            cache.verify_value(key, CLOCK_DOMAIN, &value, &self.signature).is_ok()
+        })
+    }
+}
+
+/// The input from which authorities derive the next epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Block {
+    /// From at least a quorum of authorities, so the median lies between two honest clocks.
+    pub clock_readings: BTreeMap<PeerId, ClockReading>,
+    /// Each is valid after those before it.
+    pub entries: Vec<Entry>,
+}
+
+impl Block {
+    pub(super) fn compute_median_time_ms(&self) -> u64 {
+        let mut times: Vec<_> = self.clock_readings.values().map(|clock| clock.time_ms).collect();
+        times.sort_unstable();
+        times.get(times.len() / 2).copied().unwrap_or(0)
+    }
+
+    /// Returns the epoch after `directory`, or `None` if the block is invalid.
+    pub(super) fn derive_epoch(
+        &self,
+        directory: &Directory,
+        cache: &mut SignatureCache,
+    ) -> Option<Directory> {
+        let mut budget = PayloadBudget::default();
+        let is_valid = self.clock_readings.len() >= directory.get_authorities().get_quorum()
+            && self.entries.iter().all(|entry| budget.add_entry(entry))
+            && self
+                .clock_readings
+                .iter()
+                .all(|(&id, clock)| clock.is_signed_by(id, directory, cache));
+        if !is_valid {
+            return None;
+        }
+        directory.derive_epoch(&self.entries, self.compute_median_time_ms(), cache).ok()
+    }
+}

@@ -1,0 +1,205 @@
+//! An authority's side of failure detection: it counts reports, probes, and attests.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use super::{Message, context::Context};
+use crate::{
+    directory::{Attestation, Directory, Finding, PeerId, PeerStatus, SignedSealSummary, Verdict},
+    placement::compute_target_configuration,
+    time::MonotonicTime,
+};
+
+pub(super) const MAX_FINDINGS_PER_REPORT: usize = 192;
+
+const REPORT_LIFETIME: Duration = Duration::from_secs(2);
+/// More than the 2 groups that may collude.
+const MIN_REPORTING_GROUPS: usize = 3;
+const MIN_REPORTING_MEMBERS: usize = 3;
+/// Probes are counted, not timed, so that a pause of this authority accuses no peer.
+const SILENCE_PROBE_COUNT: u32 = 6;
+const SEAL_DEMAND_COUNT: u32 = 20;
+const MAX_ATTESTATIONS_PER_MESSAGE: usize = 1024;
+const UTILIZATION_SAMPLE_SIZE: usize = 64;
+/// The log time that founding peers have for their first announcement.
+const GENESIS_GRACE_PERIOD_MS: u64 = 20_000;
+const TICKS_PER_UNWATCHED_PROBE: u64 = 8;
+
+/// A finding that has enough reports.
+#[derive(Default)]
+struct Investigation {
+    reporters: BTreeSet<PeerId>,
+    /// The log time at which the accused peer last became active.
+    active_since_ms: u64,
+    probe_count: u32,
+    attestations: BTreeMap<PeerId, Attestation>,
+}
+
+#[derive(Default)]
+pub(super) struct FailureDetector {
+    /// Each peer's latest report, and when it arrived.
+    reports: BTreeMap<PeerId, (MonotonicTime, Vec<Finding>)>,
+    investigations: BTreeMap<Finding, Investigation>,
+    tick_count: u64,
+}
+
+/// Iterates over the storage peers whose median utilization sets the link rate.
+pub(super) fn iter_utilization_sample(directory: &Directory) -> impl Iterator<Item = PeerId> {
+    let candidates = directory.get_candidates();
+    let stride = candidates.len().div_ceil(UTILIZATION_SAMPLE_SIZE).max(1);
+    candidates.iter().step_by(stride).map(|candidate| candidate.peer_id)
+}
+
+fn has_enough_reports(
+    directory: &Directory,
+    finding: Finding,
+    reporters: &BTreeSet<PeerId>,
+) -> bool {
+    match finding {
+        Finding::Silent(_) | Finding::Slow(_) => {
+            let peers = reporters.iter().filter_map(|&peer_id| directory.get_peer(peer_id));
+            peers.map(|peer| peer.group).collect::<BTreeSet<_>>().len() >= MIN_REPORTING_GROUPS
+        }
+        Finding::SealWithheld(accused, configuration) => {
+            if reporters.len() < MIN_REPORTING_MEMBERS
+                || !directory.is_member(accused, configuration)
+            {
+                return false;
+            }
+            let target = compute_target_configuration(directory, configuration.shard, &[]);
+            let members = reporters.iter().filter(|&&peer_id| {
+                directory.is_member(peer_id, configuration)
+                    || target.find_member_index(peer_id).is_some()
+            });
+            members.count() >= MIN_REPORTING_MEMBERS
+        }
+        Finding::HighUtilization(_) | Finding::LowUtilization(_) => {
+            let reporting = iter_utilization_sample(directory).filter(|id| reporters.contains(id));
+            reporting.count() * 2 > iter_utilization_sample(directory).count()
+        }
+    }
+}
+
+impl FailureDetector {
+    pub fn handle_report(&mut self, context: &Context, sender: PeerId, findings: Vec<Finding>) {
+        if findings.len() <= MAX_FINDINGS_PER_REPORT
+            && context.directory.get_listed_peer(sender).is_reachable()
+        {
+            self.reports.insert(sender, (context.now, findings));
+        }
+    }
+
+    pub fn handle_bytes_received(&mut self, peer_id: PeerId) {
+        self.investigations.remove(&Finding::Silent(peer_id));
+    }
+
+    pub fn handle_seal_summary(&mut self, context: &mut Context, signed: SignedSealSummary) {
+        let finding = Finding::SealWithheld(signed.member, signed.summary.configuration);
+        if self.investigations.contains_key(&finding)
+            && signed.verify(&context.directory).is_ok()
+            && let Some(investigation) = self.investigations.remove(&finding)
+        {
+            context.send_to_peers(investigation.reporters, Message::SealSummary(signed));
+        }
+    }
+
+    /// Returns the verdicts that `attestations` complete.
+    pub fn handle_attestations(
+        &mut self,
+        context: &mut Context,
+        sender: PeerId,
+        attestations: Vec<(Finding, Attestation)>,
+    ) -> Vec<Verdict> {
+        let quorum = context.directory.get_authorities().get_quorum();
+        let mut verdicts = Vec::new();
+        for (finding, attestation) in attestations {
+            let Some(investigation) = self.investigations.get_mut(&finding) else { continue };
+            let attestations = &mut investigation.attestations;
+            attestations.insert(sender, attestation);
+            if attestations.len() >= quorum {
+                attestations.retain(|&authority, attestation| {
+                    let cache = &mut context.signature_cache;
+                    context
+                        .next_epoch
+                        .validate_attestation(finding, authority, attestation, cache)
+                        .is_ok()
+                });
+            }
+            if attestations.len() >= quorum {
+                verdicts.push(Verdict { finding, attestations: std::mem::take(attestations) });
+            }
+        }
+        verdicts
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.tick_count += 1;
+        self.update_investigations(context);
+        let mut attestations = Vec::new();
+        for (&finding, investigation) in &mut self.investigations {
+            let required_probe_count = match finding {
+                Finding::Silent(peer_id) => {
+                    context.send_to_peers([peer_id], Message::Probe);
+                    SILENCE_PROBE_COUNT
+                }
+                Finding::SealWithheld(peer_id, configuration) => {
+                    // A member that restarts or resumes gets the full time to answer, once.
+                    let peer = context.directory.get_listed_peer(peer_id);
+                    if peer.is_reachable() && peer.status_changed_ms > investigation.active_since_ms
+                    {
+                        let is_new = investigation.probe_count == 0;
+                        investigation.active_since_ms =
+                            if is_new { peer.status_changed_ms } else { u64::MAX };
+                        investigation.probe_count = 0;
+                    }
+                    context.send_to_peers([peer_id], Message::SealDemand(configuration));
+                    SEAL_DEMAND_COUNT
+                }
+                Finding::Slow(_) | Finding::HighUtilization(_) | Finding::LowUtilization(_) => 0,
+            };
+            if investigation.probe_count < required_probe_count {
+                investigation.probe_count += 1;
+            } else if attestations.len() < MAX_ATTESTATIONS_PER_MESSAGE {
+                let attestation =
+                    Attestation::sign(&context.directory, finding, &context.identity_key);
+                attestations.push((finding, attestation));
+            }
+        }
+        if !attestations.is_empty() {
+            context.send_to_authorities(Message::Attest(attestations));
+        }
+    }
+
+    fn update_investigations(&mut self, context: &Context) {
+        let directory = &context.directory;
+        self.reports.retain(|_, (received_at, _)| context.now <= *received_at + REPORT_LIFETIME);
+        let mut suspicions = BTreeMap::<Finding, BTreeSet<PeerId>>::new();
+        for (&reporter, (_, findings)) in &self.reports {
+            for &finding in findings {
+                suspicions.entry(finding).or_default().insert(reporter);
+            }
+        }
+        suspicions.retain(|&finding, reporters| {
+            has_enough_reports(directory, finding, reporters)
+                && context.next_epoch.evaluate_finding(finding).is_some()
+        });
+        // Unannounced and slow peers may have no neighbour, so they are probed without a report.
+        for (peer_id, peer) in directory.iter_peers() {
+            let finding = Finding::Silent(peer_id);
+            if peer.status == PeerStatus::Active
+                && !peer.is_routable()
+                && directory.header.log_time_ms >= GENESIS_GRACE_PERIOD_MS
+                && (self.tick_count.is_multiple_of(TICKS_PER_UNWATCHED_PROBE)
+                    || self.investigations.contains_key(&finding))
+            {
+                suspicions.entry(finding).or_default();
+            }
+        }
+        self.investigations.retain(|finding, _| suspicions.contains_key(finding));
+        for (finding, reporters) in suspicions {
+            self.investigations.entry(finding).or_default().reporters = reporters;
+        }
+    }
+}

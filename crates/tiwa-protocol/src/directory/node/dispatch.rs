@@ -1,0 +1,180 @@
+//! Routes messages, ticks and new epochs to the parts of a node.
+
+use std::{sync::Arc, time::Duration};
+
+use tiwa_crypto::signature::VerifyingKey;
+
+use super::{
+    DirectoryAction, DirectoryNode, Envelope, Message, consensus::ConsensusInput, storage::Record,
+    voter::Voter,
+};
+use crate::{
+    directory::{Directory, PeerId, sync::Scope},
+    rate_limit::{RateLimit, TokenBucket},
+    time::MonotonicTime,
+};
+
+/// The period of probes, reports and retries.
+pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// An idle network makes an epoch sooner than this.
+const EPOCH_TIMEOUT: Duration = Duration::from_secs(4);
+/// Covers the bytes that a sender sends and those that it fetches.
+const SENDER_LIMIT: RateLimit = RateLimit { bytes_per_s: 1 << 20, burst: Duration::from_secs(16) };
+const MIN_MESSAGE_COST_BYTES: usize = 512;
+const UNLISTED_BUCKET_COUNT: u8 = 8;
+/// Extrapolated time runs slow by one part in this many, so a fast local clock cannot accumulate.
+const CLOCK_DRIFT_DIVISOR: u64 = 10_000;
+
+/// Unlisted senders share a fixed number of rate limits.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum BucketKey {
+    Listed(PeerId),
+    Unlisted(u8),
+}
+
+impl DirectoryNode {
+    pub(super) fn admit_message(&mut self, sender: VerifyingKey, byte_count: usize) -> bool {
+        let now = self.context.now;
+        let bucket = self.get_sender_bucket(sender);
+        let is_admitted = !bucket.is_empty(SENDER_LIMIT, now);
+        if is_admitted {
+            bucket.consume_bytes(byte_count.max(MIN_MESSAGE_COST_BYTES), SENDER_LIMIT, now);
+        }
+        is_admitted
+    }
+
+    pub(super) fn dispatch_message(&mut self, sender: VerifyingKey, envelope: Envelope) {
+        let context = &mut self.context;
+        let sender_id = context.directory.find_peer(&sender).map(|(peer_id, _)| peer_id);
+        self.follower.handle_claimed_epoch(context, sender, envelope.epoch);
+        match (sender_id, envelope.message) {
+            (_, Message::Status) => {}
+            (_, Message::Probe) => context.send_message([sender], Message::Status),
+            (_, Message::Fetch { base_epoch, offset }) => {
+                let byte_count = self.follower.handle_fetch(context, sender, base_epoch, offset);
+                let now = context.now;
+                self.get_sender_bucket(sender).consume_bytes(byte_count, SENDER_LIMIT, now);
+            }
+            (_, Message::Chunk(chunk)) => {
+                if let Some(directory) = self.follower.handle_chunk(context, sender, chunk) {
+                    self.install_directory(directory);
+                }
+            }
+            (Some(sender_id), Message::SealDemand(configuration)) => {
+                self.reporter.handle_seal_demand(context, sender_id, configuration);
+            }
+            (_, message) => {
+                // A late vote is normal. Any other stale message shows that its sender is stuck.
+                if envelope.epoch < context.directory.epoch()
+                    && !matches!(message, Message::Consensus(super::ConsensusMessage::Votes(_)))
+                {
+                    context.send_message([sender], Message::Status);
+                }
+                match (sender_id, &message, &self.voter) {
+                    (Some(sender_id), &Message::SealSummary(summary), _) => {
+                        self.reporter.handle_seal_summary(context, sender_id, summary);
+                    }
+                    (Some(sender_id), &Message::CatchUpRequest(nonce), Some(voter)) => {
+                        let reply = Message::CatchUpReply(nonce, voter.get_votes(sender_id));
+                        context.send_message([sender], reply);
+                    }
+                    _ => {}
+                }
+                if let Some(voter) = &mut self.voter {
+                    voter.handle_message(context, sender_id, Envelope { message, ..envelope });
+                }
+            }
+        }
+    }
+
+    pub(super) fn handle_tick(&mut self) {
+        let now = self.context.now;
+        self.next_tick_at = now + TICK_INTERVAL;
+        self.sender_buckets.retain(|_, bucket| !bucket.is_full(now));
+        self.reporter.handle_tick(&mut self.context);
+        self.submitter.handle_tick(&mut self.context);
+        if let Some(voter) = &mut self.voter {
+            voter.handle_tick(&mut self.context);
+        }
+        if !self.submitter.was_announced() || now >= self.last_epoch_at + EPOCH_TIMEOUT {
+            self.request_missed_epochs();
+        }
+    }
+
+    /// Asks one random listed peer, and one bootstrap peer if this process is not yet announced.
+    pub(super) fn request_missed_epochs(&mut self) {
+        let peers = self.context.directory.iter_unremoved_peers();
+        let listed_keys = peers.map(|(_, peer)| peer.identity_key);
+        let all_keys: Vec<_> = listed_keys.chain(self.bootstrap_keys.iter().copied()).collect();
+        let bootstrap_keys = (!self.submitter.was_announced()).then_some(&self.bootstrap_keys);
+        for keys in [&all_keys].into_iter().chain(bootstrap_keys) {
+            if let Some(&source) = keys.get(self.context.choose_index(keys.len())) {
+                self.follower.request_update(&mut self.context, source);
+            }
+        }
+    }
+
+    pub(super) fn clear_suspicion(&mut self, peer_id: PeerId) {
+        if let Some(voter) = &mut self.voter {
+            voter.detector.handle_bytes_received(peer_id);
+        }
+    }
+
+    pub(super) fn advance_voter(&mut self) {
+        while let Some(voter) = &mut self.voter
+            && let Some(directory) = voter.poll_decision(&mut self.context)
+        {
+            self.install_directory(directory);
+        }
+    }
+
+    /// Starts, advances or stops the authority role, as the latest directory says.
+    pub(super) fn update_voter(&mut self, saved_inputs: &[ConsensusInput]) {
+        let context = &mut self.context;
+        let own_id = context.get_own_peer_id();
+        match (
+            own_id.filter(|&id| context.directory.get_authorities().contains(id)),
+            &mut self.voter,
+        ) {
+            (Some(peer_id), Some(voter)) if voter.peer_id == peer_id => voter.handle_epoch(context),
+            (Some(peer_id), _) => self.voter = Some(Voter::new(context, peer_id, saved_inputs)),
+            (None, _) => self.voter = None,
+        }
+    }
+
+    pub(super) fn extrapolate_time_ms(&self, now: MonotonicTime) -> u64 {
+        let elapsed_ms = now.duration_since(self.last_epoch_at).as_millis() as u64;
+        self.last_epoch_time_ms + elapsed_ms - elapsed_ms / CLOCK_DRIFT_DIVISOR
+    }
+
+    fn install_directory(&mut self, directory: Directory) {
+        self.last_epoch_time_ms =
+            self.extrapolate_time_ms(self.context.now).max(directory.time_ms());
+        self.last_epoch_at = self.context.now;
+
+        let context = &mut self.context;
+        let update = directory
+            .create_update(context.directory.epoch(), Scope::Peer)
+            .expect("an installed directory is certified and later than its predecessor");
+        context.next_epoch = directory.begin_epoch(0);
+        context.directory = Arc::new(directory);
+        context.persist_record(&if context.record_log.is_checkpoint_due() {
+            Record::Checkpoint(context.directory.clone())
+        } else {
+            Record::Update(Box::new(update.clone()))
+        });
+        context.actions.push_back(DirectoryAction::DirectoryUpdated(context.directory.clone()));
+        self.follower.handle_epoch(context, &update, self.reporter.get_neighbours());
+        self.submitter.handle_epoch(context);
+        self.update_voter(&[]);
+    }
+
+    fn get_sender_bucket(&mut self, sender: VerifyingKey) -> &mut TokenBucket {
+        let key = match self.context.directory.find_peer(&sender) {
+            Some((peer_id, _)) => BucketKey::Listed(peer_id),
+            None => BucketKey::Unlisted(sender.0[0] % UNLISTED_BUCKET_COUNT),
+        };
+        self.sender_buckets.entry(key).or_default()
+    }
+}

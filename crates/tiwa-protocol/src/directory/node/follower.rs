@@ -1,0 +1,235 @@
+//! Floods new epochs, fetches missed ones and serves them to other peers.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use tiwa_crypto::{
+    encoding::{decode, encode},
+    signature::VerifyingKey,
+};
+
+use super::{Message, UpdateChunk, context::Context, message::MAX_PAYLOAD_BYTES};
+use crate::{
+    directory::{
+        Directory, MAX_SYNC_RESPONSE_BYTES, PeerId,
+        sync::{Scope, Update},
+    },
+    time::MonotonicTime,
+};
+
+/// The number of neighbours that get a new epoch's content. The others get only its number.
+const FOLLOWER_FAN_OUT: usize = 4;
+const AUTHORITY_FAN_OUT: usize = 16;
+const MAX_NOTIFIED_NEIGHBOURS: usize = 64;
+/// Leaves time for a flooded copy, or this authority's own decision, to make a fetch unnecessary.
+const FETCH_DELAY: Duration = Duration::from_millis(30);
+const FETCH_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_TRACKED_SOURCES: usize = 16;
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CHUNK_RETRIES: u32 = 5;
+const MAX_UPLOADS: usize = 4;
+const UPLOAD_LIFETIME: Duration = Duration::from_secs(120);
+
+/// A partly received update.
+struct Download {
+    source: VerifyingKey,
+    /// All the chunks so far, concatenated.
+    prefix: UpdateChunk,
+    requested_at: MonotonicTime,
+    retry_count: u32,
+}
+
+/// An encoded update.
+struct Upload {
+    base_epoch: u64,
+    epoch: u64,
+    bytes: Vec<u8>,
+    created_at: MonotonicTime,
+}
+
+#[derive(Default)]
+pub(super) struct Follower {
+    /// Peers that claim a later epoch.
+    sources: BTreeMap<VerifyingKey, u64>,
+    pub next_fetch_at: Option<MonotonicTime>,
+    /// Only a peer that was recently asked can start a download. Empty during a download.
+    asked_peers: VecDeque<VerifyingKey>,
+    download: Option<Download>,
+    /// The updates of more than one chunk that peers are fetching.
+    uploads: Vec<Upload>,
+}
+
+impl Download {
+    fn request_chunk(&mut self, context: &mut Context) {
+        self.requested_at = context.now;
+        let message =
+            Message::Fetch { base_epoch: self.prefix.base_epoch, offset: self.prefix.bytes.len() };
+        context.send_message([self.source], message);
+    }
+}
+
+impl Upload {
+    fn new(update: &Update, now: MonotonicTime) -> Self {
+        let (base_epoch, epoch) = (update.base_epoch, update.header.number);
+        Self { base_epoch, epoch, bytes: encode(update), created_at: now }
+    }
+
+    fn get_chunk(&self, offset: usize) -> UpdateChunk {
+        let remainder = self.bytes.get(offset..).unwrap_or_default();
+        UpdateChunk {
+            base_epoch: self.base_epoch,
+            epoch: self.epoch,
+            offset,
+            total_bytes: self.bytes.len(),
+            bytes: remainder[..remainder.len().min(MAX_PAYLOAD_BYTES)].to_vec(),
+        }
+    }
+}
+
+impl Follower {
+    pub fn handle_claimed_epoch(
+        &mut self,
+        context: &mut Context,
+        sender: VerifyingKey,
+        epoch: u64,
+    ) {
+        if epoch > context.directory.epoch() {
+            self.sources.insert(sender, epoch);
+            if self.sources.len() > MAX_TRACKED_SOURCES {
+                self.take_random_source(context);
+            }
+            self.next_fetch_at.get_or_insert(context.now + FETCH_DELAY);
+        }
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        let now = context.now;
+        self.uploads.retain(|upload| now < upload.created_at + UPLOAD_LIFETIME);
+        if let Some(download) = &mut self.download
+            && now >= download.requested_at + CHUNK_TIMEOUT
+        {
+            download.retry_count += 1;
+            download.request_chunk(context);
+        }
+        self.download.take_if(|download| download.retry_count > MAX_CHUNK_RETRIES);
+        if self.next_fetch_at.take_if(|fetch_at| *fetch_at <= now).is_some()
+            && let Some(source) = self.take_random_source(context)
+        {
+            self.request_update(context, source);
+            self.next_fetch_at = Some(now + FETCH_INTERVAL);
+        }
+    }
+
+    pub fn request_update(&mut self, context: &mut Context, source: VerifyingKey) {
+        if self.download.is_none() {
+            self.asked_peers.push_front(source);
+            self.asked_peers.truncate(MAX_TRACKED_SOURCES);
+            let base_epoch = context.directory.epoch();
+            context.send_message([source], Message::Fetch { base_epoch, offset: 0 });
+        }
+    }
+
+    /// Answers a fetch, and returns the number of bytes that it encoded or copied.
+    pub fn handle_fetch(
+        &mut self,
+        context: &mut Context,
+        sender: VerifyingKey,
+        base_epoch: u64,
+        offset: usize,
+    ) -> usize {
+        if let Some(upload) = self.uploads.iter().find(|upload| upload.base_epoch == base_epoch) {
+            let chunk = upload.get_chunk(offset);
+            let byte_count = chunk.bytes.len();
+            context.send_message([sender], Message::Chunk(chunk));
+            return byte_count;
+        }
+        if offset > 0 {
+            return 0;
+        }
+        let Some(update) = context.directory.create_update(base_epoch, Scope::Peer) else {
+            return 0;
+        };
+        let upload = Upload::new(&update, context.now);
+        let byte_count = upload.bytes.len();
+        if byte_count <= MAX_PAYLOAD_BYTES || self.uploads.len() < MAX_UPLOADS {
+            context.send_message([sender], Message::Chunk(upload.get_chunk(0)));
+            self.uploads.extend((byte_count > MAX_PAYLOAD_BYTES).then_some(upload));
+        }
+        byte_count
+    }
+
+    /// Returns a later, verified directory if `chunk` completes a valid update.
+    pub fn handle_chunk(
+        &mut self,
+        context: &mut Context,
+        source: VerifyingKey,
+        chunk: UpdateChunk,
+    ) -> Option<Directory> {
+        let remaining_bytes = chunk.total_bytes.checked_sub(chunk.offset)?;
+        if !(chunk.base_epoch..chunk.epoch).contains(&context.directory.epoch())
+            || chunk.total_bytes > MAX_SYNC_RESPONSE_BYTES
+            || chunk.bytes.len() != remaining_bytes.min(MAX_PAYLOAD_BYTES)
+        {
+            return None;
+        }
+        let is_first_chunk = chunk.offset == 0;
+        let mut download = if is_first_chunk {
+            Download { source, prefix: chunk, requested_at: context.now, retry_count: 0 }
+        } else {
+            let mut download =
+                self.download.take_if(|Download { source: expected, prefix, .. }| {
+                    (*expected, prefix.epoch, prefix.total_bytes, prefix.bytes.len())
+                        == (source, chunk.epoch, chunk.total_bytes, chunk.offset)
+                })?;
+            download.prefix.bytes.extend(chunk.bytes);
+            download
+        };
+        if download.prefix.bytes.len() < download.prefix.total_bytes {
+            if !is_first_chunk || self.asked_peers.contains(&source) {
+                self.asked_peers.clear();
+                download.request_chunk(context);
+                self.download = Some(download);
+            }
+            return None;
+        }
+        let update = decode::<Update>(&download.prefix.bytes).ok();
+        let update = update.filter(|update| update.header.number == download.prefix.epoch)?;
+        context.directory.apply_update(&update, Scope::Peer).ok()
+    }
+
+    /// Floods `update`, which led to `context.directory`.
+    pub fn handle_epoch(
+        &mut self,
+        context: &mut Context,
+        update: &Update,
+        mut neighbours: Vec<PeerId>,
+    ) {
+        let directory = context.directory.clone();
+        self.sources.retain(|_, epoch| *epoch > directory.epoch());
+        self.next_fetch_at = (!self.sources.is_empty()).then_some(context.now + FETCH_DELAY);
+        self.download.take_if(|download| download.prefix.epoch <= directory.epoch());
+
+        // Authorities decide the epoch themselves, so they come last.
+        let authorities = directory.get_authorities();
+        neighbours.sort_by_cached_key(|&id| (authorities.contains(id), context.generate_nonce()));
+        neighbours.truncate(MAX_NOTIFIED_NEIGHBOURS);
+        let upload = Upload::new(update, context.now);
+        let fan_out = match context.get_own_peer_id() {
+            _ if upload.bytes.len() > MAX_PAYLOAD_BYTES => 0,
+            Some(own_id) if authorities.contains(own_id) => AUTHORITY_FAN_OUT,
+            _ => FOLLOWER_FAN_OUT,
+        };
+        let follower_count = neighbours.partition_point(|&id| !authorities.contains(id));
+        let notified = neighbours.split_off(fan_out.min(follower_count));
+        context.send_to_peers(neighbours, Message::Chunk(upload.get_chunk(0)));
+        context.send_to_peers(notified, Message::Status);
+    }
+
+    fn take_random_source(&mut self, context: &mut Context) -> Option<VerifyingKey> {
+        let source = *self.sources.keys().nth(context.choose_index(self.sources.len()))?;
+        self.sources.remove(&source);
+        Some(source)
+    }
+}

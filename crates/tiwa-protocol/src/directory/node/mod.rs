@@ -1,0 +1,245 @@
+//! The state machine with which a peer follows the log, and votes while it is an authority.
+
+mod block;
+mod catch_up;
+mod consensus;
+mod context;
+mod detector;
+mod dispatch;
+mod follower;
+mod malachite;
+mod message;
+mod pacemaker;
+mod pool;
+mod reporter;
+mod storage;
+mod submitter;
+mod vote_store;
+mod voter;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::SocketAddr,
+    sync::Arc,
+};
+
+pub use block::{Block, ClockReading};
+pub use context::DirectoryAction;
+pub use message::{
+    ConsensusMessage, Envelope, MAX_MESSAGE_BYTES, Message, Proposal, UpdateChunk, Vote,
+};
+use rand::{CryptoRng, RngExt};
+pub use submitter::Membership;
+use tiwa_crypto::{
+    hash::Digest,
+    onion::OnionPublicKey,
+    signature::{SigningKey, VerifyingKey},
+};
+
+use self::{
+    context::Context, dispatch::BucketKey, follower::Follower, reporter::Reporter,
+    storage::RecordLog, submitter::Submitter, voter::Voter,
+};
+use super::{
+    Credential, Directory, DirectoryFormatError, Entry, EntryError, Finding, LinkRate, PeerId,
+    SealSummary, signature_cache::SignatureCache,
+};
+use crate::{placement::ConfigurationId, rate_limit::TokenBucket, time::MonotonicTime};
+
+/// What one start of a peer announces.
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// The peer's identity.
+    pub identity_key: SigningKey,
+    /// Where the peer listens.
+    pub address: SocketAddr,
+    /// Must be fresh at every start: the node recognises its own incarnation by this key.
+    pub onion_key: OnionPublicKey,
+    /// Required unless the peer is in the genesis epoch.
+    pub credential: Option<Credential>,
+    /// Peers to ask for the directory in addition to the listed ones.
+    pub bootstrap_keys: Vec<VerifyingKey>,
+}
+
+/// One peer's replica of the directory.
+///
+/// After any other call, the driver calls [`Self::poll_action`] until it returns `None`, and then
+/// sets its timer to [`Self::poll_timeout`].
+pub struct DirectoryNode {
+    context: Context,
+    bootstrap_keys: Vec<VerifyingKey>,
+    follower: Follower,
+    reporter: Reporter,
+    submitter: Submitter,
+    voter: Option<Voter>,
+    sender_buckets: BTreeMap<BucketKey, TokenBucket>,
+    next_tick_at: MonotonicTime,
+    last_epoch_at: MonotonicTime,
+    /// The network time at `last_epoch_at`.
+    last_epoch_time_ms: u64,
+}
+
+impl DirectoryNode {
+    /// Starts a new incarnation from `genesis` and the stored `records`, in index order. The
+    /// records may be missing, old or damaged. `wall_time_ms` is the Unix time at `now`.
+    pub fn new(
+        config: NodeConfig,
+        genesis: Arc<Directory>,
+        records: &[Vec<u8>],
+        wall_time_ms: u64,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Self, DirectoryFormatError> {
+        let (record_log, directory, saved_inputs) = RecordLog::restore_state(genesis, records)?;
+        let mut node = Self {
+            follower: Follower::default(),
+            reporter: Reporter::default(),
+            submitter: Submitter::new(&config),
+            voter: None,
+            sender_buckets: BTreeMap::new(),
+            next_tick_at: now + dispatch::TICK_INTERVAL,
+            last_epoch_at: now,
+            last_epoch_time_ms: 0,
+            bootstrap_keys: config.bootstrap_keys,
+            context: Context {
+                identity_key: config.identity_key,
+                next_epoch: directory.begin_epoch(0),
+                directory,
+                signature_cache: SignatureCache::default(),
+                now,
+                wall_clock: (wall_time_ms, now),
+                record_log,
+                actions: VecDeque::new(),
+                loopback: VecDeque::new(),
+                random_seed: Digest(rng.random()),
+            },
+        };
+        node.update_voter(&saved_inputs);
+        node.submitter.update_statement(&mut node.context);
+        node.request_missed_epochs();
+        Ok(node)
+    }
+
+    /// Returns the latest verified directory. It may be stale until the node is announced.
+    pub fn get_directory(&self) -> &Arc<Directory> {
+        &self.context.directory
+    }
+
+    /// Returns this process's standing in the latest directory.
+    pub fn get_membership(&self) -> Membership {
+        self.submitter.membership
+    }
+
+    /// Returns the last signed Unix time plus the monotonic time since. It never decreases, and is
+    /// `None` until this process's announcement proves that the directory is current.
+    pub fn get_network_time_ms(&self, now: MonotonicTime) -> Option<u64> {
+        self.submitter.was_announced().then(|| self.extrapolate_time_ms(now))
+    }
+
+    /// Handles a message from the holder of the identity key `sender`, who need not be listed.
+    /// Malformed messages, and those over the sender's rate limit, are dropped.
+    pub fn handle_message(&mut self, sender: VerifyingKey, bytes: &[u8], now: MonotonicTime) {
+        self.context.now = now;
+        if let Some((peer_id, _)) = self.context.directory.find_peer(&sender) {
+            self.reporter.handle_bytes_received(peer_id, now);
+            self.clear_suspicion(peer_id);
+        }
+        if self.admit_message(sender, bytes.len())
+            && let Some(envelope) = Envelope::from_bytes(bytes)
+        {
+            self.dispatch_message(sender, envelope);
+            self.advance_voter();
+        }
+    }
+
+    /// Handles the deadline from [`Self::poll_timeout`].
+    pub fn handle_timeout(&mut self, now: MonotonicTime) {
+        self.context.now = now;
+        self.follower.handle_timeout(&mut self.context);
+        if now >= self.next_tick_at {
+            self.handle_tick();
+        }
+        self.advance_voter();
+    }
+
+    /// Sends `entry` to the authorities until it is included or becomes invalid.
+    pub fn submit_entry(&mut self, entry: Entry, now: MonotonicTime) -> Result<(), EntryError> {
+        self.context.now = now;
+        self.submitter.submit_entry(&mut self.context, entry)
+    }
+
+    /// Publishes a new onion key. The driver keeps the old one until the directory lists this one.
+    pub fn rotate_onion_key(&mut self, onion_key: OnionPublicKey, now: MonotonicTime) {
+        self.context.now = now;
+        self.submitter.set_onion_key(onion_key);
+        self.submitter.update_statement(&mut self.context);
+    }
+
+    /// Asks to hand off every seat. The membership then becomes [`Membership::Departed`].
+    pub fn request_departure(&mut self, now: MonotonicTime) {
+        self.context.now = now;
+        self.submitter.is_leaving = true;
+        self.submitter.update_statement(&mut self.context);
+    }
+
+    /// Sets the peers that this one has links to. It floods epochs to them and reports their
+    /// silence. The relation must be symmetric.
+    pub fn set_watched_peers(
+        &mut self,
+        peer_ids: impl IntoIterator<Item = PeerId>,
+        now: MonotonicTime,
+    ) {
+        self.reporter.set_neighbours(peer_ids.into_iter().collect(), now);
+    }
+
+    /// Records when bytes last arrived from a watched peer. Without a call in the last second,
+    /// the node probes that peer itself.
+    pub fn handle_bytes_received(&mut self, peer_id: PeerId, received_at: MonotonicTime) {
+        if self.reporter.handle_bytes_received(peer_id, received_at) {
+            self.clear_suspicion(peer_id);
+        }
+    }
+
+    /// Sets the neighbours that persistently deliver less than the link rate.
+    pub fn set_slow_peers(&mut self, peer_ids: Vec<PeerId>) {
+        self.reporter.slow_peers = peer_ids;
+    }
+
+    /// Sets the recent percentage of non-dummy cells on this peer's links, measured at `link_rate`.
+    pub fn set_link_utilization(&mut self, link_rate: LinkRate, percent: u32) {
+        self.reporter.set_utilization(link_rate, percent);
+    }
+
+    /// Sets the Unix time at `now`. Only an authority's clock readings use it.
+    pub fn set_wall_time(&mut self, wall_time_ms: u64, now: MonotonicTime) {
+        self.context.wall_clock = (wall_time_ms, now);
+    }
+
+    /// Reports that `member` supplies no seal for the active `configuration`, until it answers the
+    /// authorities, is removed, or the configuration ends.
+    pub fn report_withheld_seal(&mut self, member: PeerId, configuration: ConfigurationId) {
+        self.reporter.withheld_seals.insert(Finding::SealWithheld(member, configuration));
+    }
+
+    /// Answers a [`DirectoryAction::SealDemanded`].
+    pub fn supply_seal_summary(&mut self, summary: SealSummary) {
+        self.reporter.supply_seal_summary(&mut self.context, summary);
+    }
+
+    /// Returns the next action.
+    pub fn poll_action(&mut self) -> Option<DirectoryAction> {
+        self.submitter.flush_entries(&mut self.context);
+        while let Some(envelope) = self.context.loopback.pop_front() {
+            self.dispatch_message(self.context.identity_key.verifying_key(), envelope);
+            self.advance_voter();
+        }
+        self.context.actions.pop_front()
+    }
+
+    /// Returns when to call [`Self::handle_timeout`].
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        let deadlines =
+            [self.follower.next_fetch_at, self.voter.as_ref().and_then(Voter::get_deadline)];
+        deadlines.into_iter().flatten().fold(self.next_tick_at, MonotonicTime::min)
+    }
+}

@@ -1,0 +1,113 @@
+//! The valid entries that an authority holds for the next epochs.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use tiwa_crypto::signature::VerifyingKey;
+
+use super::{Block, ClockReading, Message, context::Context, message::PayloadBudget};
+use crate::{
+    directory::{Entry, EntryError, Finding, PeerId},
+    placement::ShardId,
+    rate_limit::{RateLimit, TokenBucket},
+    time::MonotonicTime,
+};
+
+const MAX_POOLED_ENTRIES: usize = 8192;
+/// With [`STATEMENT_COST`], allows a peer a burst of 32 statements and then one in 10 s.
+const STATEMENT_LIMIT: RateLimit = RateLimit { bytes_per_s: 1, burst: Duration::from_secs(320) };
+const STATEMENT_COST: usize = 10;
+
+/// Entries with the same subject exclude each other, so the pool keeps only the first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Finding(Finding),
+    Parameters,
+    Peer(VerifyingKey),
+    Shard(ShardId),
+}
+
+#[derive(Default)]
+pub(super) struct EntryPool {
+    entries: BTreeMap<Subject, (MonotonicTime, Entry)>,
+    /// Entries from submitters that are an epoch ahead. They are validated once more.
+    premature_entries: Vec<Entry>,
+    premature_budget: PayloadBudget,
+    statement_buckets: BTreeMap<VerifyingKey, TokenBucket>,
+}
+
+impl EntryPool {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn insert_entry(&mut self, context: &mut Context, entry: Entry) {
+        let subject = match &entry {
+            Entry::Statement(statement) => Subject::Peer(statement.identity_key),
+            Entry::Activation(activation) => {
+                Subject::Shard(activation.proposal.configuration.shard)
+            }
+            Entry::Verdict(verdict) => Subject::Finding(verdict.finding),
+            Entry::GroupDecision(_) => Subject::Parameters,
+        };
+        // Activations may fill only half the pool, so a mass repair blocks no announcement.
+        let capacity =
+            MAX_POOLED_ENTRIES / if matches!(subject, Subject::Shard(_)) { 2 } else { 1 };
+        if self.entries.len() >= capacity || self.entries.contains_key(&subject) {
+            return;
+        }
+        if let Subject::Peer(key) = subject
+            && let Some(bucket) = self.statement_buckets.get(&key)
+            && bucket.is_empty(STATEMENT_LIMIT, context.now)
+        {
+            return;
+        }
+        match context.validate_entry(&entry) {
+            Ok(()) => drop(self.entries.insert(subject, (context.now, entry))),
+            Err(EntryError::Premature) if self.premature_budget.add_entry(&entry) => {
+                self.premature_entries.push(entry);
+            }
+            Err(_) => {}
+        }
+    }
+
+    /// Drops the entries that the new epoch included or invalidated.
+    pub fn handle_epoch(&mut self, context: &mut Context) {
+        self.statement_buckets.retain(|_, bucket| !bucket.is_full(context.now));
+        self.entries.retain(|subject, (_, entry)| {
+            let is_valid = context.validate_entry(entry).is_ok();
+            if let (false, &Subject::Peer(key)) = (is_valid, subject) {
+                let bucket = self.statement_buckets.entry(key).or_default();
+                bucket.consume_bytes(STATEMENT_COST, STATEMENT_LIMIT, context.now);
+                // A joining or returning peer has no link on which the flood could reach it.
+                context.send_message([key], Message::Status);
+            }
+            is_valid
+        });
+        for entry in mem::take(&mut self.premature_entries) {
+            self.insert_entry(context, entry);
+        }
+        self.premature_entries.clear();
+        self.premature_budget = PayloadBudget::default();
+    }
+
+    /// Fills a block in order of arrival, with activations last.
+    pub fn build_block(
+        &self,
+        context: &mut Context,
+        clock_readings: BTreeMap<PeerId, ClockReading>,
+    ) -> Block {
+        let mut block = Block { clock_readings, entries: Vec::new() };
+        let mut next_epoch = context.directory.begin_epoch(block.compute_median_time_ms());
+        let mut entries: Vec<_> = self.entries.values().collect();
+        entries.sort_by_key(|(received_at, entry)| {
+            (matches!(entry, Entry::Activation(_)), received_at)
+        });
+        let mut budget = PayloadBudget::default();
+        for (_, entry) in entries.into_iter().take_while(|(_, entry)| budget.add_entry(entry)) {
+            if next_epoch.apply_entry(entry, &mut context.signature_cache).is_ok() {
+                block.entries.push(entry.clone());
+            }
+        }
+        block
+    }
+}

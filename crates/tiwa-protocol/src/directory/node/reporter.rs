@@ -1,0 +1,162 @@
+//! Every peer's side of failure detection: it watches its neighbours and answers seal demands.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use super::{
+    DirectoryAction, Message,
+    context::Context,
+    detector::{MAX_FINDINGS_PER_REPORT, iter_utilization_sample},
+};
+use crate::{
+    directory::{Finding, LinkRate, PeerId, PeerInfo, SealSummary, SignedSealSummary},
+    placement::ConfigurationId,
+    time::MonotonicTime,
+};
+
+/// A quiet neighbour is probed, so an unpadded link needs no keep-alive of its own.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Probes are counted, not timed, so that a pause of this peer accuses no neighbour.
+const MAX_UNANSWERED_PROBES: u32 = 4;
+const HIGH_UTILIZATION_PERCENT: u32 = 70;
+const LOW_UTILIZATION_PERCENT: u32 = 25;
+
+struct Neighbour {
+    last_received_at: MonotonicTime,
+    probe_count: u32,
+}
+
+#[derive(Default)]
+struct SealDemand {
+    authorities: BTreeSet<PeerId>,
+    answer: Option<SignedSealSummary>,
+}
+
+#[derive(Default)]
+pub(super) struct Reporter {
+    neighbours: BTreeMap<PeerId, Neighbour>,
+    pub slow_peers: Vec<PeerId>,
+    /// At most one for each seat in the shard table.
+    pub withheld_seals: BTreeSet<Finding>,
+    utilization: Option<Finding>,
+    /// At most one for each seat of this peer.
+    seal_demands: BTreeMap<ConfigurationId, SealDemand>,
+}
+
+impl Reporter {
+    pub fn get_neighbours(&self) -> Vec<PeerId> {
+        self.neighbours.keys().copied().collect()
+    }
+
+    pub fn set_neighbours(&mut self, peer_ids: BTreeSet<PeerId>, now: MonotonicTime) {
+        self.neighbours.retain(|peer_id, _| peer_ids.contains(peer_id));
+        for peer_id in peer_ids {
+            self.neighbours
+                .entry(peer_id)
+                .or_insert(Neighbour { last_received_at: now, probe_count: 0 });
+        }
+    }
+
+    /// Returns whether `received_at` is new evidence that a neighbour is alive.
+    pub fn handle_bytes_received(&mut self, peer_id: PeerId, received_at: MonotonicTime) -> bool {
+        match self.neighbours.get_mut(&peer_id) {
+            Some(neighbour) if received_at > neighbour.last_received_at => {
+                *neighbour = Neighbour { last_received_at: received_at, probe_count: 0 };
+                true
+            }
+            _ => false,
+        }
+    }
+
+    pub fn set_utilization(&mut self, link_rate: LinkRate, percent: u32) {
+        self.utilization = match percent {
+            HIGH_UTILIZATION_PERCENT.. => Some(Finding::HighUtilization(link_rate.cells_per_frame)),
+            ..=LOW_UTILIZATION_PERCENT => Some(Finding::LowUtilization(link_rate.cells_per_frame)),
+            _ => None,
+        };
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        let Some(own_id) = context.get_own_peer_id() else { return };
+        let directory = context.directory.clone();
+        let mut findings = Vec::new();
+        for (&peer_id, neighbour) in &mut self.neighbours {
+            if !directory.get_peer(peer_id).is_some_and(PeerInfo::is_reachable) {
+                neighbour.probe_count = 0;
+            } else if context.now >= neighbour.last_received_at + PROBE_TIMEOUT {
+                context.send_to_peers([peer_id], Message::Probe);
+                if neighbour.probe_count < MAX_UNANSWERED_PROBES {
+                    neighbour.probe_count += 1;
+                } else {
+                    findings.push(Finding::Silent(peer_id));
+                }
+            }
+        }
+        let has_effect =
+            |finding: &Finding| context.next_epoch.evaluate_finding(*finding).is_some();
+        self.withheld_seals.retain(has_effect);
+        self.seal_demands.retain(|&configuration, _| directory.is_member(own_id, configuration));
+        let is_sampled = || iter_utilization_sample(&directory).any(|peer_id| peer_id == own_id);
+        findings.extend(self.utilization.filter(|finding| has_effect(finding) && is_sampled()));
+        findings.extend(self.slow_peers.iter().copied().map(Finding::Slow).filter(has_effect));
+        findings.extend(&self.withheld_seals);
+        findings.truncate(MAX_FINDINGS_PER_REPORT);
+        if !findings.is_empty() {
+            context.send_to_authorities(Message::Report(findings));
+        }
+    }
+
+    /// Sealing stops service, so a demand counts only once an honest authority has made it.
+    pub fn handle_seal_demand(
+        &mut self,
+        context: &mut Context,
+        sender: PeerId,
+        configuration: ConfigurationId,
+    ) {
+        let directory = context.directory.clone();
+        if !directory.get_authorities().contains(sender)
+            || !context.get_own_peer_id().is_some_and(|id| directory.is_member(id, configuration))
+        {
+            return;
+        }
+        let demand = self.seal_demands.entry(configuration).or_default();
+        if let Some(answer) = demand.answer {
+            context.send_to_peers([sender], Message::SealSummary(answer));
+        } else if demand.authorities.insert(sender)
+            && demand.authorities.len() == directory.get_authorities().get_honest_threshold()
+        {
+            context.actions.push_back(DirectoryAction::SealDemanded(configuration));
+        }
+    }
+
+    pub fn supply_seal_summary(&mut self, context: &mut Context, summary: SealSummary) {
+        if let Some(own_id) = context.get_own_peer_id()
+            && let Some(demand) = self.seal_demands.get_mut(&summary.configuration)
+        {
+            let answer =
+                summary.sign(context.directory.network_id(), own_id, &context.identity_key);
+            demand.answer = Some(answer);
+            context.send_to_authorities(Message::SealSummary(answer));
+        }
+    }
+
+    /// Only an authority's copy ends a report. Otherwise the member could satisfy the reporters
+    /// with a summary that no authority has seen.
+    pub fn handle_seal_summary(
+        &mut self,
+        context: &mut Context,
+        sender: PeerId,
+        signed: SignedSealSummary,
+    ) {
+        let finding = Finding::SealWithheld(signed.member, signed.summary.configuration);
+        if context.directory.get_authorities().contains(sender)
+            && self.withheld_seals.contains(&finding)
+            && signed.verify(&context.directory).is_ok()
+        {
+            self.withheld_seals.remove(&finding);
+            context.actions.push_back(DirectoryAction::SealSupplied(signed));
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! A node's durable records: a checkpoint, the epochs after it, and the consensus input log.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{DirectoryAction, consensus::ConsensusInput};
+use crate::directory::{
+    Directory, DirectoryFormatError,
+    sync::{Scope, Update, decode_stored, encode_stored},
+};
+
+const MAX_RECORDS_PER_CHECKPOINT: u32 = 2048;
+const MIN_BYTES_PER_CHECKPOINT: usize = 64 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Record {
+    /// Replaces every earlier record.
+    Checkpoint(Arc<Directory>),
+    Update(Box<Update>),
+    /// Inputs to consensus on the epoch with this number.
+    ConsensusInputs(u64, Vec<ConsensusInput>),
+}
+
+/// Tracks the size of the stored records.
+#[derive(Default)]
+pub(super) struct RecordLog {
+    record_count: u32,
+    checkpoint_bytes: usize,
+    appended_bytes: usize,
+}
+
+impl RecordLog {
+    /// Replays `records` up to the first damaged one. Losing the rest equals a rollback.
+    pub fn restore_state(
+        genesis: Arc<Directory>,
+        records: &[Vec<u8>],
+    ) -> Result<(Self, Arc<Directory>, Vec<ConsensusInput>), DirectoryFormatError> {
+        let (mut log, mut directory, mut inputs) = (Self::default(), genesis, Vec::new());
+        for bytes in records {
+            let record = match decode_stored(bytes) {
+                Err(DirectoryFormatError::Damaged) => break,
+                result => result?,
+            };
+            match &record {
+                Record::Checkpoint(stored) if stored.network_id() != directory.network_id() => {
+                    return Err(DirectoryFormatError::WrongNetwork);
+                }
+                Record::Checkpoint(stored) => directory = stored.clone(),
+                Record::Update(update) if update.header.number > directory.epoch() => {
+                    let Ok(next) = directory.apply_update(update, Scope::Peer) else { break };
+                    directory = Arc::new(next);
+                    inputs.clear();
+                }
+                Record::ConsensusInputs(epoch, stored) if *epoch == directory.epoch() + 1 => {
+                    inputs.extend_from_slice(stored);
+                }
+                Record::Update(_) | Record::ConsensusInputs(..) => break,
+            }
+            log.count_record(&record, bytes.len());
+        }
+        Ok((log, directory, inputs))
+    }
+
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.record_count >= MAX_RECORDS_PER_CHECKPOINT
+            || self.appended_bytes >= self.checkpoint_bytes.max(MIN_BYTES_PER_CHECKPOINT)
+    }
+
+    pub fn append_record(&mut self, record: &Record) -> DirectoryAction {
+        let bytes = encode_stored(record);
+        self.count_record(record, bytes.len());
+        DirectoryAction::Persist { index: self.record_count - 1, bytes }
+    }
+
+    fn count_record(&mut self, record: &Record, byte_count: usize) {
+        match record {
+            Record::Checkpoint(_) => {
+                *self = Self { checkpoint_bytes: byte_count, ..Self::default() }
+            }
+            _ => self.appended_bytes += byte_count,
+        }
+        self.record_count += 1;
+    }
+}

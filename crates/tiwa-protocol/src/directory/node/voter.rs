@@ -1,0 +1,157 @@
+//! The part of a node that runs only while the log names it an authority.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+};
+
+use super::{
+    ConsensusMessage, Envelope, Message, Vote, catch_up::CatchUp, consensus::ConsensusInput,
+    context::Context, detector::FailureDetector, pacemaker::Pacemaker, pool::EntryPool,
+    vote_store::MAX_VOTES_PER_MESSAGE,
+};
+use crate::{
+    directory::{Directory, Entry, PeerId},
+    time::MonotonicTime,
+};
+
+const MAX_DEFERRED_MESSAGES_PER_AUTHORITY: usize = 6;
+
+pub(super) struct Voter {
+    pub peer_id: PeerId,
+    catch_up: CatchUp,
+    pacemaker: Pacemaker,
+    pool: EntryPool,
+    pub detector: FailureDetector,
+    /// Messages that arrived before this authority reached their sender's epoch or caught up.
+    deferred_messages: BTreeMap<PeerId, VecDeque<(u64, ConsensusMessage)>>,
+}
+
+impl Voter {
+    pub fn new(context: &mut Context, peer_id: PeerId, saved_inputs: &[ConsensusInput]) -> Self {
+        Self {
+            peer_id,
+            catch_up: CatchUp::new(context, peer_id),
+            pacemaker: Pacemaker::new(context, peer_id, saved_inputs),
+            pool: EntryPool::default(),
+            detector: FailureDetector::default(),
+            deferred_messages: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the latest votes of `voter` on the next epoch.
+    pub fn get_votes(&self, voter: PeerId) -> Vec<Vote> {
+        let votes = self.pacemaker.consensus.votes.iter_votes().rev();
+        votes.filter(|vote| vote.voter == voter).take(MAX_VOTES_PER_MESSAGE).collect()
+    }
+
+    pub fn get_deadline(&self) -> Option<MonotonicTime> {
+        self.catch_up.is_complete().then(|| self.pacemaker.get_deadline())
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        sender: Option<PeerId>,
+        envelope: Envelope,
+    ) {
+        let is_authority =
+            sender.is_some_and(|id| context.directory.get_authorities().contains(id));
+        match (sender, envelope.message) {
+            (_, Message::Submit(entries)) => {
+                // An unlisted sender has only its own announcement to submit.
+                let max_count = if sender.is_some() { entries.len() } else { 1 };
+                for entry in entries.into_iter().take(max_count) {
+                    self.pool.insert_entry(context, entry);
+                }
+            }
+            (Some(sender), Message::Report(findings)) => {
+                self.detector.handle_report(context, sender, findings);
+            }
+            (Some(_), Message::SealSummary(summary)) => {
+                self.detector.handle_seal_summary(context, summary);
+            }
+            (Some(sender), Message::Attest(attestations)) if is_authority => {
+                for verdict in self.detector.handle_attestations(context, sender, attestations) {
+                    self.pool.insert_entry(context, Entry::Verdict(verdict));
+                }
+            }
+            // The sender has just started, so it missed any earlier request.
+            (Some(sender), Message::CatchUpRequest(_)) => {
+                self.catch_up.send_requests(context, |peer_id| peer_id == sender);
+            }
+            (Some(sender), Message::CatchUpReply(nonce, votes)) if is_authority => {
+                self.catch_up.handle_reply(
+                    &context.directory,
+                    sender,
+                    envelope.epoch,
+                    nonce,
+                    votes,
+                );
+                self.resume_consensus(context);
+            }
+            (Some(sender), Message::Consensus(message)) if is_authority => {
+                self.handle_consensus_message(context, sender, envelope.epoch, message);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.catch_up.send_requests(context, |_| true);
+        if self.catch_up.is_complete() {
+            self.detector.handle_bytes_received(self.peer_id);
+            self.detector.handle_tick(context);
+        }
+    }
+
+    pub fn handle_epoch(&mut self, context: &mut Context) {
+        self.pacemaker = Pacemaker::new(context, self.peer_id, &[]);
+        self.pool.handle_epoch(context);
+        self.resume_consensus(context);
+    }
+
+    /// Does all that is due, and returns the next epoch if it is decided.
+    pub fn poll_decision(&mut self, context: &mut Context) -> Option<Directory> {
+        if self.catch_up.is_complete() && self.pacemaker.consensus.decision.is_none() {
+            self.pacemaker.advance_consensus(context, &self.pool);
+        }
+        self.pacemaker.consensus.decision.take()
+    }
+
+    fn resume_consensus(&mut self, context: &mut Context) {
+        let recovered_votes = self.catch_up.update_progress(&context.directory);
+        // All of them must restrict this authority's ballots before the first can cause a vote.
+        for &vote in &recovered_votes {
+            self.pacemaker.consensus.votes.insert_vote(vote);
+        }
+        for vote in recovered_votes {
+            self.pacemaker.consensus.handle_input(context, ConsensusInput::Vote(vote));
+        }
+        for (sender, messages) in mem::take(&mut self.deferred_messages) {
+            if context.directory.get_authorities().contains(sender) {
+                for (sender_epoch, message) in messages {
+                    self.handle_consensus_message(context, sender, sender_epoch, message);
+                }
+            }
+        }
+    }
+
+    fn handle_consensus_message(
+        &mut self,
+        context: &mut Context,
+        sender: PeerId,
+        sender_epoch: u64,
+        message: ConsensusMessage,
+    ) {
+        if sender_epoch == context.directory.epoch() && self.catch_up.is_complete() {
+            self.pacemaker.handle_message(context, sender, message);
+        } else if sender_epoch >= context.directory.epoch() {
+            let messages = self.deferred_messages.entry(sender).or_default();
+            if messages.len() == MAX_DEFERRED_MESSAGES_PER_AUTHORITY {
+                messages.pop_front();
+            }
+            messages.push_back((sender_epoch, message));
+        }
+    }
+}
