@@ -19,10 +19,13 @@ const SLOT_BYTES: usize = 64;
 const CHECKSUM_BYTES: usize = 20;
 /// Consecutive slots that hold each key, so that one flipped byte does not lose a whole shard.
 const COPY_COUNT: usize = 2;
+const GROUP_BYTES: usize = SLOT_BYTES * COPY_COUNT;
 
 pub struct KeyFile {
     file: File,
     secrets: BTreeMap<ConfigurationId, Box<Secret>>,
+    /// The offsets of zeroed groups of slots, which new keys take in ascending order.
+    free_offsets: BTreeSet<u64>,
     append_offset: u64,
 }
 
@@ -38,7 +41,31 @@ impl KeyFile {
             // The first slot wins: a later, different key is left over from a failed append.
             secrets.entry(configuration).or_insert_with(|| Box::new(secret));
         }
-        Ok(Self { file, secrets, append_offset: content.len().next_multiple_of(SLOT_BYTES) as u64 })
+        let groups = (0..).step_by(GROUP_BYTES).zip(content.chunks(GROUP_BYTES));
+        let free_offsets = groups.filter(|(_, group)| **group == [0; GROUP_BYTES]).map(|(offset, _)| offset).collect();
+        Ok(Self { file, secrets, free_offsets, append_offset: content.len().next_multiple_of(GROUP_BYTES) as u64 })
+    }
+
+    pub fn iter_configurations(&self) -> impl Iterator<Item = ConfigurationId> {
+        self.secrets.keys().copied()
+    }
+
+    /// Overwrites the slots of `configuration`, and every group that has no intact slot.
+    pub fn erase_key(&mut self, configuration: ConfigurationId) -> io::Result<()> {
+        let mut content = Zeroizing::new(vec![0; self.file.metadata()?.len() as usize]);
+        self.file.read_exact_at(&mut content, 0)?;
+        let mut erased_offsets = Vec::new();
+        for (offset, group) in (0..).step_by(GROUP_BYTES).zip(content.chunks(GROUP_BYTES)) {
+            let mut owners = group.chunks(SLOT_BYTES).filter_map(decode_slot);
+            if *group != [0; GROUP_BYTES] && owners.all(|(owner, _)| owner == configuration) {
+                self.file.write_all_at(&[0; GROUP_BYTES], offset)?;
+                erased_offsets.push(offset);
+            }
+        }
+        self.file.sync_data()?;
+        self.free_offsets.extend(erased_offsets.into_iter().filter(|&offset| offset < self.append_offset));
+        self.secrets.remove(&configuration);
+        Ok(())
     }
 
     pub fn get_key(&self, configuration: ConfigurationId) -> Option<AeadKey> {
@@ -60,14 +87,15 @@ impl KeyFile {
         if new_secrets.is_empty() {
             return Ok(());
         }
-        let mut offset = self.append_offset;
+        let (mut free_offsets, mut append_offset) = (self.free_offsets.clone(), self.append_offset);
         for (configuration, secret) in &new_secrets {
             let slots = Zeroizing::new(encode_slot(*configuration, secret).repeat(COPY_COUNT));
+            let offset = free_offsets.pop_first().unwrap_or(append_offset);
             self.file.write_all_at(&slots, offset)?;
-            offset += slots.len() as u64;
+            append_offset = append_offset.max(offset + GROUP_BYTES as u64);
         }
         self.file.sync_data()?;
-        self.append_offset = offset;
+        (self.free_offsets, self.append_offset) = (free_offsets, append_offset);
         self.secrets.extend(new_secrets);
         Ok(())
     }

@@ -9,6 +9,7 @@ mod disk_store;
 mod error;
 mod key_file;
 mod record_index;
+mod recovery;
 mod summary;
 mod table;
 

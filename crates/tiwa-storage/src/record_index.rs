@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rusqlite::Connection;
 use tiwa_crypto::encoding::{decode, encode};
-use tiwa_protocol::register::{RecordKey, StoreError};
+use tiwa_protocol::{placement::ConfigurationId, register::{RecordKey, StoreError}};
 
 use crate::{
     summary::TableDigest,
@@ -57,6 +57,22 @@ impl RecordIndex {
 
     pub fn list_keys(&self) -> Result<impl Iterator<Item = &RecordKey>, StoreError> {
         self.completeness.clone().map(|()| self.row_ids.keys())
+    }
+
+    /// Also returns an error if the store may have other rows of `configuration`.
+    pub fn list_configuration(&self, configuration: ConfigurationId) -> (Vec<RecordKey>, Result<(), StoreError>) {
+        let rows = self.row_ids.range(RecordKey::get_range(configuration));
+        (rows.map(|(&key, _)| key).collect(), self.completeness.clone())
+    }
+
+    pub fn iter_configurations(&self) -> impl Iterator<Item = ConfigurationId> {
+        self.row_ids.keys().map(|key| key.configuration)
+    }
+
+    pub fn remove_rows(&mut self, keys: &[RecordKey]) {
+        for key in keys {
+            self.row_ids.remove(key);
+        }
     }
 
     pub fn insert_rows(&mut self, rows: Vec<(RecordKey, RowId)>) {

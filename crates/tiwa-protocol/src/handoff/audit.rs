@@ -13,6 +13,7 @@ use super::{
     shard::Shard,
 };
 use crate::{
+    directory::PeerId,
     register::{Commit, MAX_RECORDS_PER_SHARD, RecordKey, RecordState, Version},
     time::MonotonicTime,
 };

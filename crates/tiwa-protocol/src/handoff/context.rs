@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// No shard is sealed after this long without a new epoch, since it could not be activated.
-const DIRECTORY_STALL_TIMEOUT: Duration = Duration::from_secs(6);
+const DIRECTORY_STALL_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The state that a peer's shards have in common.
 pub(super) struct SharedState {

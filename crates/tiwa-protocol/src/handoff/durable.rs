@@ -7,7 +7,7 @@ use tiwa_crypto::{
     encoding::{decode, encode},
     hash::{Digest, hash_value},
     keys::RecordId,
-    vss::Share,
+    vss::{MemberIndex, Share},
 };
 use zeroize::Zeroizing;
 
@@ -67,6 +67,12 @@ impl Row {
     pub fn save(self, store: &mut dyn RecordStore, configuration: ConfigurationId, value: &impl Serialize) {
         store.put_record(&self.get_key(configuration), &Zeroizing::new(encode(value)));
     }
+}
+
+/// Whether the row at `key` lets a seal state that other records are absent. A copy of a store
+/// that may lack rows must omit it.
+pub fn is_completeness_proof(key: &RecordKey) -> bool {
+    *key == Row::Tenure.get_key(key.configuration)
 }
 
 /// An unreadable ledger counts as empty, so its fragments are fetched again.

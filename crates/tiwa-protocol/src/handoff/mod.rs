@@ -18,6 +18,7 @@ mod shard;
 mod signer;
 
 pub use contribution::{Complaint, Contribution, Seal, SealedPart, SignedSeal};
+pub use durable::is_completeness_proof;
 pub use host::{DEFAULT_REPAIR_BYTES_PER_S, HostAction, ShardHost, ShardStatus};
 pub use manifest::Manifest;
 pub use message::{

@@ -210,7 +210,7 @@ impl Shard {
             return Ok(());
         };
         let is_absence_unconfirmed = manifest.is_unconfirmed(&ManifestEntry::default());
-        context.shared.member.start_serving(self.active.id, member_index, is_absence_unconfirmed);
+        context.shared.member.start_serving(context.directory.shard_count(), self.active.id, member_index, is_absence_unconfirmed);
         self.retirement.set_manifest(&manifest);
         self.has_served = true;
         Ok(())

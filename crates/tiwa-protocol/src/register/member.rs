@@ -130,8 +130,10 @@ impl Member {
         for Cleanup { key, version, .. } in self.cleanups.iter().take(due_count) {
             match RecordState::load(store, key) {
                 Ok(mut state) => {
-                    let version =
-                        version.or_else(|| Some(state.get_highest_commit()?.proposal.version()));
+                    // A failed sync may have discarded the commit that scheduled this cleanup.
+                    let committed =
+                        state.get_highest_commit().map(|commit| commit.proposal.version());
+                    let version = Some(*version).min(committed);
                     if version.is_some_and(|version| state.remove_versions_below(store, version)) {
                         state.save(store, key);
                     }
@@ -247,7 +249,8 @@ impl Member {
             return Ok(ReplyBody::Preempted(higher));
         }
         self.apply_rate_limit(&record, part.as_ref(), now)?;
-        let held = record.state.get_or_insert_version(proposal);
+        record.verify_capacity(store)?;
+let held = record.state.get_or_insert_version(store, proposal, record.member_index);
         held.proposal_signature = Some(signed.signature);
         if let Some(part) = part {
             held.put_part(store, part);
@@ -277,11 +280,15 @@ impl Member {
             Some(highest) if highest.proposal.version() == version => {}
             _ => {
                 self.apply_rate_limit(&record, part.as_ref(), now)?;
-                let held = record.state.get_or_insert_version(proposal);
-                match part {
-                    Some(part) => held.put_part(store, part),
-                    None if held.is_complete() => {}
-                    None => return Ok(ReplyBody::Incomplete),
+                let is_staged =
+                    record.state.find_version(version).is_some_and(|held| held.is_complete());
+                if part.is_none() && proposal.stripe_count() > 0 && !is_staged {
+                    return Ok(ReplyBody::Incomplete);
+                }
+                record.verify_capacity(store)?;
+let held = record.state.get_or_insert_version(store, proposal, record.member_index);
+                if let Some(part) = part {
+                    held.put_part(store, part);
                 }
                 let is_complete = held.is_complete();
                 held.commit_signature = is_complete.then_some(commit.signature);

@@ -71,6 +71,14 @@ struct Attempt {
     encoded: EncodedVersion,
     signed: SignedProposal,
     staged_members: BTreeSet<MemberIndex>,
+    /// Members that answered with an owner-signed version that this one cannot follow.
+    rejecting_members: BTreeSet<MemberIndex>,
+    /// The highest of those versions and this one.
+    highest_version: Version,
+    /// Members that answered with a newer commit of an earlier configuration.
+    carried_conflicts: BTreeMap<MemberIndex, Version>,
+    /// Members that hold this version through a handoff.
+    carrying_members: BTreeSet<MemberIndex>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -101,7 +109,20 @@ impl Attempt {
         let encoded =
             EncodedVersion::deal(keys, plaintext, version, replaces, configuration.id, rng)?;
         let signed = encoded.proposal.clone().sign_proposal(&keys.owner_key);
-        Ok(Self { encoded, signed, staged_members: BTreeSet::new() })
+        Ok(Self {
+            encoded,
+            signed,
+            staged_members: BTreeSet::new(),
+            rejecting_members: BTreeSet::new(),
+            highest_version: version,
+ carried_conflicts: BTreeMap::new(),
+ carrying_members: BTreeSet::new(),
+        })
+    }
+
+    fn record_rejection(&mut self, member_index: MemberIndex, version: Version) {
+        self.rejecting_members.insert(member_index);
+        self.highest_version = self.highest_version.max(version);
     }
 }
 
@@ -163,13 +184,7 @@ impl WriteOperation {
         }
     }
 
-    fn handle_reply(
-        &mut self,
-        task: Task,
-        body: ReplyBody,
-        now: MonotonicTime,
-        rng: &mut impl CryptoRng,
-    ) -> Result<(), FaultKind> {
+    fn handle_reply(&mut self, task: Task, body: ReplyBody) -> Result<(), FaultKind> {
         let proposal = &self.attempt.signed.proposal;
         let replaces = proposal.header.replaces;
         match (task.kind, body) {
@@ -198,7 +213,9 @@ impl WriteOperation {
                     Precondition::NotNewerThan(_) => {
                         self.end_with_error(OperationError::Conflict(newer))
                     }
-                    Precondition::Overwrite(_) => self.restart_above(newer, Some(newer), now, rng),
+                    Precondition::Overwrite(_) => {
+                        self.attempt.record_rejection(task.member_index, newer)
+                    }
                 }
             }
             (TaskKind::Store, ReplyBody::Preempted(higher)) => {
@@ -207,9 +224,8 @@ impl WriteOperation {
                     .map_err(|_| FaultKind::InvalidVersion)?;
                 if higher.proposal.version() <= self.version() {
                     return Err(FaultKind::MalformedReply);
-                } else if self.commit.is_none() {
-                    self.restart_above(higher.proposal.version(), replaces, now, rng);
                 }
+                self.attempt.record_rejection(task.member_index, higher.proposal.version());
             }
             (TaskKind::Store, ReplyBody::Carried(receipt)) if self.has_committed => {
                 self.attempt.carrying_members.insert(task.member_index);
@@ -223,17 +239,33 @@ impl WriteOperation {
         Ok(())
     }
 
-    fn restart_above(
-        &mut self,
-        other: Version,
-        replaces: Option<Version>,
-        now: MonotonicTime,
-        rng: &mut impl CryptoRng,
-    ) {
+    fn add_receipt(&mut self, member_index: MemberIndex, receipt: Receipt) -> Result<(), FaultKind> {
+        if receipt.member_index != member_index
+            || receipt.verify(&self.attempt.signed.proposal, &self.tracker.configuration).is_err()
+        {
+            return Err(FaultKind::InvalidReceipt);
+        }
+        self.receipts.insert(member_index, receipt);
+        Ok(())
+    }
+
+    /// Starts the next attempt once 7 members have answered and under 7 have staged. If the first
+    /// rejection were enough, one fast liar could use up the attempts by replaying old versions.
+    fn restart_if_rejected(&mut self, now: MonotonicTime, rng: &mut impl CryptoRng) {
+        let answer_count =
+            self.attempt.staged_members.union(&self.attempt.rejecting_members).count();
+        if self.phase != Phase::Saving || self.has_committed || answer_count < QUORUM {
+            return;
+        }
         if self.attempt_count == MAX_ATTEMPT_COUNT {
             return self.end_with_error(OperationError::Refused);
         }
-        let above = Some(other.max(self.version()));
+        let above = Some(self.attempt.highest_version);
+        let replaces = match self.precondition {
+            Precondition::NotNewerThan(expected) => expected,
+            // Also covers staged versions, whose commits a liar could reveal one at a time.
+            Precondition::Overwrite(_) => above,
+        };
         self.attempt = Attempt::new(
             &self.keys,
             self.plaintext.as_ref(),
@@ -301,8 +333,9 @@ impl Operation for WriteOperation {
             && let Some((task, body)) = self.tracker.handle_event(request_id, event, now)
             && task.version == Some(self.version())
         {
-            let result = self.handle_reply(task, body, now, rng);
+            let result = self.handle_reply(task, body);
             self.tracker.record_fault(task.member_index, result);
+            self.restart_if_rejected(now, rng);
         }
     }
 

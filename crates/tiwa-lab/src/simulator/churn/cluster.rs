@@ -1,0 +1,269 @@
+//! The peers, the network between them and the event loop.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
+
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use tiwa_crypto::{encoding::decode, secret::Secret, signature::SigningKey};
+use tiwa_protocol::{
+    directory::{Credential, Directory, Entry, GroupId, LinkRate, PeerId, PeerKeys, generate_local_network},
+    handoff::{DEFAULT_REPAIR_BYTES_PER_S, Envelope, HostAction, Message, ShardHost},
+    placement::{ConfigurationId, ShardId},
+    register::MemoryStore,
+    time::MonotonicTime,
+};
+
+use super::{HandoffMetrics, adversary::Misbehavior, clients::{ClientEvent, Clients}};
+use crate::{
+    checker::check_history,
+    simulator::{Failure, SeededRng, SimulationReport, scheduler::Scheduler},
+};
+
+const PEER_COUNT: u16 = 20;
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const EPOCH_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(super) enum Event {
+    Tick,
+    Epoch,
+    Directory(PeerId),
+    Message { from: PeerId, to: PeerId, message: Vec<u8> },
+    Client(ClientEvent),
+}
+
+pub(super) struct Peer {
+    pub identity_key: SigningKey,
+    pub credential: Option<Credential>,
+    pub store: MemoryStore,
+    /// `None` while the process is down.
+    pub host: Option<ShardHost>,
+    /// `None` until the directory accepts the process's announcement.
+    pub incarnation: Option<u32>,
+    pub is_partitioned: bool,
+    pub reachable_at: MonotonicTime,
+    pub misbehavior: Option<Misbehavior>,
+}
+
+pub(super) struct Cluster {
+    pub rng: SeededRng,
+    pub scheduler: Scheduler<Event>,
+    pub directory: Arc<Directory>,
+    pub pending_entries: Vec<Entry>,
+    /// Indexed by peer ID.
+    pub peers: Vec<Peer>,
+    pub clients: Clients,
+    pub loss_probability: f64,
+    /// The recipients of each configuration's seals, and the time of the first seal.
+    pub seals: BTreeMap<ConfigurationId, (BTreeSet<PeerId>, MonotonicTime)>,
+    pub complaint_count: usize,
+    /// What peers with [`Misbehavior::Scripted`] have received.
+    pub intercepted: Vec<(PeerId, Message)>,
+    pub report: SimulationReport,
+    pub metrics: HandoffMetrics,
+    group_keys: Vec<SigningKey>,
+}
+
+impl Peer {
+    fn new(identity_key: SigningKey, credential: Option<Credential>) -> Self {
+        Self {
+            host: Some(ShardHost::new(identity_key.clone(), DEFAULT_REPAIR_BYTES_PER_S)),
+            identity_key,
+            credential,
+            store: MemoryStore::default(),
+            incarnation: None,
+            is_partitioned: false,
+            reachable_at: MonotonicTime::default(),
+            misbehavior: None,
+        }
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        self.host.is_some() && !self.is_partitioned
+    }
+
+    pub fn restart_process(&mut self) {
+        self.store.discard_unsynced_writes();
+        self.host = Some(ShardHost::new(self.identity_key.clone(), DEFAULT_REPAIR_BYTES_PER_S));
+        self.incarnation = None;
+    }
+}
+
+/// The directory requires addresses. No socket is opened.
+pub(super) fn build_address(peer_index: u16) -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], peer_index + 1))
+}
+
+impl Cluster {
+    pub fn start(seed: u64, shard_count: u32, record_count: usize) -> Self {
+        let mut rng = SeededRng::seed_from_u64(seed);
+        let addresses: Vec<_> = (0..PEER_COUNT).map(build_address).collect();
+        let network = generate_local_network(&addresses, LinkRate::default(), &mut rng);
+        let group_keys: Vec<_> = network.group_seeds.iter().map(SigningKey::from_secret).collect();
+        let mut genesis = network.genesis.genesis;
+        genesis.shard_count = shard_count;
+        let directory = genesis.sign(&group_keys).verify().expect("a generated network is valid");
+        let peers = network.peer_seeds.iter().map(|seed| Peer::new(PeerKeys::from_seed(seed).identity_key, None));
+        let mut cluster = Self {
+            clients: Clients::new(seed, &directory, record_count, &mut rng),
+            rng,
+            scheduler: Scheduler::new(),
+            directory: Arc::new(directory),
+            pending_entries: Vec::new(),
+            peers: peers.collect(),
+            loss_probability: 0.0,
+            seals: BTreeMap::new(),
+            complaint_count: 0,
+            intercepted: Vec::new(),
+            report: SimulationReport::default(),
+            metrics: HandoffMetrics::default(),
+            group_keys,
+        };
+        cluster.scheduler.schedule_event(Duration::ZERO, Event::Epoch);
+        cluster.scheduler.schedule_event(TICK_INTERVAL, Event::Tick);
+        cluster.run_for(EPOCH_INTERVAL);
+        cluster
+    }
+
+    pub fn into_report(mut self) -> (SimulationReport, HandoffMetrics) {
+        let violations = check_history(&self.report.history).violations;
+        self.report.failures.extend(violations.into_iter().map(Failure::Violation));
+        (self.report, self.metrics)
+    }
+
+    pub fn get_peer(&mut self, peer_id: PeerId) -> &mut Peer {
+        &mut self.peers[peer_id.0 as usize]
+    }
+
+    pub fn list_peer_ids(&self) -> Vec<PeerId> {
+        (0..self.peers.len() as u32).map(PeerId).collect()
+    }
+
+    /// Returns the members of shard 0 in random order.
+    pub fn shuffle_members(&mut self) -> [PeerId; 9] {
+        let mut members = self.directory.get_configuration(ShardId(0)).seats.map(|seat| seat.peer_id);
+        members.shuffle(&mut self.rng);
+        members
+    }
+
+    pub fn add_peer(&mut self) {
+        let identity_key = SigningKey::from_secret(&Secret::generate(&mut self.rng));
+        let group_index = self.peers.len() % self.group_keys.len();
+        let credential = Credential::sign(
+            self.directory.network_id(),
+            GroupId(group_index as u16),
+            &identity_key.verifying_key(),
+            &self.group_keys[group_index],
+        );
+        self.peers.push(Peer::new(identity_key, Some(credential)));
+    }
+
+    pub fn check_expectation(&mut self, is_met: bool, expectation: &'static str) {
+        self.report.failures.extend((!is_met).then_some(Failure::ExpectationNotMet(expectation)));
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(duration, |_| false);
+    }
+
+    /// Tests `is_done` after every tick. Returns false after `timeout`.
+    pub fn run_until(&mut self, timeout: Duration, is_done: impl Fn(&Self) -> bool) -> bool {
+        let deadline = self.scheduler.now() + timeout;
+        while self.scheduler.now() < deadline {
+            let event = self.scheduler.pop_event().expect("a tick is always scheduled");
+            let is_tick = matches!(event, Event::Tick);
+            self.handle_event(event);
+            if is_tick && is_done(self) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Whether 9 reachable members serve each shard with all their shares.
+    pub fn is_repaired(&self) -> bool {
+        let hosts = self.peers.iter().filter(|peer| peer.is_reachable()).flat_map(|peer| &peer.host);
+        let seats = hosts.flat_map(ShardHost::get_status).filter(|status| {
+            status.is_serving
+                && status.has_all_shares
+                && self.directory.get_configuration(status.configuration.shard).id == status.configuration
+        });
+        seats.count() == 9 * self.directory.shard_count() as usize
+    }
+
+    /// Calls `step` on a running peer, and carries out the resulting actions.
+    pub fn call_host<T>(
+        &mut self,
+        peer_id: PeerId,
+        step: impl FnOnce(&mut ShardHost, &mut MemoryStore, MonotonicTime, &mut SeededRng) -> T,
+    ) -> Option<T> {
+        let peer = &mut self.peers[peer_id.0 as usize];
+        let host = peer.host.as_mut()?;
+        let output = step(host, &mut peer.store, self.scheduler.now(), &mut self.rng);
+        let actions: Vec<_> = std::iter::from_fn(|| host.poll_action()).filter(|_| !peer.is_partitioned).collect();
+        for action in actions {
+            match action {
+                HostAction::Send { to, message, .. } => {
+                    if let Some(message) = self.tamper_message(peer_id, to, message) {
+                        self.send_message(peer_id, to, message);
+                    }
+                }
+                HostAction::SubmitActivation(_) if self.get_peer(peer_id).misbehavior == Some(Misbehavior::WithholdActivations) => {}
+                HostAction::SubmitActivation(activation) => self.pending_entries.push(Entry::Activation(*activation)),
+                HostAction::ReportMissingSeal { member, configuration } => self.demand_seal(member, configuration),
+            }
+        }
+        Some(output)
+    }
+
+    pub fn send_message(&mut self, from: PeerId, to: PeerId, message: Vec<u8>) {
+        match decode(&message) {
+            Ok(Envelope::V1 { active, message: Message::Contribution(_), .. }) => {
+                self.seals.entry(active).or_insert((BTreeSet::new(), self.scheduler.now())).0.insert(to);
+            }
+            Ok(Envelope::V1 { message: Message::Complaint(_), .. }) => self.complaint_count += 1,
+            _ => {}
+        }
+        self.metrics.sent_bytes += message.len();
+        self.transmit_event(Event::Message { from, to, message });
+    }
+
+    /// Delivers `event` after half of an 80 ms round trip, with jitter and loss.
+    pub fn transmit_event(&mut self, event: Event) {
+        if !self.rng.random_bool(self.loss_probability) {
+            let delay = Duration::from_micros(self.rng.random_range(30_000..50_000));
+            self.scheduler.schedule_event(delay, event);
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Tick => {
+                for peer_id in self.list_peer_ids() {
+                    self.call_host(peer_id, |host, store, now, rng| host.handle_timeout(store, now, rng));
+                }
+                self.advance_clients();
+                self.scheduler.schedule_event(TICK_INTERVAL, Event::Tick);
+            }
+            Event::Epoch => {
+                self.advance_directory();
+                self.scheduler.schedule_event(EPOCH_INTERVAL, Event::Epoch);
+            }
+            Event::Directory(to) | Event::Message { to, .. } if !self.get_peer(to).is_reachable() => {}
+            Event::Directory(peer_id) => {
+                let (directory, incarnation) = (self.directory.clone(), self.get_peer(peer_id).incarnation);
+                self.call_host(peer_id, |host, store, now, rng| host.handle_directory(store, directory, incarnation, now, rng));
+            }
+            Event::Message { from, to, message } if self.get_peer(to).misbehavior == Some(Misbehavior::Scripted) => {
+                self.intercepted.extend(decode(&message).map(|Envelope::V1 { message, .. }| (from, message)));
+            }
+            Event::Message { from, to, message } => {
+                self.call_host(to, |host, store, now, rng| host.handle_peer_message(store, from, &message, now, rng));
+            }
+            Event::Client(event) => self.handle_client_event(event),
+        }
+    }
+}

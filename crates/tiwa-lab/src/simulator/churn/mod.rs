@@ -1,0 +1,32 @@
+//! Runs real shard hosts and client operations through handoffs, with a directory that applies
+//! entries without consensus.
+
+mod adversary;
+mod authority;
+mod byzantine_scripts;
+mod clients;
+mod cluster;
+mod fault_scripts;
+mod scenarios;
+
+use std::time::Duration;
+
+pub use scenarios::ChurnScenario;
+
+use super::SimulationReport;
+
+/// What the handoffs of one run cost, in virtual time.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HandoffMetrics {
+    /// The number of activations.
+    pub handoff_count: usize,
+    /// The longest time from a shard's first seal until its activation.
+    pub max_seal_duration: Duration,
+    /// The bytes of all messages between peers.
+    pub sent_bytes: usize,
+}
+
+/// Runs `scenario` with the randomness of `seed`, and checks its history.
+pub fn run_churn_scenario(scenario: ChurnScenario, seed: u64) -> (SimulationReport, HandoffMetrics) {
+    scenario.run_script(seed).into_report()
+}

@@ -1,0 +1,140 @@
+//! The scenarios, and the steps and checks that they have in common.
+
+use std::time::Duration;
+
+use tiwa_protocol::{directory::PeerId, handoff::ShardHost, register::RecordStore};
+
+use super::{adversary::Misbehavior, byzantine_scripts, cluster::Cluster, fault_scripts};
+use crate::{
+    history::{Action, ReadResult, WriteResult},
+    simulator::client::OperationKind,
+};
+
+pub(super) const RECORD_COUNT: usize = 4;
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// A sequence of faults. Each begins with saved records, and ends by reading them back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum ChurnScenario {
+    /// Departures, joins, restarts, wipes, rollbacks, partitions and failing syncs, under load.
+    RandomChurn,
+    /// Every original peer is replaced, one by one.
+    FullReplacement,
+    /// Writes span a handoff, and then others do so and their clients crash.
+    SpanningWrites,
+    /// A partition hides 4 of a write's 7 holders, and later heals.
+    HiddenHolders,
+    /// The whole network restarts, and 10% of the peers never return.
+    NetworkRestart,
+    /// The whole network restarts, 4 disks roll back, and 3 members return late or never.
+    LateSeals,
+    /// One member misses writes, and another loses pieces.
+    SilentDamage,
+    /// Two members answer probes but never seal.
+    WithheldSeals,
+    /// Dealers withhold or corrupt the parts of 2 members, and coordinators their proposals.
+    WithheldParts,
+    /// Several coordinators collect signatures for different manifests.
+    CompetingCoordinators,
+    /// A coordinator skips honest members to seat its accomplices.
+    Accomplices,
+    /// Removed liars return and hide commits, in a handoff with 5 seals.
+    ReturningLiars,
+    /// Four members give readers false commitments.
+    ForgedCommitments,
+    /// A member stays in the directory but takes no part in handoffs.
+    UnresponsiveMember,
+    /// One member of a shard with 305 records departs.
+    FullShard,
+}
+
+impl ChurnScenario {
+    pub(super) fn run_script(self, seed: u64) -> Cluster {
+        let (shard_count, record_count) = match self {
+            Self::RandomChurn | Self::FullReplacement | Self::NetworkRestart => (2, RECORD_COUNT),
+            Self::FullShard => (1, 305),
+            _ => (1, RECORD_COUNT),
+        };
+        let mut cluster = Cluster::start(seed, shard_count, record_count);
+        cluster.save_records();
+        let script = match self {
+            Self::RandomChurn => fault_scripts::apply_random_churn,
+            Self::FullReplacement => fault_scripts::replace_every_peer,
+            Self::SpanningWrites => fault_scripts::write_across_handoffs,
+            Self::HiddenHolders => fault_scripts::hide_holders,
+            Self::NetworkRestart => fault_scripts::restart_network,
+            Self::LateSeals => fault_scripts::delay_seals,
+            Self::SilentDamage => fault_scripts::damage_members,
+            Self::FullShard => fault_scripts::remove_one_member,
+            Self::WithheldSeals => byzantine_scripts::withhold_seals,
+            Self::WithheldParts => byzantine_scripts::withhold_parts,
+            Self::CompetingCoordinators => byzantine_scripts::race_coordinators,
+            Self::Accomplices => byzantine_scripts::name_accomplices,
+            Self::ReturningLiars => byzantine_scripts::force_five_seals,
+            Self::ForgedCommitments => byzantine_scripts::forge_commitments,
+            Self::UnresponsiveMember => byzantine_scripts::ignore_handoffs,
+        };
+        script(&mut cluster);
+        cluster.finish_operations();
+        cluster.wait_for_repair();
+        cluster.run_operations(OperationKind::FinalRead);
+        if self != Self::LateSeals {
+            cluster.wait_for_erasure();
+        }
+        cluster
+    }
+}
+
+impl Cluster {
+    pub fn set_misbehavior(&mut self, peer_ids: &[PeerId], misbehavior: Option<Misbehavior>) {
+        peer_ids.iter().for_each(|&peer_id| self.get_peer(peer_id).misbehavior = misbehavior);
+    }
+
+    pub fn set_partitioned(&mut self, peer_ids: &[PeerId], is_partitioned: bool) {
+        peer_ids.iter().for_each(|&peer_id| self.get_peer(peer_id).is_partitioned = is_partitioned);
+    }
+
+    pub fn save_records(&mut self) {
+        let first_index = self.report.history.len();
+        self.run_operations(OperationKind::Overwrite);
+        self.check_expectation(self.count_failed_operations(first_index) == 0, "every write is saved");
+    }
+
+    /// Reads every record, and returns the number of refusals.
+    pub fn read_records(&mut self) -> usize {
+        let first_index = self.report.history.len();
+        self.run_operations(OperationKind::Read);
+        self.count_failed_operations(first_index)
+    }
+
+    pub fn count_failed_operations(&self, first_index: usize) -> usize {
+        let failed = self.report.history[first_index..].iter().filter(|entry| match &entry.action {
+            Action::Write { outcome, .. } => !matches!(outcome, WriteResult::Saved { .. }),
+            Action::Read { outcome, .. } => *outcome == ReadResult::Refused,
+        });
+        failed.count()
+    }
+
+    pub fn wait_for_handoff(&mut self) {
+        let handoff_count = self.metrics.handoff_count;
+        let is_activated = self.run_until(REPAIR_TIMEOUT, |cluster| cluster.metrics.handoff_count > handoff_count);
+        self.check_expectation(is_activated, "a handoff completes");
+    }
+
+    pub fn wait_for_repair(&mut self) {
+        let is_repaired = self.run_until(REPAIR_TIMEOUT, Self::is_repaired);
+        self.check_expectation(is_repaired, "every shard has 9 complete members again");
+    }
+
+    fn wait_for_erasure(&mut self) {
+        self.run_until(REPAIR_TIMEOUT, |cluster| {
+            let mut statuses = cluster.peers.iter().flat_map(|peer| &peer.host).flat_map(ShardHost::get_status);
+            statuses.all(|status| status.unerased_count == 0) && cluster.is_repaired()
+        });
+        let running = self.peers.iter_mut().filter(|peer| peer.is_reachable());
+        let is_erased = running
+            .flat_map(|peer| peer.store.list_configurations())
+            .all(|held| held >= self.directory.get_configuration(held.shard).id);
+        self.check_expectation(is_erased, "every earlier configuration is erased");
+    }
+}

@@ -1,0 +1,99 @@
+//! Replaces a damaged store with one that holds its readable rows.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::Path,
+};
+
+use tiwa_protocol::{
+    handoff::is_completeness_proof,
+    register::{RecordStore, StoreError},
+};
+use zeroize::Zeroizing;
+
+use crate::{
+    DiskStore,
+    directory::{KEY_FILE_NAME, SUMMARY_FILE_NAME},
+    error::convert_io_error,
+};
+
+const ROWS_PER_BATCH: usize = 512;
+
+impl DiskStore {
+    /// Like [`Self::open`], but first replaces a store that cannot list its rows. Also returns
+    /// that damage, for the operator's log. Handoffs then restore what was lost.
+    ///
+    /// The copy needs as much free space as the store, and never vouches for an absent record.
+    pub fn open_or_recover(directory: &Path) -> Result<(Self, Option<StoreError>), StoreError> {
+        let [recovered, damaged] = ["recovered", "damaged"].map(|name| directory.with_added_extension(name));
+        let convert_error = |error| convert_io_error("recover", directory, error);
+        finish_replacement(directory, &recovered, &damaged).map_err(convert_error)?;
+        let (source, damage) = match Self::open(directory) {
+            Ok(mut store) => match store.list_records().and(store.list_pieces().1) {
+                Ok(()) => return Ok((store, None)),
+                Err(error) => (Ok(store), error),
+            },
+            Err(error @ StoreError::Damaged(_)) => {
+                // Without this file, a database that lost its last commits opens.
+                ignore_absence(fs::remove_file(directory.join(SUMMARY_FILE_NAME))).map_err(convert_error)?;
+                (Self::open(directory), error)
+            }
+            Err(error) => return Err(error),
+        };
+        if let (Err(error @ StoreError::Unavailable(_)), _) | (_, error @ StoreError::Unavailable(_)) = (&source, &damage) {
+            return Err(error.clone());
+        }
+        let mut copy = Self::open(&recovered)?;
+        if let Ok(mut source) = source {
+            copy_readable_rows(&mut source, &mut copy)?;
+        }
+        drop(copy);
+        fs::rename(directory, &damaged).map_err(convert_error)?;
+        finish_replacement(directory, &recovered, &damaged).map_err(convert_error)?;
+        Ok((Self::open(directory)?, Some(damage)))
+    }
+}
+
+fn copy_readable_rows(source: &mut DiskStore, copy: &mut DiskStore) -> Result<(), StoreError> {
+    for configuration in source.list_configurations() {
+        for key in source.list_configuration(configuration).0 {
+            if !is_completeness_proof(&key)
+                && let Ok(Some(value)) = source.get_record(&key)
+            {
+                copy.put_record(&key, &Zeroizing::new(value));
+            }
+        }
+        copy.sync()?;
+    }
+    for keys in source.list_pieces().0.chunks(ROWS_PER_BATCH) {
+        for key in keys {
+            if let Ok(Some(value)) = source.get_piece(key) {
+                copy.put_piece(key, &value);
+            }
+        }
+        copy.sync()?;
+    }
+    Ok(())
+}
+
+/// Completes or undoes a replacement, wherever a crash interrupted it.
+fn finish_replacement(directory: &Path, recovered: &Path, damaged: &Path) -> io::Result<()> {
+    if damaged.exists() && recovered.exists() {
+        fs::rename(recovered, directory)?;
+        File::open(directory.join(".."))?.sync_all()?;
+    }
+    for path in [recovered, damaged] {
+        ignore_absence(File::options().write(true).open(path.join(KEY_FILE_NAME)).and_then(|file| {
+            file.write_all_at(&vec![0; file.metadata()?.len() as usize], 0)?;
+            file.sync_data()
+        }))?;
+        ignore_absence(fs::remove_dir_all(path))?;
+    }
+    Ok(())
+}
+
+fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
