@@ -114,7 +114,7 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         for (index, path) in paths {
             let path = path
                 .into_iter()
-                .map(|peer_id| Some((peer_id, directory.get_peer(peer_id)?.onion_key)));
+                .map(|peer_id| Some((peer_id, directory.get_peer(peer_id)?.onion_key?)));
             if let Some(path) = path.collect()
                 && let Some((token, request)) = requests[index].take()
             {
