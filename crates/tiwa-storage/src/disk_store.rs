@@ -96,11 +96,7 @@ impl DiskStore {
             &self.connection,
             ScanSource::KeyIndex,
             self.summary.pieces,
-            |key, _| {
-                if let Ok((record_id, version, member_index, stripe_index)) = decode(key) {
-                    keys.push(PieceKey { record_id, version, member_index, stripe_index });
-                }
-            },
+            |key, _| keys.extend(decode_piece_key(key)),
         );
         (keys, completeness)
     }
@@ -278,7 +274,14 @@ impl RecordStore for DiskStore {
 }
 
 fn encode_piece_key(key: &PieceKey) -> Vec<u8> {
-    encode(&(key.record_id, key.version, key.member_index, key.stripe_index))
+    let position = u16::from_be_bytes([key.member_index.to_usize() as u8, key.stripe_index]);
+    encode(&(key.record_id, key.version, position))
+}
+
+fn decode_piece_key(encoded_key: &[u8]) -> Option<PieceKey> {
+    let (record_id, version, position) = decode(encoded_key).ok()?;
+    let [member_index, stripe_index] = u16::to_be_bytes(position);
+    Some(PieceKey { record_id, version, member_index: member_index.try_into().ok()?, stripe_index })
 }
 
 fn create_lost_key_error() -> StoreError {

@@ -10,13 +10,6 @@ use crate::sample::*;
 /// The files of `create_sample_store(4)` as version 1 wrote them. Never regenerate them.
 const VERSION_1_FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1");
 
-fn contains_bytes(directory: &Path, pattern: &[u8]) -> bool {
-    fs::read_dir(directory).unwrap().any(|entry| {
-        let content = fs::read(entry.unwrap().path()).unwrap();
-        content.windows(pattern.len()).any(|window| window == pattern)
-    })
-}
-
 #[test]
 fn version_1_fixture_is_readable() {
     let directory = copy_directory(Path::new(VERSION_1_FIXTURE));

@@ -2,5 +2,6 @@
 
 mod corruption;
 mod format;
+mod lifecycle;
 mod operations;
 mod sample;

@@ -89,6 +89,13 @@ pub fn copy_directory(source: &Path) -> TempDir {
     copy
 }
 
+pub fn contains_bytes(directory: &Path, pattern: &[u8]) -> bool {
+    fs::read_dir(directory).unwrap().any(|entry| {
+        let content = fs::read(entry.unwrap().path()).unwrap();
+        content.windows(pattern.len()).any(|window| window == pattern)
+    })
+}
+
 pub fn get_open_error(directory: &Path) -> String {
     DiskStore::open(directory).err().expect("open must fail").to_string()
 }
