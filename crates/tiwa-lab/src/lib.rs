@@ -3,8 +3,11 @@
 pub mod checker;
 pub mod emulator;
 pub mod history;
+#[cfg(test)]
+mod model;
 pub mod live_shares;
 pub mod report;
 pub mod run;
 pub mod schedule;
+pub mod simulator;
 pub mod workload;

@@ -1,11 +1,11 @@
 //! The [`RecordStore`] of a running peer.
 
-use std::{collections::BTreeMap, fs::File, mem, os::unix::fs::FileExt, path::Path};
+use std::{collections::{BTreeMap, BTreeSet}, fs::File, mem, os::unix::fs::FileExt, path::Path};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rusqlite::Connection;
-use tiwa_crypto::{aead::AeadKey, encoding::encode};
-use tiwa_protocol::register::{PieceKey, RecordKey, RecordStore, StoreError};
+use tiwa_crypto::{aead::AeadKey, encoding::{decode, encode}};
+use tiwa_protocol::{placement::ConfigurationId, register::{PieceKey, RecordKey, RecordStore, StoreError}};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -40,6 +40,7 @@ pub struct DiskStore {
 #[derive(Default)]
 struct Batch {
     records: BTreeMap<RecordKey, Zeroizing<Vec<u8>>>,
+    deleted_records: Vec<RecordKey>,
     /// `None` deletes the piece.
     pieces: BTreeMap<PieceKey, Option<Vec<u8>>>,
 }
@@ -74,6 +75,17 @@ impl DiskStore {
             piece_index_damage: None,
             directory,
         })
+    }
+
+    /// Lists the known keys of synced pieces, with an error if the list may be incomplete.
+    pub(crate) fn list_pieces(&self) -> (Vec<PieceKey>, Result<(), StoreError>) {
+        let mut keys = Vec::new();
+        let completeness = PIECES.scan_entries(&self.connection, ScanSource::KeyIndex, self.summary.pieces, |key, _| {
+            if let Ok((record_id, version, member_index, stripe_index)) = decode(key) {
+                keys.push(PieceKey { record_id, version, member_index, stripe_index });
+            }
+        });
+        (keys, completeness)
     }
 
     fn get_encryption_key(&self, key: &RecordKey) -> Result<AeadKey, StoreError> {
@@ -123,6 +135,11 @@ impl DiskStore {
                 )?;
             }
         }
+        for key in &batch.deleted_records {
+            if let Some(row_id) = self.record_index.find_row(key)? {
+                RECORDS.delete_row(&transaction, &encode_record_key(key), row_id, &mut summary.records)?;
+            }
+        }
         let mut record_rows = Vec::new();
         for (key, value) in batch.records {
             let encoded_key = encode_record_key(&key);
@@ -143,6 +160,7 @@ impl DiskStore {
         write_summary(&transaction, summary)?;
         transaction.commit().map_err(convert_database_error)?;
 
+        self.record_index.remove_rows(&batch.deleted_records);
         self.record_index.insert_rows(record_rows);
         self.summary = summary;
         // The batch is already durable. Without this copy, only rollback detection is weaker.
@@ -173,6 +191,28 @@ impl RecordStore for DiskStore {
         keys.sort_unstable();
         keys.dedup();
         Ok(keys)
+    }
+
+    fn list_configuration(&mut self, configuration: ConfigurationId) -> (Vec<RecordKey>, Result<(), StoreError>) {
+        let (mut keys, completeness) = self.record_index.list_configuration(configuration);
+        keys.extend(self.batch.records.range(RecordKey::get_range(configuration)).map(|(&key, _)| key));
+        keys.sort_unstable();
+        keys.dedup();
+        (keys, completeness)
+    }
+
+    fn list_configurations(&mut self) -> BTreeSet<ConfigurationId> {
+        self.record_index.iter_configurations().chain(self.key_file.iter_configurations()).collect()
+    }
+
+    fn erase_configuration(&mut self, configuration: ConfigurationId) -> Result<(), StoreError> {
+        self.sync()?;
+        // The key goes first, so that a damaged database cannot keep the shares readable.
+        self.key_file.erase_key(configuration).map_err(|error| {
+            convert_io_error("overwrite", &self.directory.path().join(KEY_FILE_NAME), error)
+        })?;
+        let (deleted_records, _) = self.record_index.list_configuration(configuration);
+        self.commit_batch(Batch { deleted_records, ..Batch::default() })
     }
 
     fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {
@@ -211,7 +251,7 @@ impl RecordStore for DiskStore {
 }
 
 fn encode_piece_key(key: &PieceKey) -> Vec<u8> {
-    encode(&(key.record_id, key.version, key.stripe_index))
+    encode(&(key.record_id, key.version, key.member_index, key.stripe_index))
 }
 
 fn create_lost_key_error() -> StoreError {
@@ -221,7 +261,7 @@ fn create_lost_key_error() -> StoreError {
 #[cfg(test)]
 mod tests {
     use tiwa_crypto::keys::RecordId;
-    use tiwa_protocol::placement::{ConfigurationId, ShardId};
+    use tiwa_protocol::placement::ShardId;
 
     use super::*;
 

@@ -9,7 +9,7 @@ use rand::{CryptoRng, RngExt};
 use tiwa_crypto::{
     keys::RecordKeys,
     record::{Plaintext, SizeError},
-    vss::MemberIndex,
+    vss::{MemberIndex, THRESHOLD},
 };
 
 use super::{
@@ -58,7 +58,10 @@ pub struct WriteOperation {
     tracker: RequestTracker,
     attempt: Attempt,
     attempt_count: u32,
+    /// The commit for the current configuration.
     commit: Option<Commit>,
+    /// Whether a commit was signed in any configuration, which fixes the version.
+    has_committed: bool,
     receipts: BTreeMap<MemberIndex, Receipt>,
     phase: Phase,
     result: Option<Result<WriteOutcome, OperationError>>,
@@ -68,6 +71,14 @@ struct Attempt {
     encoded: EncodedVersion,
     signed: SignedProposal,
     staged_members: BTreeSet<MemberIndex>,
+    /// Members that answered with an owner-signed version that this one cannot follow.
+    rejecting_members: BTreeSet<MemberIndex>,
+    /// The highest of those versions and this one.
+    highest_version: Version,
+    /// Members that answered with a newer commit of an earlier configuration.
+    carried_conflicts: BTreeMap<MemberIndex, Version>,
+    /// Members that hold this version through a handoff.
+    carrying_members: BTreeSet<MemberIndex>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,7 +109,20 @@ impl Attempt {
         let encoded =
             EncodedVersion::deal(keys, plaintext, version, replaces, configuration.id, rng)?;
         let signed = encoded.proposal.clone().sign_proposal(&keys.owner_key);
-        Ok(Self { encoded, signed, staged_members: BTreeSet::new() })
+        Ok(Self {
+            encoded,
+            signed,
+            staged_members: BTreeSet::new(),
+            rejecting_members: BTreeSet::new(),
+            highest_version: version,
+ carried_conflicts: BTreeMap::new(),
+ carrying_members: BTreeSet::new(),
+        })
+    }
+
+    fn record_rejection(&mut self, member_index: MemberIndex, version: Version) {
+        self.rejecting_members.insert(member_index);
+        self.highest_version = self.highest_version.max(version);
     }
 }
 
@@ -129,6 +153,7 @@ impl WriteOperation {
             precondition,
             attempt_count: 1,
             commit: None,
+            has_committed: false,
             receipts: BTreeMap::new(),
             phase: Phase::Saving,
             result: None,
@@ -137,7 +162,12 @@ impl WriteOperation {
 
     /// Returns the commit and all receipts so far, if the write is saved.
     pub fn get_proof(&self) -> Option<SaveProof> {
-        let commit = self.commit.clone().filter(|_| self.receipts.len() >= QUORUM)?;
+        if self.receipts.len() < QUORUM {
+            return None;
+        }
+        // A carried version gets its receipts without a commit in this configuration.
+        let sign_commit = || self.attempt.signed.proposal.clone().sign_commit(&self.keys.owner_key);
+        let commit = self.commit.clone().unwrap_or_else(sign_commit);
         Some(SaveProof { commit, receipts: self.receipts.values().copied().collect() })
     }
 
@@ -154,31 +184,38 @@ impl WriteOperation {
         }
     }
 
-    fn handle_reply(
-        &mut self,
-        task: Task,
-        body: ReplyBody,
-        now: MonotonicTime,
-        rng: &mut impl CryptoRng,
-    ) -> Result<(), FaultKind> {
+    fn handle_reply(&mut self, task: Task, body: ReplyBody) -> Result<(), FaultKind> {
         let proposal = &self.attempt.signed.proposal;
         let replaces = proposal.header.replaces;
         match (task.kind, body) {
             (TaskKind::Store, ReplyBody::Staged) => {
                 self.attempt.staged_members.insert(task.member_index);
                 if self.commit.is_none() && self.attempt.staged_members.len() >= QUORUM {
+                    self.has_committed = true;
                     self.commit = Some(proposal.clone().sign_commit(&self.keys.owner_key));
                 }
             }
             (TaskKind::Store, ReplyBody::Conflict(commit)) => {
-                let newer = self.tracker.verify_commit(commit)?.proposal.version();
+                let is_current = commit.proposal.configuration == proposal.configuration;
+                let verified = if is_current { self.tracker.verify_commit(commit) } else { self.tracker.verify_earlier_commit(commit) };
+                let newer = verified?.proposal.version();
                 match self.precondition {
                     _ if Some(newer) <= replaces => return Err(FaultKind::MalformedReply),
-                    _ if self.commit.is_some() => {}
+                    _ if self.has_committed => self.attempt.record_rejection(task.member_index, newer),
+                    // A liar can replay a commit that no manifest carried.
+                    Precondition::NotNewerThan(_) if !is_current => {
+                        let conflicts = &mut self.attempt.carried_conflicts;
+                        conflicts.insert(task.member_index, newer);
+                        if conflicts.values().filter(|&&version| version == newer).count() >= THRESHOLD {
+                            self.end_with_error(OperationError::Conflict(newer))
+                        }
+                    }
                     Precondition::NotNewerThan(_) => {
                         self.end_with_error(OperationError::Conflict(newer))
                     }
-                    Precondition::Overwrite(_) => self.restart_above(newer, Some(newer), now, rng),
+                    Precondition::Overwrite(_) => {
+                        self.attempt.record_rejection(task.member_index, newer)
+                    }
                 }
             }
             (TaskKind::Store, ReplyBody::Preempted(higher)) => {
@@ -187,18 +224,14 @@ impl WriteOperation {
                     .map_err(|_| FaultKind::InvalidVersion)?;
                 if higher.proposal.version() <= self.version() {
                     return Err(FaultKind::MalformedReply);
-                } else if self.commit.is_none() {
-                    self.restart_above(higher.proposal.version(), replaces, now, rng);
                 }
+                self.attempt.record_rejection(task.member_index, higher.proposal.version());
             }
-            (TaskKind::Commit, ReplyBody::Committed(Some(receipt))) => {
-                if receipt.member_index != task.member_index
-                    || receipt.verify(proposal, &self.tracker.configuration).is_err()
-                {
-                    return Err(FaultKind::InvalidReceipt);
-                }
-                self.receipts.insert(task.member_index, receipt);
+            (TaskKind::Store, ReplyBody::Carried(receipt)) if self.has_committed => {
+                self.attempt.carrying_members.insert(task.member_index);
+                receipt.map_or(Ok(()), |receipt| self.add_receipt(task.member_index, receipt))?
             }
+            (TaskKind::Commit, ReplyBody::Committed(Some(receipt))) => self.add_receipt(task.member_index, receipt)?,
             (_, ReplyBody::Incomplete)
             | (TaskKind::Commit, ReplyBody::Committed(None) | ReplyBody::Conflict(_)) => {}
             _ => return Err(FaultKind::MalformedReply),
@@ -206,17 +239,33 @@ impl WriteOperation {
         Ok(())
     }
 
-    fn restart_above(
-        &mut self,
-        other: Version,
-        replaces: Option<Version>,
-        now: MonotonicTime,
-        rng: &mut impl CryptoRng,
-    ) {
+    fn add_receipt(&mut self, member_index: MemberIndex, receipt: Receipt) -> Result<(), FaultKind> {
+        if receipt.member_index != member_index
+            || receipt.verify(&self.attempt.signed.proposal, &self.tracker.configuration).is_err()
+        {
+            return Err(FaultKind::InvalidReceipt);
+        }
+        self.receipts.insert(member_index, receipt);
+        Ok(())
+    }
+
+    /// Starts the next attempt once 7 members have answered and under 7 have staged. If the first
+    /// rejection were enough, one fast liar could use up the attempts by replaying old versions.
+    fn restart_if_rejected(&mut self, now: MonotonicTime, rng: &mut impl CryptoRng) {
+        let answer_count =
+            self.attempt.staged_members.union(&self.attempt.rejecting_members).count();
+        if self.phase != Phase::Saving || self.has_committed || answer_count < QUORUM {
+            return;
+        }
         if self.attempt_count == MAX_ATTEMPT_COUNT {
             return self.end_with_error(OperationError::Refused);
         }
-        let above = Some(other.max(self.version()));
+        let above = Some(self.attempt.highest_version);
+        let replaces = match self.precondition {
+            Precondition::NotNewerThan(expected) => expected,
+            // Also covers staged versions, whose commits a liar could reveal one at a time.
+            Precondition::Overwrite(_) => above,
+        };
         self.attempt = Attempt::new(
             &self.keys,
             self.plaintext.as_ref(),
@@ -241,7 +290,8 @@ impl WriteOperation {
         let is_undecided = |&member_index: &MemberIndex| {
             let (is_faulty, _) = self.tracker.get_suspicion_rank(member_index);
             let may_stage = !is_faulty || self.attempt.staged_members.contains(&member_index);
-            may_stage
+            let is_rejected = self.has_committed && self.attempt.rejecting_members.contains(&member_index) && !self.attempt.staged_members.contains(&member_index);
+            may_stage && !is_rejected && !self.attempt.carrying_members.contains(&member_index)
                 && self.tracker.get_status(&self.get_commit_task(member_index))
                     != TaskStatus::Completed
         };
@@ -258,9 +308,7 @@ impl WriteOperation {
                 self.result = Some(Ok(WriteOutcome { proof }));
                 self.phase = Phase::Completing { until: now + COMPLETION_TIMEOUT };
             } else if self.tracker.is_stalled() || self.receipts.len() + undecided_count < QUORUM {
-                self.end_with_error(match self.commit {
-                    Some(_) => OperationError::OutcomeUnknown(self.version()),
-                    None => OperationError::Refused,
+                self.end_with_error(if self.has_committed { OperationError::OutcomeUnknown(self.version()) } else { OperationError::Refused
                 });
             }
         }
@@ -285,9 +333,30 @@ impl Operation for WriteOperation {
             && let Some((task, body)) = self.tracker.handle_event(request_id, event, now)
             && task.version == Some(self.version())
         {
-            let result = self.handle_reply(task, body, now, rng);
+            let result = self.handle_reply(task, body);
             self.tracker.record_fault(task.member_index, result);
+            self.restart_if_rejected(now, rng);
         }
+    }
+
+    fn handle_configuration(&mut self, configuration: Configuration, now: MonotonicTime, rng: &mut impl CryptoRng) {
+        let is_decided = self.phase == Phase::Ended || self.receipts.len() >= QUORUM;
+        if is_decided || !self.tracker.restart_in(configuration, now) {
+            return;
+        }
+        let attempt = &mut self.attempt;
+        attempt.encoded.redeal(self.tracker.configuration.id, rng);
+        attempt.signed = attempt.encoded.proposal.clone().sign_proposal(&self.keys.owner_key);
+        attempt.staged_members.clear();
+        attempt.rejecting_members.clear();
+        attempt.carried_conflicts.clear();
+        attempt.carrying_members.clear();
+        self.commit = None;
+        self.receipts.clear();
+    }
+
+    fn configuration(&self) -> &Configuration {
+        &self.tracker.configuration
     }
 
     fn poll_requests(&mut self, now: MonotonicTime) -> Vec<OutgoingRequest> {

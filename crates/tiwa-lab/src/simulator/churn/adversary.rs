@@ -1,0 +1,95 @@
+//! Faulty peers. Each runs the real host, and its output is then dropped or rewritten.
+
+use tiwa_crypto::{
+    encoding::{decode, encode},
+    vss::Polynomial,
+};
+use tiwa_protocol::{
+    directory::PeerId,
+    handoff::{Contribution, Envelope, Message, Seal},
+    register::{Reply, ReplyBody},
+};
+
+use super::cluster::Cluster;
+use crate::simulator::SeededRng;
+
+/// A dealer corrupts the parts of this many members, so the other 7 can still sign.
+const VICTIM_COUNT: usize = 2;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Misbehavior {
+    /// Answers probes, but sends no seal to coordinators or authorities.
+    WithholdSeals,
+    /// Collects signatures as a coordinator, and never submits them.
+    WithholdActivations,
+    /// Sends no proposal to these peers as a coordinator.
+    WithholdProposals([PeerId; VICTIM_COUNT]),
+    /// Sends nothing to other peers.
+    WithholdMessages,
+    /// Deals parts that are empty.
+    WithholdParts,
+    /// Deals parts that decrypt to wrong subshares.
+    CorruptParts,
+    /// Signs complete, continuous seals with no commit and no dealing.
+    HideCommits,
+    /// Gives clients commitments of its own choice.
+    ForgeCommitments,
+    /// The scenario sends its messages, and receives those for it.
+    Scripted,
+}
+
+impl Cluster {
+    pub fn tamper_message(&mut self, from: PeerId, to: PeerId, encoded: Vec<u8>) -> Option<Vec<u8>> {
+        let peer = &self.peers[from.0 as usize];
+        let Some(misbehavior) = peer.misbehavior else { return Some(encoded) };
+        let mut envelope = decode(&encoded).expect("a host's message decodes");
+        let Envelope::V1 { message, .. } = &mut envelope;
+        match (misbehavior, message) {
+            (Misbehavior::WithholdMessages | Misbehavior::Scripted, _)
+            | (Misbehavior::WithholdSeals, Message::Contribution(_) | Message::Seal(_)) => return None,
+            (Misbehavior::WithholdProposals(victims), Message::Propose(_)) if victims.contains(&to) => return None,
+            (_, Message::Contribution(contribution)) => {
+                tamper_contribution(contribution, misbehavior, &mut self.rng);
+                contribution.signed = contribution.signed.seal.clone().sign(self.directory.network_id(), &peer.identity_key);
+            }
+            _ => {}
+        }
+        Some(encode(&envelope))
+    }
+
+    pub fn tamper_reply(&mut self, from: PeerId, reply: &mut Reply) {
+        if self.get_peer(from).misbehavior == Some(Misbehavior::ForgeCommitments)
+            && let Reply::Served { body, .. } = reply
+            && let ReplyBody::CarriedState { record, .. } = &mut **body
+            && let Some(surviving) = &mut record.surviving
+        {
+            // Every liar picks the same ones: those that the owner signed before the resharing.
+            surviving.coefficient_commitments = surviving.commit.proposal.coefficient_commitments;
+        }
+    }
+}
+
+fn tamper_contribution(contribution: &mut Contribution, misbehavior: Misbehavior, rng: &mut SeededRng) {
+    let seal = &mut contribution.signed.seal;
+    if misbehavior == Misbehavior::HideCommits {
+        contribution.commits.clear();
+        contribution.commitments.clear();
+        seal.commit_hashes.clear();
+        seal.sharing_hashes.clear();
+        seal.commitments_hash = Seal::hash_item(&contribution.commitments);
+        (seal.is_complete, seal.is_continuous) = (true, true);
+    }
+    for (&member_index, (key, hash)) in seal.recipients.iter_mut().take(VICTIM_COUNT) {
+        let ciphertext = match misbehavior {
+            Misbehavior::WithholdParts => Vec::new(),
+            Misbehavior::CorruptParts => {
+                let subshare = Polynomial::generate(rng).compute_share(member_index);
+                let (layer, _) = key.start_layer(rng).expect("the offered key is valid");
+                layer.seal_layer(&encode(&vec![subshare; seal.sharing_hashes.len()]))
+            }
+            _ => return,
+        };
+        *hash = Seal::hash_item(&ciphertext);
+        contribution.ciphertexts.insert(member_index, ciphertext.into());
+    }
+}

@@ -1,0 +1,116 @@
+//! Scenarios in which peers deviate from the protocol.
+
+use std::time::Duration;
+
+use tiwa_crypto::encoding::encode;
+use tiwa_protocol::{
+    directory::Finding,
+    handoff::{Envelope, Message},
+    placement::{ShardId, compute_target_configuration},
+};
+
+use super::{adversary::Misbehavior, cluster::Cluster, scenarios::RECORD_COUNT};
+
+const SHARD: ShardId = ShardId(0);
+
+pub(super) fn withhold_seals(cluster: &mut Cluster) {
+    let [departed, first, second, ..] = cluster.shuffle_members();
+    cluster.set_misbehavior(&[first, second], Some(Misbehavior::WithholdSeals));
+    cluster.get_peer(departed).host = None;
+    cluster.wait_for_repair();
+    let members = cluster.shuffle_members();
+    cluster.check_expectation(!members.contains(&first) && !members.contains(&second), "members that never seal are removed");
+    cluster.set_misbehavior(&[first, second], None);
+}
+
+pub(super) fn withhold_parts(cluster: &mut Cluster) {
+    let members = cluster.shuffle_members();
+    let proposals = Misbehavior::WithholdProposals([members[7], members[8]]);
+    for (liars, misbehavior) in [(0..2, Misbehavior::CorruptParts), (2..4, Misbehavior::WithholdParts), (0..4, proposals)] {
+        cluster.set_misbehavior(&members[liars], Some(misbehavior));
+        // A liar has an effect only as one of the first 5 dealers, or as the coordinator.
+        let had_effect = (0..20).any(|_| {
+            let before = (cluster.complaint_count, cluster.metrics.handoff_count + 1);
+            cluster.get_peer(members[4]).restart_process();
+            cluster.wait_for_repair();
+            (cluster.complaint_count, cluster.metrics.handoff_count) != before
+        });
+        cluster.check_expectation(had_effect, "the victims complain, or request another handoff");
+    }
+}
+
+pub(super) fn race_coordinators(cluster: &mut Cluster) {
+    let (members, active) = (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
+    cluster.set_misbehavior(&members, Some(Misbehavior::WithholdActivations));
+    cluster.clients.load_probability = 1.0;
+    cluster.get_peer(members[0]).restart_process();
+    cluster.run_for(Duration::from_secs(12));
+    cluster.check_expectation(cluster.seals[&active].0.len() > 1, "a second coordinator takes over");
+    cluster.set_misbehavior(&members, None);
+}
+
+pub(super) fn name_accomplices(cluster: &mut Cluster) {
+    let (members, active) = (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
+    let coordinator = members[0];
+    cluster.set_misbehavior(&[coordinator], Some(Misbehavior::Scripted));
+    cluster.run_for(Duration::from_secs(6));
+    // The last round skips nobody, and shows that the script can obtain seals.
+    for skipped in [&members[1..5], &members[1..3], &[]] {
+        let target = compute_target_configuration(&cluster.directory, SHARD, skipped);
+        let broadcast = |cluster: &mut Cluster, message| {
+            let encoded = encode(&Envelope::V1 { active, skipped: skipped.to_vec(), message });
+            for peer_id in cluster.list_peer_ids() {
+                cluster.send_message(coordinator, peer_id, encoded.clone());
+            }
+            cluster.run_for(Duration::from_secs(2));
+        };
+        broadcast(cluster, Message::Prepare);
+        let offers = cluster.intercepted.drain(..).filter_map(|(from, message)| match message {
+            Message::Offer(offer) => Some((target.find_member_index(from)?, offer)),
+            _ => None,
+        });
+        let request = Message::Seal(offers.collect());
+        broadcast(cluster, request);
+        cluster.check_expectation(cluster.seals.contains_key(&active) == skipped.is_empty(), "dealers deal only to the target committee");
+    }
+    cluster.set_misbehavior(&[coordinator], None);
+}
+
+pub(super) fn force_five_seals(cluster: &mut Cluster) {
+    let (members, active) = (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
+    let (lagging, liars, hidden) = (&members[..2], &members[2..4], &members[4..8]);
+    cluster.set_partitioned(lagging, true);
+    cluster.save_records();
+    cluster.set_partitioned(lagging, false);
+    cluster.set_partitioned(hidden, true);
+    cluster.set_misbehavior(liars, Some(Misbehavior::HideCommits));
+    for &member in &members[2..8] {
+        cluster.pending_entries.push(cluster.build_verdict(Finding::SealWithheld(member, active)));
+    }
+    cluster.wait_for_repair();
+    let refusal_count = cluster.read_records();
+    cluster.check_expectation(refusal_count == RECORD_COUNT, "one honest holder's seal prevents stale reads");
+    cluster.set_partitioned(hidden, false);
+    cluster.wait_for_handoff();
+    cluster.set_misbehavior(liars, None);
+}
+
+pub(super) fn forge_commitments(cluster: &mut Cluster) {
+    let members = cluster.shuffle_members();
+    cluster.set_misbehavior(&members[..4], Some(Misbehavior::ForgeCommitments));
+    cluster.get_peer(members[8]).restart_process();
+    cluster.wait_for_repair();
+    let is_detected = cluster.read_records() == 0 && !cluster.report.detected_faults.is_empty();
+    cluster.check_expectation(is_detected, "reads succeed and name the liars");
+}
+
+pub(super) fn ignore_handoffs(cluster: &mut Cluster) {
+    let [unresponsive, restarted, ..] = cluster.shuffle_members();
+    cluster.set_misbehavior(&[unresponsive], Some(Misbehavior::WithholdMessages));
+    cluster.get_peer(restarted).restart_process();
+    cluster.wait_for_repair();
+    cluster.run_for(Duration::from_secs(30));
+    let is_replaced = !cluster.shuffle_members().contains(&unresponsive) && cluster.metrics.handoff_count == 1;
+    cluster.check_expectation(is_replaced, "one handoff replaces the unresponsive member");
+    cluster.set_misbehavior(&[unresponsive], None);
+}

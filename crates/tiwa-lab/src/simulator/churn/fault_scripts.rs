@@ -1,0 +1,163 @@
+//! Scenarios in which every peer follows the protocol.
+
+use std::time::Duration;
+
+use rand::{RngExt, seq::IndexedRandom};
+use tiwa_crypto::vss::MemberIndex;
+use tiwa_protocol::{
+    directory::StatementKind,
+    register::{MemoryStore, PieceKey, RecordStore},
+};
+
+use super::{HandoffMetrics, cluster::{Cluster, Peer}, scenarios::RECORD_COUNT};
+use crate::{
+    history::{Action, WriteResult},
+    simulator::client::OperationKind,
+};
+
+pub(super) fn apply_random_churn(cluster: &mut Cluster) {
+    cluster.loss_probability = cluster.rng.random_range(0.0..0.05);
+    cluster.clients.scenario.client_crash_probability = 0.15;
+    cluster.clients.load_probability = 0.15;
+    for _ in 0..3 {
+        let victims = cluster.shuffle_members()[..2].to_vec();
+        for &peer_id in &victims {
+            let snapshot = cluster.get_peer(peer_id).store.clone();
+            run_for_random_time(cluster, 3000);
+            let fault_index = cluster.rng.random_range(0..7);
+            let peer = cluster.get_peer(peer_id);
+            match fault_index {
+                0 => peer.restart_process(),
+                1 | 2 => {
+                    peer.store = if fault_index == 1 { snapshot } else { MemoryStore::default() };
+                    peer.restart_process();
+                }
+                3 => peer.is_partitioned = true,
+                4 => peer.store.is_sync_failing = true,
+                5 => {
+                    peer.host = None;
+                    cluster.add_peer();
+                }
+                _ => drop(cluster.apply_statement(peer_id, StatementKind::Leave)),
+            }
+        }
+        run_for_random_time(cluster, 20_000);
+        cluster.set_partitioned(&victims, false);
+        cluster.peers.iter_mut().for_each(|peer| peer.store.is_sync_failing = false);
+        cluster.wait_for_repair();
+    }
+}
+
+pub(super) fn replace_every_peer(cluster: &mut Cluster) {
+    for peer_id in cluster.list_peer_ids() {
+        cluster.get_peer(peer_id).host = None;
+        cluster.add_peer();
+        cluster.run_for(Duration::from_secs(7));
+        cluster.wait_for_repair();
+    }
+}
+
+pub(super) fn remove_one_member(cluster: &mut Cluster) {
+    let [member, ..] = cluster.shuffle_members();
+    cluster.metrics = HandoffMetrics::default();
+    cluster.get_peer(member).host = None;
+}
+
+pub(super) fn write_across_handoffs(cluster: &mut Cluster) {
+    for crash_probability in [0.0, 0.8] {
+        let ([member, ..], first_index) = (cluster.shuffle_members(), cluster.report.history.len());
+        cluster.clients.scenario.client_crash_probability = crash_probability;
+        cluster.get_peer(member).restart_process();
+        cluster.run_until(Duration::from_secs(1), |cluster| cluster.peers[member.0 as usize].incarnation.is_some());
+        for record_index in 0..RECORD_COUNT {
+            cluster.start_operation(record_index, OperationKind::Overwrite);
+            run_for_random_time(cluster, 120);
+        }
+        cluster.finish_operations();
+        let is_saved = crash_probability > 0.0 || cluster.count_failed_operations(first_index) == 0;
+        cluster.check_expectation(is_saved, "a write that spans a handoff is saved");
+        cluster.wait_for_repair();
+        cluster.read_records();
+    }
+}
+
+pub(super) fn hide_holders(cluster: &mut Cluster) {
+    let members = cluster.shuffle_members();
+    cluster.set_partitioned(&members[..2], true);
+    cluster.save_records();
+    cluster.set_partitioned(&members[..2], false);
+    cluster.set_partitioned(&members[2..6], true);
+    cluster.wait_for_repair();
+    let refusal_count = cluster.read_records();
+    cluster.check_expectation(refusal_count == RECORD_COUNT, "reads refuse while 3 shares are reachable");
+    cluster.set_partitioned(&members[2..6], false);
+    cluster.wait_for_handoff();
+}
+
+pub(super) fn restart_network(cluster: &mut Cluster) {
+    cluster.clients.load_probability = 0.5;
+    cluster.add_peer();
+    run_for_random_time(cluster, 2000);
+    cluster.clients.load_probability = 0.0;
+    cluster.peers.iter_mut().for_each(Peer::restart_process);
+    for &peer_id in cluster.list_peer_ids().sample(&mut cluster.rng, 2) {
+        cluster.get_peer(peer_id).host = None;
+    }
+}
+
+pub(super) fn delay_seals(cluster: &mut Cluster) {
+    let members = cluster.shuffle_members();
+    let snapshots = members.map(|peer_id| (peer_id, cluster.get_peer(peer_id).store.clone()));
+    cluster.set_partitioned(&members[4..6], true);
+    cluster.save_records();
+    cluster.set_partitioned(&members[4..6], false);
+    for (peer_id, snapshot) in snapshots.into_iter().take(4) {
+        cluster.get_peer(peer_id).store = snapshot;
+    }
+    cluster.peers.iter_mut().for_each(Peer::restart_process);
+    cluster.set_partitioned(&members[6..], true);
+    cluster.wait_for_repair();
+    let refusal_count = cluster.read_records();
+    cluster.check_expectation(refusal_count == RECORD_COUNT, "reads refuse after 6 seals of restarted members");
+
+    // These reads are stale by the owner's choice, so they stay out of the history.
+    let first_index = cluster.report.history.len();
+    cluster.run_operations(OperationKind::SurvivingRead);
+    cluster.check_expectation(cluster.count_failed_operations(first_index) == 0, "the surviving versions are readable");
+    cluster.report.history.truncate(first_index);
+    if cluster.rng.random() {
+        cluster.set_partitioned(&members[6..], false);
+        cluster.wait_for_handoff();
+    } else {
+        cluster.save_records();
+        cluster.get_peer(members[0]).restart_process();
+    }
+}
+
+pub(super) fn damage_members(cluster: &mut Cluster) {
+    let [lagging, damaged, ..] = cluster.shuffle_members();
+    cluster.set_partitioned(&[lagging], true);
+    cluster.save_records();
+    cluster.set_partitioned(&[lagging], false);
+    cluster.wait_for_handoff();
+    cluster.run_for(Duration::from_secs(10));
+
+    let store = &mut cluster.peers[damaged.0 as usize].store;
+    let piece_count = store.piece_count();
+    for entry in &cluster.report.history {
+        if let Action::Write { outcome: WriteResult::Saved { version, .. }, .. } = entry.action {
+            for member_index in MemberIndex::ALL {
+                store.delete_piece(&PieceKey { record_id: entry.record_id, version, member_index, stripe_index: 0 });
+            }
+        }
+    }
+    let is_damaged = store.sync().is_ok() && store.piece_count() == piece_count - RECORD_COUNT;
+    let is_restored = cluster.run_until(Duration::from_secs(125), |cluster| cluster.peers[damaged.0 as usize].store.piece_count() == piece_count);
+    cluster.check_expectation(is_damaged && is_restored, "scrubbing restores lost pieces");
+    cluster.check_expectation(cluster.metrics.handoff_count == 1, "lost pieces need no handoff");
+}
+
+fn run_for_random_time(cluster: &mut Cluster, max_duration_ms: u64) {
+    let duration = Duration::from_millis(cluster.rng.random_range(0..max_duration_ms));
+    cluster.run_for(duration);
+}
