@@ -8,7 +8,8 @@ use tiwa_crypto::{
     signature::{InvalidSignature, Signature, VerifyingKey},
 };
 
-const MAX_CACHED_SIGNATURES: usize = 16_384;
+/// Over twice the signatures in a full entry pool, which is validated again at every epoch.
+const MAX_CACHED_SIGNATURES: usize = 65_536;
 
 /// The hashes of recently verified signatures, with their keys and values.
 #[derive(Debug, Default)]

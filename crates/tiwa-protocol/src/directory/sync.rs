@@ -182,8 +182,11 @@ impl Directory {
 
     /// Verifies and applies `update`, whose epoch must be later than this one.
     pub(super) fn apply_update(&self, update: &Update, scope: Scope) -> Result<Self, SyncError> {
+        let is_known =
+            |proof: &&Arc<AuthorityProof>| proof.signers.generation <= self.signers.generation;
+        let new_proofs = update.authority_proofs.iter().skip_while(is_known);
         let mut signers = &self.signers;
-        for proof in &update.authority_proofs {
+        for proof in new_proofs.clone() {
             let generation = proof.signers.generation;
             if !proof.is_endorsed_by(signers)
                 || (scope == Scope::Peer && generation != signers.generation + 1)
@@ -214,7 +217,7 @@ impl Directory {
             next.activations = Table::default();
             next.former_peers = Table::default();
         } else {
-            for proof in &update.authority_proofs {
+            for proof in new_proofs {
                 Arc::make_mut(&mut next.authority_proofs).push(proof.clone());
             }
             if let Some((activations, former_peers)) = &update.peer_tables {
