@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use tiwa_crypto::{keys::RecordKeys, record::Plaintext, secret::Secret};
 use tiwa_protocol::{
-    overlay::select_guards,
     placement::Configuration,
     register::{
         MemberFault, Operation, Precondition, ReadHint, ReadOperation, ReadValue, RequestEvent,
@@ -13,12 +12,13 @@ use tiwa_protocol::{
 };
 use tiwa_transport::Clock;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
     task::JoinHandle,
 };
 
 use crate::{
     ClientError, NetworkView,
+    guard_link::GuardFinder,
     session::{Command, EventSender, Session},
 };
 
@@ -28,7 +28,7 @@ const MAX_CONCURRENT_OPERATIONS: u32 = 64;
 /// One user's connection to a network. Clones share the connection.
 #[derive(Clone)]
 pub struct Client {
-    network: Arc<NetworkView>,
+    network: watch::Receiver<Arc<NetworkView>>,
     commands: mpsc::UnboundedSender<Command>,
     operation_permits: Arc<Semaphore>,
     clock: Clock,
@@ -79,15 +79,16 @@ impl Client {
     pub fn new(network: Arc<NetworkView>, seed: &Secret) -> Self {
         let (command_sender, commands) = mpsc::unbounded_channel();
         let clock = Clock::start();
-        let guards = select_guards(network.directory(), seed);
-        tokio::spawn(Session { network: network.clone(), guards, commands, clock }.run());
+        let (network_sender, network) = watch::channel(network);
+        let finder = GuardFinder { network: network_sender, seed: seed.clone() };
+        tokio::spawn(Session { finder, commands, clock }.run());
         let operation_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS as usize));
         Self { network, commands: command_sender, operation_permits, clock }
     }
 
-    /// The client's view of the network.
+    /// The client's latest view of the network. Its directory is a checkpoint for the next run.
     pub fn network(&self) -> Arc<NetworkView> {
-        self.network.clone()
+        self.network.borrow().clone()
     }
 
     /// Opens the guard connection, unless it is open.
@@ -105,17 +106,13 @@ impl Client {
         keys: &RecordKeys,
         hint: ReadHint,
     ) -> Result<CompletedRead, ClientError> {
-        let mut driver = self.start_driver().await?;
-        let configuration = self.network.get_configuration(&keys.record_id());
-        let mut operation = ReadOperation::new(
-            keys.clone(),
-            configuration,
-            hint,
-            self.clock.now(),
-            &mut rand::rng(),
-        );
-        let (outcome, faults) = driver.wait_for_result(&mut operation).await?;
-        Ok(CompletedRead { version: outcome.version, value: outcome.value, faults })
+        self.run_read(keys, hint, |operation| operation).await
+    }
+
+    /// Like [`Self::read`], but returns the surviving version of an unconfirmed record, which may be
+    /// older than the latest saved one.
+    pub async fn read_unconfirmed(&self, keys: &RecordKeys) -> Result<CompletedRead, ClientError> {
+        self.run_read(keys, ReadHint::None, ReadOperation::accept_unconfirmed).await
     }
 
     /// Saves `plaintext` as the record's next version, or deletes the record if it is `None`.
@@ -129,16 +126,17 @@ impl Client {
     ) -> Result<SavedWrite, ClientError> {
         plaintext.as_ref().map(Plaintext::get_size_class).transpose()?;
         let mut driver = self.start_driver().await?;
-        let configuration = self.network.get_configuration(&keys.record_id());
+        let configuration = self.network().get_configuration(&keys.record_id());
         let mut operation = WriteOperation::new(
             keys.clone(),
-            configuration.clone(),
+            configuration,
             plaintext,
             precondition,
             self.clock.now(),
             &mut rand::rng(),
         )?;
         let (outcome, faults) = driver.wait_for_result(&mut operation).await?;
+        let configuration = operation.configuration().clone();
         let completion = tokio::spawn(async move {
             while driver.advance_operation(&mut operation).await {}
             operation.get_proof()
@@ -150,6 +148,25 @@ impl Client {
     /// A program calls this before it exits.
     pub async fn close(&self) {
         drop(self.operation_permits.acquire_many(MAX_CONCURRENT_OPERATIONS).await);
+    }
+
+    async fn run_read(
+        &self,
+        keys: &RecordKeys,
+        hint: ReadHint,
+        configure: fn(ReadOperation) -> ReadOperation,
+    ) -> Result<CompletedRead, ClientError> {
+        let mut driver = self.start_driver().await?;
+        let configuration = self.network().get_configuration(&keys.record_id());
+        let mut operation = configure(ReadOperation::new(
+            keys.clone(),
+            configuration,
+            hint,
+            self.clock.now(),
+            &mut rand::rng(),
+        ));
+        let (outcome, faults) = driver.wait_for_result(&mut operation).await?;
+        Ok(CompletedRead { version: outcome.version, value: outcome.value, faults })
     }
 
     async fn start_driver(&self) -> Result<OperationDriver, ClientError> {
@@ -200,11 +217,16 @@ impl OperationDriver {
         tokio::select! {
             biased;
             _ = self.events.recv_many(&mut events, usize::MAX) => {}
+            Ok(()) = self.client.network.changed() => {}
             () = clock.sleep_until(Some(deadline)) => {}
         }
         for (request_id, event) in events {
             operation.handle_event(request_id, event, clock.now(), &mut rand::rng());
         }
+        let network = self.client.network.borrow_and_update().clone();
+        let configuration =
+            network.directory().get_configuration(operation.configuration().id.shard);
+        operation.handle_configuration(configuration, clock.now(), &mut rand::rng());
         self.send_requests(operation);
         true
     }

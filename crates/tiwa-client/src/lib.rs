@@ -4,6 +4,7 @@
 
 mod client;
 mod error;
+mod guard_link;
 mod network_view;
 mod session;
 

@@ -1,32 +1,61 @@
 //! What a client knows about a network.
 
-use tiwa_crypto::keys::RecordId;
+use std::{net::SocketAddr, sync::Arc};
+
+use tiwa_crypto::{encoding::decode, keys::RecordId};
 use tiwa_protocol::{
-    directory::Directory,
+    directory::{Directory, GenesisError, SignedGenesis},
     overlay::Topology,
-    placement::{Configuration, compute_configuration, get_shard},
+    placement::{Configuration, get_shard},
 };
 
-/// A verified directory and the links that follow from it. It holds nothing about a user.
-#[derive(Debug)]
+/// A verified epoch and the links that follow from it. It holds nothing about a user.
+#[derive(Clone, Debug)]
 pub struct NetworkView {
     directory: Directory,
-    pub(crate) topology: Topology,
+    pub(crate) topology: Arc<Topology>,
+    pub(crate) bootstrap_addresses: Arc<[SocketAddr]>,
 }
 
 impl NetworkView {
-    /// Computes the links of `directory`.
-    pub fn new(directory: Directory) -> Self {
-        Self { topology: Topology::new(&directory), directory }
+    /// Verifies the content of `network.toml`, and starts from its genesis epoch.
+    pub fn from_genesis(network: &SignedGenesis) -> Result<Self, GenesisError> {
+        Ok(Self::from_checkpoint(network, network.verify()?))
     }
 
-    /// The membership.
+    /// Starts from `checkpoint`, an epoch of `network` that an earlier client verified.
+    pub fn from_checkpoint(network: &SignedGenesis, checkpoint: Directory) -> Self {
+        Self {
+            topology: Arc::new(Topology::new(&checkpoint)),
+            directory: checkpoint,
+            bootstrap_addresses: network.bootstrap_peers.iter().map(|peer| peer.address).collect(),
+        }
+    }
+
+    /// The membership and the committees.
     pub fn directory(&self) -> &Directory {
         &self.directory
     }
 
     /// Returns the committee that holds `record_id`.
     pub fn get_configuration(&self, record_id: &RecordId) -> Configuration {
-        compute_configuration(&self.directory, get_shard(&self.directory, record_id))
+        self.directory.get_configuration(get_shard(&self.directory, record_id))
+    }
+
+    /// Verifies an encoded sync response. Returns `None` unless it holds a later epoch.
+    pub(crate) fn apply_update(&self, response: &[u8]) -> Result<Option<Self>, String> {
+        let response =
+            decode(response).map_err(|error| format!("invalid directory update: {error}"))?;
+        let directory =
+            self.directory.apply_sync_response(&response).map_err(|error| error.to_string())?;
+        Ok(directory.map(|directory| {
+            let has_same_peers = directory.get_peers_hash() == self.directory.get_peers_hash();
+            let topology = if has_same_peers {
+                self.topology.clone()
+            } else {
+                Arc::new(Topology::new(&directory))
+            };
+            Self { directory, topology, bootstrap_addresses: self.bootstrap_addresses.clone() }
+        }))
     }
 }

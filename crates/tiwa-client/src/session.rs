@@ -1,32 +1,17 @@
 //! The task that keeps a client's guard connection and carries its circuits.
 
-use std::{sync::Arc, time::Duration};
-
-use futures_util::{StreamExt, stream::FuturesUnordered};
 use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{
-    directory::{PeerId, PeerInfo},
-    link::LinkPurpose,
-    overlay::{AccessMessage, MAX_ACCESS_MESSAGE_BYTES, Originator, select_entry_relays},
+    directory::PeerId,
+    overlay::{AccessMessage, Originator, select_entry_relays},
     register::{OutgoingRequest, RequestEvent, RequestId},
 };
-use tiwa_transport::{Clock, Connection, Connector, LinkOptions};
-use tokio::{
-    sync::{mpsc, oneshot},
-    task::JoinSet,
-};
+use tiwa_transport::Clock;
+use tokio::sync::{mpsc, oneshot};
 
-use crate::{ClientError, NetworkView};
-
-/// A standby is contacted when the guard before it has not answered for this long.
-const STANDBY_DELAY: Duration = Duration::from_secs(2);
-const MAX_QUEUED_MESSAGES: usize = 64;
-/// An idle connection closes before the guard's own timeout closes it.
-const GUARD_LINK: LinkOptions = LinkOptions {
-    max_message_bytes: MAX_ACCESS_MESSAGE_BYTES,
-    max_queued_bytes: 16 << 20,
-    silence_timeout: Duration::from_secs(840),
-    heartbeat_interval: None,
+use crate::{
+    ClientError, NetworkView,
+    guard_link::{GuardFinder, GuardLink},
 };
 
 /// Delivers an operation's events. It holds at most two for each request of the operation.
@@ -41,9 +26,7 @@ pub enum Command {
 }
 
 pub struct Session {
-    pub network: Arc<NetworkView>,
-    /// In order of preference.
-    pub guards: Vec<PeerId>,
+    pub finder: GuardFinder,
     pub commands: mpsc::UnboundedReceiver<Command>,
     pub clock: Clock,
 }
@@ -53,114 +36,87 @@ impl Session {
     pub async fn run(mut self) {
         let mut failed_guard = None;
         while let Some(command) = self.commands.recv().await {
-            match (self.connect_to_guard(failed_guard).await, command) {
-                (Ok((guard_id, guard, connection)), command) => {
-                    let has_failed_requests =
-                        self.serve_connection(&guard, connection, command).await;
-                    failed_guard = has_failed_requests.then_some(guard_id);
+            match self.finder.connect_to_guard(failed_guard).await {
+                Ok((guard_id, link)) => {
+                    let mut originator =
+                        Originator::new(list_entry_relays(&self.finder.get_network(), guard_id));
+                    self.handle_command(&mut originator, &link, command);
+                    self.serve_connection(&mut originator, guard_id, link).await;
+                    let events = originator.close();
+                    failed_guard = (!events.is_empty()).then_some(guard_id);
+                    deliver_events(events);
                 }
-                (Err(error), Command::Connect(result)) => drop(result.send(Err(error))),
-                (Err(_), Command::Send(events, requests)) => {
-                    deliver_events(requests.iter().map(|request| {
-                        ((events.clone(), request.request_id), RequestEvent::Failed)
-                    }));
+                Err(error) => {
+                    // The commands that arrived during the attempt share its result.
+                    let waiting = std::iter::from_fn(|| self.commands.try_recv().ok());
+                    std::iter::once(command)
+                        .chain(waiting)
+                        .for_each(|command| fail_command(command, &error));
                 }
             }
         }
     }
 
-    /// Tries the guards in order, with `failed_guard` last.
-    async fn connect_to_guard(
-        &self,
-        failed_guard: Option<PeerId>,
-    ) -> Result<(PeerId, PeerInfo, Connection), ClientError> {
-        let directory = self.network.directory();
-        let connector = &Connector::for_client(directory.network_id());
-        let mut guard_ids = self.guards.clone();
-        guard_ids.sort_by_key(|&guard_id| Some(guard_id) == failed_guard);
-        let mut guards = guard_ids
-            .into_iter()
-            .filter_map(|guard_id| Some((guard_id, directory.get_peer(guard_id)?.clone())));
-        let mut attempts = FuturesUnordered::new();
-        let mut reasons = Vec::new();
-        loop {
-            attempts.extend(guards.next().map(|(guard_id, guard)| async move {
-                let result =
-                    connector.connect(guard.address, guard.identity_key, LinkPurpose::Client).await;
-                (guard_id, guard, result)
-            }));
-            match tokio::time::timeout(STANDBY_DELAY, attempts.next()).await {
-                Ok(Some((guard_id, guard, Ok(connection)))) => {
-                    return Ok((guard_id, guard, connection));
-                }
-                Ok(Some((guard_id, _, Err(error)))) => {
-                    reasons.push(format!("peer {guard_id}: {error}"))
-                }
-                Ok(None) => return Err(ClientError::GuardUnreachable(reasons.join("; "))),
-                Err(_) => {}
-            }
-        }
-    }
-
-    /// Serves commands until the connection ends. Returns whether that made requests fail.
+    /// Returns when the guard fails or misbehaves, or the client is dropped.
     async fn serve_connection(
         &mut self,
-        guard: &PeerInfo,
-        connection: Connection,
-        first_command: Command,
-    ) -> bool {
-        let (mut link, sender, writer) = connection.into_link(GUARD_LINK);
-        let (message_sender, mut messages) = mpsc::channel(MAX_QUEUED_MESSAGES);
-        // Dropping the set ends the task, and so the connection.
-        let mut link_task = JoinSet::new();
-        link_task.spawn(async move {
-            let forward_messages = async {
-                while let Ok(message) = link.receive_message().await
-                    && message_sender.send(message).await.is_ok()
-                {}
-            };
-            tokio::select! {
-                _ = writer.run() => {}
-                () = forward_messages => {}
-            }
-        });
-        let mut originator = Originator::new(select_entry_relays(self.network.directory(), guard));
-        self.handle_command(&mut originator, first_command);
+        originator: &mut Originator<Token, OutgoingRequest>,
+        guard_id: PeerId,
+        mut link: GuardLink,
+    ) -> Option<()> {
         loop {
             while let Some(message) =
                 { originator.poll_message(self.clock.now(), &mut rand::rng()) }
             {
-                sender.send_message(encode(&message));
+                link.sender.send_message(encode(&message));
                 // Lets the link send this circuit while the next one is built.
                 tokio::task::yield_now().await;
             }
             deliver_events(originator.poll_events());
             tokio::select! {
                 biased;
-                message = messages.recv() => match message.as_deref().map(decode) {
-                    Some(Ok(AccessMessage::Event { circuit_id, event })) => {
-                        originator.handle_event(circuit_id, event, self.clock.now());
-                    }
-                    _ => break,
-                },
-                command = self.commands.recv() => match command {
-                    Some(command) => self.handle_command(&mut originator, command),
-                    None => break,
-                },
-                () = self.clock.sleep_until(originator.poll_timeout()) => break,
+                message = link.messages.recv() => self.handle_message(originator, guard_id, &message?)?,
+                command = self.commands.recv() => self.handle_command(originator, &link, command?),
+                () = self.clock.sleep_until(originator.poll_timeout()) => return None,
             }
         }
-        let events = originator.close();
-        let has_failed_requests = !events.is_empty();
-        deliver_events(events);
-        has_failed_requests
+    }
+
+    fn handle_message(
+        &self,
+        originator: &mut Originator<Token, OutgoingRequest>,
+        guard_id: PeerId,
+        message: &[u8],
+    ) -> Option<()> {
+        match decode(message).ok()? {
+            AccessMessage::Event { circuit_id, event } => {
+                originator.handle_event(circuit_id, event, self.clock.now())
+            }
+            AccessMessage::DirectoryUpdate(response) => {
+                let peers_hash = self.finder.get_network().directory().get_peers_hash();
+                self.finder.apply_update(&response).ok()?;
+                let network = self.finder.get_network();
+                if network.directory().get_peers_hash() != peers_hash {
+                    originator.handle_membership(
+                        network.directory(),
+                        list_entry_relays(&network, guard_id),
+                    );
+                }
+            }
+            AccessMessage::Request { .. } | AccessMessage::Subscribe(_) => return None,
+        }
+        Some(())
     }
 
     fn handle_command(
         &self,
         originator: &mut Originator<Token, OutgoingRequest>,
+        link: &GuardLink,
         command: Command,
     ) {
+        let network = self.finder.get_network();
+        // Every command asks, so the request says nothing about which shard has changed.
+        link.request_update(&network);
         match command {
             Command::Connect(result) => drop(result.send(Ok(()))),
             Command::Send(events, requests) => {
@@ -168,7 +124,6 @@ impl Session {
                 let requests = requests
                     .into_iter()
                     .map(|request| ((events.clone(), request.request_id), request));
-                let network = &self.network;
                 originator.queue_requests(
                     requests.collect(),
                     network.directory(),
@@ -177,6 +132,24 @@ impl Session {
                     &mut rand::rng(),
                 );
             }
+        }
+    }
+}
+
+fn list_entry_relays(network: &NetworkView, guard_id: PeerId) -> Vec<PeerId> {
+    let guard = network.directory().get_peer(guard_id);
+    guard.map(|guard| select_entry_relays(network.directory(), guard)).unwrap_or_default()
+}
+
+fn fail_command(command: Command, error: &ClientError) {
+    match command {
+        Command::Connect(result) => drop(result.send(Err(error.clone()))),
+        Command::Send(events, requests) => {
+            deliver_events(
+                requests
+                    .iter()
+                    .map(|request| ((events.clone(), request.request_id), RequestEvent::Failed)),
+            );
         }
     }
 }

@@ -39,7 +39,9 @@ pub fn verify_subshare(
     subshare: &Share,
 ) -> Result<(), VssError> {
     let constant = evaluate_points(&old_commitments.decompress_points()?, dealer);
-    Commitments::from_parts(constant.compress().0, *dealt).verify_share(recipient, subshare).map(drop)
+    Commitments::from_parts(constant.compress().0, *dealt)
+        .verify_share(recipient, subshare)
+        .map(drop)
 }
 
 /// Checks many shares of `member_index` in one multiscalar multiplication. An invalid share
@@ -66,7 +68,8 @@ impl DealerWeights {
     /// Computes the weights of `dealers`, which must be distinct.
     pub fn new(dealers: [MemberIndex; THRESHOLD]) -> Self {
         Self(dealers.map(|dealer| {
-            let roots = dealers.iter().filter(|&&other| other != dealer).map(|other| other.to_scalar());
+            let roots =
+                dealers.iter().filter(|&&other| other != dealer).map(|other| other.to_scalar());
             let denominator: Scalar = roots.clone().map(|root| root - dealer.to_scalar()).product();
             roots.product::<Scalar>() * denominator.invert()
         }))
@@ -76,7 +79,10 @@ impl DealerWeights {
     ///
     /// A commitment that is not a group element counts as the identity. If the new shares then
     /// fail, [`verify_subshare`] names its dealer.
-    pub fn combine_commitments(&self, dealt: [&CoefficientCommitments; THRESHOLD]) -> CoefficientCommitments {
+    pub fn combine_commitments(
+        &self,
+        dealt: [&CoefficientCommitments; THRESHOLD],
+    ) -> CoefficientCommitments {
         std::array::from_fn(|index| {
             let points = dealt.map(|dealing| decompress_point(&dealing[index]).unwrap_or_default());
             RistrettoPoint::vartime_multiscalar_mul(self.0, points).compress().0
@@ -146,8 +152,9 @@ mod tests {
             let selected = (0..8).filter(|bit| mask >> bit & 1 == 1);
             let indexes: [usize; THRESHOLD] = selected.collect::<Vec<_>>().try_into().unwrap();
             let weights = DealerWeights::new(indexes.map(|index| MemberIndex::ALL[index]));
-            let is_secret =
-                |shares| weights.combine_subshares(shares).0.expose_bytes() == secret.expose_bytes();
+            let is_secret = |shares| {
+                weights.combine_subshares(shares).0.expose_bytes() == secret.expose_bytes()
+            };
             assert!(is_secret(indexes.map(|index| &new.1[index])));
             assert!(!is_secret(indexes.map(|index| &[&old, &new][index / 4].1[index])));
         }

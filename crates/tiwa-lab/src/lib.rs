@@ -3,9 +3,9 @@
 pub mod checker;
 pub mod emulator;
 pub mod history;
+pub mod live_shares;
 #[cfg(test)]
 mod model;
-pub mod live_shares;
 pub mod report;
 pub mod run;
 pub mod schedule;

@@ -109,7 +109,11 @@ fn parse_seed_range(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
         .ok_or("expected two unsigned integers with FIRST at most LAST, such as 1..100 or 7..7")
 }
 
-fn simulate_seeds(seeds: RangeInclusive<u64>, churn: Option<ChurnScenario>, is_verbose: bool) -> anyhow::Result<()> {
+fn simulate_seeds(
+    seeds: RangeInclusive<u64>,
+    churn: Option<ChurnScenario>,
+    is_verbose: bool,
+) -> anyhow::Result<()> {
     let (mut seed_count, mut operation_count, mut failed_count) = (0u64, 0, 0u64);
     for seed in seeds {
         // The panic hook prints the message of a panic, and the seed follows it.

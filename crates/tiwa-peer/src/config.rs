@@ -13,7 +13,10 @@ use tiwa_crypto::{
     encoding::{decode, encode},
     secret::Secret,
 };
-use tiwa_protocol::directory::{MAX_NETWORK_FILE_BYTES, SignedGenesis};
+use tiwa_protocol::{
+    directory::{Credential, MAX_NETWORK_FILE_BYTES, SignedGenesis},
+    handoff::DEFAULT_REPAIR_BYTES_PER_S,
+};
 
 use crate::PeerError;
 
@@ -25,13 +28,24 @@ pub struct PeerConfig {
     pub network_file: PathBuf,
     /// The peer's private seed.
     pub seed_file: PathBuf,
-    /// Holds the peer's shares and pieces.
+    /// Holds the peer's shares, pieces and copy of the directory.
     pub data_dir: PathBuf,
     /// Where the peer accepts connections. It also connects from this IP address, if specified.
     pub listen_address: SocketAddr,
+    /// Where others connect, if that is not `listen_address`.
+    pub advertised_address: Option<SocketAddr>,
+    /// The most fragment bytes a second that the peer fetches for repair.
+    #[serde(default = "get_default_repair_rate")]
+    pub repair_bytes_per_s: u64,
     /// How much the peer writes to standard error.
     #[serde(default)]
     pub log_level: LogLevel,
+    /// The partner group's permission to join. A genesis peer needs none.
+    pub credential: Option<Credential>,
+}
+
+fn get_default_repair_rate() -> u64 {
+    DEFAULT_REPAIR_BYTES_PER_S
 }
 
 /// Log verbosity. No level records a client, a circuit, a record or a request.

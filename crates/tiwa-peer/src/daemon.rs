@@ -1,38 +1,72 @@
 //! Start-up and shutdown of a peer process.
 
-use std::{path::Path, sync::Arc};
+use std::{
+    path::Path,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use tiwa_protocol::{
-    directory::{PeerKeys, Role},
-    overlay::Relay,
+use tiwa_crypto::signature::SigningKey;
+use tiwa_protocol::directory::{BootstrapPeer, PeerKeys};
+use tiwa_transport::{Clock, Connector};
+use tokio::{
+    runtime::{Builder, Runtime},
+    signal::unix::{SignalKind, signal},
+    sync::{mpsc, oneshot, watch},
 };
-use tiwa_storage::DiskStore;
-use tiwa_transport::Clock;
-use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
+use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
 use crate::{
-    LogLevel, PeerConfig, PeerError, guard_driver::run_guard, links::Links, read_network_file,
-    relay_driver::run_relay, status::StatusFile, storage_thread::StorageThread,
+    LogLevel, PeerConfig, PeerError,
+    direct_links::DirectLinks,
+    directory_driver::{DirectoryChannels, DirectoryCommand, run_directory},
+    listener::Listener,
+    overlay_driver::run_overlay,
+    overlay_links::OverlayLinks,
+    peer_view::PeerView,
+    read_network_file,
+    status::StatusFile,
+    storage_driver::{StorageChannels, run_storage},
 };
 
-/// Runs the peer that the file at `config_path` configures, until SIGTERM or SIGINT.
+/// Most client requests that wait for the storage thread. Further circuits are refused.
+const MAX_QUEUED_REQUESTS: usize = 1024;
+/// Most entries of each other queue between threads.
+const MAX_QUEUED_COMMANDS: usize = 4096;
+
+/// What all threads of a peer share.
+pub(crate) struct PeerContext {
+    pub config: PeerConfig,
+    pub identity_key: SigningKey,
+    pub bootstrap_peers: Vec<BootstrapPeer>,
+    pub clock: Clock,
+    pub connector: Connector,
+    pub status_file: StatusFile,
+    pub view: watch::Receiver<PeerView>,
+    pub directory_commands: mpsc::Sender<DirectoryCommand>,
+    /// Set while the peer is a guard and its store holds no share.
+    pub accepts_clients: AtomicBool,
+}
+
+/// Runs the peer that the file at `config_path` configures, until SIGTERM or SIGINT. After SIGUSR1
+/// it hands off its seats, leaves the network and returns.
 ///
 /// Every acknowledged write is already on disk, so the process may also be killed at any time.
 pub fn run_peer(config_path: &Path) -> Result<(), PeerError> {
-    let config = PeerConfig::load(config_path)?;
-    let status_file = StatusFile::acquire(config_path)?;
-    start_logging(config.log_level);
-    if let Err(error) = raise_open_file_limit() {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.map_err(PeerError::Runtime)?.block_on(async {
-        let mut terminate = signal(SignalKind::terminate()).map_err(PeerError::Runtime)?;
-        let mut interrupt = signal(SignalKind::interrupt()).map_err(PeerError::Runtime)?;
+    build_runtime()?.block_on(async {
+        let listen_for = |kind| signal(kind).map_err(PeerError::Runtime);
+        let mut terminate = listen_for(SignalKind::terminate())?;
+        let mut interrupt = listen_for(SignalKind::interrupt())?;
+        let leave = listen_for(SignalKind::user_defined1())?;
+        let config = PeerConfig::load(config_path)?;
+        let status_file = StatusFile::acquire(config_path)?;
+        start_logging(config.log_level);
+        if let Err(error) = raise_open_file_limit() {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
         tokio::select! {
-            result = serve_role(&config, status_file) => result,
+            result = run_threads(config, status_file, leave) => result,
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
         }
@@ -46,27 +80,80 @@ pub fn raise_open_file_limit() -> std::io::Result<u64> {
     Ok(hard_limit)
 }
 
-async fn serve_role(config: &PeerConfig, status_file: StatusFile) -> Result<(), PeerError> {
-    let directory = read_network_file(&config.network_file)?.verify();
-    let directory = Arc::new(directory.map_err(PeerError::for_file(&config.network_file))?);
-    let PeerKeys { identity_key, onion_key } = PeerKeys::from_seed(&config.read_seed()?);
-    let (peer_id, peer) =
-        directory.find_peer(&identity_key.verifying_key()).ok_or(PeerError::NotInNetwork)?;
-    let clock = Clock::start();
-    tracing::info!(%peer_id, role = ?peer.role, "starting");
-    let links =
-        Links::start(&directory, peer_id, &identity_key, config.listen_address, status_file)?;
-    match peer.role {
-        Role::Guard => run_guard(links, directory.link_rate(), clock).await,
-        Role::Storage => {
-            let store =
-                DiskStore::open(&config.data_dir).map_err(PeerError::for_file(&config.data_dir))?;
-            let storage =
-                StorageThread::spawn(store, directory.clone(), peer_id, identity_key, clock)?;
-            let relay = Relay::new(onion_key, directory.link_rate());
-            run_relay(relay, links, storage, directory.link_rate(), clock).await
-        }
+async fn run_threads(
+    config: PeerConfig,
+    status_file: StatusFile,
+    mut leave: tokio::signal::unix::Signal,
+) -> Result<(), PeerError> {
+    let network = read_network_file(&config.network_file)?;
+    let genesis = Arc::new(network.verify().map_err(PeerError::for_file(&config.network_file))?);
+    let PeerKeys { identity_key } = PeerKeys::from_seed(&config.read_seed()?);
+    let connector =
+        Connector::for_peer(genesis.network_id(), &identity_key, config.listen_address.ip());
+    let (view_sender, view) = watch::channel(PeerView::from_genesis(genesis));
+    let (directory_commands, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
+    let (seal_demand_sender, seal_demands) = mpsc::channel(MAX_QUEUED_COMMANDS);
+    let (request_sender, requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
+    let (reply_sender, replies) = mpsc::channel(MAX_QUEUED_REQUESTS);
+    let context = Arc::new(PeerContext {
+        config,
+        identity_key,
+        bootstrap_peers: network.bootstrap_peers,
+        clock: Clock::start(),
+        connector,
+        status_file,
+        view,
+        directory_commands,
+        accepts_clients: AtomicBool::new(false),
+    });
+
+    let (direct_links, inboxes) = DirectLinks::new(context.clone());
+    let (overlay_links, overlay_acceptor) = OverlayLinks::new(context.clone());
+    let listener = Listener::bind(context.clone(), overlay_acceptor, direct_links.clone())?;
+    tokio::spawn(listener.run());
+    let directory_channels = DirectoryChannels {
+        context: context.clone(),
+        links: direct_links.clone(),
+        messages: inboxes.directory,
+        commands,
+        view: view_sender,
+        seal_demands: seal_demand_sender,
+    };
+    let storage_channels = StorageChannels {
+        context: context.clone(),
+        links: direct_links,
+        handoff_messages: inboxes.handoff,
+        repair_messages: inboxes.repair,
+        seal_demands,
+        requests,
+        replies: reply_sender,
+    };
+    let directory_commands = context.directory_commands.clone();
+    tokio::spawn(async move {
+        leave.recv().await;
+        let _ = directory_commands.send(DirectoryCommand::Leave).await;
+    });
+    tokio::select! {
+        result = run_thread("directory", || run_directory(directory_channels)) => result,
+        result = run_thread("storage", || run_storage(storage_channels)) => result,
+        never = run_overlay(&context, overlay_links, request_sender, replies) => never,
     }
+}
+
+/// Runs a future that may block on a thread of its own.
+async fn run_thread<F: Future<Output = Result<(), PeerError>>>(
+    name: &str,
+    start: impl FnOnce() -> F + Send + 'static,
+) -> Result<(), PeerError> {
+    let (sender, result) = oneshot::channel();
+    let run =
+        move || drop(sender.send(build_runtime().and_then(|runtime| runtime.block_on(start()))));
+    std::thread::Builder::new().name(name.to_owned()).spawn(run).map_err(PeerError::Runtime)?;
+    result.await.map_err(|_| PeerError::ThreadStopped)?
+}
+
+fn build_runtime() -> Result<Runtime, PeerError> {
+    Builder::new_current_thread().enable_all().build().map_err(PeerError::Runtime)
 }
 
 fn start_logging(log_level: LogLevel) {
@@ -75,10 +162,9 @@ fn start_logging(log_level: LogLevel) {
         LogLevel::Info => Level::INFO,
         LogLevel::Debug => Level::DEBUG,
     };
+    // Only this crate's events are reviewed for what they reveal, so no library's are written.
+    let filter = Targets::new().with_target(env!("CARGO_CRATE_NAME"), level);
+    let output = tracing_subscriber::fmt::layer().with_target(false).with_writer(std::io::stderr);
     // This fails only if the embedding program has installed its own subscriber.
-    let _ = tracing_subscriber::fmt()
-        .with_max_level(level)
-        .with_target(false)
-        .with_writer(std::io::stderr)
-        .try_init();
+    let _ = tracing_subscriber::registry().with(filter).with(output).try_init();
 }

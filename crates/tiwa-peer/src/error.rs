@@ -20,9 +20,9 @@ pub enum PeerError {
     /// Another process runs the peer that this file configures.
     #[error("the peer of {0:?} is already running")]
     AlreadyRunning(PathBuf),
-    /// The directory does not list the peer's identity key.
-    #[error("the network does not list this peer's identity key; check network_file and seed_file")]
-    NotInNetwork,
+    /// Another process has announced itself with this identity key.
+    #[error("another process has joined with this peer's identity key; run each seed_file once")]
+    Superseded,
     /// The peer cannot listen on this address.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),

@@ -3,11 +3,18 @@
 use std::{
     fs::{self, File, TryLockError},
     io::ErrorKind,
-    path::{Path, PathBuf},
+    path::Path,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
+
+use tiwa_crypto::hash::Digest;
+use tiwa_protocol::{
+    directory::{PeerId, Role},
+    placement::ShardId,
+};
 
 use crate::PeerError;
 
@@ -15,6 +22,7 @@ const LOCK_EXTENSION: &str = "lock";
 const STATUS_EXTENSION: &str = "status";
 /// [`read_status`] holds the lock briefly, so a starting peer tries more than once.
 const LOCK_ATTEMPT_COUNT: usize = 50;
+const WRITE_INTERVAL: Duration = Duration::from_millis(200);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// What a running peer reports about itself. Nothing in it depends on clients.
@@ -22,24 +30,52 @@ const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
 pub struct PeerStatus {
     /// The process ID.
     pub pid: u32,
-    /// Open links to other peers that this peer initiates.
-    pub open_link_count: usize,
-    /// Links to other peers that this peer should initiate, once it has read the directory.
-    pub expected_link_count: Option<usize>,
+    /// The peer's ID, while the directory lists this process.
+    pub peer_id: Option<PeerId>,
+    /// The peer's role, while the directory lists this process.
+    pub role: Option<Role>,
+    /// Whether the peer votes on epochs.
+    pub is_authority: bool,
+    /// The peer's latest epoch.
+    pub epoch: u64,
+    /// Equal at two peers exactly when they agree on the membership and all committees.
+    pub directory_hash: Digest,
+    /// Whether all the overlay links to reachable peers are open.
+    pub is_connected: bool,
+    /// The shards in which the peer holds a seat, has held one or is about to.
+    pub shards: Vec<ShardReport>,
+    /// Whether the peer serves all its seats and, if it is a guard, has erased all its shares.
+    pub is_serving: bool,
+    /// The bytes of all handoff, anti-entropy and repair messages that this process has sent.
+    pub repair_sent_bytes: u64,
+}
+
+/// One peer's view of one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardReport {
+    /// The shard.
+    pub shard: ShardId,
+    /// The number of the active configuration.
+    pub configuration_number: u64,
+    /// Whether the peer was seated in it and knows of no missing share or fragment.
+    pub has_all_shares: bool,
+    /// The number of earlier configurations whose shares the peer has not erased.
+    pub unerased_count: usize,
+    /// The time from the peer's seal of the previous configuration until it saw this one.
+    pub seal_to_activation_ms: Option<u64>,
 }
 
 impl PeerStatus {
-    /// Whether the peer serves requests and all the links that it initiates are open.
+    /// Whether the directory lists the peer, its links are open and it serves all its seats.
     pub fn is_ready(&self) -> bool {
-        self.expected_link_count == Some(self.open_link_count)
+        self.peer_id.is_some() && self.is_connected && self.is_serving
     }
 }
 
 /// Holds the peer's lock for the life of the process, and publishes its status.
+#[derive(Clone)]
 pub(crate) struct StatusFile {
-    _lock: File,
-    path: PathBuf,
-    status: PeerStatus,
+    status: Arc<Mutex<PeerStatus>>,
 }
 
 impl StatusFile {
@@ -52,27 +88,44 @@ impl StatusFile {
             return Err(PeerError::AlreadyRunning(config_path.to_owned()));
         }
         let path = config_path.with_extension(STATUS_EXTENSION);
-        let mut file = Self { _lock: lock, path, status: PeerStatus::default() };
-        file.update_status(|status| status.pid = std::process::id());
+        let mut written = PeerStatus { pid: std::process::id(), ..PeerStatus::default() };
+        write_status(&path, &written);
+        let file = Self { status: Arc::new(Mutex::new(written.clone())) };
+        let source = file.clone();
+        let publish_changes = move || {
+            let _lock = lock;
+            loop {
+                std::thread::sleep(WRITE_INTERVAL);
+                if let Some(status) =
+                    source.update_status(|status| (*status != written).then(|| status.clone()))
+                {
+                    write_status(&path, &status);
+                    written = status;
+                }
+            }
+        };
+        std::thread::Builder::new()
+            .name("status".to_owned())
+            .spawn(publish_changes)
+            .map_err(PeerError::Runtime)?;
         Ok(file)
     }
 
-    /// Applies `update`, and replaces the file if the status changed.
-    pub fn update_status(&mut self, update: impl FnOnce(&mut PeerStatus)) {
-        let previous = self.status.clone();
-        update(&mut self.status);
-        if self.status == previous {
-            return;
-        }
-        let temporary_path = self.path.with_added_extension("tmp");
-        let text = toml::to_string(&self.status).expect("every field has a TOML representation");
-        if let Err(error) =
-            fs::write(&temporary_path, text).and_then(|()| fs::rename(&temporary_path, &self.path))
-        {
-            tracing::warn!(%error, "cannot write the status file");
-            // A stale file could name the process ID of an earlier run.
-            let _ = fs::remove_file(&self.path);
-        }
+    /// Applies `update`. The file follows within [`WRITE_INTERVAL`].
+    pub fn update_status<T>(&self, update: impl FnOnce(&mut PeerStatus) -> T) -> T {
+        update(&mut self.status.lock().expect("no update panics"))
+    }
+}
+
+fn write_status(path: &Path, status: &PeerStatus) {
+    let temporary_path = path.with_added_extension("tmp");
+    let text = toml::to_string(status).expect("every field has a TOML representation");
+    if let Err(error) =
+        fs::write(&temporary_path, text).and_then(|()| fs::rename(&temporary_path, path))
+    {
+        tracing::warn!(%error, "cannot write the status file");
+        // A stale file could name the process ID of an earlier run.
+        let _ = fs::remove_file(path);
     }
 }
 

@@ -22,6 +22,21 @@ pub enum LinkPurpose {
         /// The ring, from 0 to 7.
         ring_index: u8,
     },
+    /// Messages between any two peers, outside the overlay.
+    Direct(DirectChannel),
+    /// One directory sync of a client that knows no working guard.
+    Bootstrap,
+}
+
+/// A class of direct messages. Each has its own connection, so none waits behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum DirectChannel {
+    /// Consensus, epochs and failure detection.
+    Directory,
+    /// Seals, dealings, manifests and signatures.
+    Handoff,
+    /// Fragments.
+    Repair,
 }
 
 /// Sent by the side that opened the connection.

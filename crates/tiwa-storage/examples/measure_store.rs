@@ -27,7 +27,15 @@ fn main() -> Result<(), Box<dyn Error>> {
             ConfigurationId { shard: ShardId(rand::random_range(0..SEAT_COUNT)), number: 0 };
         let version = Version { counter: 1, random: rand::random() };
         let start = Instant::now();
-        store.put_piece(&PieceKey { record_id, version, member_index: tiwa_crypto::vss::MemberIndex::ALL[0], stripe_index: 0 }, &piece);
+        store.put_piece(
+            &PieceKey {
+                record_id,
+                version,
+                member_index: tiwa_crypto::vss::MemberIndex::ALL[0],
+                stripe_index: 0,
+            },
+            &piece,
+        );
         store.put_record(&RecordKey { configuration, record_id }, &[1; RECORD_BYTES]);
         store.sync()?;
         durations.push(start.elapsed());

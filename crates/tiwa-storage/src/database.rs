@@ -18,7 +18,7 @@ const APPLICATION_ID_BASE: i64 = 0x5469_7700;
 
 /// The exclusive locking mode keeps the WAL index on the heap. Otherwise it is a memory-mapped
 /// file, whose truncation raises SIGBUS. `fullfsync` has an effect on macOS only.
-const CONNECTION_SETTINGS: &str = "
+pub const CONNECTION_SETTINGS: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA page_size = 4096;
     PRAGMA cell_size_check = ON;

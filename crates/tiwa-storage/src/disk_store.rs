@@ -1,11 +1,23 @@
 //! The [`RecordStore`] of a running peer.
 
-use std::{collections::{BTreeMap, BTreeSet}, fs::File, mem, os::unix::fs::FileExt, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::File,
+    mem,
+    os::unix::fs::FileExt,
+    path::Path,
+};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rusqlite::Connection;
-use tiwa_crypto::{aead::AeadKey, encoding::{decode, encode}};
-use tiwa_protocol::{placement::ConfigurationId, register::{PieceKey, RecordKey, RecordStore, StoreError}};
+use tiwa_crypto::{
+    aead::AeadKey,
+    encoding::{decode, encode},
+};
+use tiwa_protocol::{
+    placement::ConfigurationId,
+    register::{PieceKey, RecordKey, RecordStore, StoreError},
+};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -80,11 +92,16 @@ impl DiskStore {
     /// Lists the known keys of synced pieces, with an error if the list may be incomplete.
     pub(crate) fn list_pieces(&self) -> (Vec<PieceKey>, Result<(), StoreError>) {
         let mut keys = Vec::new();
-        let completeness = PIECES.scan_entries(&self.connection, ScanSource::KeyIndex, self.summary.pieces, |key, _| {
-            if let Ok((record_id, version, member_index, stripe_index)) = decode(key) {
-                keys.push(PieceKey { record_id, version, member_index, stripe_index });
-            }
-        });
+        let completeness = PIECES.scan_entries(
+            &self.connection,
+            ScanSource::KeyIndex,
+            self.summary.pieces,
+            |key, _| {
+                if let Ok((record_id, version, member_index, stripe_index)) = decode(key) {
+                    keys.push(PieceKey { record_id, version, member_index, stripe_index });
+                }
+            },
+        );
         (keys, completeness)
     }
 
@@ -137,7 +154,12 @@ impl DiskStore {
         }
         for key in &batch.deleted_records {
             if let Some(row_id) = self.record_index.find_row(key)? {
-                RECORDS.delete_row(&transaction, &encode_record_key(key), row_id, &mut summary.records)?;
+                RECORDS.delete_row(
+                    &transaction,
+                    &encode_record_key(key),
+                    row_id,
+                    &mut summary.records,
+                )?;
             }
         }
         let mut record_rows = Vec::new();
@@ -193,9 +215,14 @@ impl RecordStore for DiskStore {
         Ok(keys)
     }
 
-    fn list_configuration(&mut self, configuration: ConfigurationId) -> (Vec<RecordKey>, Result<(), StoreError>) {
+    fn list_configuration(
+        &mut self,
+        configuration: ConfigurationId,
+    ) -> (Vec<RecordKey>, Result<(), StoreError>) {
         let (mut keys, completeness) = self.record_index.list_configuration(configuration);
-        keys.extend(self.batch.records.range(RecordKey::get_range(configuration)).map(|(&key, _)| key));
+        keys.extend(
+            self.batch.records.range(RecordKey::get_range(configuration)).map(|(&key, _)| key),
+        );
         keys.sort_unstable();
         keys.dedup();
         (keys, completeness)

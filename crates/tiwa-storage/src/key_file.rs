@@ -42,8 +42,16 @@ impl KeyFile {
             secrets.entry(configuration).or_insert_with(|| Box::new(secret));
         }
         let groups = (0..).step_by(GROUP_BYTES).zip(content.chunks(GROUP_BYTES));
-        let free_offsets = groups.filter(|(_, group)| **group == [0; GROUP_BYTES]).map(|(offset, _)| offset).collect();
-        Ok(Self { file, secrets, free_offsets, append_offset: content.len().next_multiple_of(GROUP_BYTES) as u64 })
+        let free_offsets = groups
+            .filter(|(_, group)| **group == [0; GROUP_BYTES])
+            .map(|(offset, _)| offset)
+            .collect();
+        Ok(Self {
+            file,
+            secrets,
+            free_offsets,
+            append_offset: content.len().next_multiple_of(GROUP_BYTES) as u64,
+        })
     }
 
     pub fn iter_configurations(&self) -> impl Iterator<Item = ConfigurationId> {
@@ -63,7 +71,8 @@ impl KeyFile {
             }
         }
         self.file.sync_data()?;
-        self.free_offsets.extend(erased_offsets.into_iter().filter(|&offset| offset < self.append_offset));
+        self.free_offsets
+            .extend(erased_offsets.into_iter().filter(|&offset| offset < self.append_offset));
         self.secrets.remove(&configuration);
         Ok(())
     }

@@ -5,6 +5,7 @@
 
 mod database;
 mod directory;
+mod directory_log;
 mod disk_store;
 mod error;
 mod key_file;
@@ -13,4 +14,5 @@ mod recovery;
 mod summary;
 mod table;
 
+pub use directory_log::DirectoryLog;
 pub use disk_store::DiskStore;

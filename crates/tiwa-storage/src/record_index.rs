@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use rusqlite::Connection;
 use tiwa_crypto::encoding::{decode, encode};
-use tiwa_protocol::{placement::ConfigurationId, register::{RecordKey, StoreError}};
+use tiwa_protocol::{
+    placement::ConfigurationId,
+    register::{RecordKey, StoreError},
+};
 
 use crate::{
     summary::TableDigest,
@@ -60,7 +63,10 @@ impl RecordIndex {
     }
 
     /// Also returns an error if the store may have other rows of `configuration`.
-    pub fn list_configuration(&self, configuration: ConfigurationId) -> (Vec<RecordKey>, Result<(), StoreError>) {
+    pub fn list_configuration(
+        &self,
+        configuration: ConfigurationId,
+    ) -> (Vec<RecordKey>, Result<(), StoreError>) {
         let rows = self.row_ids.range(RecordKey::get_range(configuration));
         (rows.map(|(&key, _)| key).collect(), self.completeness.clone())
     }

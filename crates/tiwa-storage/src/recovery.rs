@@ -27,7 +27,8 @@ impl DiskStore {
     ///
     /// The copy needs as much free space as the store, and never vouches for an absent record.
     pub fn open_or_recover(directory: &Path) -> Result<(Self, Option<StoreError>), StoreError> {
-        let [recovered, damaged] = ["recovered", "damaged"].map(|name| directory.with_added_extension(name));
+        let [recovered, damaged] =
+            ["recovered", "damaged"].map(|name| directory.with_added_extension(name));
         let convert_error = |error| convert_io_error("recover", directory, error);
         finish_replacement(directory, &recovered, &damaged).map_err(convert_error)?;
         let (source, damage) = match Self::open(directory) {
@@ -37,12 +38,15 @@ impl DiskStore {
             },
             Err(error @ StoreError::Damaged(_)) => {
                 // Without this file, a database that lost its last commits opens.
-                ignore_absence(fs::remove_file(directory.join(SUMMARY_FILE_NAME))).map_err(convert_error)?;
+                ignore_absence(fs::remove_file(directory.join(SUMMARY_FILE_NAME)))
+                    .map_err(convert_error)?;
                 (Self::open(directory), error)
             }
             Err(error) => return Err(error),
         };
-        if let (Err(error @ StoreError::Unavailable(_)), _) | (_, error @ StoreError::Unavailable(_)) = (&source, &damage) {
+        if let (Err(error @ StoreError::Unavailable(_)), _)
+        | (_, error @ StoreError::Unavailable(_)) = (&source, &damage)
+        {
             return Err(error.clone());
         }
         let mut copy = Self::open(&recovered)?;
@@ -85,15 +89,18 @@ fn finish_replacement(directory: &Path, recovered: &Path, damaged: &Path) -> io:
         File::open(directory.join(".."))?.sync_all()?;
     }
     for path in [recovered, damaged] {
-        ignore_absence(File::options().write(true).open(path.join(KEY_FILE_NAME)).and_then(|file| {
-            file.write_all_at(&vec![0; file.metadata()?.len() as usize], 0)?;
-            file.sync_data()
-        }))?;
+        ignore_absence(File::options().write(true).open(path.join(KEY_FILE_NAME)).and_then(
+            |file| {
+                file.write_all_at(&vec![0; file.metadata()?.len() as usize], 0)?;
+                file.sync_data()
+            },
+        ))?;
         ignore_absence(fs::remove_dir_all(path))?;
     }
     Ok(())
 }
 
 fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    result
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

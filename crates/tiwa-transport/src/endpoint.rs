@@ -55,7 +55,7 @@ pub enum TransportError {
 /// An authenticated connection whose hello has been exchanged.
 pub struct Connection {
     pub(crate) stream: TlsStream<TcpStream>,
-    /// The key that the other side proved, or `None` for an anonymous client.
+    /// The key that the other side proved, or `None` if it is not authenticated.
     pub remote_key: Option<VerifyingKey>,
     /// What the side that connected asked to carry.
     pub purpose: LinkPurpose,
@@ -89,11 +89,12 @@ impl Connector {
         Self { network_id, identity: Some(tls::build_identity(identity_key)), source_ip }
     }
 
-    /// Connects to the holder of `remote_key` at `address`.
+    /// Connects to the holder of `remote_key` at `address`. `None` accepts any peer, for a
+    /// bootstrap sync, whose response is verified by its signatures.
     pub async fn connect(
         &self,
         address: SocketAddr,
-        remote_key: VerifyingKey,
+        remote_key: Option<VerifyingKey>,
         purpose: LinkPurpose,
     ) -> Result<Connection, TransportError> {
         run_handshake(async {
@@ -108,7 +109,7 @@ impl Connector {
             let hello = encode(&Hello::new(self.network_id, purpose));
             stream.write_all(&[&[hello.len() as u8], &hello[..]].concat()).await?;
             stream.flush().await?;
-            Ok(Connection { stream: stream.into(), remote_key: Some(remote_key), purpose })
+            Ok(Connection { stream: stream.into(), remote_key, purpose })
         })
         .await
     }

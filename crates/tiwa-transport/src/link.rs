@@ -95,6 +95,11 @@ impl Link {
         }
     }
 
+    /// Replaces [`LinkOptions::silence_timeout`].
+    pub fn set_silence_timeout(&mut self, silence_timeout: Duration) {
+        self.options.silence_timeout = silence_timeout;
+    }
+
     async fn fill_buffer(&mut self, mut buffer: &mut [u8]) -> Result<(), TransportError> {
         let silence_timeout = self.options.silence_timeout;
         while !buffer.is_empty() {

@@ -32,10 +32,10 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     })
 });
 
-/// Builds the configuration for one connection to the holder of `server_key`.
+/// Builds the configuration for one connection to the holder of `server_key`, or of any key.
 pub fn build_client_config(
     identity: Option<Arc<CertifiedKey>>,
-    server_key: VerifyingKey,
+    server_key: Option<VerifyingKey>,
 ) -> ClientConfig {
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
@@ -111,7 +111,7 @@ macro_rules! implement_raw_key_verification {
 }
 
 #[derive(Debug)]
-struct PinnedServerKey(VerifyingKey);
+struct PinnedServerKey(Option<VerifyingKey>);
 
 impl ServerCertVerifier for PinnedServerKey {
     fn verify_server_cert(
@@ -122,7 +122,8 @@ impl ServerCertVerifier for PinnedServerKey {
         _ocsp_response: &[u8],
         _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        if parse_public_key(key)? == self.0 {
+        let key = parse_public_key(key)?;
+        if self.0.is_none_or(|expected| expected == key) {
             Ok(ServerCertVerified::assertion())
         } else {
             Err(CertificateError::ApplicationVerificationFailure.into())

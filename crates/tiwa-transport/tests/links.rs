@@ -29,7 +29,7 @@ async fn connect_pair(
     let expected_key = build_key(expected_server_seed).verifying_key();
     let acceptor = Acceptor::new(NETWORK_ID, &build_key(SERVER_SEED));
     tokio::join!(
-        connector.connect(listener.local_addr().unwrap(), expected_key, LinkPurpose::Client),
+        connector.connect(listener.local_addr().unwrap(), Some(expected_key), LinkPurpose::Client),
         async { acceptor.accept(listener.accept().await.unwrap().0).await }
     )
 }

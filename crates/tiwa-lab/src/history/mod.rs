@@ -117,7 +117,9 @@ impl WriteResult {
         match *error {
             OperationError::Conflict(_) => Self::Conflict,
             OperationError::OutcomeUnknown(version) => Self::Unknown { version: Some(version) },
-            OperationError::Refused | OperationError::Unconfirmed(_) | OperationError::InvalidDealing(_) => Self::Refused,
+            OperationError::Refused
+            | OperationError::Unconfirmed(_)
+            | OperationError::InvalidDealing(_) => Self::Refused,
         }
     }
 }

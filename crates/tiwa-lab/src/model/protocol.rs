@@ -60,16 +60,25 @@ pub struct State {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
-    Store { index: usize, version: usize },
+    Store {
+        index: usize,
+        version: usize,
+    },
     SignCommit(usize),
     /// From the writer, or from a reader's write-back.
-    Commit { index: usize, version: usize },
+    Commit {
+        index: usize,
+        version: usize,
+    },
     Save(usize),
     Read(usize),
     RollBack(usize),
     /// A sealed member's state is final, so choosing the seals at activation covers every set of
     /// competing manifests. Bit `i` of `seal_mask` selects honest member `i`.
-    Activate { seal_mask: u16, lying_seal_count: usize },
+    Activate {
+        seal_mask: u16,
+        lying_seal_count: usize,
+    },
 }
 
 impl HandoffModel {
@@ -85,7 +94,8 @@ impl HandoffModel {
         let mut seal_masks = vec![0u16];
         let mut offset = 0;
         for run in state.members.chunk_by(|left, right| left == right) {
-            let extend = |mask| (0..=run.len()).map(move |count| mask | ((1 << count) - 1) << offset);
+            let extend =
+                |mask| (0..=run.len()).map(move |count| mask | ((1 << count) - 1) << offset);
             seal_masks = seal_masks.into_iter().flat_map(extend).collect();
             offset += run.len();
         }
@@ -113,13 +123,15 @@ impl HandoffModel {
         let is_trusted = sealed.len() + lying_seal_count >= QUORUM
             || continuous.clone().count() + lying_seal_count >= 3
             || self.has_defect(Defect::TrustRestartedSeals);
-        let holders = continuous.filter(|member| member.staged[carried] || member.committed == carried);
+        let holders =
+            continuous.filter(|member| member.staged[carried] || member.committed == carried);
         let is_recoverable =
             carried == state.carried || holders.count() + lying_seal_count >= THRESHOLD;
         for version in 1..=self.writer_count {
             let refusal_count = sealed.iter().filter(|member| !member.receipts[version]).count();
             state.late_saves[version] |= state.commits[version]
-                && (SHARE_COUNT - refusal_count >= QUORUM || self.has_defect(Defect::ServeAfterSeal));
+                && (SHARE_COUNT - refusal_count >= QUORUM
+                    || self.has_defect(Defect::ServeAfterSeal));
             state.commits[version] &= self.has_defect(Defect::AcceptUncarriedCommit);
         }
         state.members.fill(Member { committed: carried, ..Member::default() });
@@ -163,7 +175,9 @@ impl Model for HandoffModel {
             if self.has_quorum(state, |member| member.staged[version]) {
                 actions.push(Action::SignCommit(version));
             }
-            if state.late_saves[version] || self.has_quorum(state, |member| member.receipts[version]) {
+            if state.late_saves[version]
+                || self.has_quorum(state, |member| member.receipts[version])
+            {
                 actions.push(Action::Save(version));
             }
             let is_written_back = self.has_defect(Defect::NoWriteBack)
@@ -209,10 +223,13 @@ impl Model for HandoffModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(NO_STALE_READ, |model, state| {
-                let is_stale = |member: &Member| !member.is_rolled_back && member.committed < state.visible;
+                let is_stale =
+                    |member: &Member| !member.is_rolled_back && member.committed < state.visible;
                 state.is_unconfirmed || !model.has_quorum(state, is_stale)
             }),
-            Property::<Self>::always(NO_LOST_UPDATE, |_, state| !state.saved[1] || state.visible < 2),
+            Property::<Self>::always(NO_LOST_UPDATE, |_, state| {
+                !state.saved[1] || state.visible < 2
+            }),
             Property::<Self>::sometimes("a saved version survives every handoff", |_, state| {
                 state.configuration == HANDOFF_COUNT && state.saved[1] && !state.is_unconfirmed
             }),

@@ -89,7 +89,10 @@ impl ClientOperation {
                 plaintext = generate_plaintext(scenario, rng);
             }
             let content_hash = plaintext.as_ref().map(|plaintext| hash_content(&plaintext.content));
-            let precondition = match kind { OperationKind::Overwrite => Precondition::Overwrite(record.activity.highest_saved), _ => record.choose_precondition(rng) };
+            let precondition = match kind {
+                OperationKind::Overwrite => Precondition::Overwrite(record.activity.highest_saved),
+                _ => record.choose_precondition(rng),
+            };
             let operation =
                 WriteOperation::new(keys, configuration, plaintext, precondition, now, rng);
             let operation = Box::new(operation.expect("the content is under 2 MiB"));
@@ -103,7 +106,9 @@ impl ClientOperation {
                 _ => None,
             };
             let mut operation = ReadOperation::new(keys, configuration, hint, now, rng);
-            if kind == OperationKind::SurvivingRead { operation = operation.accept_unconfirmed(); }
+            if kind == OperationKind::SurvivingRead {
+                operation = operation.accept_unconfirmed();
+            }
             StateMachine::Read { operation: Box::new(operation), is_final, cached_hash }
         };
         let has_crash_point = !is_final && rng.random_bool(scenario.client_crash_probability);
@@ -124,7 +129,12 @@ impl ClientOperation {
         }
     }
 
-    pub fn handle_configuration(&mut self, configuration: Configuration, now: MonotonicTime, rng: &mut SeededRng) {
+    pub fn handle_configuration(
+        &mut self,
+        configuration: Configuration,
+        now: MonotonicTime,
+        rng: &mut SeededRng,
+    ) {
         call_operation!(&mut self.machine, handle_configuration(configuration, now, rng));
     }
 

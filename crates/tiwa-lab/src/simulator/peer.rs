@@ -89,7 +89,8 @@ impl PeerProcess {
         let mut member = Member::new(identity_key.clone());
         for shard in directory.iter_seated_shards(peer_id) {
             let configuration = directory.get_configuration(shard);
-            let member_index = configuration.find_member_index(peer_id).expect("the peer is seated");
+            let member_index =
+                configuration.find_member_index(peer_id).expect("the peer is seated");
             member.start_serving(directory.shard_count(), configuration.id, member_index, false);
         }
         Self { store, member, directory, peer_id, identity_key, now }

@@ -8,7 +8,10 @@ use rand::{
 };
 use tiwa_crypto::{onion::CircuitBinding, secret::Secret};
 use tiwa_protocol::{
-    directory::{LinkRate, LocalNetwork, MIN_LOCAL_PEER_COUNT, PeerId, PeerKeys, Role, generate_local_network},
+    directory::{
+        LinkRate, LocalNetwork, MIN_LOCAL_PEER_COUNT, PeerId, PeerKeys, Role,
+        generate_local_network,
+    },
     register::{FaultKind, MemoryStore, Request, RequestEvent, StoreRequest},
     time::MonotonicTime,
 };
@@ -69,7 +72,8 @@ impl<'a> World<'a> {
         let addresses: Vec<_> = (1..=MIN_LOCAL_PEER_COUNT as u16)
             .map(|port| SocketAddr::from(([127, 0, 0, 1], port)))
             .collect();
-        let LocalNetwork { genesis, peer_seeds: seeds, .. } = generate_local_network(&addresses, LinkRate::default(), &mut rng);
+        let LocalNetwork { genesis, peer_seeds: seeds, .. } =
+            generate_local_network(&addresses, LinkRate::default(), &mut rng);
         let directory = Arc::new(genesis.verify().expect("a generated network is valid"));
         let mut peer_ids: Vec<_> =
             directory.iter_peers_with_role(Role::Storage).map(|(peer_id, _)| peer_id).collect();

@@ -111,6 +111,16 @@ impl Directory {
         self.header.compute_hash()
     }
 
+    /// Returns a hash that changes exactly when a listed peer does.
+    pub fn get_peers_hash(&self) -> Digest {
+        self.peers.compute_hash()
+    }
+
+    /// Returns a hash that changes exactly when a table that clients track does.
+    pub fn get_public_hash(&self) -> Digest {
+        self.header.public_tables_hash
+    }
+
     /// Returns the set that votes on the next epoch.
     pub fn get_authorities(&self) -> &AuthoritySet {
         self.authorities.get(0).expect("genesis inserts the authorities")

@@ -8,7 +8,8 @@ use std::{
 use tiwa_crypto::vss::{CoefficientCommitments, MemberIndex};
 
 use super::{
-    Complaint, Contribution, HostAction, Manifest, ManifestProposal, Message, Offer, Seal, SealedPart,
+    Complaint, Contribution, HostAction, Manifest, ManifestProposal, Message, Offer, Seal,
+    SealedPart,
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     contribution::CommitTable,
 };
@@ -53,7 +54,12 @@ struct Ballot {
 }
 
 impl Attempt {
-    pub fn new(target: Configuration, skipped: Vec<PeerId>, offers: BTreeMap<MemberIndex, Offer>, now: MonotonicTime) -> Self {
+    pub fn new(
+        target: Configuration,
+        skipped: Vec<PeerId>,
+        offers: BTreeMap<MemberIndex, Offer>,
+        now: MonotonicTime,
+    ) -> Self {
         Self {
             target,
             skipped,
@@ -75,15 +81,29 @@ impl Attempt {
     /// Lists the members that were sent a proposal and have not signed it.
     pub fn list_non_signers(&self) -> Vec<MemberIndex> {
         let Some(ballot) = &self.ballot else { return Vec::new() };
-        self.offers.keys().copied().filter(|index| !ballot.activation.signatures.contains_key(index)).collect()
+        self.offers
+            .keys()
+            .copied()
+            .filter(|index| !ballot.activation.signatures.contains_key(index))
+            .collect()
     }
 
-    pub fn handle_reply(&mut self, context: &mut Context, base: &Manifest, from: PeerId, reply: Message) -> StepResult {
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        base: &Manifest,
+        from: PeerId,
+        reply: Message,
+    ) -> StepResult {
         if let Message::Contribution(contribution) = reply {
             return self.add_contribution(context, base, *contribution);
         }
         let network_id = context.directory.network_id();
-        let (member_index, ballot) = self.target.find_member_index(from).zip(self.ballot.as_mut()).ok_or(StepError::Ignored)?;
+        let (member_index, ballot) = self
+            .target
+            .find_member_index(from)
+            .zip(self.ballot.as_mut())
+            .ok_or(StepError::Ignored)?;
         match reply {
             Message::Signature(signature) => {
                 let key = &self.target.get_seat(member_index).identity_key;
@@ -96,7 +116,9 @@ impl Attempt {
             }
             Message::Complaint(complaint) => {
                 let seal_id = complaint.part.signed.seal.get_id();
-                ignore_unless(self.complaints.iter().all(|other| other.part.signed.seal.get_id() != seal_id))?;
+                ignore_unless(
+                    self.complaints.iter().all(|other| other.part.signed.seal.get_id() != seal_id),
+                )?;
                 context.shared.faulty_dealers.insert(complaint.verify(base, network_id)?);
                 self.complaints.push(*complaint);
                 (self.ballot, self.merged_count) = (None, 0);
@@ -115,8 +137,13 @@ impl Attempt {
         let Some(ballot) = &mut self.ballot else { return self.request_seals(context, base) };
         if ballot.activation.signatures.len() >= QUORUM {
             let deadline = *ballot.quorum_at.get_or_insert(now) + SIGNATURE_GRACE_PERIOD;
-            if (non_signers.is_empty() || now >= deadline) && ballot.submit_timer.start_attempt(RETRY_STEP, now) {
-                context.shared.actions.push_back(HostAction::SubmitActivation(Box::new(ballot.activation.clone())));
+            if (non_signers.is_empty() || now >= deadline)
+                && ballot.submit_timer.start_attempt(RETRY_STEP, now)
+            {
+                context
+                    .shared
+                    .actions
+                    .push_back(HostAction::SubmitActivation(Box::new(ballot.activation.clone())));
             }
         }
         if ballot.propose_timer.start_attempt(RETRY_STEP, now) {
@@ -126,7 +153,12 @@ impl Attempt {
         }
     }
 
-    fn add_contribution(&mut self, context: &Context, base: &Manifest, mut contribution: Contribution) -> StepResult {
+    fn add_contribution(
+        &mut self,
+        context: &Context,
+        base: &Manifest,
+        mut contribution: Contribution,
+    ) -> StepResult {
         let seal = &contribution.signed.seal;
         ignore_unless(!self.has_seal(seal.get_id()))?;
         let dealer = contribution.signed.verify(base, context.directory.network_id())?;
@@ -138,21 +170,27 @@ impl Attempt {
         } else {
             ignore_unless(self.offers.iter().all(|(index, offer)| {
                 let ciphertext = contribution.ciphertexts.get(index);
-                ciphertext.is_some_and(|ciphertext| seal.names_part(*index, offer.keys[&dealer], ciphertext))
+                ciphertext.is_some_and(|ciphertext| {
+                    seal.names_part(*index, offer.keys[&dealer], ciphertext)
+                })
             }))?;
         }
-        self.commits.insert_commits(std::mem::take(&mut contribution.commits), context.directory)?;
+        self.commits
+            .insert_commits(std::mem::take(&mut contribution.commits), context.directory)?;
         ignore_unless(self.commits.contains_commits(seal))?;
         self.contributions.push((dealer, contribution));
         Ok(())
     }
 
     fn has_seal(&self, seal_id: (u64, MemberIndex)) -> bool {
-        self.contributions.iter().any(|(_, contribution)| contribution.signed.seal.get_id() == seal_id)
+        self.contributions
+            .iter()
+            .any(|(_, contribution)| contribution.signed.seal.get_id() == seal_id)
     }
 
     fn iter_missing_dealers(&self, source: &Configuration) -> impl Iterator<Item = PeerId> {
-        let missing = MemberIndex::ALL.into_iter().filter(|&index| !self.has_seal((source.id.number, index)));
+        let missing =
+            MemberIndex::ALL.into_iter().filter(|&index| !self.has_seal((source.id.number, index)));
         missing.map(|index| source.get_seat(index).peer_id)
     }
 
@@ -161,14 +199,23 @@ impl Attempt {
             return;
         }
         let configuration = base.configuration.id;
-        let dealers: BTreeSet<_> = base.iter_sources().flat_map(|source| self.iter_missing_dealers(source)).collect();
+        let dealers: BTreeSet<_> =
+            base.iter_sources().flat_map(|source| self.iter_missing_dealers(source)).collect();
         for dealer in dealers {
-            context.send_message(dealer, configuration, &self.skipped, Message::Seal(self.offers.clone()));
+            context.send_message(
+                dealer,
+                configuration,
+                &self.skipped,
+                Message::Seal(self.offers.clone()),
+            );
         }
         if context.now >= self.started_at + SEAL_GRACE_PERIOD {
             for member in self.iter_missing_dealers(&base.configuration) {
                 if context.get_peer_status(member) != PeerStatus::Removed {
-                    context.shared.actions.push_back(HostAction::ReportMissingSeal { member, configuration });
+                    context
+                        .shared
+                        .actions
+                        .push_back(HostAction::ReportMissingSeal { member, configuration });
                 }
             }
         }
@@ -176,25 +223,38 @@ impl Attempt {
 
     fn build_ballot(&mut self, context: &mut Context, base: &Manifest) -> Option<Ballot> {
         let may_wait = context.now < self.started_at + SEAL_GRACE_PERIOD
-            && base.iter_sources().flat_map(|source| self.iter_missing_dealers(source)).any(|dealer| context.is_active(dealer));
+            && base
+                .iter_sources()
+                .flat_map(|source| self.iter_missing_dealers(source))
+                .any(|dealer| context.is_active(dealer));
         let seal_count = self.contributions.len();
         if may_wait && seal_count == self.merged_count {
             return None;
         }
-        self.contributions.sort_by_key(|(dealer, _)| context.shared.faulty_dealers.contains(dealer));
-        let seals: Vec<_> = self.contributions.iter().map(|(_, contribution)| &contribution.signed.seal).collect();
-        let mut plan = base.merge_seals(context, &self.target, &seals, &self.commits, &self.complaints)?;
+        self.contributions
+            .sort_by_key(|(dealer, _)| context.shared.faulty_dealers.contains(dealer));
+        let seals: Vec<_> =
+            self.contributions.iter().map(|(_, contribution)| &contribution.signed.seal).collect();
+        let mut plan =
+            base.merge_seals(context, &self.target, &seals, &self.commits, &self.complaints)?;
         if may_wait && !plan.manifest.unresolved.is_empty() {
             self.merged_count = seal_count;
             return None;
         }
         let mut commitments = Vec::new();
         for reshare in &plan.reshares {
-            let dealt = reshare.positions.map(|(seal_index, item_index)| &self.contributions[seal_index].1.commitments[item_index]);
+            let dealt = reshare.positions.map(|(seal_index, item_index)| {
+                &self.contributions[seal_index].1.commitments[item_index]
+            });
             commitments.push(plan.weights[&reshare.dealers].combine_commitments(dealt));
         }
         plan.set_commitments(&commitments);
-        let proposal = ActivationProposal::new(&self.target, self.skipped.clone(), plan.manifest.compute_hash(), context.directory.epoch());
+        let proposal = ActivationProposal::new(
+            &self.target,
+            self.skipped.clone(),
+            plan.manifest.compute_hash(),
+            context.directory.epoch(),
+        );
         Some(Ballot {
             activation: Activation { proposal, signatures: BTreeMap::new() },
             seal_count,
@@ -208,8 +268,12 @@ impl Attempt {
 
     fn send_proposal(&self, context: &mut Context, base: &Manifest, member_index: MemberIndex) {
         let Some(ballot) = &self.ballot else { return };
-        let contributions = self.contributions[..ballot.seal_count].iter().map(|(_, contribution)| contribution);
-        let hashes: BTreeSet<_> = contributions.clone().flat_map(|contribution| &contribution.signed.seal.commit_hashes).collect();
+        let contributions =
+            self.contributions[..ballot.seal_count].iter().map(|(_, contribution)| contribution);
+        let hashes: BTreeSet<_> = contributions
+            .clone()
+            .flat_map(|contribution| &contribution.signed.seal.commit_hashes)
+            .collect();
         let get_part = |contribution: &Contribution| SealedPart {
             signed: contribution.signed.clone(),
             ciphertext: contribution.ciphertexts.get(&member_index).cloned().unwrap_or_default(),
@@ -221,9 +285,16 @@ impl Attempt {
             commits: hashes.into_iter().map(|hash| self.commits.0[hash].clone()).collect(),
             complaints: self.complaints.clone(),
             commitments: ballot.commitments.clone(),
-            dealt_commitments: dealings.map(|contribution| contribution.commitments.clone()).collect(),
+            dealt_commitments: dealings
+                .map(|contribution| contribution.commitments.clone())
+                .collect(),
         };
         let peer_id = self.target.get_seat(member_index).peer_id;
-        context.send_message(peer_id, base.configuration.id, &self.skipped, Message::Propose(proposal));
+        context.send_message(
+            peer_id,
+            base.configuration.id,
+            &self.skipped,
+            Message::Propose(proposal),
+        );
     }
 }

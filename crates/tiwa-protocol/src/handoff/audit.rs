@@ -48,10 +48,16 @@ impl Audit {
         }
     }
 
-    pub fn add_reported_commits<'a>(&mut self, commits: impl Iterator<Item = &'a Commit>, now: MonotonicTime) {
+    pub fn add_reported_commits<'a>(
+        &mut self,
+        commits: impl Iterator<Item = &'a Commit>,
+        now: MonotonicTime,
+    ) {
         if self.reported.is_empty() {
-            let versions = commits.map(|commit| (commit.proposal.record_id(), commit.proposal.version()));
-            (self.reported, self.reported_at) = (versions.take(MAX_RECORDS_PER_SHARD).collect(), now);
+            let versions =
+                commits.map(|commit| (commit.proposal.record_id(), commit.proposal.version()));
+            (self.reported, self.reported_at) =
+                (versions.take(MAX_RECORDS_PER_SHARD).collect(), now);
         }
     }
 }
@@ -76,8 +82,11 @@ impl Shard {
         let configuration = self.active.id;
         if context.now >= self.audit.reported_at + GAP_CONFIRMATION_DELAY {
             for (record_id, version) in std::mem::take(&mut self.audit.reported) {
-                let state = RecordState::load(context.store, &RecordKey { configuration, record_id })?;
-                self.has_gap |= state.get_highest_commit().is_none_or(|commit| commit.proposal.version() < version);
+                let state =
+                    RecordState::load(context.store, &RecordKey { configuration, record_id })?;
+                self.has_gap |= state
+                    .get_highest_commit()
+                    .is_none_or(|commit| commit.proposal.version() < version);
             }
         }
         if context.now < self.audit.due_at {
@@ -94,9 +103,15 @@ impl Shard {
     }
 
     /// Asks the next active member for its inventory.
-    pub fn request_inventory(&mut self, context: &mut Context, needs_manifest: bool, digests: Vec<u64>) {
+    pub fn request_inventory(
+        &mut self,
+        context: &mut Context,
+        needs_manifest: bool,
+        digests: Vec<u64>,
+    ) {
         let members = self.active.seats.iter().map(|seat| seat.peer_id);
-        let members: Vec<_> = members.filter(|&id| id != context.peer_id && context.is_active(id)).collect();
+        let members: Vec<_> =
+            members.filter(|&id| id != context.peer_id && context.is_active(id)).collect();
         self.audit.request_count += 1;
         if let Some(index) = self.audit.request_count.checked_rem(members.len()) {
             let message = Message::GetInventory { needs_manifest, digests };
@@ -104,10 +119,20 @@ impl Shard {
         }
     }
 
-    pub fn send_inventory(&self, context: &mut Context, requester: PeerId, needs_manifest: bool, digests: &[u64]) -> StepResult {
+    pub fn send_inventory(
+        &self,
+        context: &mut Context,
+        requester: PeerId,
+        needs_manifest: bool,
+        digests: &[u64],
+    ) -> StepResult {
         let mut manifest = None;
         if needs_manifest {
-            let loaded = self.base.as_deref().cloned().or_else(|| Some(self.load_stored_manifest(context)?.manifest));
+            let loaded = self
+                .base
+                .as_deref()
+                .cloned()
+                .or_else(|| Some(self.load_stored_manifest(context)?.manifest));
             manifest = Some(Box::new(loaded.ok_or(StepError::Ignored)?));
         }
         let mut commits = RecordScan::load(context.store, self.active.id).list_new_commits();
@@ -116,7 +141,12 @@ impl Shard {
             let bucket_index = get_bucket_index(commit);
             digests.get(bucket_index) != own_digests.get(bucket_index)
         });
-        context.send_message(requester, self.active.id, &[], Message::Inventory { manifest, commits });
+        context.send_message(
+            requester,
+            self.active.id,
+            &[],
+            Message::Inventory { manifest, commits },
+        );
         Ok(())
     }
 
@@ -129,7 +159,11 @@ impl Shard {
         let mut scrubbed_bytes = 0;
         for (&record_id, state) in states {
             let Some(Commit { proposal, .. }) = state.get_highest_commit() else { continue };
-            let Some(((commitment, _), held)) = proposal.get_commitments().zip(state.find_version_mut(proposal.version())) else { continue };
+            let Some(((commitment, _), held)) =
+                proposal.get_commitments().zip(state.find_version_mut(proposal.version()))
+            else {
+                continue;
+            };
             let id = FragmentId::new(&proposal, held.member_index);
             if held.has_all_pieces() {
                 if scrubbed_bytes >= SCRUB_BYTES {

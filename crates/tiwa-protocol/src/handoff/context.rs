@@ -126,7 +126,8 @@ impl Context<'_> {
     /// Returns the index at which `configuration` seats this incarnation.
     pub fn find_seat(&self, configuration: &Configuration) -> Option<MemberIndex> {
         let member_index = configuration.find_member_index(self.peer_id)?;
-        (configuration.get_seat(member_index).incarnation == self.incarnation).then_some(member_index)
+        (configuration.get_seat(member_index).incarnation == self.incarnation)
+            .then_some(member_index)
     }
 
     pub fn is_directory_advancing(&self) -> bool {

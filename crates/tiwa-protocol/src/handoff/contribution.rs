@@ -99,7 +99,8 @@ impl CommitTable {
     pub fn insert_commits(&mut self, commits: Vec<Commit>, directory: &Directory) -> StepResult {
         for commit in commits {
             if let Entry::Vacant(entry) = self.0.entry(Seal::hash_item(&commit)) {
-                let (record_id, source) = (commit.proposal.record_id(), commit.proposal.configuration);
+                let (record_id, source) =
+                    (commit.proposal.record_id(), commit.proposal.configuration);
                 ignore_unless(get_shard(directory, &record_id) == source.shard)?;
                 entry.insert(commit.verify(&record_id, source)?.into());
             }
@@ -131,7 +132,12 @@ impl Seal {
         (self.source.number, self.dealer)
     }
 
-    pub(super) fn names_part(&self, recipient: MemberIndex, key: OnionPublicKey, ciphertext: &serde_bytes::ByteBuf) -> bool {
+    pub(super) fn names_part(
+        &self,
+        recipient: MemberIndex,
+        key: OnionPublicKey,
+        ciphertext: &serde_bytes::ByteBuf,
+    ) -> bool {
         ciphertext.len() <= MAX_CIPHERTEXT_BYTES
             && self.recipients.get(&recipient) == Some(&(key, Self::hash_item(ciphertext)))
     }
@@ -154,7 +160,11 @@ impl SignedSeal {
 impl SealedPart {
     /// Decrypts one subshare for each dealt version. `Ok(None)` is the dealer's fault, and an error
     /// means that the dealer did not address this ciphertext to this key.
-    pub(super) fn open_subshares(&self, recipient: MemberIndex, key_seed: &Secret) -> StepResult<Option<Vec<Share>>> {
+    pub(super) fn open_subshares(
+        &self,
+        recipient: MemberIndex,
+        key_seed: &Secret,
+    ) -> StepResult<Option<Vec<Share>>> {
         let (key, seal) = (OnionSecretKey::from_secret(key_seed), &self.signed.seal);
         if seal.sharing_hashes.is_empty() {
             return Ok(Some(Vec::new()));

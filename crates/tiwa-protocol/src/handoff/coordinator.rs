@@ -47,23 +47,32 @@ impl Shard {
             return;
         };
         self.coordinator.take_if(|coordinator| {
-            coordinator.target != compute_target_configuration(context.directory, shard, &coordinator.skipped)
+            coordinator.target
+                != compute_target_configuration(context.directory, shard, &coordinator.skipped)
         });
-        let is_turn = now >= self.progressed_at + TAKEOVER_DELAY * rank && context.is_directory_advancing();
+        let is_turn =
+            now >= self.progressed_at + TAKEOVER_DELAY * rank && context.is_directory_advancing();
         if is_turn && self.coordinator.is_none() && self.base.is_some() {
-            self.coordinator = Some(Box::new(Coordinator::new(self.target.clone(), self.skipped.clone(), now)));
+            self.coordinator =
+                Some(Box::new(Coordinator::new(self.target.clone(), self.skipped.clone(), now)));
         }
-        let Some((coordinator, base)) = self.coordinator.as_mut().zip(self.base.as_ref()) else { return };
+        let Some((coordinator, base)) = self.coordinator.as_mut().zip(self.base.as_ref()) else {
+            return;
+        };
         if coordinator.attempt.is_none() {
             if coordinator.is_waiting_for_copies(context) {
                 self.progressed_at = now;
             }
-            if !coordinator.collect_offers(context, base) || !is_turn || context.shared.free_seal_slots == 0 {
+            if !coordinator.collect_offers(context, base)
+                || !is_turn
+                || context.shared.free_seal_slots == 0
+            {
                 return;
             }
             context.shared.free_seal_slots -= 1;
             let Coordinator { target, skipped, offers, .. } = &**coordinator;
-            coordinator.attempt = Some(Attempt::new(target.clone(), skipped.clone(), offers.clone(), now));
+            coordinator.attempt =
+                Some(Attempt::new(target.clone(), skipped.clone(), offers.clone(), now));
         }
         if let Some(attempt) = &mut coordinator.attempt {
             attempt.advance(context, base);
@@ -82,7 +91,12 @@ impl Shard {
         let mut seats = self.target.seats;
         let rotation = u64::from(self.active.id.shard.0) + self.active.id.number;
         seats.rotate_left((rotation % SHARE_COUNT as u64) as usize);
-        seats.sort_by_key(|seat| (!context.is_active(seat.peer_id), self.active.find_member_index(seat.peer_id).is_none()));
+        seats.sort_by_key(|seat| {
+            (
+                !context.is_active(seat.peer_id),
+                self.active.find_member_index(seat.peer_id).is_none(),
+            )
+        });
         seats.iter().position(|seat| seat.peer_id == context.peer_id).map(|rank| rank as u32)
     }
 }
@@ -102,10 +116,18 @@ impl Coordinator {
 
     /// Whether the handoff counts against the limit on concurrent seals. A stalled one does not.
     pub fn occupies_seal_slot(&self, now: MonotonicTime) -> bool {
-        self.attempt.as_ref().is_some_and(|attempt| !attempt.is_submitted() && now < attempt.started_at + TAKEOVER_DELAY)
+        self.attempt.as_ref().is_some_and(|attempt| {
+            !attempt.is_submitted() && now < attempt.started_at + TAKEOVER_DELAY
+        })
     }
 
-    pub fn handle_reply(&mut self, context: &mut Context, base: &Manifest, from: PeerId, reply: Message) -> StepResult {
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        base: &Manifest,
+        from: PeerId,
+        reply: Message,
+    ) -> StepResult {
         if let Some(attempt) = &mut self.attempt {
             return attempt.handle_reply(context, base, from, reply);
         }
@@ -123,21 +145,34 @@ impl Coordinator {
     }
 
     fn list_awaited_members(&self, context: &Context) -> Vec<MemberIndex> {
-        let is_awaited = |index: &MemberIndex| !self.offers.contains_key(index) && context.is_active(self.target.get_seat(*index).peer_id);
+        let is_awaited = |index: &MemberIndex| {
+            !self.offers.contains_key(index)
+                && context.is_active(self.target.get_seat(*index).peer_id)
+        };
         MemberIndex::ALL.into_iter().filter(is_awaited).collect()
     }
 
     fn is_waiting_for_copies(&self, context: &Context) -> bool {
         context.now < self.started_at + COPY_TIMEOUT
-            && self.list_awaited_members(context).iter().any(|index| self.copying_members.contains(index))
+            && self
+                .list_awaited_members(context)
+                .iter()
+                .any(|index| self.copying_members.contains(index))
     }
 
     /// Requests the missing offers, and returns whether the shard can be sealed.
     fn collect_offers(&mut self, context: &mut Context, base: &Manifest) -> bool {
         if self.prepare_timer.start_attempt(PREPARE_RETRY_STEP, context.now) {
-            for index in MemberIndex::ALL.into_iter().filter(|index| !self.offers.contains_key(index)) {
+            for index in
+                MemberIndex::ALL.into_iter().filter(|index| !self.offers.contains_key(index))
+            {
                 let peer_id = self.target.get_seat(index).peer_id;
-                context.send_message(peer_id, base.configuration.id, &self.skipped, Message::Prepare);
+                context.send_message(
+                    peer_id,
+                    base.configuration.id,
+                    &self.skipped,
+                    Message::Prepare,
+                );
             }
         }
         let awaited_members = self.list_awaited_members(context);
@@ -155,8 +190,10 @@ impl Coordinator {
         let mut skipped = self.skipped.clone();
         skipped.extend(peer_ids.filter(|id| *id != context.peer_id && !self.skipped.contains(id)));
         skipped.truncate(MAX_SKIPPED_PEERS);
-        let target = compute_target_configuration(context.directory, self.target.id.shard, &skipped);
-        let is_changed = target != self.target && target.seats.iter().all(|seat| context.is_active(seat.peer_id));
+        let target =
+            compute_target_configuration(context.directory, self.target.id.shard, &skipped);
+        let is_changed = target != self.target
+            && target.seats.iter().all(|seat| context.is_active(seat.peer_id));
         if is_changed {
             *self = Self::new(target, skipped, context.now);
         }

@@ -46,7 +46,9 @@ impl Shard {
         }
         self.sealed_at = Some(context.now);
         context.shared.member.stop_serving(self.active.id.shard);
-        if let Some(member_index) = self.active.find_member_index(context.peer_id).filter(|_| self.has_served) {
+        if let Some(member_index) =
+            self.active.find_member_index(context.peer_id).filter(|_| self.has_served)
+        {
             let tenure = Tenure { member_index, is_sealed_continuously: true };
             Row::Tenure.save(context.store, self.active.id, &tenure);
         }
@@ -57,9 +59,13 @@ impl Shard {
         let configuration = self.active.id;
         let is_sealed = self.seal_configuration(context).is_ok();
         let scan = RecordScan::load(context.store, configuration);
-        let has_tenure = matches!(Row::Tenure.load::<Tenure>(context.store, configuration), Ok(Some(_)));
+        let has_tenure =
+            matches!(Row::Tenure.load::<Tenure>(context.store, configuration), Ok(Some(_)));
         let is_complete = is_sealed && has_tenure && scan.error.is_none();
-        SealSummary { configuration, seal_hash: is_complete.then(|| Seal::hash_item(&scan.list_new_commits())) }
+        SealSummary {
+            configuration,
+            seal_hash: is_complete.then(|| Seal::hash_item(&scan.list_new_commits())),
+        }
     }
 
     pub fn handle_seal(
@@ -73,7 +79,8 @@ impl Shard {
         let now = context.now;
         ignore_unless(offers.len() >= QUORUM && self.is_handoff_allowed(now))?;
         ignore_unless(self.sealed_at.is_some() || context.is_directory_advancing())?;
-        let requested_at = *self.dealer.first_requested_at.get_or_insert(self.due_since.unwrap_or(now));
+        let requested_at =
+            *self.dealer.first_requested_at.get_or_insert(self.due_since.unwrap_or(now));
         ignore_unless(skipped == self.skipped || now >= requested_at + MIN_SKIP_DELAY)?;
         let offers_hash = Seal::hash_item(offers);
         if self.dealer.cache.as_ref().is_none_or(|(hash, _)| *hash != offers_hash) {
@@ -90,7 +97,8 @@ impl Shard {
                 sources.push(self.active.id.number);
             }
             let build = |number| self.build_contribution(context, number, offers);
-            self.dealer.cache = Some((offers_hash, sources.into_iter().filter_map(build).collect()));
+            self.dealer.cache =
+                Some((offers_hash, sources.into_iter().filter_map(build).collect()));
         }
         for contribution in self.dealer.cache.iter().flat_map(|(_, contributions)| contributions) {
             let message = Message::Contribution(Box::new(contribution.clone()));
@@ -100,12 +108,20 @@ impl Shard {
     }
 
     /// Returns `None` if this peer has no evidence of a seat in configuration `number`.
-    fn build_contribution(&self, context: &mut Context, number: u64, offers: &BTreeMap<MemberIndex, Offer>) -> Option<Contribution> {
+    fn build_contribution(
+        &self,
+        context: &mut Context,
+        number: u64,
+        offers: &BTreeMap<MemberIndex, Offer>,
+    ) -> Option<Contribution> {
         let source = self.get_configuration_id(number);
         let tenure: Option<Tenure> = Row::Tenure.load(context.store, source).ok().flatten();
         let dealer = match &tenure {
             Some(tenure) => tenure.member_index,
-            None => self.active.find_member_index(context.peer_id).filter(|_| source == self.active.id)?,
+            None => self
+                .active
+                .find_member_index(context.peer_id)
+                .filter(|_| source == self.active.id)?,
         };
         let scan = RecordScan::load(context.store, source);
         let (mut sharing_hashes, mut commitments) = (Vec::new(), Vec::new());
@@ -121,10 +137,12 @@ impl Shard {
         let (mut recipients, mut ciphertexts) = (BTreeMap::new(), BTreeMap::new());
         for (&member_index, offer) in offers.iter().filter(|_| !subshares.is_empty()) {
             let Some(&key) = offer.keys.get(&context.peer_id) else { continue };
-            let part: Vec<_> = subshares.iter().map(|parts| &parts[member_index.to_usize()]).collect();
+            let part: Vec<_> =
+                subshares.iter().map(|parts| &parts[member_index.to_usize()]).collect();
             // A member that offers an unusable key gets an empty ciphertext.
             let layer = key.start_layer(&mut context.rng);
-            let ciphertext = layer.map(|(layer, _)| layer.seal_layer(&Zeroizing::new(encode(&part))));
+            let ciphertext =
+                layer.map(|(layer, _)| layer.seal_layer(&Zeroizing::new(encode(&part))));
             let ciphertext = serde_bytes::ByteBuf::from(ciphertext.unwrap_or_default());
             recipients.insert(member_index, (key, Seal::hash_item(&ciphertext)));
             ciphertexts.insert(member_index, ciphertext);
@@ -152,7 +170,8 @@ fn list_shares(scan: &RecordScan) -> Vec<(Commitments, &Share)> {
     for state in scan.states.values() {
         let highest = state.get_highest_commit().map(|commit| commit.proposal.version());
         for held in state.versions() {
-            if let Some(((_, commitments), share)) = held.get_commitments().zip(held.share.as_ref()) {
+            if let Some(((_, commitments), share)) = held.get_commitments().zip(held.share.as_ref())
+            {
                 let version = Some(held.proposal.version());
                 shares.push(((version != highest, version < highest), (commitments, share)));
             }

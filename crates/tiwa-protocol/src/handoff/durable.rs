@@ -58,13 +58,22 @@ impl Row {
         RecordKey::for_metadata(configuration, hash_value("tiwa/1/handoff-row", &self))
     }
 
-    pub fn load<T: DeserializeOwned>(self, store: &mut dyn RecordStore, configuration: ConfigurationId) -> Result<Option<T>, StoreError> {
+    pub fn load<T: DeserializeOwned>(
+        self,
+        store: &mut dyn RecordStore,
+        configuration: ConfigurationId,
+    ) -> Result<Option<T>, StoreError> {
         let bytes = store.get_record(&self.get_key(configuration))?.map(Zeroizing::new);
         let value = bytes.map(|bytes| decode(&bytes)).transpose();
         value.map_err(|error| StoreError::Damaged(format!("handoff state: {error}")))
     }
 
-    pub fn save(self, store: &mut dyn RecordStore, configuration: ConfigurationId, value: &impl Serialize) {
+    pub fn save(
+        self,
+        store: &mut dyn RecordStore,
+        configuration: ConfigurationId,
+        value: &impl Serialize,
+    ) {
         store.put_record(&self.get_key(configuration), &Zeroizing::new(encode(value)));
     }
 }
@@ -76,7 +85,10 @@ pub fn is_completeness_proof(key: &RecordKey) -> bool {
 }
 
 /// An unreadable ledger counts as empty, so its fragments are fetched again.
-pub(super) fn load_ledger(store: &mut dyn RecordStore, configuration: ConfigurationId) -> FragmentLedger {
+pub(super) fn load_ledger(
+    store: &mut dyn RecordStore,
+    configuration: ConfigurationId,
+) -> FragmentLedger {
     Row::CopiedFragments.load(store, configuration).ok().flatten().unwrap_or_default()
 }
 

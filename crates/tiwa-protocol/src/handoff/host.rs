@@ -88,7 +88,10 @@ impl ShardHost {
             identity_key,
             actions: Default::default(),
             loopback: Default::default(),
-            repair_limit: RateLimit { bytes_per_s: repair_bytes_per_s.max(1), burst: Duration::from_millis(500) },
+            repair_limit: RateLimit {
+                bytes_per_s: repair_bytes_per_s.max(1),
+                burst: Duration::from_millis(500),
+            },
             repair_bucket: Default::default(),
             faulty_dealers: BTreeSet::new(),
             free_seal_slots: MAX_CONCURRENT_SEALS,
@@ -99,7 +102,12 @@ impl ShardHost {
     }
 
     /// Returns one reply for each of `requests`, after one sync has made their writes durable.
-    pub fn handle_requests(&mut self, store: &mut impl RecordStore, requests: &[IncomingRequest], now: MonotonicTime) -> Vec<Reply> {
+    pub fn handle_requests(
+        &mut self,
+        store: &mut impl RecordStore,
+        requests: &[IncomingRequest],
+        now: MonotonicTime,
+    ) -> Vec<Reply> {
         self.shared.member.handle_requests(store, requests, now)
     }
 
@@ -116,17 +124,25 @@ impl ShardHost {
         rng: &mut impl CryptoRng,
     ) {
         let listed = directory.find_peer(&self.shared.identity_key.verifying_key());
-        let previous = self.membership.as_ref().map(|&(_, peer_id, incarnation)| (peer_id, incarnation));
+        let previous =
+            self.membership.as_ref().map(|&(_, peer_id, incarnation)| (peer_id, incarnation));
         let previous_epoch = self.membership.as_ref().map(|(directory, ..)| directory.epoch());
         let identity = listed.map(|(peer_id, _)| peer_id).zip(incarnation).or(previous);
-        let Some((peer_id, incarnation)) = identity.filter(|_| previous_epoch <= Some(directory.epoch())) else { return };
+        let Some((peer_id, incarnation)) =
+            identity.filter(|_| previous_epoch <= Some(directory.epoch()))
+        else {
+            return;
+        };
         if previous_epoch < Some(directory.epoch()) {
             self.shared.directory_advanced_at = now;
         }
         self.membership = Some((directory, peer_id, incarnation));
         self.run_step(store, now, rng, |shards, context| {
-            let mut tracked: BTreeMap<_, BTreeSet<_>> =
-                context.directory.iter_seated_shards(peer_id).map(|shard| (shard, BTreeSet::new())).collect();
+            let mut tracked: BTreeMap<_, BTreeSet<_>> = context
+                .directory
+                .iter_seated_shards(peer_id)
+                .map(|shard| (shard, BTreeSet::new()))
+                .collect();
             if previous.is_none() {
                 for ConfigurationId { shard, number } in context.store.list_configurations() {
                     tracked.entry(shard).or_default().insert(number);
@@ -145,7 +161,14 @@ impl ShardHost {
     }
 
     /// Handles the `message` of a [`HostAction::Send`] of peer `from`. Invalid ones are dropped.
-    pub fn handle_peer_message(&mut self, store: &mut impl RecordStore, from: PeerId, message: &[u8], now: MonotonicTime, rng: &mut impl CryptoRng) {
+    pub fn handle_peer_message(
+        &mut self,
+        store: &mut impl RecordStore,
+        from: PeerId,
+        message: &[u8],
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) {
         if message.len() <= MAX_PEER_MESSAGE_BYTES
             && let Ok(envelope) = decode(message)
         {
@@ -157,7 +180,12 @@ impl ShardHost {
     }
 
     /// Runs the timers. The driver calls this every 100 ms.
-    pub fn handle_timeout(&mut self, store: &mut impl RecordStore, now: MonotonicTime, rng: &mut impl CryptoRng) {
+    pub fn handle_timeout(
+        &mut self,
+        store: &mut impl RecordStore,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) {
         self.shared.member.handle_timeout(store, now);
         self.run_step(store, now, rng, advance_shards);
     }
@@ -171,10 +199,16 @@ impl ShardHost {
         rng: &mut impl CryptoRng,
     ) -> Option<SignedSealSummary> {
         self.run_step(store, now, rng, |shards, context| {
-            let shard = shards.get_mut(&configuration.shard).filter(|shard| shard.active.id == configuration)?;
+            let shard = shards
+                .get_mut(&configuration.shard)
+                .filter(|shard| shard.active.id == configuration)?;
             shard.active.find_member_index(context.peer_id)?;
             let summary = shard.handle_seal_demand(context);
-            Some(summary.sign(context.directory.network_id(), context.peer_id, &context.shared.identity_key))
+            Some(summary.sign(
+                context.directory.network_id(),
+                context.peer_id,
+                &context.shared.identity_key,
+            ))
         })?
     }
 
@@ -202,7 +236,8 @@ impl ShardHost {
         step: impl FnOnce(&mut Shards, &mut Context) -> T,
     ) -> Option<T> {
         let &(ref directory, peer_id, incarnation) = self.membership.as_ref()?;
-        let mut context = Context { shared: &mut self.shared, store, rng, directory, peer_id, incarnation, now };
+        let mut context =
+            Context { shared: &mut self.shared, store, rng, directory, peer_id, incarnation, now };
         let output = step(&mut self.shards, &mut context);
         while let Some(envelope) = context.shared.loopback.pop_front() {
             let result = dispatch_envelope(&mut self.shards, &mut context, peer_id, envelope);
@@ -212,11 +247,18 @@ impl ShardHost {
     }
 }
 
-fn dispatch_envelope(shards: &mut Shards, context: &mut Context, from: PeerId, envelope: Envelope) -> StepResult {
+fn dispatch_envelope(
+    shards: &mut Shards,
+    context: &mut Context,
+    from: PeerId,
+    envelope: Envelope,
+) -> StepResult {
     let Envelope::V1 { active, skipped, message } = envelope;
     ignore_unless(active.shard.0 < context.directory.shard_count())?;
     match shards.entry(active.shard) {
-        Entry::Occupied(entry) => entry.into_mut().handle_message(context, from, active, &skipped, message),
+        Entry::Occupied(entry) => {
+            entry.into_mut().handle_message(context, from, active, &skipped, message)
+        }
         Entry::Vacant(entry) => {
             ignore_unless(matches!(message, Message::Prepare | Message::RequestHandoff))?;
             let mut shard = Shard::new(context, active.shard, BTreeSet::new());
@@ -233,13 +275,18 @@ fn dispatch_envelope(shards: &mut Shards, context: &mut Context, from: PeerId, e
 /// to take repair bandwidth and seal slots.
 fn advance_shards(shards: &mut Shards, context: &mut Context) {
     shards.retain(|_, shard| {
-        !shard.held.is_empty() || shard.signer.is_candidate() || shard.active.find_member_index(context.peer_id).is_some()
+        !shard.held.is_empty()
+            || shard.signer.is_candidate()
+            || shard.active.find_member_index(context.peer_id).is_some()
     });
     let coordinators = shards.values().filter_map(|shard| shard.coordinator.as_ref());
-    let sealing_count = coordinators.filter(|coordinator| coordinator.occupies_seal_slot(context.now)).count();
+    let sealing_count =
+        coordinators.filter(|coordinator| coordinator.occupies_seal_slot(context.now)).count();
     context.shared.free_seal_slots = MAX_CONCURRENT_SEALS.saturating_sub(sealing_count);
     let mut ordered: Vec<_> = shards.values_mut().collect();
-    ordered.sort_by_key(|shard| (!shard.repair.is_urgent && shard.sealed_at.is_none(), shard.live_member_count));
+    ordered.sort_by_key(|shard| {
+        (!shard.repair.is_urgent && shard.sealed_at.is_none(), shard.live_member_count)
+    });
     for shard in ordered {
         shard.advance_repair(context);
         let result = shard.handle_timeout(context);

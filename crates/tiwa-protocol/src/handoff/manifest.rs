@@ -103,7 +103,8 @@ impl Manifest {
     pub(super) fn list_awaited_dealers(&self) -> BTreeSet<PeerId> {
         let mut dealers = BTreeSet::new();
         for sealed in self.unresolved.values() {
-            let absent = MemberIndex::ALL.into_iter().filter(|index| !sealed.contributors.contains(index));
+            let absent =
+                MemberIndex::ALL.into_iter().filter(|index| !sealed.contributors.contains(index));
             dealers.extend(absent.map(|index| sealed.configuration.get_seat(index).peer_id));
         }
         dealers
@@ -112,7 +113,8 @@ impl Manifest {
     /// Whether a version above the surviving one of `entry` may have been saved.
     pub(super) fn is_unconfirmed(&self, entry: &ManifestEntry) -> bool {
         let surviving = entry.surviving.as_ref();
-        let written_in = surviving.map_or(0, |version| version.commit.proposal.configuration.number);
+        let written_in =
+            surviving.map_or(0, |version| version.commit.proposal.configuration.number);
         entry.pending.is_some()
             || self.unresolved.range(written_in..).any(|(_, sealed)| !sealed.is_trusted())
     }
@@ -122,7 +124,8 @@ impl Manifest {
     fn has_enough_seals(&self, context: &Context, seals: &[&Seal]) -> bool {
         let seals = seals.iter().filter(|seal| seal.source == self.configuration.id);
         let is_accounted_for = |index| {
-            context.get_peer_status(self.configuration.get_seat(index).peer_id) == PeerStatus::Removed
+            context.get_peer_status(self.configuration.get_seat(index).peer_id)
+                == PeerStatus::Removed
                 || seals.clone().any(|seal| seal.dealer == index)
         };
         let complete_count = seals.clone().filter(|seal| seal.is_complete).count();
@@ -161,7 +164,8 @@ impl Manifest {
                     let Some(&positions) = positions.first_chunk() else {
                         if rank == 0 {
                             let sealed = manifest.unresolved.get(&source);
-                            let absent_count = sealed.map_or(0, |sealed| SHARE_COUNT - sealed.contributors.len());
+                            let absent_count =
+                                sealed.map_or(0, |sealed| SHARE_COUNT - sealed.contributors.len());
                             if positions.len() + absent_count >= THRESHOLD {
                                 awaited_sources.insert(source);
                             }
@@ -171,13 +175,21 @@ impl Manifest {
                     };
                     let dealers = positions.map(|(seal_index, _)| seals[seal_index].dealer);
                     weights.entry(dealers).or_insert_with(|| DealerWeights::new(dealers));
-                    reshares.push(Reshare { record_id, source, old_commitments, dealers, positions });
+                    reshares.push(Reshare {
+                        record_id,
+                        source,
+                        old_commitments,
+                        dealers,
+                        positions,
+                    });
                 }
                 entry.surviving = Some(version);
                 break;
             }
         }
-        manifest.unresolved.retain(|number, sealed| !sealed.is_trusted() || awaited_sources.contains(number));
+        manifest
+            .unresolved
+            .retain(|number, sealed| !sealed.is_trusted() || awaited_sources.contains(number));
         Some(MergePlan { manifest, reshares, weights })
     }
 
@@ -201,23 +213,36 @@ impl Manifest {
     }
 
     /// Lists each record's versions that count, newest first.
-    fn list_candidates(&self, seals: &[&Seal], commits: &CommitTable) -> BTreeMap<RecordId, Vec<Sharing>> {
+    fn list_candidates(
+        &self,
+        seals: &[&Seal],
+        commits: &CommitTable,
+    ) -> BTreeMap<RecordId, Vec<Sharing>> {
         let mut candidates = BTreeMap::<_, Vec<_>>::new();
         for (&record_id, entry) in &self.records {
             let source = self.configuration.id.number;
             let surviving = entry.surviving.clone().map(|version| Sharing { source, version });
-            candidates.insert(record_id, surviving.into_iter().chain(entry.pending.clone()).collect());
+            candidates
+                .insert(record_id, surviving.into_iter().chain(entry.pending.clone()).collect());
         }
         // Once a configuration's seals are trusted, reads have relied on their merge.
-        let is_decided = |seal: &Seal| self.unresolved.get(&seal.source.number).is_some_and(SealedConfiguration::is_trusted);
-        let hashes: BTreeSet<_> =
-            seals.iter().filter(|seal| !is_decided(seal)).flat_map(|seal| &seal.commit_hashes).collect();
+        let is_decided = |seal: &Seal| {
+            self.unresolved.get(&seal.source.number).is_some_and(SealedConfiguration::is_trusted)
+        };
+        let hashes: BTreeSet<_> = seals
+            .iter()
+            .filter(|seal| !is_decided(seal))
+            .flat_map(|seal| &seal.commit_hashes)
+            .collect();
         for hash in hashes {
             let commit = commits.0[hash].clone();
             let sharings = candidates.entry(commit.proposal.record_id()).or_default();
             sharings.push(Sharing {
                 source: commit.proposal.configuration.number,
-                version: CarriedVersion { coefficient_commitments: commit.proposal.coefficient_commitments, commit },
+                version: CarriedVersion {
+                    coefficient_commitments: commit.proposal.coefficient_commitments,
+                    commit,
+                },
             });
         }
         for sharings in candidates.values_mut() {
@@ -242,7 +267,10 @@ impl MergePlan {
 }
 
 /// Maps each source number and sharing hash to its positions in distinct, unaccused dealings.
-fn index_holders(seals: &[&Seal], complaints: &[Complaint]) -> BTreeMap<(u64, Digest), Vec<(usize, usize)>> {
+fn index_holders(
+    seals: &[&Seal],
+    complaints: &[Complaint],
+) -> BTreeMap<(u64, Digest), Vec<(usize, usize)>> {
     let mut holders = BTreeMap::<_, Vec<(usize, usize)>>::new();
     for (seal_index, seal) in seals.iter().enumerate() {
         if complaints.iter().any(|complaint| complaint.part.signed.seal.get_id() == seal.get_id()) {

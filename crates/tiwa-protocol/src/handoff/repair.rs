@@ -54,12 +54,23 @@ enum Source {
 }
 
 impl RepairQueue {
-    pub fn add_fragment(&mut self, proposal: &Proposal, member_index: MemberIndex, source: &Configuration) {
+    pub fn add_fragment(
+        &mut self,
+        proposal: &Proposal,
+        member_index: MemberIndex,
+        source: &Configuration,
+    ) {
         let id = FragmentId::new(proposal, member_index);
-        if let Some((commitment, _)) = proposal.get_commitments().filter(|_| !self.undecodable.contains(&id)) {
+        if let Some((commitment, _)) =
+            proposal.get_commitments().filter(|_| !self.undecodable.contains(&id))
+        {
             let holders = source.seats.map(|seat| seat.peer_id);
             self.unavailable.remove(&id);
-            self.tasks.entry(id).or_insert(RepairTask { commitment, holders, sources: BTreeMap::new() });
+            self.tasks.entry(id).or_insert(RepairTask {
+                commitment,
+                holders,
+                sources: BTreeMap::new(),
+            });
         }
     }
 
@@ -78,7 +89,11 @@ impl RepairQueue {
 
 impl RepairTask {
     /// Returns the sources to ask now, or `None` if the remaining ones cannot supply the fragment.
-    fn select_sources(&self, context: &Context, own_index: MemberIndex) -> Option<Vec<MemberIndex>> {
+    fn select_sources(
+        &self,
+        context: &Context,
+        own_index: MemberIndex,
+    ) -> Option<Vec<MemberIndex>> {
         let (mut candidates, mut expected_count) = (Vec::new(), 0);
         for index in MemberIndex::ALL {
             let holder = self.holders[index.to_usize()];
@@ -86,15 +101,20 @@ impl RepairTask {
             match self.sources.get(&index) {
                 Some(Source::Received(_)) => expected_count += 1,
                 Some(Source::Absent) => {}
-                _ if status == PeerStatus::Removed || (index, holder) == (own_index, context.peer_id) => {}
+                _ if status == PeerStatus::Removed
+                    || (index, holder) == (own_index, context.peer_id) => {}
                 Some(&Source::Requested { timeout_at, .. }) if context.now < timeout_at => {
                     if index == own_index {
                         return Some(Vec::new());
                     }
                     expected_count += 1;
                 }
-                Some(&Source::Requested { request_count, .. }) => candidates.push((request_count, status, index)),
-                None if index == own_index && status == PeerStatus::Active => return Some(vec![index]),
+                Some(&Source::Requested { request_count, .. }) => {
+                    candidates.push((request_count, status, index))
+                }
+                None if index == own_index && status == PeerStatus::Active => {
+                    return Some(vec![index]);
+                }
                 None => candidates.push((0, status, index)),
             }
         }
@@ -102,7 +122,9 @@ impl RepairTask {
         if expected_count + candidates.len() < THRESHOLD && !has_direct_source {
             return None;
         }
-        candidates.sort_by_key(|&(request_count, status, index)| (request_count, status, index < own_index));
+        candidates.sort_by_key(|&(request_count, status, index)| {
+            (request_count, status, index < own_index)
+        });
         candidates.truncate(THRESHOLD.saturating_sub(expected_count));
         Some(candidates.into_iter().map(|(.., index)| index).collect())
     }
@@ -113,10 +135,11 @@ impl RepairTask {
 
     /// Consumes the received pieces. Returns `None` if they are not a codeword.
     fn rebuild_fragment(&mut self, member_index: MemberIndex) -> Option<Vec<Piece>> {
-        let received = std::mem::take(&mut self.sources).into_values().flat_map(|source| match source {
-            Source::Received(pieces) => pieces,
-            _ => Vec::new(),
-        });
+        let received =
+            std::mem::take(&mut self.sources).into_values().flat_map(|source| match source {
+                Source::Received(pieces) => pieces,
+                _ => Vec::new(),
+            });
         let codeword = Codeword::rebuild(&self.commitment, received).ok()?;
         let stripes = 0..self.commitment.size_class.stripe_count();
         Some(stripes.map(|stripe_index| codeword.get_piece(stripe_index, member_index)).collect())
@@ -127,13 +150,26 @@ pub(super) fn get_fragment_bytes(commitment: &PieceCommitment) -> usize {
     commitment.size_class.ciphertext_bytes() / THRESHOLD
 }
 
-pub(super) fn load_fragment(store: &mut dyn RecordStore, id: FragmentId, commitment: &PieceCommitment) -> Option<Vec<Piece>> {
-    let load_piece = |stripe_index| decode(&store.get_piece(&id.get_piece_key(stripe_index)).ok()??).ok();
+pub(super) fn load_fragment(
+    store: &mut dyn RecordStore,
+    id: FragmentId,
+    commitment: &PieceCommitment,
+) -> Option<Vec<Piece>> {
+    let load_piece =
+        |stripe_index| decode(&store.get_piece(&id.get_piece_key(stripe_index)).ok()??).ok();
     (0..commitment.size_class.stripe_count()).map(load_piece).collect()
 }
 
-pub(super) fn verify_fragment(pieces: &[Piece], member_index: MemberIndex, commitment: &PieceCommitment) -> Option<Vec<VerifiedPiece>> {
-    let verify_piece = |stripe_index| commitment.verify_piece(stripe_index, member_index, pieces.get(usize::from(stripe_index))?).ok();
+pub(super) fn verify_fragment(
+    pieces: &[Piece],
+    member_index: MemberIndex,
+    commitment: &PieceCommitment,
+) -> Option<Vec<VerifiedPiece>> {
+    let verify_piece = |stripe_index| {
+        commitment
+            .verify_piece(stripe_index, member_index, pieces.get(usize::from(stripe_index))?)
+            .ok()
+    };
     (0..commitment.size_class.stripe_count()).map(verify_piece).collect()
 }
 
@@ -141,7 +177,10 @@ impl Shard {
     /// Returns the commitment of fragment `id` if the state of any held configuration lists it.
     pub fn find_fragment(&self, context: &mut Context, id: FragmentId) -> Option<PieceCommitment> {
         self.held.iter().rev().find_map(|&number| {
-            let key = RecordKey { configuration: self.get_configuration_id(number), record_id: id.record_id };
+            let key = RecordKey {
+                configuration: self.get_configuration_id(number),
+                record_id: id.record_id,
+            };
             let state = RecordState::load(context.store, &key).ok()?;
             let held = state.find_version(id.version)?;
             let (commitment, _) = held.get_commitments()?;
@@ -187,13 +226,21 @@ impl Shard {
                 };
                 let timeout_at = now + TIMEOUT_STEP * request_count.min(8);
                 task.sources.insert(member_index, Source::Requested { request_count, timeout_at });
-                requests.entry(task.holders[member_index.to_usize()]).or_default().push(FragmentId { member_index, ..id });
+                requests
+                    .entry(task.holders[member_index.to_usize()])
+                    .or_default()
+                    .push(FragmentId { member_index, ..id });
                 context.shared.repair_bucket.consume_bytes(fragment_bytes, limit, now);
             }
         }
         tasks.retain(|id, _| !unavailable.contains(id));
         for (holder, ids) in requests {
-            context.send_message(holder, self.active.id, &self.signer.skipped, Message::GetFragments(ids));
+            context.send_message(
+                holder,
+                self.active.id,
+                &self.signer.skipped,
+                Message::GetFragments(ids),
+            );
         }
     }
 
@@ -205,31 +252,48 @@ impl Shard {
             if reply_bytes > MAX_REPLY_BYTES {
                 break;
             }
-            let pieces = commitment.and_then(|commitment| load_fragment(context.store, id, &commitment));
+            let pieces =
+                commitment.and_then(|commitment| load_fragment(context.store, id, &commitment));
             fragments.push((id, pieces.unwrap_or_default()));
         }
         context.send_message(requester, self.active.id, &[], Message::Fragments(fragments));
     }
 
-    pub fn handle_fragments(&mut self, context: &mut Context, from: PeerId, fragments: Vec<(FragmentId, Vec<Piece>)>) -> StepResult {
+    pub fn handle_fragments(
+        &mut self,
+        context: &mut Context,
+        from: PeerId,
+        fragments: Vec<(FragmentId, Vec<Piece>)>,
+    ) -> StepResult {
         let mut finished = BTreeMap::new();
         for (source_id, pieces) in fragments {
             let source_index = source_id.member_index;
-            for id in MemberIndex::ALL.map(|member_index| FragmentId { member_index, ..source_id }) {
+            for id in MemberIndex::ALL.map(|member_index| FragmentId { member_index, ..source_id })
+            {
                 let task = self.repair.tasks.get_mut(&id);
-                let Some(task) = task.filter(|task| task.holders[source_index.to_usize()] == from) else { continue };
+                let Some(task) = task.filter(|task| task.holders[source_index.to_usize()] == from)
+                else {
+                    continue;
+                };
                 let verified = verify_fragment(&pieces, source_index, &task.commitment);
                 if id == source_id && verified.is_some() {
-                    finished.insert(id, Some(pieces[..task.commitment.size_class.stripe_count().into()].to_vec()));
+                    finished.insert(
+                        id,
+                        Some(pieces[..task.commitment.size_class.stripe_count().into()].to_vec()),
+                    );
                     continue;
                 }
-                task.sources.insert(source_index, verified.map_or(Source::Absent, Source::Received));
+                task.sources
+                    .insert(source_index, verified.map_or(Source::Absent, Source::Received));
                 if task.count_received() >= THRESHOLD {
                     finished.insert(id, task.rebuild_fragment(id.member_index));
                 }
             }
         }
-        self.store_fragments(context, finished.iter().filter_map(|(&id, pieces)| Some((id, pieces.as_deref()?))))?;
+        self.store_fragments(
+            context,
+            finished.iter().filter_map(|(&id, pieces)| Some((id, pieces.as_deref()?))),
+        )?;
         for (id, pieces) in finished {
             self.repair.tasks.remove(&id);
             self.repair.undecodable.extend(pieces.is_none().then_some(id));
@@ -238,7 +302,11 @@ impl Shard {
     }
 
     /// Syncs `fragments`, each listed in its record's state or in the next configuration's ledger.
-    fn store_fragments<'a>(&mut self, context: &mut Context, fragments: impl Iterator<Item = (FragmentId, &'a [Piece])>) -> StepResult {
+    fn store_fragments<'a>(
+        &mut self,
+        context: &mut Context,
+        fragments: impl Iterator<Item = (FragmentId, &'a [Piece])>,
+    ) -> StepResult {
         let mut copied = BTreeMap::new();
         for (id, pieces) in fragments {
             for (stripe_index, piece) in (0..).zip(pieces) {

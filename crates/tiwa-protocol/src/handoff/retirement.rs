@@ -61,14 +61,28 @@ impl Shard {
         }
     }
 
-    pub fn handle_status(&mut self, context: &mut Context, from: PeerId, status: MemberStatus) -> StepResult {
+    pub fn handle_status(
+        &mut self,
+        context: &mut Context,
+        from: PeerId,
+        status: MemberStatus,
+    ) -> StepResult {
         let earlier = self.held.range(..self.active.id.number).copied();
-        let confirmed: BTreeSet<_> = earlier.filter(|number| status.is_complete && !status.unresolved.contains(number)).collect();
+        let confirmed: BTreeSet<_> = earlier
+            .filter(|number| status.is_complete && !status.unresolved.contains(number))
+            .collect();
         self.retirement.confirmations.insert(from, confirmed.clone());
         for number in confirmed {
             let members = self.active.seats.map(|seat| seat.peer_id);
-            let has_confirmed = |id: &PeerId| self.retirement.confirmations.get(id).is_some_and(|numbers| numbers.contains(&number));
-            let is_unanimous = members.iter().all(|id| has_confirmed(id) || context.get_peer_status(*id) == PeerStatus::Removed);
+            let has_confirmed = |id: &PeerId| {
+                self.retirement
+                    .confirmations
+                    .get(id)
+                    .is_some_and(|numbers| numbers.contains(&number))
+            };
+            let is_unanimous = members
+                .iter()
+                .all(|id| has_confirmed(id) || context.get_peer_status(*id) == PeerStatus::Removed);
             if members.into_iter().filter(has_confirmed).count() >= QUORUM
                 && (is_unanimous || context.now >= self.created_at + UNANIMITY_TIMEOUT)
             {
@@ -90,7 +104,9 @@ impl Shard {
             fragments.retain(|id, _| !retained.contains_key(id));
         }
         for (id, stripe_count) in fragments {
-            (0..stripe_count).for_each(|stripe_index| context.store.delete_piece(&id.get_piece_key(stripe_index)));
+            (0..stripe_count).for_each(|stripe_index| {
+                context.store.delete_piece(&id.get_piece_key(stripe_index))
+            });
         }
         context.store.erase_configuration(configuration)?;
         self.held.remove(&number);

@@ -6,7 +6,11 @@ use std::{
     time::Duration,
 };
 
-use tiwa_crypto::{hash::Digest, keys::RecordId, vss::{Share, THRESHOLD}};
+use tiwa_crypto::{
+    hash::Digest,
+    keys::RecordId,
+    vss::{Share, THRESHOLD},
+};
 
 use super::{
     Manifest, Message, ShardStatus,
@@ -23,7 +27,9 @@ use super::{
 };
 use crate::{
     directory::PeerId,
-    placement::{Configuration, ConfigurationId, MAX_SKIPPED_PEERS, ShardId, compute_target_configuration},
+    placement::{
+        Configuration, ConfigurationId, MAX_SKIPPED_PEERS, ShardId, compute_target_configuration,
+    },
     register::{RecordKey, RecordState},
     time::MonotonicTime,
 };
@@ -106,7 +112,8 @@ impl Shard {
         let shard = self.active.id.shard;
         let is_superseded = context.directory.get_configuration(shard).id != self.active.id;
         let seal_duration = self.sealed_at.map(|sealed_at| context.now.duration_since(sealed_at));
-        let must_seal = self.has_served && (is_superseded || context.find_seat(&self.active).is_none());
+        let must_seal =
+            self.has_served && (is_superseded || context.find_seat(&self.active).is_none());
         let seal_result = if must_seal { self.seal_configuration(context) } else { Ok(()) };
         if is_superseded {
             *self = Self::new(context, shard, std::mem::take(&mut self.held));
@@ -134,7 +141,9 @@ impl Shard {
         message: Message,
     ) -> StepResult {
         let is_repair = matches!(message, Message::GetFragments(_) | Message::Fragments(_));
-        ignore_unless((is_repair || active == self.active.id) && skipped.len() <= MAX_SKIPPED_PEERS)?;
+        ignore_unless(
+            (is_repair || active == self.active.id) && skipped.len() <= MAX_SKIPPED_PEERS,
+        )?;
         let target = compute_target_configuration(context.directory, active.shard, skipped);
         let is_old_member = self.active.find_member_index(from).is_some();
         let is_new_member = target.find_member_index(from).is_some();
@@ -147,18 +156,31 @@ impl Shard {
         match message {
             Message::GetStatus => self.send_status(context, from),
             Message::Fragments(fragments) => self.handle_fragments(context, from, fragments)?,
-            Message::GetFragments(ids) if is_old_member || is_new_member => self.send_fragments(context, from, &ids),
+            Message::GetFragments(ids) if is_old_member || is_new_member => {
+                self.send_fragments(context, from, &ids)
+            }
             Message::GetInventory { needs_manifest, digests } if is_old_member || is_new_member => {
                 self.send_inventory(context, from, needs_manifest, &digests)?
             }
-            Message::Inventory { manifest, commits } if is_old_member => self.handle_inventory(context, manifest, commits)?,
-            Message::Status(status) if is_old_member => self.handle_status(context, from, status)?,
+            Message::Inventory { manifest, commits } if is_old_member => {
+                self.handle_inventory(context, manifest, commits)?
+            }
+            Message::Status(status) if is_old_member => {
+                self.handle_status(context, from, status)?
+            }
             Message::RequestHandoff if is_old_member => self.is_handoff_requested = true,
-            Message::Prepare if is_new_member => self.handle_prepare(context, from, skipped, &target)?,
-            Message::Seal(offers) if is_new_member => self.handle_seal(context, from, skipped, &target, &offers)?,
-            Message::Propose(proposal) if is_new_member => self.handle_proposal(context, from, skipped, &target, proposal)?,
+            Message::Prepare if is_new_member => {
+                self.handle_prepare(context, from, skipped, &target)?
+            }
+            Message::Seal(offers) if is_new_member => {
+                self.handle_seal(context, from, skipped, &target, &offers)?
+            }
+            Message::Propose(proposal) if is_new_member => {
+                self.handle_proposal(context, from, skipped, &target, proposal)?
+            }
             reply => {
-                let (coordinator, base) = self.coordinator.as_mut().zip(self.base.as_ref()).ok_or(StepError::Ignored)?;
+                let (coordinator, base) =
+                    self.coordinator.as_mut().zip(self.base.as_ref()).ok_or(StepError::Ignored)?;
                 coordinator.handle_reply(context, base, from, reply)?;
                 self.advance_coordinator(context);
             }
@@ -191,7 +213,10 @@ impl Shard {
 
     pub fn load_stored_manifest(&self, context: &mut Context) -> Option<StoredManifest> {
         let Some(hash) = self.manifest_hash else {
-            return Some(StoredManifest { manifest: Manifest::new(self.active.clone()), shares: None });
+            return Some(StoredManifest {
+                manifest: Manifest::new(self.active.clone()),
+                shares: None,
+            });
         };
         // An unreadable manifest is fetched from another member.
         Row::Manifest(hash).load(context.store, self.active.id).ok().flatten()
@@ -200,7 +225,9 @@ impl Shard {
     /// Takes the active manifest from the store or from a peer, and installs it if necessary.
     pub fn accept_manifest(&mut self, context: &mut Context, stored: StoredManifest) -> StepResult {
         let StoredManifest { manifest, shares } = stored;
-        let seat = context.find_seat(&self.active).filter(|_| !self.has_served && self.sealed_at.is_none());
+        let seat = context
+            .find_seat(&self.active)
+            .filter(|_| !self.has_served && self.sealed_at.is_none());
         // A later incarnation installs only shares that it finds. Its store may have been wiped.
         if seat.is_some() || shares.is_some() {
             self.install_manifest(context, &manifest, shares.unwrap_or_default())?;
@@ -210,15 +237,26 @@ impl Shard {
             return Ok(());
         };
         let is_absence_unconfirmed = manifest.is_unconfirmed(&ManifestEntry::default());
-        context.shared.member.start_serving(context.directory.shard_count(), self.active.id, member_index, is_absence_unconfirmed);
+        context.shared.member.start_serving(
+            context.directory.shard_count(),
+            self.active.id,
+            member_index,
+            is_absence_unconfirmed,
+        );
         self.retirement.set_manifest(&manifest);
         self.has_served = true;
         Ok(())
     }
 
     /// Writes the first state of every record in the active configuration.
-    fn install_manifest(&mut self, context: &mut Context, manifest: &Manifest, mut shares: BTreeMap<RecordId, Share>) -> StepResult {
-        let member_index = self.active.find_member_index(context.peer_id).ok_or(StepError::Ignored)?;
+    fn install_manifest(
+        &mut self,
+        context: &mut Context,
+        manifest: &Manifest,
+        mut shares: BTreeMap<RecordId, Share>,
+    ) -> StepResult {
+        let member_index =
+            self.active.find_member_index(context.peer_id).ok_or(StepError::Ignored)?;
         let configuration = self.active.id;
         let ledger = load_ledger(context.store, configuration);
         for (&record_id, entry) in &manifest.records {
@@ -227,7 +265,8 @@ impl Shard {
             state.pending = entry.pending.as_ref().map(|sharing| sharing.version.commit.clone());
             if let Some(surviving) = &entry.surviving {
                 let proposal = &surviving.commit.proposal;
-                let (id, share) = (FragmentId::new(proposal, member_index), shares.remove(&record_id));
+                let (id, share) =
+                    (FragmentId::new(proposal, member_index), shares.remove(&record_id));
                 self.has_gap |= share.is_none() && proposal.stripe_count() > 0;
                 let held = state.insert_carried_version(surviving, member_index, share);
                 if ledger.contains_key(&id) || self.find_fragment(context, id).is_some() {
@@ -238,7 +277,11 @@ impl Shard {
             }
             state.save(context.store, &RecordKey { configuration, record_id });
         }
-        Row::Tenure.save(context.store, configuration, &Tenure { member_index, is_sealed_continuously: false });
+        Row::Tenure.save(
+            context.store,
+            configuration,
+            &Tenure { member_index, is_sealed_continuously: false },
+        );
         if let Some(hash) = self.manifest_hash {
             let stored = StoredManifest { manifest: manifest.clone(), shares: None };
             Row::Manifest(hash).save(context.store, configuration, &stored);
@@ -256,14 +299,16 @@ impl Shard {
         };
         self.skipped = if age_ms < SKIP_PERIOD_MS { skipped.to_vec() } else { Vec::new() };
         self.target = compute_target_configuration(directory, shard, &self.skipped);
-        self.live_member_count = self.active.seats.iter().filter(|seat| context.is_active(seat.peer_id)).count();
+        self.live_member_count =
+            self.active.seats.iter().filter(|seat| context.is_active(seat.peer_id)).count();
         self.is_handoff_requested |= age_ms >= REFRESH_INTERVAL_MS;
     }
 
     fn update_due_time(&mut self, context: &mut Context) {
         let now = context.now;
         let has_local_reason = self.has_gap || self.sealed_at.is_some();
-        let has_reason = has_local_reason || self.is_handoff_requested || self.target.seats != self.active.seats;
+        let has_reason =
+            has_local_reason || self.is_handoff_requested || self.target.seats != self.active.seats;
         if !has_reason || !self.is_handoff_allowed(now) {
             self.due_since = None;
             return;
@@ -272,14 +317,23 @@ impl Shard {
             (self.due_since, self.progressed_at) = (Some(now), now);
         }
         // Newcomers do not track the shard, and must coordinate if only liars may stay.
-        let staying = self.active.seats.iter().filter(|seat| self.target.find_member_index(seat.peer_id).is_some());
+        let staying = self
+            .active
+            .seats
+            .iter()
+            .filter(|seat| self.target.find_member_index(seat.peer_id).is_some());
         if (has_local_reason || staying.count() < THRESHOLD)
             && self.active.find_member_index(context.peer_id).is_some()
             && (self.has_gap || now >= self.progressed_at + REQUEST_RETRY_STEP)
             && self.request_timer.start_attempt(REQUEST_RETRY_STEP, now)
         {
             for seat in self.target.seats {
-                context.send_message(seat.peer_id, self.active.id, &self.skipped, Message::RequestHandoff);
+                context.send_message(
+                    seat.peer_id,
+                    self.active.id,
+                    &self.skipped,
+                    Message::RequestHandoff,
+                );
             }
         }
     }

@@ -106,24 +106,53 @@ impl Shard {
             return Ok(());
         }
         let network_id = context.directory.network_id();
-        if let Some(base) = self.base.as_ref().filter(|_| !self.signer.waiting_coordinators.is_empty()) {
-            let derive_key = |dealer| (dealer, OnionSecretKey::from_secret(&self.signer.derive_key_seed(dealer)).public_key());
+        if let Some(base) =
+            self.base.as_ref().filter(|_| !self.signer.waiting_coordinators.is_empty())
+        {
+            let derive_key = |dealer| {
+                (
+                    dealer,
+                    OnionSecretKey::from_secret(&self.signer.derive_key_seed(dealer)).public_key(),
+                )
+            };
             let keys = base.list_dealers().into_iter().map(derive_key).collect();
-            let offer = Offer::sign(keys, network_id, self.target.id, context.incarnation, &context.shared.identity_key);
+            let offer = Offer::sign(
+                keys,
+                network_id,
+                self.target.id,
+                context.incarnation,
+                &context.shared.identity_key,
+            );
             for coordinator in std::mem::take(&mut self.signer.waiting_coordinators) {
-                context.send_message(coordinator, self.active.id, &[], Message::Offer(offer.clone()));
+                context.send_message(
+                    coordinator,
+                    self.active.id,
+                    &[],
+                    Message::Offer(offer.clone()),
+                );
             }
         }
         for (&coordinator, accepted) in &mut self.signer.accepted {
             if !std::mem::replace(&mut accepted.is_answered, true) {
                 let signature = accepted.activation.sign(network_id, &context.shared.identity_key);
-                context.send_message(coordinator, self.active.id, &[], Message::Signature(signature));
+                context.send_message(
+                    coordinator,
+                    self.active.id,
+                    &[],
+                    Message::Signature(signature),
+                );
             }
         }
         Ok(())
     }
 
-    pub fn handle_prepare(&mut self, context: &mut Context, coordinator: PeerId, skipped: &[PeerId], target: &Configuration) -> StepResult {
+    pub fn handle_prepare(
+        &mut self,
+        context: &mut Context,
+        coordinator: PeerId,
+        skipped: &[PeerId],
+        target: &Configuration,
+    ) -> StepResult {
         let member_index = context.find_seat(target).ok_or(StepError::Ignored)?;
         self.start_copy(member_index, skipped.to_vec());
         self.signer.waiting_coordinators.insert(coordinator);
@@ -134,7 +163,12 @@ impl Shard {
         Ok(())
     }
 
-    pub fn handle_inventory(&mut self, context: &mut Context, manifest: Option<Box<Manifest>>, commits: Vec<Commit>) -> StepResult {
+    pub fn handle_inventory(
+        &mut self,
+        context: &mut Context,
+        manifest: Option<Box<Manifest>>,
+        commits: Vec<Commit>,
+    ) -> StepResult {
         if let Some(manifest) = manifest.filter(|_| self.needs_manifest(context)) {
             ignore_unless(Some(manifest.compute_hash()) == self.manifest_hash)?;
             self.accept_manifest(context, StoredManifest { manifest: *manifest, shares: None })?;
@@ -144,9 +178,12 @@ impl Shard {
         table.0.retain(|_, commit| commit.proposal.configuration == self.active.id);
         self.audit.add_reported_commits(table.0.values(), context.now);
         let base = self.base.clone().ok_or(StepError::Ignored)?;
-        let carried = base.records.values().filter_map(|entry| Some(&entry.surviving.as_ref()?.commit));
-        let latest: BTreeMap<_, _> =
-            carried.chain(table.0.values()).map(|commit| (commit.proposal.record_id(), &commit.proposal)).collect();
+        let carried =
+            base.records.values().filter_map(|entry| Some(&entry.surviving.as_ref()?.commit));
+        let latest: BTreeMap<_, _> = carried
+            .chain(table.0.values())
+            .map(|commit| (commit.proposal.record_id(), &commit.proposal))
+            .collect();
         for (member_index, is_queued) in self.signer.copies.clone() {
             if !is_queued {
                 let fragments = latest.values().map(|&proposal| (proposal, &base.configuration));
@@ -174,11 +211,15 @@ impl Shard {
                 let epoch = proposal.epoch;
                 match self.store_proposal(context, target, proposal)? {
                     Ok(manifest_hash) => {
-                        let activation = ActivationProposal::new(target, skipped.to_vec(), manifest_hash, epoch);
-                        let accepted = AcceptedProposal { message_hash, activation, is_answered: false };
+                        let activation =
+                            ActivationProposal::new(target, skipped.to_vec(), manifest_hash, epoch);
+                        let accepted =
+                            AcceptedProposal { message_hash, activation, is_answered: false };
                         self.signer.accepted.insert(coordinator, accepted);
                     }
-                    Err(objection) => context.send_message(coordinator, self.active.id, &[], objection),
+                    Err(objection) => {
+                        context.send_message(coordinator, self.active.id, &[], objection)
+                    }
                 }
             }
         }
@@ -188,28 +229,48 @@ impl Shard {
 
     /// Recomputes the manifest, syncs it with this member's shares, and queues the missing
     /// fragments. Returns the manifest's hash, or the reply to a proposal with invalid shares.
-    fn store_proposal(&mut self, context: &mut Context, target: &Configuration, proposal: ManifestProposal) -> StepResult<Result<Digest, Message>> {
-        let ManifestProposal { parts, commits, complaints, commitments, dealt_commitments, .. } = proposal;
-        let (recipient, base) = context.find_seat(target).zip(self.base.clone()).ok_or(StepError::Ignored)?;
+    fn store_proposal(
+        &mut self,
+        context: &mut Context,
+        target: &Configuration,
+        proposal: ManifestProposal,
+    ) -> StepResult<Result<Digest, Message>> {
+        let ManifestProposal { parts, commits, complaints, commitments, dealt_commitments, .. } =
+            proposal;
+        let (recipient, base) =
+            context.find_seat(target).zip(self.base.clone()).ok_or(StepError::Ignored)?;
         let network_id = context.directory.network_id();
-        let dealers = parts.iter().map(|part| part.signed.verify(&base, network_id)).collect::<StepResult<Vec<_>>>()?;
+        let dealers = parts
+            .iter()
+            .map(|part| part.signed.verify(&base, network_id))
+            .collect::<StepResult<Vec<_>>>()?;
         for complaint in &complaints {
             context.shared.faulty_dealers.insert(complaint.verify(&base, network_id)?);
         }
         let mut table = CommitTable::default();
         table.insert_commits(commits, context.directory)?;
         let seals: Vec<_> = parts.iter().map(|part| &part.signed.seal).collect();
-        let mut plan = base.merge_seals(context, target, &seals, &table, &complaints).ok_or(StepError::Ignored)?;
+        let mut plan = base
+            .merge_seals(context, target, &seals, &table, &complaints)
+            .ok_or(StepError::Ignored)?;
         ignore_unless(commitments.len() == plan.reshares.len())?;
         plan.set_commitments(&commitments);
 
         // The key is revealed only in a valid complaint, or a coordinator could collect subshares.
         let accuse_dealer = |seal_index: usize, evidence| {
             let key_seed = self.signer.derive_key_seed(dealers[seal_index]);
-            let complaint = Complaint { part: parts[seal_index].clone(), recipient, key_seed, evidence };
-            complaint.verify(&base, network_id).map(|_| Err(Message::Complaint(Box::new(complaint))))
+            let complaint =
+                Complaint { part: parts[seal_index].clone(), recipient, key_seed, evidence };
+            complaint
+                .verify(&base, network_id)
+                .map(|_| Err(Message::Complaint(Box::new(complaint))))
         };
-        let used_seals: BTreeSet<_> = plan.reshares.iter().flat_map(|reshare| reshare.positions).map(|(index, _)| index).collect();
+        let used_seals: BTreeSet<_> = plan
+            .reshares
+            .iter()
+            .flat_map(|reshare| reshare.positions)
+            .map(|(index, _)| index)
+            .collect();
         let mut subshares = BTreeMap::new();
         for seal_index in used_seals {
             let key_seed = self.signer.derive_key_seed(dealers[seal_index]);
@@ -218,22 +279,29 @@ impl Shard {
                 None => return accuse_dealer(seal_index, None),
             };
         }
-        let get_subshare = |(seal_index, item_index): (usize, usize)| &subshares[&seal_index][item_index];
+        let get_subshare =
+            |(seal_index, item_index): (usize, usize)| &subshares[&seal_index][item_index];
         let mut shares = BTreeMap::new();
         for reshare in &plan.reshares {
-            let share = plan.weights[&reshare.dealers].combine_subshares(reshare.positions.map(get_subshare));
+            let share = plan.weights[&reshare.dealers]
+                .combine_subshares(reshare.positions.map(get_subshare));
             shares.insert(reshare.record_id, share);
         }
-        let new_commitments = plan.reshares.iter().zip(commitments).map(|(reshare, coefficients)| {
-            Commitments::from_parts(reshare.old_commitments.0[0], coefficients)
-        });
-        if verify_shares(recipient, new_commitments.zip(shares.values()), &mut context.rng).is_err() {
+        let new_commitments =
+            plan.reshares.iter().zip(commitments).map(|(reshare, coefficients)| {
+                Commitments::from_parts(reshare.old_commitments.0[0], coefficients)
+            });
+        if verify_shares(recipient, new_commitments.zip(shares.values()), &mut context.rng).is_err()
+        {
             for reshare in &plan.reshares {
-                for (dealer, position @ (seal_index, item_index)) in reshare.dealers.into_iter().zip(reshare.positions) {
+                for (dealer, position @ (seal_index, item_index)) in
+                    reshare.dealers.into_iter().zip(reshare.positions)
+                {
                     let old = reshare.old_commitments;
                     if let Some(dealing) = dealt_commitments.get(seal_index)
                         && let Some(dealt) = dealing.get(item_index)
-                        && verify_subshare(&old, dealer, dealt, recipient, get_subshare(position)).is_err()
+                        && verify_subshare(&old, dealer, dealt, recipient, get_subshare(position))
+                            .is_err()
                     {
                         return accuse_dealer(seal_index, Some((old, dealing.clone())));
                     }

@@ -3,12 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use super::cell::{CELL_BYTES, CellBody, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE};
-use crate::directory::PeerId;
+use crate::directory::{PeerId, SyncRequest};
 
-/// Upper bound on the length of an encoded [`AccessMessage`].
+/// Upper bound on the length of an encoded [`AccessMessage`] about a circuit.
 pub const MAX_ACCESS_MESSAGE_BYTES: usize = MAX_CELLS_PER_MESSAGE * CELL_BYTES;
 
-/// A message about one circuit.
+/// A message about one circuit, or about the directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AccessMessage {
     /// Opens a circuit. Travels towards the entry relay.
@@ -27,6 +27,11 @@ pub enum AccessMessage {
         /// What happened.
         event: AccessEvent,
     },
+    /// A client's epoch. It is the first message, and precedes every batch of circuits.
+    Subscribe(SyncRequest),
+    /// An encoded [`crate::directory::SyncResponse`]. The guard sends one for the first `Subscribe`,
+    /// and then whenever a client that subscribes or has open circuits is behind.
+    DirectoryUpdate(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 /// What happened to a circuit.

@@ -59,10 +59,6 @@ impl ClientCircuit {
         Ok((Self { hops }, bodies))
     }
 
-    pub fn entry_relay(&self) -> PeerId {
-        self.hops[0].0
-    }
-
     /// Removes every layer from all backward cells, and returns the member's reply.
     pub fn open_reply(mut self, bodies: Vec<CellBody>) -> Result<Vec<u8>, CircuitError> {
         let mut payloads = Vec::with_capacity(bodies.len() * DATA_PAYLOAD_BYTES);

@@ -1,6 +1,6 @@
 //! A guard's forwarding between clients and entry relays.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::CryptoRng;
 use tiwa_crypto::encoding::{decode, encode};
@@ -11,7 +11,7 @@ use super::{
     relay::CIRCUIT_LIFETIME,
 };
 use crate::{
-    directory::PeerId,
+    directory::{Directory, PeerId, SyncRequest},
     link::LinkId,
     rate_limit::{RateLimit, TokenBucket},
     time::MonotonicTime,
@@ -29,8 +29,10 @@ const CLIENT_RATE_LIMIT: RateLimit = RateLimit {
 };
 
 /// The state machine of a guard. It sees clients and entry relays, but no member and no record.
-#[derive(Default)]
 pub struct Guard {
+    directory: Arc<Directory>,
+    /// The last epoch that changed a table that clients track.
+    changed_epoch: u64,
     clients: BTreeMap<LinkId, Client>,
     entry_links: BTreeMap<PeerId, LinkId>,
     /// Keyed by the entry link and the circuit's ID on it.
@@ -40,6 +42,8 @@ pub struct Guard {
 
 #[derive(Default)]
 struct Client {
+    /// The epoch that the client has, once it has subscribed.
+    epoch: Option<u64>,
     circuit_count: usize,
     token_bucket: TokenBucket,
 }
@@ -51,6 +55,35 @@ struct Circuit {
 }
 
 impl Guard {
+    /// Creates a guard with no links.
+    pub fn new(directory: Arc<Directory>) -> Self {
+        Self {
+            changed_epoch: directory.epoch(),
+            directory,
+            clients: BTreeMap::new(),
+            entry_links: BTreeMap::new(),
+            circuits: BTreeMap::new(),
+            messages: Vec::new(),
+        }
+    }
+
+    /// Applies a later epoch, and sends its changes to the clients that have open circuits.
+    pub fn handle_directory(&mut self, directory: Arc<Directory>) {
+        let previous = std::mem::replace(&mut self.directory, directory);
+        if previous.get_public_hash() != self.directory.get_public_hash() {
+            self.changed_epoch = self.directory.epoch();
+            let active = self.clients.iter().filter(|(_, client)| client.circuit_count > 0);
+            for link_id in active.map(|(&link_id, _)| link_id).collect::<Vec<_>>() {
+                self.update_client(link_id);
+            }
+        }
+    }
+
+    /// Whether the guard has a link to any entry relay.
+    pub fn has_entry_link(&self) -> bool {
+        !self.entry_links.is_empty()
+    }
+
     /// Starts accepting circuits from a client.
     pub fn add_client_link(&mut self, link_id: LinkId) {
         self.clients.insert(link_id, Client::default());
@@ -82,6 +115,7 @@ impl Guard {
         rng: &mut impl CryptoRng,
     ) {
         match decode(message) {
+            Ok(AccessMessage::Subscribe(request)) => self.handle_subscription(link_id, request),
             Ok(AccessMessage::Request { circuit_id, entry_relay, bodies }) => {
                 if let Err(reason) =
                     self.open_circuit((link_id, circuit_id), entry_relay, bodies, now, rng)
@@ -92,7 +126,7 @@ impl Guard {
             Ok(AccessMessage::Event { circuit_id, event }) => {
                 self.forward_event((link_id, circuit_id), event)
             }
-            Err(_) => {}
+            Ok(AccessMessage::DirectoryUpdate(_)) | Err(_) => {}
         }
     }
 
@@ -119,6 +153,28 @@ impl Guard {
     /// Returns the encoded messages to send.
     pub fn poll_messages(&mut self) -> Vec<(LinkId, Vec<u8>)> {
         std::mem::take(&mut self.messages)
+    }
+
+    /// A repeated subscription asks only for what changed since the last update.
+    fn handle_subscription(&mut self, link_id: LinkId, request: SyncRequest) {
+        match self.clients.get(&link_id) {
+            Some(Client { epoch: None, .. }) => self.send_update(link_id, request),
+            _ => self.update_client(link_id),
+        }
+    }
+
+    fn update_client(&mut self, link_id: LinkId) {
+        let epoch = self.clients.get(&link_id).and_then(|client| client.epoch);
+        if let Some(base_epoch) = epoch.filter(|&epoch| epoch < self.changed_epoch) {
+            self.send_update(link_id, SyncRequest { base_epoch });
+        }
+    }
+
+    fn send_update(&mut self, link_id: LinkId, request: SyncRequest) {
+        let epoch = self.directory.epoch().max(request.base_epoch);
+        self.clients.entry(link_id).and_modify(|client| client.epoch = Some(epoch));
+        let response = encode(&self.directory.serve_sync_request(request));
+        self.messages.push((link_id, encode(&AccessMessage::DirectoryUpdate(response))));
     }
 
     fn open_circuit(

@@ -13,10 +13,11 @@ mod client_circuit;
 mod fair_queue;
 mod guard;
 mod hop;
+mod link_monitor;
+mod onion_keys;
 mod originator;
 mod path;
 mod relay;
-mod replay_filter;
 mod topology;
 
 pub use access::{AccessEvent, AccessMessage, MAX_ACCESS_MESSAGE_BYTES};
@@ -24,6 +25,9 @@ pub use cell::{
     CELL_BYTES, CellBody, CircuitId, FailureReason, MAX_FRAME_BYTES, MAX_MESSAGE_BYTES,
 };
 pub use guard::Guard;
+pub use link_monitor::LinkReport;
 pub use originator::{CircuitRequest, Originator};
 pub use relay::{CircuitHandle, Relay};
-pub use topology::{RING_COUNT, Topology, select_entry_relays, select_guards};
+pub use topology::{
+    AssignedLink, RING_COUNT, Topology, compute_assigned_links, select_entry_relays, select_guards,
+};

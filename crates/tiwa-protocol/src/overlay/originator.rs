@@ -72,6 +72,7 @@ struct QueuedRequest<Token, Request> {
 struct OpenCircuit<Token> {
     token: Token,
     circuit: ClientCircuit,
+    path: Vec<(PeerId, OnionPublicKey)>,
     is_awaited: bool,
 }
 
@@ -103,7 +104,9 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         self.relay_count = topology.peer_count();
         let avoided_entry_relays = self.avoided_entry_relays.list_peers(now);
         let mut entry_relays = self.entry_relays.clone();
-        entry_relays.retain(|peer_id| !avoided_entry_relays.contains(peer_id));
+        entry_relays.retain(|&peer_id| {
+            topology.is_routable(peer_id) && !avoided_entry_relays.contains(&peer_id)
+        });
         let members: Vec<_> = requests.iter().map(|(_, request)| request.destination()).collect();
         let paths = PathSelector::new(topology, &self.avoided_relays.list_peers(now)).select_paths(
             &entry_relays,
@@ -112,9 +115,8 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         );
         let mut requests: Vec<_> = requests.into_iter().map(Some).collect();
         for (index, path) in paths {
-            let path = path
-                .into_iter()
-                .map(|peer_id| Some((peer_id, directory.get_peer(peer_id)?.onion_key)));
+            let path =
+                path.into_iter().map(|peer_id| Some((peer_id, get_onion_key(directory, peer_id)?)));
             if let Some(path) = path.collect()
                 && let Some((token, request)) = requests[index].take()
             {
@@ -123,6 +125,22 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         }
         self.events
             .extend(requests.into_iter().flatten().map(|(token, _)| (token, RequestEvent::Failed)));
+    }
+
+    /// Applies a change of the membership. Requests whose path it has made unusable fail at once.
+    pub fn handle_membership(&mut self, directory: &Directory, entry_relays: Vec<PeerId>) {
+        self.entry_relays = entry_relays;
+        let is_stale = |path: &[(PeerId, OnionPublicKey)]| {
+            path.iter().any(|&(peer_id, key)| get_onion_key(directory, peer_id) != Some(key))
+        };
+        for (_, open) in self.circuits.extract_if(.., |_, open| is_stale(&open.path)) {
+            self.awaited_count -= usize::from(open.is_awaited);
+            self.events.push((open.token, RequestEvent::Failed));
+        }
+        let (stale, usable): (VecDeque<_>, _) =
+            self.queue.drain(..).partition(|queued| is_stale(&queued.path));
+        self.queue = usable;
+        self.events.extend(stale.into_iter().map(|queued| (queued.token, RequestEvent::Failed)));
     }
 
     /// Drops the unsent requests for which `is_needed` is false.
@@ -146,9 +164,10 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
                 self.events.push((token, RequestEvent::Failed));
                 continue;
             };
-            let entry_relay = circuit.entry_relay();
+            let entry_relay = path[0].0;
             let circuit_id = CircuitId::generate_unused(rng, |id| self.circuits.contains_key(&id));
-            self.circuits.insert(circuit_id, OpenCircuit { token, circuit, is_awaited: true });
+            self.circuits
+                .insert(circuit_id, OpenCircuit { token, circuit, path, is_awaited: true });
             if self.awaited_count == 0 {
                 self.silent_since = now;
             }
@@ -175,7 +194,7 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
             AccessEvent::Failed(reason) => {
                 if reason == FailureReason::NextHopUnreachable {
                     self.avoided_entry_relays.add_peer(
-                        open.circuit.entry_relay(),
+                        open.path[0].0,
                         self.entry_relays.len(),
                         now,
                     );
@@ -213,4 +232,8 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         self.events.extend(tokens.map(|token| (token, RequestEvent::Failed)));
         self.events
     }
+}
+
+fn get_onion_key(directory: &Directory, peer_id: PeerId) -> Option<OnionPublicKey> {
+    directory.get_peer(peer_id).filter(|peer| peer.is_reachable())?.onion_key
 }

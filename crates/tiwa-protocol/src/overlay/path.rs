@@ -110,7 +110,10 @@ impl<'a> PathSelector<'a> {
         let list_relays = |peer_id| {
             let neighbors = self.topology.get_neighbors(peer_id).iter().copied();
             neighbors.filter(|&relay| {
-                relay != entry_relay && relay != member && !self.avoided_relays.contains(&relay)
+                relay != entry_relay
+                    && relay != member
+                    && !self.avoided_relays.contains(&relay)
+                    && self.topology.is_routable(relay)
             })
         };
         let extra_hops =

@@ -16,7 +16,8 @@ use super::{
     },
     fair_queue::FairQueue,
     hop::{Hop, Instruction, split_reply},
-    replay_filter::ReplayFilter,
+    link_monitor::{LinkMonitor, LinkReport},
+    onion_keys::OnionKeys,
 };
 use crate::{
     directory::{LinkRate, PeerId},
@@ -48,9 +49,10 @@ impl fmt::Debug for CircuitHandle {
 ///
 /// All output leaves in [`Self::handle_tick`], so its timing does not depend on any input.
 pub struct Relay {
-    onion_key: OnionSecretKey,
+    onion_keys: OnionKeys,
     link_rate: LinkRate,
-    replay_filter: ReplayFilter,
+    monitor: LinkMonitor,
+    report: Option<LinkReport>,
     links: BTreeMap<LinkId, Link>,
     /// In order of creation, and so of expiry.
     circuits: BTreeMap<CircuitHandle, Circuit>,
@@ -106,17 +108,34 @@ impl Link {
 }
 
 impl Relay {
-    /// Creates a relay with no links.
-    pub fn new(onion_key: OnionSecretKey, link_rate: LinkRate) -> Self {
+    /// Creates a relay with no links and no keys.
+    pub fn new(link_rate: LinkRate) -> Self {
         Self {
-            onion_key,
+            onion_keys: OnionKeys::default(),
             link_rate,
-            replay_filter: ReplayFilter::default(),
+            monitor: LinkMonitor::default(),
+            report: None,
             links: BTreeMap::new(),
             circuits: BTreeMap::new(),
             next_handle: CircuitHandle(0),
             requests: Vec::new(),
         }
+    }
+
+    /// Sets the valid onion keys, newest last.
+    pub fn set_onion_keys(&mut self, keys: &[OnionSecretKey]) {
+        self.onion_keys.set_keys(keys);
+    }
+
+    /// Changes the rate from the next tick onwards.
+    pub fn set_link_rate(&mut self, link_rate: LinkRate) {
+        self.link_rate = link_rate;
+        self.monitor = LinkMonitor::default();
+    }
+
+    /// Returns the latest measurement of the ring links, once.
+    pub fn poll_link_report(&mut self) -> Option<LinkReport> {
+        self.report.take()
     }
 
     /// Starts sending frames on an authenticated link to the storage peer `neighbor`.
@@ -127,6 +146,11 @@ impl Relay {
     /// Starts accepting circuits on an authenticated link to a guard.
     pub fn add_guard_link(&mut self, link_id: LinkId) {
         self.add_link(link_id, LinkOutput::Guard { events: Vec::new() });
+    }
+
+    /// Whether `link_id` is one of the relay's open links.
+    pub fn has_link(&self, link_id: LinkId) -> bool {
+        self.links.contains_key(&link_id)
     }
 
     /// Forgets a closed link, and reports it to the clients of the circuits that continued on it.
@@ -150,6 +174,7 @@ impl Relay {
     ) {
         match self.links.get(&link_id).map(|link| &link.output) {
             Some(LinkOutput::Ring { .. }) => {
+                self.monitor.count_received_frame(link_id);
                 for cell in decode_frame(message) {
                     self.handle_cell(link_id, cell, now, rng);
                 }
@@ -200,7 +225,12 @@ impl Relay {
         let mut messages = Vec::new();
         for (&link_id, link) in &mut self.links {
             match &mut link.output {
-                LinkOutput::Ring { queue, .. } => {
+                LinkOutput::Ring { queue, neighbor } => {
+                    self.monitor.count_sent_frame(
+                        link_id,
+                        *neighbor,
+                        queue.cell_count().min(cells_per_frame),
+                    );
                     messages.push((
                         link_id,
                         encode_frame(queue.pop_batch(cells_per_frame, rng), cells_per_frame),
@@ -212,6 +242,7 @@ impl Relay {
                 }
             }
         }
+        self.report = self.monitor.handle_tick(self.link_rate).or(self.report.take());
         messages
     }
 
@@ -253,11 +284,7 @@ impl Relay {
             return None;
         }
         let is_from_guard = matches!(link.output, LinkOutput::Guard { .. });
-        let (hop, instruction) =
-            Hop::open_create_cell(&cell.body, is_from_guard, &self.onion_key).ok()?;
-        if !self.replay_filter.insert_binding(hop.binding()) {
-            return None;
-        }
+        let (hop, instruction) = self.onion_keys.open_create_cell(&cell.body, is_from_guard)?;
         let handle = self.next_handle;
         self.next_handle.0 += 1;
         link.inbound.insert(cell.circuit_id, handle);

@@ -1,6 +1,6 @@
 //! Which peers are linked, as a function of the directory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tiwa_crypto::{
     hash::{Digest, hash_value},
@@ -9,6 +9,7 @@ use tiwa_crypto::{
 
 use crate::{
     directory::{Directory, PeerId, PeerInfo, Role},
+    link::LinkPurpose,
     placement::rank_peers,
 };
 
@@ -25,6 +26,8 @@ const GUARDS_PER_CLIENT: usize = 3;
 pub struct Topology {
     /// The successor on ring `i` is at index `2 * i`, and the predecessor at `2 * i + 1`.
     neighbors: BTreeMap<PeerId, [PeerId; LINK_COUNT]>,
+    /// The storage peers that no circuit may pass through.
+    unroutable_peers: BTreeSet<PeerId>,
 }
 
 impl Topology {
@@ -41,7 +44,9 @@ impl Topology {
                     peer_id;
             }
         }
-        Self { neighbors }
+        let unroutable =
+            directory.iter_peers_with_role(Role::Storage).filter(|(_, peer)| !peer.is_routable());
+        Self { neighbors, unroutable_peers: unroutable.map(|(peer_id, _)| peer_id).collect() }
     }
 
     /// Returns the peer to which `peer_id` opens its link on ring `ring_index`.
@@ -54,10 +59,45 @@ impl Topology {
         self.neighbors.get(&peer_id).map_or(&[], |neighbors| neighbors)
     }
 
+    /// Whether a circuit may pass through the storage peer `peer_id`.
+    pub fn is_routable(&self, peer_id: PeerId) -> bool {
+        !self.unroutable_peers.contains(&peer_id)
+    }
+
     /// Number of storage peers.
     pub fn peer_count(&self) -> usize {
         self.neighbors.len()
     }
+}
+
+/// An overlay link that the directory assigns to a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct AssignedLink {
+    /// The other end.
+    pub remote_id: PeerId,
+    /// `Ring` or `Entry`.
+    pub purpose: LinkPurpose,
+    /// Whether this peer opens the connection.
+    pub is_outgoing: bool,
+}
+
+/// Computes all overlay links of `peer_id`.
+pub fn compute_assigned_links(directory: &Directory, peer_id: PeerId) -> BTreeSet<AssignedLink> {
+    let mut links = BTreeSet::new();
+    for (index, &remote_id) in (0u8..).zip(Topology::new(directory).get_neighbors(peer_id)) {
+        let purpose = LinkPurpose::Ring { ring_index: index / 2 };
+        links.insert(AssignedLink { remote_id, purpose, is_outgoing: index % 2 == 0 });
+    }
+    for (guard_id, guard) in directory.iter_peers_with_role(Role::Guard) {
+        let is_outgoing = guard_id == peer_id;
+        for entry_relay in select_entry_relays(directory, guard) {
+            if is_outgoing || entry_relay == peer_id {
+                let remote_id = if is_outgoing { entry_relay } else { guard_id };
+                links.insert(AssignedLink { remote_id, purpose: LinkPurpose::Entry, is_outgoing });
+            }
+        }
+    }
+    links
 }
 
 /// Returns the storage peers, at most 64, through which `guard` sends circuits.

@@ -106,7 +106,10 @@ pub struct CarriedRecord {
 impl CarriedVersion {
     /// Returns the committed proposal with the current commitments.
     pub fn to_proposal(&self) -> Proposal {
-        Proposal { coefficient_commitments: self.coefficient_commitments, ..self.commit.proposal.clone() }
+        Proposal {
+            coefficient_commitments: self.coefficient_commitments,
+            ..self.commit.proposal.clone()
+        }
     }
 }
 

@@ -91,9 +91,18 @@ impl Member {
 
     /// Serves `configuration`, one of `shard_count` shards, from the record states in the store.
     /// With `is_absence_unconfirmed`, a record that has no state may still have been saved.
-    pub fn start_serving(&mut self, shard_count: u32, configuration: ConfigurationId, member_index: MemberIndex, is_absence_unconfirmed: bool) {
+    pub fn start_serving(
+        &mut self,
+        shard_count: u32,
+        configuration: ConfigurationId,
+        member_index: MemberIndex,
+        is_absence_unconfirmed: bool,
+    ) {
         self.shard_count = shard_count;
-        self.seats.insert(configuration.shard, ServedSeat { configuration, member_index, is_absence_unconfirmed });
+        self.seats.insert(
+            configuration.shard,
+            ServedSeat { configuration, member_index, is_absence_unconfirmed },
+        );
     }
 
     /// Refuses all further requests for `shard`, and leaves its record states as they are.
@@ -161,7 +170,8 @@ impl Member {
         let request: Request = decode(&incoming.message).map_err(|_| Refusal::Malformed)?;
         let record_id = request.record_id();
         let seat = self.seats.get(&compute_shard(self.shard_count, &record_id));
-        let &ServedSeat { configuration, member_index, is_absence_unconfirmed } = seat.ok_or(Refusal::NotServing)?;
+        let &ServedSeat { configuration, member_index, is_absence_unconfirmed } =
+            seat.ok_or(Refusal::NotServing)?;
         let key = RecordKey { configuration, record_id };
         if key.is_metadata() {
             return Err(Refusal::Malformed);
@@ -229,13 +239,16 @@ impl Member {
         if part.is_none() && proposal.stripe_count() > 0 {
             return Err(Refusal::Malformed);
         }
-        let pending = record.state.pending.clone().filter(|commit| commit.proposal.header != proposal.header);
+        let pending =
+            record.state.pending.clone().filter(|commit| commit.proposal.header != proposal.header);
         if let Some(held) = record.state.find_version(proposal.version())
             && held.reshared_commitments.is_some()
             && held.proposal.header == proposal.header
         {
             let is_held = held.is_complete() && !record.state.is_unconfirmed;
-            return Ok(ReplyBody::Carried(self.sign_receipt(&record, proposal).filter(|_| is_held)));
+            return Ok(ReplyBody::Carried(
+                self.sign_receipt(&record, proposal).filter(|_| is_held),
+            ));
         }
         record.verify_dealing(proposal, part.as_ref())?;
         match pending.or(record.state.get_highest_commit()) {
@@ -250,7 +263,7 @@ impl Member {
         }
         self.apply_rate_limit(&record, part.as_ref(), now)?;
         record.verify_capacity(store)?;
-let held = record.state.get_or_insert_version(store, proposal, record.member_index);
+        let held = record.state.get_or_insert_version(store, proposal, record.member_index);
         held.proposal_signature = Some(signed.signature);
         if let Some(part) = part {
             held.put_part(store, part);
@@ -286,13 +299,15 @@ let held = record.state.get_or_insert_version(store, proposal, record.member_ind
                     return Ok(ReplyBody::Incomplete);
                 }
                 record.verify_capacity(store)?;
-let held = record.state.get_or_insert_version(store, proposal, record.member_index);
+                let held = record.state.get_or_insert_version(store, proposal, record.member_index);
                 if let Some(part) = part {
                     held.put_part(store, part);
                 }
                 let is_complete = held.is_complete();
                 held.commit_signature = is_complete.then_some(commit.signature);
-if is_complete { (record.state.is_unconfirmed, record.state.pending) = (false, None); }
+                if is_complete {
+                    (record.state.is_unconfirmed, record.state.pending) = (false, None);
+                }
                 record.state.save(store, &record.key);
                 if !is_complete {
                     return Ok(ReplyBody::Incomplete);
@@ -310,7 +325,8 @@ if is_complete { (record.state.is_unconfirmed, record.state.pending) = (false, N
     /// The writer of a higher staged version may replace `proposal` without having seen it, so the
     /// two must not both be told that they saved.
     fn sign_receipt(&self, record: &OpenRecord, proposal: &Proposal) -> Option<Receipt> {
-        let is_preempted = record.state.versions().iter().any(|held| held.proposal.version() > proposal.version());
+        let is_preempted =
+            record.state.versions().iter().any(|held| held.proposal.version() > proposal.version());
         (!is_preempted).then(|| Receipt::sign(proposal, record.member_index, &self.identity_key))
     }
 
@@ -340,7 +356,9 @@ if is_complete { (record.state.is_unconfirmed, record.state.pending) = (false, N
 impl OpenRecord {
     fn verify_capacity(&self, store: &mut impl RecordStore) -> Result<(), Refusal> {
         let is_new = self.state.versions().is_empty() && self.state.pending.is_none();
-        if is_new && store.list_configuration(self.key.configuration).0.len() >= MAX_RECORDS_PER_SHARD {
+        if is_new
+            && store.list_configuration(self.key.configuration).0.len() >= MAX_RECORDS_PER_SHARD
+        {
             return Err(Refusal::ShardFull);
         }
         Ok(())
@@ -354,7 +372,10 @@ impl OpenRecord {
         binding: &CircuitBinding,
     ) -> Result<(), Refusal> {
         let pending = self.state.pending.as_ref().map(|commit| &commit.proposal);
-        let Some(proposal) = self.state.versions().last().map(|held| &held.proposal).or(pending) else { return Ok(()) };
+        let Some(proposal) = self.state.versions().last().map(|held| &held.proposal).or(pending)
+        else {
+            return Ok(());
+        };
         request
             .verify_proof(proof, &proposal.header.read_key, binding)
             .map_err(|_| Refusal::Unauthorized)

@@ -16,7 +16,10 @@ mod store;
 mod version_collector;
 mod write;
 
-pub use header::{Body, CarriedRecord, CarriedVersion, Commit, Header, Proposal, SignedProposal, VerifiedCommit, Version};
+pub use header::{
+    Body, CarriedRecord, CarriedVersion, Commit, Header, Proposal, SignedProposal, VerifiedCommit,
+    Version,
+};
 pub use member::{IncomingRequest, MAX_RECORDS_PER_SHARD, Member};
 pub use message::{Part, ReadRequest, Refusal, Reply, ReplyBody, Request, StoreRequest};
 pub use operation::{

@@ -124,7 +124,9 @@ pub enum OperationError {
     #[error("the writer of version counter {} dealt pieces that do not decode", .0.counter)]
     InvalidDealing(Version),
     /// A handoff could not establish the record's latest version. The value is the surviving one.
-    #[error("the record's latest version is unconfirmed, because too many of its members are missing; retry later, read the surviving version or overwrite it")]
+    #[error(
+        "the record's latest version is unconfirmed, because too many of its members are missing; retry later, read the surviving version or overwrite it"
+    )]
     Unconfirmed(Option<Version>),
 }
 
@@ -144,7 +146,12 @@ pub trait Operation {
 
     /// Continues in `configuration` if it is a later one of the record's shard. The driver then
     /// calls [`Self::poll_requests`]. Events of earlier requests are ignored.
-    fn handle_configuration(&mut self, configuration: Configuration, now: MonotonicTime, rng: &mut impl CryptoRng);
+    fn handle_configuration(
+        &mut self,
+        configuration: Configuration,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    );
 
     /// The configuration that the operation addresses. It verifies a saved write's proof.
     fn configuration(&self) -> &Configuration;

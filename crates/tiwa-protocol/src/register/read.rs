@@ -130,10 +130,16 @@ impl ReadOperation {
         for member_index in self.carried.iter_dissenters() {
             self.tracker.record_fault::<()>(member_index, Err(FaultKind::InvalidVersion));
         }
-        let Some(carried) = self.carried.agreed.as_ref().and_then(|agreed| agreed.surviving.as_ref()) else { return Ok(()) };
+        let Some(carried) =
+            self.carried.agreed.as_ref().and_then(|agreed| agreed.surviving.as_ref())
+        else {
+            return Ok(());
+        };
         let collector = match self.collectors.entry(carried.commit.proposal.version()) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(VersionCollector::new(self.tracker.verify_earlier_commit(carried.commit.clone())?)),
+            Entry::Vacant(entry) => entry.insert(VersionCollector::new(
+                self.tracker.verify_earlier_commit(carried.commit.clone())?,
+            )),
         };
         collector.set_commitments(carried.coefficient_commitments);
         for (member_index, part) in self.carried.parts.drain(..) {
@@ -145,7 +151,8 @@ impl ReadOperation {
     /// Whether every later read sees `version`: the manifest has it, or 7 members have committed it.
     fn is_stable(&self, version: Version) -> bool {
         self.carried.get_agreed_version() == Some(version)
-            || self.member_versions.values().filter(|&&held| held >= Some(version)).count() >= QUORUM
+            || self.member_versions.values().filter(|&&held| held >= Some(version)).count()
+                >= QUORUM
     }
 
     fn handle_reply(&mut self, task: Task, body: ReplyBody) -> Result<(), FaultKind> {
@@ -223,13 +230,16 @@ impl ReadOperation {
             Some(agreed) if agreed.is_unconfirmed && !self.accepts_unconfirmed => {
                 return Err(OperationError::Unconfirmed(carried));
             }
-            None if self.member_versions.len() - self.carried.report_count() < THRESHOLD => return Ok(None),
+            None if self.member_versions.len() - self.carried.report_count() < THRESHOLD => {
+                return Ok(None);
+            }
             _ => {}
         }
         let Some(highest) = committed.max(carried) else {
             return Ok(Some(ReadOutcome { version: None, value: ReadValue::NotFound }));
         };
-        let is_stable = self.is_stable(self.target.as_ref().map_or(highest, |target| target.version));
+        let is_stable =
+            self.is_stable(self.target.as_ref().map_or(highest, |target| target.version));
         let target = self.target.get_or_insert_with(|| Target::new(highest));
         let version = target.version;
         let invalid_dealing = OperationError::InvalidDealing(version);
@@ -305,7 +315,10 @@ impl ReadOperation {
             // A request for the member's highest commit yields the target, unless it has another.
             let is_query_useful = self.tracker.get_status(&get_task(member_index, None))
                 == TaskStatus::InFlight
-                && self.member_versions.get(&member_index).is_none_or(|&held| held.or(self.carried.get_agreed_version()) == version);
+                && self
+                    .member_versions
+                    .get(&member_index)
+                    .is_none_or(|&held| held.or(self.carried.get_agreed_version()) == version);
             if is_received {
                 received_count += 1;
             } else if status == TaskStatus::InFlight || is_query_useful {
@@ -372,7 +385,12 @@ impl Operation for ReadOperation {
         }
     }
 
-    fn handle_configuration(&mut self, configuration: Configuration, now: MonotonicTime, _rng: &mut impl CryptoRng) {
+    fn handle_configuration(
+        &mut self,
+        configuration: Configuration,
+        now: MonotonicTime,
+        _rng: &mut impl CryptoRng,
+    ) {
         if !self.is_ended && self.tracker.restart_in(configuration, now) {
             self.member_versions.clear();
             self.collectors.clear();

@@ -3,13 +3,14 @@
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
     encoding::{decode, encode},
-    signature::Signature,
     erasure::PieceCommitment,
+    signature::Signature,
     vss::{CoefficientCommitments, Commitments, MemberIndex, Share},
 };
 
 use super::{
-    CarriedRecord, CarriedVersion, Commit, Part, PieceKey, Proposal, RecordKey, RecordStore, SignedProposal, StoreError, Version,
+    CarriedRecord, CarriedVersion, Commit, Part, PieceKey, Proposal, RecordKey, RecordStore,
+    SignedProposal, StoreError, Version,
 };
 
 /// Most versions above the highest commit. A further one evicts the lowest.
@@ -170,7 +171,12 @@ impl RecordState {
     }
 
     /// Makes `carried` the only version.
-    pub fn insert_carried_version(&mut self, carried: &CarriedVersion, member_index: MemberIndex, share: Option<Share>) -> &mut HeldVersion {
+    pub fn insert_carried_version(
+        &mut self,
+        carried: &CarriedVersion,
+        member_index: MemberIndex,
+        share: Option<Share>,
+    ) -> &mut HeldVersion {
         self.versions = vec![HeldVersion {
             commit_signature: Some(carried.commit.signature),
             reshared_commitments: Some(carried.coefficient_commitments),
@@ -211,11 +217,7 @@ impl RecordState {
     }
 
     /// Drops every version below `version`, and returns whether there was one.
-    pub fn remove_versions_below(
-        &mut self,
-        store: &mut dyn RecordStore,
-        version: Version,
-    ) -> bool {
+    pub fn remove_versions_below(&mut self, store: &mut dyn RecordStore, version: Version) -> bool {
         let version_count = self.versions.partition_point(|held| held.proposal.version() < version);
         self.remove_versions(store, 0..version_count);
         version_count > 0

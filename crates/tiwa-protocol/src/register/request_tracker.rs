@@ -100,10 +100,13 @@ impl RequestTracker {
 
     /// Forgets every task and returns true if `configuration` succeeds the current one.
     pub fn restart_in(&mut self, configuration: Configuration, now: MonotonicTime) -> bool {
-        let is_later = configuration.id.shard == self.configuration.id.shard && configuration.id > self.configuration.id;
+        let is_later = configuration.id.shard == self.configuration.id.shard
+            && configuration.id > self.configuration.id;
         if is_later {
-            let (faults, next_request_id) = (std::mem::take(&mut self.faults), self.next_request_id);
-            *self = Self { faults, next_request_id, ..Self::new(self.record_id, configuration, now) };
+            let (faults, next_request_id) =
+                (std::mem::take(&mut self.faults), self.next_request_id);
+            *self =
+                Self { faults, next_request_id, ..Self::new(self.record_id, configuration, now) };
         }
         is_later
     }
@@ -175,7 +178,8 @@ impl RequestTracker {
         let is_handing_off = match &reply {
             Some(Ok(Reply::Refused(refusal))) => *refusal == Refusal::NotServing,
             Some(Ok(Reply::Served { configuration, .. })) => {
-                configuration.shard == self.configuration.id.shard && *configuration != self.configuration.id
+                configuration.shard == self.configuration.id.shard
+                    && *configuration != self.configuration.id
             }
             _ => false,
         };
@@ -226,7 +230,9 @@ impl RequestTracker {
     pub fn verify_earlier_commit(&self, commit: Commit) -> Result<VerifiedCommit, FaultKind> {
         let (named, current) = (commit.proposal.configuration, self.configuration.id);
         let verified = commit.verify(&self.record_id, named).ok();
-        verified.filter(|_| named.shard == current.shard && named < current).ok_or(FaultKind::InvalidVersion)
+        verified
+            .filter(|_| named.shard == current.shard && named < current)
+            .ok_or(FaultKind::InvalidVersion)
     }
 
     /// Verifies a commit from a reply. Repeats of one commit cost one verification.

@@ -1,6 +1,9 @@
 //! The interface through which a member reaches its durable state.
 
-use std::{collections::{BTreeMap, BTreeSet}, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use tiwa_crypto::{hash::Digest, keys::RecordId, vss::MemberIndex};
 
@@ -75,7 +78,10 @@ pub trait RecordStore {
     fn list_records(&mut self) -> Result<Vec<RecordKey>, StoreError>;
 
     /// Lists the known keys of `configuration`, with an error if the list may be incomplete.
-    fn list_configuration(&mut self, configuration: ConfigurationId) -> (Vec<RecordKey>, Result<(), StoreError>);
+    fn list_configuration(
+        &mut self,
+        configuration: ConfigurationId,
+    ) -> (Vec<RecordKey>, Result<(), StoreError>);
 
     /// Lists the configurations that have synced record states or an encryption key.
     fn list_configurations(&mut self) -> BTreeSet<ConfigurationId>;
@@ -160,9 +166,13 @@ impl RecordStore for MemoryStore {
         Ok(synced.keys().chain(new_keys).copied().collect())
     }
 
-    fn list_configuration(&mut self, configuration: ConfigurationId) -> (Vec<RecordKey>, Result<(), StoreError>) {
+    fn list_configuration(
+        &mut self,
+        configuration: ConfigurationId,
+    ) -> (Vec<RecordKey>, Result<(), StoreError>) {
         let range = RecordKey::get_range(configuration);
-        let mut keys: BTreeSet<_> = self.records.synced.range(range.clone()).map(|(&key, _)| key).collect();
+        let mut keys: BTreeSet<_> =
+            self.records.synced.range(range.clone()).map(|(&key, _)| key).collect();
         keys.extend(self.records.unsynced.range(range).map(|(&key, _)| key));
         (keys.into_iter().collect(), Ok(()))
     }

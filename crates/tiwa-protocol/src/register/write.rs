@@ -115,8 +115,8 @@ impl Attempt {
             staged_members: BTreeSet::new(),
             rejecting_members: BTreeSet::new(),
             highest_version: version,
- carried_conflicts: BTreeMap::new(),
- carrying_members: BTreeSet::new(),
+            carried_conflicts: BTreeMap::new(),
+            carrying_members: BTreeSet::new(),
         })
     }
 
@@ -197,16 +197,24 @@ impl WriteOperation {
             }
             (TaskKind::Store, ReplyBody::Conflict(commit)) => {
                 let is_current = commit.proposal.configuration == proposal.configuration;
-                let verified = if is_current { self.tracker.verify_commit(commit) } else { self.tracker.verify_earlier_commit(commit) };
+                let verified = if is_current {
+                    self.tracker.verify_commit(commit)
+                } else {
+                    self.tracker.verify_earlier_commit(commit)
+                };
                 let newer = verified?.proposal.version();
                 match self.precondition {
                     _ if Some(newer) <= replaces => return Err(FaultKind::MalformedReply),
-                    _ if self.has_committed => self.attempt.record_rejection(task.member_index, newer),
+                    _ if self.has_committed => {
+                        self.attempt.record_rejection(task.member_index, newer)
+                    }
                     // A liar can replay a commit that no manifest carried.
                     Precondition::NotNewerThan(_) if !is_current => {
                         let conflicts = &mut self.attempt.carried_conflicts;
                         conflicts.insert(task.member_index, newer);
-                        if conflicts.values().filter(|&&version| version == newer).count() >= THRESHOLD {
+                        if conflicts.values().filter(|&&version| version == newer).count()
+                            >= THRESHOLD
+                        {
                             self.end_with_error(OperationError::Conflict(newer))
                         }
                     }
@@ -231,7 +239,9 @@ impl WriteOperation {
                 self.attempt.carrying_members.insert(task.member_index);
                 receipt.map_or(Ok(()), |receipt| self.add_receipt(task.member_index, receipt))?
             }
-            (TaskKind::Commit, ReplyBody::Committed(Some(receipt))) => self.add_receipt(task.member_index, receipt)?,
+            (TaskKind::Commit, ReplyBody::Committed(Some(receipt))) => {
+                self.add_receipt(task.member_index, receipt)?
+            }
             (_, ReplyBody::Incomplete)
             | (TaskKind::Commit, ReplyBody::Committed(None) | ReplyBody::Conflict(_)) => {}
             _ => return Err(FaultKind::MalformedReply),
@@ -239,7 +249,11 @@ impl WriteOperation {
         Ok(())
     }
 
-    fn add_receipt(&mut self, member_index: MemberIndex, receipt: Receipt) -> Result<(), FaultKind> {
+    fn add_receipt(
+        &mut self,
+        member_index: MemberIndex,
+        receipt: Receipt,
+    ) -> Result<(), FaultKind> {
         if receipt.member_index != member_index
             || receipt.verify(&self.attempt.signed.proposal, &self.tracker.configuration).is_err()
         {
@@ -290,8 +304,12 @@ impl WriteOperation {
         let is_undecided = |&member_index: &MemberIndex| {
             let (is_faulty, _) = self.tracker.get_suspicion_rank(member_index);
             let may_stage = !is_faulty || self.attempt.staged_members.contains(&member_index);
-            let is_rejected = self.has_committed && self.attempt.rejecting_members.contains(&member_index) && !self.attempt.staged_members.contains(&member_index);
-            may_stage && !is_rejected && !self.attempt.carrying_members.contains(&member_index)
+            let is_rejected = self.has_committed
+                && self.attempt.rejecting_members.contains(&member_index)
+                && !self.attempt.staged_members.contains(&member_index);
+            may_stage
+                && !is_rejected
+                && !self.attempt.carrying_members.contains(&member_index)
                 && self.tracker.get_status(&self.get_commit_task(member_index))
                     != TaskStatus::Completed
         };
@@ -308,7 +326,10 @@ impl WriteOperation {
                 self.result = Some(Ok(WriteOutcome { proof }));
                 self.phase = Phase::Completing { until: now + COMPLETION_TIMEOUT };
             } else if self.tracker.is_stalled() || self.receipts.len() + undecided_count < QUORUM {
-                self.end_with_error(if self.has_committed { OperationError::OutcomeUnknown(self.version()) } else { OperationError::Refused
+                self.end_with_error(if self.has_committed {
+                    OperationError::OutcomeUnknown(self.version())
+                } else {
+                    OperationError::Refused
                 });
             }
         }
@@ -339,7 +360,12 @@ impl Operation for WriteOperation {
         }
     }
 
-    fn handle_configuration(&mut self, configuration: Configuration, now: MonotonicTime, rng: &mut impl CryptoRng) {
+    fn handle_configuration(
+        &mut self,
+        configuration: Configuration,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) {
         let is_decided = self.phase == Phase::Ended || self.receipts.len() >= QUORUM;
         if is_decided || !self.tracker.restart_in(configuration, now) {
             return;

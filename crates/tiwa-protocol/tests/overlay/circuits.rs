@@ -115,7 +115,7 @@ fn entry_relays_do_not_depend_on_the_committee() {
         network.run_ticks(1, |_| {});
         let entry_relays = network.client_messages.iter().map(|message| match message {
             AccessMessage::Request { entry_relay, .. } => *entry_relay,
-            AccessMessage::Event { .. } => panic!("the client sent an event"),
+            other => panic!("the client sent {other:?}"),
         });
         entry_relays.collect::<Vec<_>>()
     };

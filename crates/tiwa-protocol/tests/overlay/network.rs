@@ -1,15 +1,18 @@
 //! One client, one guard and all relays, advanced tick by tick.
 
-use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tiwa_crypto::{
     encoding::{decode, encode},
-    onion::CircuitBinding,
+    onion::{CircuitBinding, OnionSecretKey},
 };
 use tiwa_protocol::{
-    directory::{Directory, LinkRate, PeerId, PeerKeys, Role, generate_local_network},
+    directory::{
+        Directory, Entry, LinkRate, PeerId, PeerKeys, Role, Statement, StatementKind,
+        generate_local_network,
+    },
     link::LinkId,
     overlay::{
         AccessMessage, CircuitRequest, Guard, Originator, RING_COUNT, Relay, Topology,
@@ -45,7 +48,7 @@ pub struct Frame {
 }
 
 pub struct TestNetwork {
-    pub directory: Directory,
+    pub directory: Arc<Directory>,
     pub topology: Topology,
     pub relays: BTreeMap<PeerId, Relay>,
     pub guard: Guard,
@@ -67,14 +70,29 @@ impl TestNetwork {
     pub fn new(peer_count: usize, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let addresses = vec![SocketAddr::from(([127, 0, 0, 1], 1)); peer_count];
-        let (genesis, seeds) = generate_local_network(&addresses, LinkRate::default(), &mut rng);
-        let directory = genesis.verify().unwrap();
+        let network = generate_local_network(&addresses, LinkRate::default(), &mut rng);
+        let genesis = network.genesis.verify().unwrap();
+        let announce = |seed| {
+            let onion_key = OnionSecretKey::from_secret(seed).public_key();
+            let kind =
+                StatementKind::Announce { onion_key, address: addresses[0], credential: None };
+            Entry::Statement(Statement::sign(
+                &genesis,
+                kind,
+                &PeerKeys::from_seed(seed).identity_key,
+            ))
+        };
+        let entries: Vec<_> = network.peer_seeds.iter().map(announce).collect();
+        let directory = Arc::new(genesis.apply_entries(1, &entries).unwrap());
         let topology = Topology::new(&directory);
         let mut relays = BTreeMap::new();
         let mut links = Vec::new();
         for (peer_id, _) in directory.iter_peers_with_role(Role::Storage) {
-            let onion_key = PeerKeys::from_seed(&seeds[peer_id.0 as usize]).onion_key;
-            relays.insert(peer_id, Relay::new(onion_key, directory.link_rate()));
+            let mut relay = Relay::new(directory.link_rate());
+            relay.set_onion_keys(&[OnionSecretKey::from_secret(
+                &network.peer_seeds[peer_id.0 as usize],
+            )]);
+            relays.insert(peer_id, relay);
             links.extend(
                 (0..RING_COUNT)
                     .map(|ring| [peer_id, topology.get_successor(peer_id, ring).unwrap()]),
@@ -82,7 +100,7 @@ impl TestNetwork {
         }
         let entry_relays = select_entry_relays(&directory, directory.get_peer(GUARD_ID).unwrap());
         links.extend(entry_relays.iter().map(|&entry_relay| [GUARD_ID, entry_relay]));
-        let mut guard = Guard::default();
+        let mut guard = Guard::new(directory.clone());
         guard.add_client_link(CLIENT_LINK);
         for (link_id, &[first, second]) in (0..).map(LinkId).zip(&links) {
             if first == GUARD_ID {
@@ -181,6 +199,9 @@ impl TestNetwork {
         self.guard.handle_tick(self.now);
         for (link_id, bytes) in self.guard.poll_messages() {
             match decode(&bytes).unwrap() {
+                AccessMessage::Subscribe(_) | AccessMessage::DirectoryUpdate(_) => {
+                    panic!("the client has not subscribed")
+                }
                 AccessMessage::Event { circuit_id, event } => {
                     self.originator.handle_event(circuit_id, event, self.now)
                 }

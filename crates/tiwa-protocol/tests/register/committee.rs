@@ -45,18 +45,18 @@ impl Committee {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         let addresses =
             Vec::from_iter((1..=12).map(|port| SocketAddr::from(([127, 0, 0, 1], port))));
-        let LocalNetwork { genesis, peer_seeds: seeds, .. } = generate_local_network(&addresses, LinkRate::default(), &mut rng);
+        let LocalNetwork { genesis, peer_seeds: seeds, .. } =
+            generate_local_network(&addresses, LinkRate::default(), &mut rng);
         let directory = genesis.verify().unwrap();
         let keys = RecordKeys::derive(&Secret::from_bytes([1; 32]), &Digest([2; 32]), 3);
-        let configuration =
-            directory.get_configuration(get_shard(&directory, &keys.record_id()));
+        let configuration = directory.get_configuration(get_shard(&directory, &keys.record_id()));
         let now = MonotonicTime::default();
         let members = MemberIndex::ALL.map(|member_index| {
-let seat = configuration.get_seat(member_index);
+            let seat = configuration.get_seat(member_index);
             let key = PeerKeys::from_seed(&seeds[seat.peer_id.0 as usize]).identity_key;
             let mut member = Member::new(key);
-member.start_serving(directory.shard_count(), configuration.id, member_index, false);
-member
+            member.start_serving(directory.shard_count(), configuration.id, member_index, false);
+            member
         });
         // The snapshots must not depend on how much randomness the network consumed.
         let rng = ChaCha8Rng::seed_from_u64(2);

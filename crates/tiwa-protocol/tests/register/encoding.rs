@@ -41,8 +41,9 @@ fn build_snapshot() -> String {
     let commit = proposal.clone().sign_commit(&keys.owner_key);
     let identity_key = SigningKey::from_secret(&Secret::from_bytes([6; 32]));
     let receipt = Receipt::sign(proposal, MemberIndex::ALL[8], &identity_key);
-    let surviving = CarriedVersion { commit: commit.clone(), coefficient_commitments: [[7; 32]; 4] };
- let record = Box::new(CarriedRecord { surviving: Some(surviving), is_unconfirmed: true });
+    let surviving =
+        CarriedVersion { commit: commit.clone(), coefficient_commitments: [[7; 32]; 4] };
+    let record = Box::new(CarriedRecord { surviving: Some(surviving), is_unconfirmed: true });
     for (name, body) in [
         ("reply.state", ReplyBody::State { commit: Some(commit.clone()), part }),
         ("reply.incomplete", ReplyBody::Incomplete),
@@ -50,8 +51,8 @@ fn build_snapshot() -> String {
         ("reply.conflict", ReplyBody::Conflict(commit)),
         ("reply.preempted", ReplyBody::Preempted(proposal.clone().sign_proposal(&keys.owner_key))),
         ("reply.committed", ReplyBody::Committed(Some(receipt))),
-("reply.carried_state", ReplyBody::CarriedState { record, part: None }),
-("reply.carried", ReplyBody::Carried(Some(receipt))),
+        ("reply.carried_state", ReplyBody::CarriedState { record, part: None }),
+        ("reply.carried", ReplyBody::Carried(Some(receipt))),
     ] {
         add_line(name, &encode(&Reply::Served { configuration, body: Box::new(body) }));
     }
@@ -73,8 +74,12 @@ fn build_snapshot() -> String {
     let store = &mut committee.stores[0];
     let state = store.get_record(&RecordKey { configuration, record_id });
     add_line("disk.record_state", &state.unwrap().unwrap());
-    let piece =
-        store.get_piece(&PieceKey { record_id, version: proposal.version(), member_index: MemberIndex::ALL[0], stripe_index: 0 });
+    let piece = store.get_piece(&PieceKey {
+        record_id,
+        version: proposal.version(),
+        member_index: MemberIndex::ALL[0],
+        stripe_index: 0,
+    });
     add_line("disk.piece_hash", blake3::hash(&piece.unwrap().unwrap()).as_bytes());
     snapshot
 }

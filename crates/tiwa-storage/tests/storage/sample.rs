@@ -20,7 +20,12 @@ pub fn create_record_key(index: u8) -> RecordKey {
 
 pub fn create_piece_key(index: u8) -> PieceKey {
     let version = Version { counter: 2, random: u64::MAX };
-    PieceKey { record_id: create_record_key(index).record_id, version, member_index: tiwa_crypto::vss::MemberIndex::ALL[0], stripe_index: index % 4 }
+    PieceKey {
+        record_id: create_record_key(index).record_id,
+        version,
+        member_index: tiwa_crypto::vss::MemberIndex::ALL[0],
+        stripe_index: index % 4,
+    }
 }
 
 pub fn create_record_value(index: u8) -> Vec<u8> {

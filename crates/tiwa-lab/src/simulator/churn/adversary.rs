@@ -39,18 +39,33 @@ pub(super) enum Misbehavior {
 }
 
 impl Cluster {
-    pub fn tamper_message(&mut self, from: PeerId, to: PeerId, encoded: Vec<u8>) -> Option<Vec<u8>> {
+    pub fn tamper_message(
+        &mut self,
+        from: PeerId,
+        to: PeerId,
+        encoded: Vec<u8>,
+    ) -> Option<Vec<u8>> {
         let peer = &self.peers[from.0 as usize];
         let Some(misbehavior) = peer.misbehavior else { return Some(encoded) };
         let mut envelope = decode(&encoded).expect("a host's message decodes");
         let Envelope::V1 { message, .. } = &mut envelope;
         match (misbehavior, message) {
             (Misbehavior::WithholdMessages | Misbehavior::Scripted, _)
-            | (Misbehavior::WithholdSeals, Message::Contribution(_) | Message::Seal(_)) => return None,
-            (Misbehavior::WithholdProposals(victims), Message::Propose(_)) if victims.contains(&to) => return None,
+            | (Misbehavior::WithholdSeals, Message::Contribution(_) | Message::Seal(_)) => {
+                return None;
+            }
+            (Misbehavior::WithholdProposals(victims), Message::Propose(_))
+                if victims.contains(&to) =>
+            {
+                return None;
+            }
             (_, Message::Contribution(contribution)) => {
                 tamper_contribution(contribution, misbehavior, &mut self.rng);
-                contribution.signed = contribution.signed.seal.clone().sign(self.directory.network_id(), &peer.identity_key);
+                contribution.signed = contribution
+                    .signed
+                    .seal
+                    .clone()
+                    .sign(self.directory.network_id(), &peer.identity_key);
             }
             _ => {}
         }
@@ -69,7 +84,11 @@ impl Cluster {
     }
 }
 
-fn tamper_contribution(contribution: &mut Contribution, misbehavior: Misbehavior, rng: &mut SeededRng) {
+fn tamper_contribution(
+    contribution: &mut Contribution,
+    misbehavior: Misbehavior,
+    rng: &mut SeededRng,
+) {
     let seal = &mut contribution.signed.seal;
     if misbehavior == Misbehavior::HideCommits {
         contribution.commits.clear();

@@ -4,7 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use tiwa_crypto::onion::OnionPublicKey;
 use tiwa_protocol::{
-    directory::{Attestation, Entry, Finding, PeerId, PeerStatus, Statement, StatementKind, Verdict},
+    directory::{
+        Attestation, Entry, Finding, PeerId, PeerStatus, Statement, StatementKind, Verdict,
+    },
     placement::ConfigurationId,
 };
 
@@ -26,7 +28,8 @@ impl Cluster {
                 let ConfigurationId { shard, number } = activation.proposal.configuration;
                 let (_, sealed_at) = self.seals[&ConfigurationId { shard, number: number - 1 }];
                 self.metrics.handoff_count += 1;
-                self.metrics.max_seal_duration = self.metrics.max_seal_duration.max(now.duration_since(sealed_at));
+                self.metrics.max_seal_duration =
+                    self.metrics.max_seal_duration.max(now.duration_since(sealed_at));
             }
         }
         for peer_id in self.list_peer_ids() {
@@ -45,22 +48,28 @@ impl Cluster {
     pub fn demand_seal(&mut self, member: PeerId, configuration: ConfigurationId) {
         let peer = self.get_peer(member);
         if peer.misbehavior == Some(Misbehavior::WithholdSeals) {
-            self.pending_entries.push(self.build_verdict(Finding::SealWithheld(member, configuration)));
+            self.pending_entries
+                .push(self.build_verdict(Finding::SealWithheld(member, configuration)));
         } else if peer.is_reachable() {
-            let summary = self.call_host(member, |host, store, now, rng| host.handle_seal_demand(store, configuration, now, rng));
-            let is_valid = summary.flatten().is_none_or(|summary| summary.verify(&self.directory).is_ok());
+            let summary = self.call_host(member, |host, store, now, rng| {
+                host.handle_seal_demand(store, configuration, now, rng)
+            });
+            let is_valid =
+                summary.flatten().is_none_or(|summary| summary.verify(&self.directory).is_ok());
             self.check_expectation(is_valid, "seal summaries verify");
         }
     }
 
     pub fn apply_statement(&mut self, peer_id: PeerId, kind: StatementKind) -> bool {
-        let statement = Statement::sign(&self.directory, kind, &self.peers[peer_id.0 as usize].identity_key);
+        let statement =
+            Statement::sign(&self.directory, kind, &self.peers[peer_id.0 as usize].identity_key);
         self.apply_entries(&[Entry::Statement(statement)])
     }
 
     fn update_peer_status(&mut self, peer_id: PeerId) {
         let now = self.scheduler.now();
-        let status = self.directory.get_peer(peer_id).map_or(PeerStatus::Removed, |peer| peer.status);
+        let status =
+            self.directory.get_peer(peer_id).map_or(PeerStatus::Removed, |peer| peer.status);
         let peer = self.get_peer(peer_id);
         if !peer.is_reachable() {
             if status == PeerStatus::Active && now >= peer.reachable_at + SILENCE_TIMEOUT {
@@ -69,14 +78,17 @@ impl Cluster {
             return;
         }
         peer.reachable_at = now;
-        if peer.incarnation.is_none() || (status == PeerStatus::Removed && peer.misbehavior.is_none()) {
+        if peer.incarnation.is_none()
+            || (status == PeerStatus::Removed && peer.misbehavior.is_none())
+        {
             let kind = StatementKind::Announce {
                 onion_key: OnionPublicKey([9; 32]),
                 address: build_address(peer_id.0 as u16),
                 credential: peer.credential,
             };
             if self.apply_statement(peer_id, kind) {
-                self.get_peer(peer_id).incarnation = self.directory.get_peer(peer_id).map(|peer| peer.incarnation);
+                self.get_peer(peer_id).incarnation =
+                    self.directory.get_peer(peer_id).map(|peer| peer.incarnation);
             }
         } else if status == PeerStatus::Silent {
             self.apply_statement(peer_id, StatementKind::Resume);
@@ -84,8 +96,20 @@ impl Cluster {
     }
 
     pub fn build_verdict(&self, finding: Finding) -> Entry {
-        let authorities = self.list_peer_ids().into_iter().filter(|&id| self.directory.get_authorities().contains(id));
-        let attest = |id: PeerId| (id, Attestation::sign(&self.directory, finding, &self.peers[id.0 as usize].identity_key));
+        let authorities = self
+            .list_peer_ids()
+            .into_iter()
+            .filter(|&id| self.directory.get_authorities().contains(id));
+        let attest = |id: PeerId| {
+            (
+                id,
+                Attestation::sign(
+                    &self.directory,
+                    finding,
+                    &self.peers[id.0 as usize].identity_key,
+                ),
+            )
+        };
         Entry::Verdict(Verdict { finding, attestations: authorities.map(attest).collect() })
     }
 

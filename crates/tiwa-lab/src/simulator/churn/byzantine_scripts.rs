@@ -19,14 +19,19 @@ pub(super) fn withhold_seals(cluster: &mut Cluster) {
     cluster.get_peer(departed).host = None;
     cluster.wait_for_repair();
     let members = cluster.shuffle_members();
-    cluster.check_expectation(!members.contains(&first) && !members.contains(&second), "members that never seal are removed");
+    cluster.check_expectation(
+        !members.contains(&first) && !members.contains(&second),
+        "members that never seal are removed",
+    );
     cluster.set_misbehavior(&[first, second], None);
 }
 
 pub(super) fn withhold_parts(cluster: &mut Cluster) {
     let members = cluster.shuffle_members();
     let proposals = Misbehavior::WithholdProposals([members[7], members[8]]);
-    for (liars, misbehavior) in [(0..2, Misbehavior::CorruptParts), (2..4, Misbehavior::WithholdParts), (0..4, proposals)] {
+    for (liars, misbehavior) in
+        [(0..2, Misbehavior::CorruptParts), (2..4, Misbehavior::WithholdParts), (0..4, proposals)]
+    {
         cluster.set_misbehavior(&members[liars], Some(misbehavior));
         // A liar has an effect only as one of the first 5 dealers, or as the coordinator.
         let had_effect = (0..20).any(|_| {
@@ -40,17 +45,20 @@ pub(super) fn withhold_parts(cluster: &mut Cluster) {
 }
 
 pub(super) fn race_coordinators(cluster: &mut Cluster) {
-    let (members, active) = (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
+    let (members, active) =
+        (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
     cluster.set_misbehavior(&members, Some(Misbehavior::WithholdActivations));
     cluster.clients.load_probability = 1.0;
     cluster.get_peer(members[0]).restart_process();
     cluster.run_for(Duration::from_secs(12));
-    cluster.check_expectation(cluster.seals[&active].0.len() > 1, "a second coordinator takes over");
+    cluster
+        .check_expectation(cluster.seals[&active].0.len() > 1, "a second coordinator takes over");
     cluster.set_misbehavior(&members, None);
 }
 
 pub(super) fn name_accomplices(cluster: &mut Cluster) {
-    let (members, active) = (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
+    let (members, active) =
+        (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
     let coordinator = members[0];
     cluster.set_misbehavior(&[coordinator], Some(Misbehavior::Scripted));
     cluster.run_for(Duration::from_secs(6));
@@ -71,13 +79,17 @@ pub(super) fn name_accomplices(cluster: &mut Cluster) {
         });
         let request = Message::Seal(offers.collect());
         broadcast(cluster, request);
-        cluster.check_expectation(cluster.seals.contains_key(&active) == skipped.is_empty(), "dealers deal only to the target committee");
+        cluster.check_expectation(
+            cluster.seals.contains_key(&active) == skipped.is_empty(),
+            "dealers deal only to the target committee",
+        );
     }
     cluster.set_misbehavior(&[coordinator], None);
 }
 
 pub(super) fn force_five_seals(cluster: &mut Cluster) {
-    let (members, active) = (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
+    let (members, active) =
+        (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
     let (lagging, liars, hidden) = (&members[..2], &members[2..4], &members[4..8]);
     cluster.set_partitioned(lagging, true);
     cluster.save_records();
@@ -89,7 +101,10 @@ pub(super) fn force_five_seals(cluster: &mut Cluster) {
     }
     cluster.wait_for_repair();
     let refusal_count = cluster.read_records();
-    cluster.check_expectation(refusal_count == RECORD_COUNT, "one honest holder's seal prevents stale reads");
+    cluster.check_expectation(
+        refusal_count == RECORD_COUNT,
+        "one honest holder's seal prevents stale reads",
+    );
     cluster.set_partitioned(hidden, false);
     cluster.wait_for_handoff();
     cluster.set_misbehavior(liars, None);
@@ -110,7 +125,8 @@ pub(super) fn ignore_handoffs(cluster: &mut Cluster) {
     cluster.get_peer(restarted).restart_process();
     cluster.wait_for_repair();
     cluster.run_for(Duration::from_secs(30));
-    let is_replaced = !cluster.shuffle_members().contains(&unresponsive) && cluster.metrics.handoff_count == 1;
+    let is_replaced =
+        !cluster.shuffle_members().contains(&unresponsive) && cluster.metrics.handoff_count == 1;
     cluster.check_expectation(is_replaced, "one handoff replaces the unresponsive member");
     cluster.set_misbehavior(&[unresponsive], None);
 }

@@ -44,7 +44,11 @@ pub(super) struct Clients {
 impl Clients {
     pub fn new(seed: u64, directory: &Directory, record_count: usize, rng: &mut SeededRng) -> Self {
         Self {
-            scenario: Scenario { client_crash_probability: 0.0, multi_stripe_probability: 0.1, ..Scenario::from_seed(seed) },
+            scenario: Scenario {
+                client_crash_probability: 0.0,
+                multi_stripe_probability: 0.1,
+                ..Scenario::from_seed(seed)
+            },
             load_probability: 0.0,
             records: (0..record_count).map(|_| SimulatedRecord::generate(directory, rng)).collect(),
             operations: BTreeMap::new(),
@@ -64,19 +68,26 @@ impl Cluster {
 
     pub fn finish_operations(&mut self) {
         self.clients.load_probability = 0.0;
-        let is_finished = self.run_until(OPERATION_TIMEOUT, |cluster| cluster.clients.operations.is_empty());
+        let is_finished =
+            self.run_until(OPERATION_TIMEOUT, |cluster| cluster.clients.operations.is_empty());
         self.check_expectation(is_finished, "every operation ends");
     }
 
     pub fn advance_clients(&mut self) {
-        if self.clients.operations.len() < MAX_BACKGROUND_OPERATIONS && self.rng.random_bool(self.clients.load_probability) {
+        if self.clients.operations.len() < MAX_BACKGROUND_OPERATIONS
+            && self.rng.random_bool(self.clients.load_probability)
+        {
             let kind = if self.rng.random() { OperationKind::Write } else { OperationKind::Read };
             let record_index = self.rng.random_range(0..self.clients.records.len());
             self.start_operation(record_index, kind);
         }
         for (operation, record_index, _) in self.clients.operations.values_mut() {
             let shard = self.clients.records[*record_index].configuration.id.shard;
-            operation.handle_configuration(self.directory.get_configuration(shard), self.scheduler.now(), &mut self.rng);
+            operation.handle_configuration(
+                self.directory.get_configuration(shard),
+                self.scheduler.now(),
+                &mut self.rng,
+            );
         }
         for operation_id in Vec::from_iter(self.clients.operations.keys().copied()) {
             self.poll_operation(operation_id);
@@ -87,16 +98,32 @@ impl Cluster {
         match event {
             ClientEvent::Request(circuit, _) if !self.get_peer(circuit.peer_id).is_reachable() => {}
             ClientEvent::Request(circuit, message) => {
-                let requests = [IncomingRequest { message: encode(&message.request), binding: message.binding }];
-                let replies = self.call_host(circuit.peer_id, |host, store, now, _| host.handle_requests(store, &requests, now));
+                let requests = [IncomingRequest {
+                    message: encode(&message.request),
+                    binding: message.binding,
+                }];
+                let replies = self.call_host(circuit.peer_id, |host, store, now, _| {
+                    host.handle_requests(store, &requests, now)
+                });
                 for mut reply in replies.into_iter().flatten() {
                     self.tamper_reply(circuit.peer_id, &mut reply);
-                    self.transmit_event(Event::Client(ClientEvent::Notification(circuit, RequestEvent::Reply(encode(&reply)))));
+                    self.transmit_event(Event::Client(ClientEvent::Notification(
+                        circuit,
+                        RequestEvent::Reply(encode(&reply)),
+                    )));
                 }
             }
             ClientEvent::Notification(circuit, event) => {
-                if let Some((operation, ..)) = self.clients.operations.get_mut(&circuit.operation_id) {
-                    let result = operation.handle_event(circuit, event, None, self.scheduler.now(), &mut self.rng);
+                if let Some((operation, ..)) =
+                    self.clients.operations.get_mut(&circuit.operation_id)
+                {
+                    let result = operation.handle_event(
+                        circuit,
+                        event,
+                        None,
+                        self.scheduler.now(),
+                        &mut self.rng,
+                    );
                     self.report.failures.extend(result.err());
                     self.poll_operation(circuit.operation_id);
                 }
@@ -108,14 +135,19 @@ impl Cluster {
         let (operation_id, now) = (self.clients.started_count, self.scheduler.now());
         let record = &mut self.clients.records[record_index];
         record.configuration = self.directory.get_configuration(record.configuration.id.shard);
-        let operation = ClientOperation::start(kind, record, &self.clients.scenario, now, &mut self.rng);
+        let operation =
+            ClientOperation::start(kind, record, &self.clients.scenario, now, &mut self.rng);
         self.clients.started_count += 1;
         self.clients.operations.insert(operation_id, (operation, record_index, now));
         self.poll_operation(operation_id);
     }
 
     fn poll_operation(&mut self, operation_id: usize) {
-        let Some((mut operation, record_index, started_at)) = self.clients.operations.remove(&operation_id) else { return };
+        let Some((mut operation, record_index, started_at)) =
+            self.clients.operations.remove(&operation_id)
+        else {
+            return;
+        };
         let now = self.scheduler.now();
         for (circuit, message) in operation.poll_requests(operation_id, now, &mut self.rng) {
             self.transmit_event(Event::Client(ClientEvent::Request(circuit, Box::new(message))));
@@ -131,7 +163,9 @@ impl Cluster {
                 end_us: now.0.as_micros() as u64,
                 action,
             };
-            self.report.failures.extend((!is_allowed).then(|| Failure::UnexpectedOutcome(Box::new(entry.clone()))));
+            self.report
+                .failures
+                .extend((!is_allowed).then(|| Failure::UnexpectedOutcome(Box::new(entry.clone()))));
             self.report.history.push(entry);
         }
         for &fault in operation.faults() {

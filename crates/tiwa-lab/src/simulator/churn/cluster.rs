@@ -10,14 +10,20 @@ use std::{
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use tiwa_crypto::{encoding::decode, secret::Secret, signature::SigningKey};
 use tiwa_protocol::{
-    directory::{Credential, Directory, Entry, GroupId, LinkRate, PeerId, PeerKeys, generate_local_network},
+    directory::{
+        Credential, Directory, Entry, GroupId, LinkRate, PeerId, PeerKeys, generate_local_network,
+    },
     handoff::{DEFAULT_REPAIR_BYTES_PER_S, Envelope, HostAction, Message, ShardHost},
     placement::{ConfigurationId, ShardId},
     register::MemoryStore,
     time::MonotonicTime,
 };
 
-use super::{HandoffMetrics, adversary::Misbehavior, clients::{ClientEvent, Clients}};
+use super::{
+    HandoffMetrics,
+    adversary::Misbehavior,
+    clients::{ClientEvent, Clients},
+};
 use crate::{
     checker::check_history,
     simulator::{Failure, SeededRng, SimulationReport, scheduler::Scheduler},
@@ -106,7 +112,10 @@ impl Cluster {
         let mut genesis = network.genesis.genesis;
         genesis.shard_count = shard_count;
         let directory = genesis.sign(&group_keys).verify().expect("a generated network is valid");
-        let peers = network.peer_seeds.iter().map(|seed| Peer::new(PeerKeys::from_seed(seed).identity_key, None));
+        let peers = network
+            .peer_seeds
+            .iter()
+            .map(|seed| Peer::new(PeerKeys::from_seed(seed).identity_key, None));
         let mut cluster = Self {
             clients: Clients::new(seed, &directory, record_count, &mut rng),
             rng,
@@ -144,7 +153,8 @@ impl Cluster {
 
     /// Returns the members of shard 0 in random order.
     pub fn shuffle_members(&mut self) -> [PeerId; 9] {
-        let mut members = self.directory.get_configuration(ShardId(0)).seats.map(|seat| seat.peer_id);
+        let mut members =
+            self.directory.get_configuration(ShardId(0)).seats.map(|seat| seat.peer_id);
         members.shuffle(&mut self.rng);
         members
     }
@@ -185,11 +195,13 @@ impl Cluster {
 
     /// Whether 9 reachable members serve each shard with all their shares.
     pub fn is_repaired(&self) -> bool {
-        let hosts = self.peers.iter().filter(|peer| peer.is_reachable()).flat_map(|peer| &peer.host);
+        let hosts =
+            self.peers.iter().filter(|peer| peer.is_reachable()).flat_map(|peer| &peer.host);
         let seats = hosts.flat_map(ShardHost::get_status).filter(|status| {
             status.is_serving
                 && status.has_all_shares
-                && self.directory.get_configuration(status.configuration.shard).id == status.configuration
+                && self.directory.get_configuration(status.configuration.shard).id
+                    == status.configuration
         });
         seats.count() == 9 * self.directory.shard_count() as usize
     }
@@ -203,7 +215,8 @@ impl Cluster {
         let peer = &mut self.peers[peer_id.0 as usize];
         let host = peer.host.as_mut()?;
         let output = step(host, &mut peer.store, self.scheduler.now(), &mut self.rng);
-        let actions: Vec<_> = std::iter::from_fn(|| host.poll_action()).filter(|_| !peer.is_partitioned).collect();
+        let actions: Vec<_> =
+            std::iter::from_fn(|| host.poll_action()).filter(|_| !peer.is_partitioned).collect();
         for action in actions {
             match action {
                 HostAction::Send { to, message, .. } => {
@@ -211,9 +224,15 @@ impl Cluster {
                         self.send_message(peer_id, to, message);
                     }
                 }
-                HostAction::SubmitActivation(_) if self.get_peer(peer_id).misbehavior == Some(Misbehavior::WithholdActivations) => {}
-                HostAction::SubmitActivation(activation) => self.pending_entries.push(Entry::Activation(*activation)),
-                HostAction::ReportMissingSeal { member, configuration } => self.demand_seal(member, configuration),
+                HostAction::SubmitActivation(_)
+                    if self.get_peer(peer_id).misbehavior
+                        == Some(Misbehavior::WithholdActivations) => {}
+                HostAction::SubmitActivation(activation) => {
+                    self.pending_entries.push(Entry::Activation(*activation))
+                }
+                HostAction::ReportMissingSeal { member, configuration } => {
+                    self.demand_seal(member, configuration)
+                }
             }
         }
         Some(output)
@@ -222,7 +241,11 @@ impl Cluster {
     pub fn send_message(&mut self, from: PeerId, to: PeerId, message: Vec<u8>) {
         match decode(&message) {
             Ok(Envelope::V1 { active, message: Message::Contribution(_), .. }) => {
-                self.seals.entry(active).or_insert((BTreeSet::new(), self.scheduler.now())).0.insert(to);
+                self.seals
+                    .entry(active)
+                    .or_insert((BTreeSet::new(), self.scheduler.now()))
+                    .0
+                    .insert(to);
             }
             Ok(Envelope::V1 { message: Message::Complaint(_), .. }) => self.complaint_count += 1,
             _ => {}
@@ -243,7 +266,9 @@ impl Cluster {
         match event {
             Event::Tick => {
                 for peer_id in self.list_peer_ids() {
-                    self.call_host(peer_id, |host, store, now, rng| host.handle_timeout(store, now, rng));
+                    self.call_host(peer_id, |host, store, now, rng| {
+                        host.handle_timeout(store, now, rng)
+                    });
                 }
                 self.advance_clients();
                 self.scheduler.schedule_event(TICK_INTERVAL, Event::Tick);
@@ -252,16 +277,25 @@ impl Cluster {
                 self.advance_directory();
                 self.scheduler.schedule_event(EPOCH_INTERVAL, Event::Epoch);
             }
-            Event::Directory(to) | Event::Message { to, .. } if !self.get_peer(to).is_reachable() => {}
+            Event::Directory(to) | Event::Message { to, .. }
+                if !self.get_peer(to).is_reachable() => {}
             Event::Directory(peer_id) => {
-                let (directory, incarnation) = (self.directory.clone(), self.get_peer(peer_id).incarnation);
-                self.call_host(peer_id, |host, store, now, rng| host.handle_directory(store, directory, incarnation, now, rng));
+                let (directory, incarnation) =
+                    (self.directory.clone(), self.get_peer(peer_id).incarnation);
+                self.call_host(peer_id, |host, store, now, rng| {
+                    host.handle_directory(store, directory, incarnation, now, rng)
+                });
             }
-            Event::Message { from, to, message } if self.get_peer(to).misbehavior == Some(Misbehavior::Scripted) => {
-                self.intercepted.extend(decode(&message).map(|Envelope::V1 { message, .. }| (from, message)));
+            Event::Message { from, to, message }
+                if self.get_peer(to).misbehavior == Some(Misbehavior::Scripted) =>
+            {
+                self.intercepted
+                    .extend(decode(&message).map(|Envelope::V1 { message, .. }| (from, message)));
             }
             Event::Message { from, to, message } => {
-                self.call_host(to, |host, store, now, rng| host.handle_peer_message(store, from, &message, now, rng));
+                self.call_host(to, |host, store, now, rng| {
+                    host.handle_peer_message(store, from, &message, now, rng)
+                });
             }
             Event::Client(event) => self.handle_client_event(event),
         }

@@ -9,7 +9,11 @@ use tiwa_protocol::{
     register::{MemoryStore, PieceKey, RecordStore},
 };
 
-use super::{HandoffMetrics, cluster::{Cluster, Peer}, scenarios::RECORD_COUNT};
+use super::{
+    HandoffMetrics,
+    cluster::{Cluster, Peer},
+    scenarios::RECORD_COUNT,
+};
 use crate::{
     history::{Action, WriteResult},
     simulator::client::OperationKind,
@@ -68,7 +72,9 @@ pub(super) fn write_across_handoffs(cluster: &mut Cluster) {
         let ([member, ..], first_index) = (cluster.shuffle_members(), cluster.report.history.len());
         cluster.clients.scenario.client_crash_probability = crash_probability;
         cluster.get_peer(member).restart_process();
-        cluster.run_until(Duration::from_secs(1), |cluster| cluster.peers[member.0 as usize].incarnation.is_some());
+        cluster.run_until(Duration::from_secs(1), |cluster| {
+            cluster.peers[member.0 as usize].incarnation.is_some()
+        });
         for record_index in 0..RECORD_COUNT {
             cluster.start_operation(record_index, OperationKind::Overwrite);
             run_for_random_time(cluster, 120);
@@ -89,7 +95,10 @@ pub(super) fn hide_holders(cluster: &mut Cluster) {
     cluster.set_partitioned(&members[2..6], true);
     cluster.wait_for_repair();
     let refusal_count = cluster.read_records();
-    cluster.check_expectation(refusal_count == RECORD_COUNT, "reads refuse while 3 shares are reachable");
+    cluster.check_expectation(
+        refusal_count == RECORD_COUNT,
+        "reads refuse while 3 shares are reachable",
+    );
     cluster.set_partitioned(&members[2..6], false);
     cluster.wait_for_handoff();
 }
@@ -118,12 +127,18 @@ pub(super) fn delay_seals(cluster: &mut Cluster) {
     cluster.set_partitioned(&members[6..], true);
     cluster.wait_for_repair();
     let refusal_count = cluster.read_records();
-    cluster.check_expectation(refusal_count == RECORD_COUNT, "reads refuse after 6 seals of restarted members");
+    cluster.check_expectation(
+        refusal_count == RECORD_COUNT,
+        "reads refuse after 6 seals of restarted members",
+    );
 
     // These reads are stale by the owner's choice, so they stay out of the history.
     let first_index = cluster.report.history.len();
     cluster.run_operations(OperationKind::SurvivingRead);
-    cluster.check_expectation(cluster.count_failed_operations(first_index) == 0, "the surviving versions are readable");
+    cluster.check_expectation(
+        cluster.count_failed_operations(first_index) == 0,
+        "the surviving versions are readable",
+    );
     cluster.report.history.truncate(first_index);
     if cluster.rng.random() {
         cluster.set_partitioned(&members[6..], false);
@@ -147,12 +162,19 @@ pub(super) fn damage_members(cluster: &mut Cluster) {
     for entry in &cluster.report.history {
         if let Action::Write { outcome: WriteResult::Saved { version, .. }, .. } = entry.action {
             for member_index in MemberIndex::ALL {
-                store.delete_piece(&PieceKey { record_id: entry.record_id, version, member_index, stripe_index: 0 });
+                store.delete_piece(&PieceKey {
+                    record_id: entry.record_id,
+                    version,
+                    member_index,
+                    stripe_index: 0,
+                });
             }
         }
     }
     let is_damaged = store.sync().is_ok() && store.piece_count() == piece_count - RECORD_COUNT;
-    let is_restored = cluster.run_until(Duration::from_secs(125), |cluster| cluster.peers[damaged.0 as usize].store.piece_count() == piece_count);
+    let is_restored = cluster.run_until(Duration::from_secs(125), |cluster| {
+        cluster.peers[damaged.0 as usize].store.piece_count() == piece_count
+    });
     cluster.check_expectation(is_damaged && is_restored, "scrubbing restores lost pieces");
     cluster.check_expectation(cluster.metrics.handoff_count == 1, "lost pieces need no handoff");
 }

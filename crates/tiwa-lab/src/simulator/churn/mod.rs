@@ -27,6 +27,9 @@ pub struct HandoffMetrics {
 }
 
 /// Runs `scenario` with the randomness of `seed`, and checks its history.
-pub fn run_churn_scenario(scenario: ChurnScenario, seed: u64) -> (SimulationReport, HandoffMetrics) {
+pub fn run_churn_scenario(
+    scenario: ChurnScenario,
+    seed: u64,
+) -> (SimulationReport, HandoffMetrics) {
     scenario.run_script(seed).into_report()
 }

@@ -97,7 +97,10 @@ impl Cluster {
     pub fn save_records(&mut self) {
         let first_index = self.report.history.len();
         self.run_operations(OperationKind::Overwrite);
-        self.check_expectation(self.count_failed_operations(first_index) == 0, "every write is saved");
+        self.check_expectation(
+            self.count_failed_operations(first_index) == 0,
+            "every write is saved",
+        );
     }
 
     /// Reads every record, and returns the number of refusals.
@@ -108,16 +111,18 @@ impl Cluster {
     }
 
     pub fn count_failed_operations(&self, first_index: usize) -> usize {
-        let failed = self.report.history[first_index..].iter().filter(|entry| match &entry.action {
-            Action::Write { outcome, .. } => !matches!(outcome, WriteResult::Saved { .. }),
-            Action::Read { outcome, .. } => *outcome == ReadResult::Refused,
-        });
+        let failed =
+            self.report.history[first_index..].iter().filter(|entry| match &entry.action {
+                Action::Write { outcome, .. } => !matches!(outcome, WriteResult::Saved { .. }),
+                Action::Read { outcome, .. } => *outcome == ReadResult::Refused,
+            });
         failed.count()
     }
 
     pub fn wait_for_handoff(&mut self) {
         let handoff_count = self.metrics.handoff_count;
-        let is_activated = self.run_until(REPAIR_TIMEOUT, |cluster| cluster.metrics.handoff_count > handoff_count);
+        let is_activated =
+            self.run_until(REPAIR_TIMEOUT, |cluster| cluster.metrics.handoff_count > handoff_count);
         self.check_expectation(is_activated, "a handoff completes");
     }
 
@@ -128,7 +133,8 @@ impl Cluster {
 
     fn wait_for_erasure(&mut self) {
         self.run_until(REPAIR_TIMEOUT, |cluster| {
-            let mut statuses = cluster.peers.iter().flat_map(|peer| &peer.host).flat_map(ShardHost::get_status);
+            let mut statuses =
+                cluster.peers.iter().flat_map(|peer| &peer.host).flat_map(ShardHost::get_status);
             statuses.all(|status| status.unerased_count == 0) && cluster.is_repaired()
         });
         let running = self.peers.iter_mut().filter(|peer| peer.is_reachable());

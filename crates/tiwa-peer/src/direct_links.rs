@@ -1,0 +1,216 @@
+//! Best-effort messages to any peer, on connections that open on demand and close when idle.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use tiwa_crypto::signature::VerifyingKey;
+use tiwa_protocol::{
+    directory, handoff,
+    link::{DirectChannel, LinkPurpose},
+};
+use tiwa_transport::{Connection, LinkOptions, LinkSender};
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, mpsc},
+    time::sleep,
+};
+
+use crate::daemon::PeerContext;
+
+/// A connection closes after one to two times this long without a message.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
+/// After a failed attempt, messages wait this long for the next one.
+const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+/// Most messages of one channel that wait for their thread. Links then stop reading.
+const MAX_INBOX_MESSAGES: usize = 64;
+const DIRECTORY_LINK: LinkOptions = LinkOptions {
+    max_message_bytes: directory::MAX_MESSAGE_BYTES,
+    max_queued_bytes: 4 << 20,
+    silence_timeout: Duration::from_secs(12),
+    heartbeat_interval: Some(Duration::from_secs(4)),
+};
+const HANDOFF_LINK: LinkOptions = LinkOptions {
+    max_message_bytes: handoff::MAX_PEER_MESSAGE_BYTES,
+    max_queued_bytes: 16 << 20,
+    ..DIRECTORY_LINK
+};
+
+/// The sender's authenticated key, and its message.
+pub type DirectMessage = (VerifyingKey, Vec<u8>);
+type RouteKey = (VerifyingKey, DirectChannel);
+
+/// The received messages of each channel.
+pub struct Inboxes {
+    pub directory: mpsc::Receiver<DirectMessage>,
+    pub handoff: mpsc::Receiver<DirectMessage>,
+    pub repair: mpsc::Receiver<DirectMessage>,
+}
+
+pub struct DirectLinks {
+    context: Arc<PeerContext>,
+    runtime: Handle,
+    routes: Mutex<HashMap<RouteKey, Route>>,
+    /// Indexed by channel.
+    inboxes: [mpsc::Sender<DirectMessage>; 3],
+}
+
+#[derive(Default)]
+struct Route {
+    /// The connection that the lower key opened, then the other. Both sides send on the first that
+    /// exists, so the second of two simultaneous ones becomes idle.
+    connections: [Option<Arc<OpenConnection>>; 2],
+    /// Messages that wait for the current attempt to connect, if there is one.
+    pending: Option<Vec<Vec<u8>>>,
+    pending_bytes: usize,
+}
+
+struct OpenConnection {
+    sender: LinkSender,
+    was_used: AtomicBool,
+    replaced: Notify,
+}
+
+impl DirectLinks {
+    pub fn new(context: Arc<PeerContext>) -> (Arc<Self>, Inboxes) {
+        let [directory, handoff, repair] = [(); 3].map(|()| mpsc::channel(MAX_INBOX_MESSAGES));
+        let inboxes = [directory.0, handoff.0, repair.0];
+        let links = Self { context, runtime: Handle::current(), routes: Mutex::default(), inboxes };
+        (Arc::new(links), Inboxes { directory: directory.1, handoff: handoff.1, repair: repair.1 })
+    }
+
+    /// Queues `message` for the holder of `remote_key`, from any thread.
+    pub fn send_message(
+        self: &Arc<Self>,
+        remote_key: VerifyingKey,
+        channel: DirectChannel,
+        message: Vec<u8>,
+    ) {
+        let mut routes = self.lock_routes();
+        let route = routes.entry((remote_key, channel)).or_default();
+        if let Some(connection) = route.connections.iter().flatten().next() {
+            connection.was_used.store(true, Ordering::Relaxed);
+            return connection.sender.send_message(message);
+        }
+        let pending = route.pending.get_or_insert_with(|| {
+            self.runtime.spawn(self.clone().open_connection((remote_key, channel)));
+            Vec::new()
+        });
+        if route.pending_bytes + message.len() <= get_link_options(channel).max_queued_bytes / 2 {
+            route.pending_bytes += message.len();
+            pending.push(message);
+        }
+    }
+
+    /// Serves an accepted connection. Only the directory channel is open to unlisted peers.
+    pub async fn serve_connection(&self, connection: Connection, channel: DirectChannel) {
+        let Some(remote_key) = connection.remote_key else { return };
+        let is_listed = self.context.view.borrow().directory.find_peer(&remote_key).is_some();
+        if is_listed || channel == DirectChannel::Directory {
+            self.run_connection(connection, (remote_key, channel), false).await;
+        }
+    }
+
+    async fn open_connection(self: Arc<Self>, key @ (remote_key, channel): RouteKey) {
+        loop {
+            let listed_address = self
+                .context
+                .view
+                .borrow()
+                .directory
+                .find_peer(&remote_key)
+                .map(|(_, peer)| peer.address);
+            let bootstrap_peer =
+                self.context.bootstrap_peers.iter().find(|peer| peer.identity_key == remote_key);
+            if let Some(address) = listed_address.or(bootstrap_peer.map(|peer| peer.address))
+                && let Ok(connection) = self
+                    .context
+                    .connector
+                    .connect(address, Some(remote_key), LinkPurpose::Direct(channel))
+                    .await
+            {
+                return self.run_connection(connection, key, true).await;
+            }
+            self.update_route(key, |route| {
+                (route.pending, route.pending_bytes) = (Some(Vec::new()), 0)
+            });
+            sleep(RECONNECT_DELAY).await;
+            if self.update_route(key, |route| {
+                route.pending.take_if(|pending| pending.is_empty()).is_some()
+            }) {
+                return;
+            }
+        }
+    }
+
+    async fn run_connection(
+        &self,
+        connection: Connection,
+        key @ (remote_key, channel): RouteKey,
+        is_outgoing: bool,
+    ) {
+        let (mut link, sender, writer) = connection.into_link(get_link_options(channel));
+        let open = Arc::new(OpenConnection {
+            sender,
+            was_used: AtomicBool::new(true),
+            replaced: Notify::new(),
+        });
+        let slot =
+            usize::from(is_outgoing == (remote_key < self.context.identity_key.verifying_key()));
+        self.update_route(key, |route| {
+            for message in route.pending.iter_mut().flat_map(std::mem::take) {
+                open.sender.send_message(message);
+            }
+            route.pending_bytes = 0;
+            route.pending.take_if(|_| is_outgoing);
+            if let Some(earlier) = route.connections[slot].replace(open.clone()) {
+                earlier.replaced.notify_one();
+            }
+        });
+        let forward_messages = async {
+            while let Ok(message) = link.receive_message().await
+                && self.inboxes[channel as usize].send((remote_key, message)).await.is_ok()
+            {
+                open.was_used.store(true, Ordering::Relaxed);
+            }
+        };
+        let wait_until_idle = async {
+            while open.was_used.swap(false, Ordering::Relaxed) {
+                sleep(IDLE_TIMEOUT).await;
+            }
+        };
+        tokio::select! {
+            _ = writer.run() => {}
+            () = forward_messages => {}
+            () = wait_until_idle => {}
+            () = open.replaced.notified() => {}
+        }
+        self.update_route(key, |route| {
+            route.connections[slot].take_if(|current| Arc::ptr_eq(current, &open))
+        });
+    }
+
+    /// Applies `update`, and forgets the route if it is then unused.
+    fn update_route<T>(&self, key: RouteKey, update: impl FnOnce(&mut Route) -> T) -> T {
+        let mut routes = self.lock_routes();
+        let route = routes.entry(key).or_default();
+        let output = update(route);
+        if route.pending.is_none() && route.connections.iter().all(Option::is_none) {
+            routes.remove(&key);
+        }
+        output
+    }
+
+    fn lock_routes(&self) -> MutexGuard<'_, HashMap<RouteKey, Route>> {
+        self.routes.lock().expect("no holder of the lock panics")
+    }
+}
+
+fn get_link_options(channel: DirectChannel) -> LinkOptions {
+    if channel == DirectChannel::Directory { DIRECTORY_LINK } else { HANDOFF_LINK }
+}

@@ -1,0 +1,211 @@
+//! The event loop that runs the directory node.
+
+use std::{sync::Arc, time::SystemTime};
+
+use tiwa_protocol::{
+    directory::{
+        Activation, Directory, DirectoryAction, DirectoryNode, Entry, Membership, NodeConfig,
+        PeerId, SealSummary,
+    },
+    link::DirectChannel,
+    overlay::LinkReport,
+    placement::ConfigurationId,
+    register::StoreError,
+    time::MonotonicTime,
+};
+use tiwa_storage::DirectoryLog;
+use tokio::sync::{mpsc, watch};
+
+use crate::{
+    PeerError,
+    daemon::PeerContext,
+    direct_links::{DirectLinks, DirectMessage},
+    onion_keyring::OnionKeyring,
+    peer_view::PeerView,
+};
+
+const LOG_DIRECTORY_NAME: &str = "directory";
+/// Most messages that share one sync.
+const MAX_BATCH_MESSAGES: usize = 32;
+
+/// Input from the peer's other threads.
+pub enum DirectoryCommand {
+    /// When each overlay link last received bytes, and the relay's measurement if it has a new one.
+    ReportLinks(Vec<(PeerId, MonotonicTime)>, Option<LinkReport>),
+    SubmitActivation(Box<Activation>),
+    ReportMissingSeal(PeerId, ConfigurationId),
+    SupplySeal(SealSummary),
+    Leave,
+}
+
+pub struct DirectoryChannels {
+    pub context: Arc<PeerContext>,
+    pub links: Arc<DirectLinks>,
+    pub messages: mpsc::Receiver<DirectMessage>,
+    pub commands: mpsc::Receiver<DirectoryCommand>,
+    pub view: watch::Sender<PeerView>,
+    pub seal_demands: mpsc::Sender<ConfigurationId>,
+}
+
+/// Runs until the peer has left the network.
+pub async fn run_directory(mut channels: DirectoryChannels) -> Result<(), PeerError> {
+    let context = channels.context.clone();
+    let (config, clock) = (&context.config, context.clock);
+    let path = config.data_dir.join(LOG_DIRECTORY_NAME);
+    let (mut log, stored_records) =
+        DirectoryLog::open(&path).map_err(PeerError::for_file(&path))?;
+    let mut keyring = OnionKeyring::generate(clock.now());
+    let node_config = NodeConfig {
+        identity_key: context.identity_key.clone(),
+        address: config.advertised_address.unwrap_or(config.listen_address),
+        onion_key: keyring.get_public_key(),
+        credential: config.credential,
+        bootstrap_keys: context.bootstrap_peers.iter().map(|peer| peer.identity_key).collect(),
+    };
+    let genesis = context.view.borrow().directory.clone();
+    let mut node = DirectoryNode::new(
+        node_config,
+        genesis,
+        &stored_records,
+        get_wall_time_ms(),
+        clock.now(),
+        &mut rand::rng(),
+    )
+    .map_err(PeerError::for_file(&path))?;
+    // A copy of the log, from which it is rebuilt if the disk damages it while the peer runs.
+    let mut records: Vec<_> = (0..).zip(stored_records).collect();
+    channels.publish_directory(node.get_directory().clone(), &mut node, &mut keyring);
+    loop {
+        let mut actions: Vec<_> = std::iter::from_fn(|| node.poll_action()).collect();
+        let is_idle = actions.is_empty();
+        if let Some(first_index) = take_records(&mut actions, &mut records) {
+            log = match log.write_records(&records[first_index..]) {
+                Err(StoreError::Damaged(_)) => log.rebuild(&records),
+                result => result.map(|()| log),
+            }
+            .map_err(PeerError::for_file(&path))?;
+        }
+        for action in actions {
+            match action {
+                DirectoryAction::Send { peer, bytes } => {
+                    channels.links.send_message(peer, DirectChannel::Directory, bytes)
+                }
+                DirectoryAction::DirectoryUpdated(directory) => {
+                    channels.publish_directory(directory, &mut node, &mut keyring)
+                }
+                // The queue has room for every seat of a peer.
+                DirectoryAction::SealDemanded(configuration) => {
+                    drop(channels.seal_demands.try_send(configuration))
+                }
+                DirectoryAction::Persist { .. } | DirectoryAction::SealSupplied(_) => {}
+            }
+        }
+        match node.get_membership() {
+            Membership::Departed => return Ok(()),
+            Membership::Superseded => return Err(PeerError::Superseded),
+            _ if is_idle => channels.wait_for_input(&mut node).await,
+            _ => {}
+        }
+    }
+}
+
+impl DirectoryChannels {
+    async fn wait_for_input(&mut self, node: &mut DirectoryNode) {
+        let clock = self.context.clock;
+        let mut messages = Vec::new();
+        tokio::select! {
+            () = clock.sleep_until(Some(node.poll_timeout())) => {
+                node.set_wall_time(get_wall_time_ms(), clock.now());
+                node.handle_timeout(clock.now());
+            }
+            Some(command) = self.commands.recv() => handle_command(node, command, clock.now()),
+            1.. = self.messages.recv_many(&mut messages, MAX_BATCH_MESSAGES) => {
+                for (sender, bytes) in messages {
+                    node.handle_message(sender, &bytes, clock.now());
+                }
+            }
+        }
+    }
+
+    fn publish_directory(
+        &self,
+        directory: Arc<Directory>,
+        node: &mut DirectoryNode,
+        keyring: &mut OnionKeyring,
+    ) {
+        // The membership belongs to the node's latest epoch, which a later action publishes.
+        if directory.epoch() < node.get_directory().epoch() {
+            return;
+        }
+        let (now, membership) = (self.context.clock.now(), node.get_membership());
+        let mut view = self.view.borrow().clone();
+        match membership {
+            _ if membership == view.membership => {}
+            Membership::Refused(error) => tracing::warn!(%error, "the directory refuses this peer"),
+            _ => tracing::info!(epoch = directory.epoch(), ?membership, "membership changed"),
+        }
+        view.update_directory(directory.clone(), membership);
+        node.set_watched_peers(view.links.iter().map(|link| link.remote_id), now);
+        let listed_key =
+            view.get_peer_id().and_then(|peer_id| directory.get_peer(peer_id)?.onion_key);
+        if let Some(onion_key) = keyring.handle_epoch(listed_key, now) {
+            node.rotate_onion_key(onion_key, now);
+        }
+        view.onion_keys = keyring.list_keys();
+        self.context.status_file.update_status(|status| {
+            // The other threads set these again once they have applied the change.
+            if status.directory_hash != directory.get_public_hash() {
+                (status.is_connected, status.is_serving) = (false, false);
+            }
+            status.peer_id = view.get_peer_id();
+            status.role = view.get_role();
+            status.is_authority =
+                status.peer_id.is_some_and(|peer_id| directory.get_authorities().contains(peer_id));
+            status.epoch = directory.epoch();
+            status.directory_hash = directory.get_public_hash();
+        });
+        self.view.send_replace(view);
+    }
+}
+
+fn handle_command(node: &mut DirectoryNode, command: DirectoryCommand, now: MonotonicTime) {
+    match command {
+        DirectoryCommand::ReportLinks(received_times, report) => {
+            for (peer_id, received_at) in received_times {
+                node.handle_bytes_received(peer_id, received_at);
+            }
+            if let Some(report) = report {
+                node.set_link_utilization(report.link_rate, report.utilization_percent);
+                node.set_slow_peers(report.slow_peers);
+            }
+        }
+        DirectoryCommand::SubmitActivation(activation) => {
+            if let Err(error) = node.submit_entry(Entry::Activation(*activation), now) {
+                tracing::debug!(%error, "activation not submitted");
+            }
+        }
+        DirectoryCommand::ReportMissingSeal(member, configuration) => {
+            node.report_withheld_seal(member, configuration)
+        }
+        DirectoryCommand::SupplySeal(summary) => node.supply_seal_summary(summary),
+        DirectoryCommand::Leave => node.request_departure(now),
+    }
+}
+
+/// Moves the records of `actions` into `records`, and returns the lowest index that changed.
+fn take_records(
+    actions: &mut [DirectoryAction],
+    records: &mut Vec<(u32, Vec<u8>)>,
+) -> Option<usize> {
+    let changed_indexes = actions.iter_mut().filter_map(|action| {
+        let DirectoryAction::Persist { index, bytes } = action else { return None };
+        records.truncate(*index as usize);
+        records.push((*index, std::mem::take(bytes)));
+        Some(records.len() - 1)
+    });
+    changed_indexes.min()
+}
+
+fn get_wall_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+}

@@ -1,0 +1,115 @@
+//! Accepts connections and passes each to the part of the peer that its purpose names.
+//!
+//! Nothing here logs a connection or keeps its address, because it may be a client's.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use tiwa_crypto::encoding::{decode, encode};
+use tiwa_protocol::{
+    directory::MAX_SYNC_RESPONSE_BYTES, link::LinkPurpose, overlay::AccessMessage,
+};
+use tiwa_transport::{Acceptor, Connection, LinkOptions};
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    sync::Semaphore,
+};
+
+use crate::{
+    PeerError, daemon::PeerContext, direct_links::DirectLinks, overlay_links::LinkSpawner,
+};
+
+/// Most connections in a handshake or from parties that the directory does not list.
+const MAX_UNLISTED_CONNECTIONS: usize = 8192;
+const MAX_BOOTSTRAP_CONNECTIONS: usize = 32;
+const LISTEN_BACKLOG: u32 = 1024;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
+const BOOTSTRAP_LINK: LinkOptions = LinkOptions {
+    max_message_bytes: 64,
+    max_queued_bytes: MAX_SYNC_RESPONSE_BYTES,
+    silence_timeout: Duration::from_secs(120),
+    heartbeat_interval: None,
+};
+
+pub struct Listener {
+    context: Arc<PeerContext>,
+    socket: TcpListener,
+    acceptor: Acceptor,
+    overlay_links: LinkSpawner,
+    direct_links: Arc<DirectLinks>,
+    bootstrap_permits: Semaphore,
+}
+
+impl Listener {
+    pub fn bind(
+        context: Arc<PeerContext>,
+        overlay_links: LinkSpawner,
+        direct_links: Arc<DirectLinks>,
+    ) -> Result<Arc<Self>, PeerError> {
+        let address = context.config.listen_address;
+        let socket = bind_socket(address).map_err(|error| PeerError::Listen(address, error))?;
+        let acceptor =
+            Acceptor::new(context.view.borrow().directory.network_id(), &context.identity_key);
+        let bootstrap_permits = Semaphore::new(MAX_BOOTSTRAP_CONNECTIONS);
+        Ok(Arc::new(Self {
+            context,
+            socket,
+            acceptor,
+            overlay_links,
+            direct_links,
+            bootstrap_permits,
+        }))
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        let permits = Arc::new(Semaphore::new(MAX_UNLISTED_CONNECTIONS));
+        loop {
+            let Ok((stream, _)) = self.socket.accept().await else {
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            };
+            let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
+            let listener = self.clone();
+            tokio::spawn(async move {
+                let Ok(connection) = listener.acceptor.accept(stream).await else { return };
+                let is_listed = connection.remote_key.is_some_and(|key| {
+                    listener.context.view.borrow().directory.find_peer(&key).is_some()
+                });
+                let _permit = (!is_listed).then_some(permit);
+                match connection.purpose {
+                    LinkPurpose::Direct(channel) => {
+                        listener.direct_links.serve_connection(connection, channel).await
+                    }
+                    LinkPurpose::Bootstrap => listener.serve_bootstrap(connection).await,
+                    _ => listener.overlay_links.serve_connection(connection).await,
+                }
+            });
+        }
+    }
+
+    /// Answers one subscription, and waits for the client to close the connection.
+    async fn serve_bootstrap(&self, connection: Connection) {
+        let Ok(_permit) = self.bootstrap_permits.try_acquire() else { return };
+        let (mut link, sender, writer) = connection.into_link(BOOTSTRAP_LINK);
+        let answer_request = async {
+            if let Ok(Ok(AccessMessage::Subscribe(request))) =
+                link.receive_message().await.as_deref().map(decode)
+            {
+                let directory = self.context.view.borrow().directory.clone();
+                let response = encode(&directory.serve_sync_request(request));
+                sender.send_message(encode(&AccessMessage::DirectoryUpdate(response)));
+                let _ = link.receive_message().await;
+            }
+        };
+        tokio::select! {
+            _ = writer.run() => {}
+            _ = tokio::time::timeout(BOOTSTRAP_LINK.silence_timeout, answer_request) => {}
+        }
+    }
+}
+
+fn bind_socket(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}

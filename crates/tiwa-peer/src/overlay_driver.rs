@@ -1,0 +1,125 @@
+//! The event loop that runs the relay and the guard. The assigned links decide which one has work.
+
+use std::time::Duration;
+
+use tiwa_protocol::{
+    directory::LinkRate,
+    link::{LinkId, LinkPurpose},
+    overlay::{AssignedLink, CircuitHandle, FailureReason, Guard, Relay},
+    register::IncomingRequest,
+    time::MonotonicTime,
+};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, Interval, MissedTickBehavior},
+};
+
+use crate::{
+    daemon::PeerContext,
+    directory_driver::DirectoryCommand,
+    overlay_links::{LinkEvent, OverlayLinks},
+};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(400);
+
+pub async fn run_overlay(
+    context: &PeerContext,
+    mut links: OverlayLinks,
+    requests: mpsc::Sender<(CircuitHandle, IncomingRequest)>,
+    mut replies: mpsc::Receiver<(CircuitHandle, Vec<u8>)>,
+) -> ! {
+    let (clock, mut view) = (context.clock, context.view.clone());
+    let mut link_rate = view.borrow().directory.link_rate();
+    let mut guard = Guard::new(view.borrow().directory.clone());
+    let mut relay = Relay::new(link_rate);
+    let mut ticks = start_ticks(link_rate);
+    let mut maintenance_at = clock.now();
+    loop {
+        tokio::select! {
+            biased;
+            _ = ticks.tick() => {
+                links.send_messages(relay.handle_tick(clock.now(), &mut rand::rng()));
+                guard.handle_tick(clock.now());
+                // Lets the writers send the frames before more input is processed.
+                tokio::task::yield_now().await;
+            }
+            Ok(()) = view.changed() => {
+                let view = view.borrow_and_update().clone();
+                if view.directory.link_rate() != link_rate {
+                    link_rate = view.directory.link_rate();
+                    relay.set_link_rate(link_rate);
+                    ticks = start_ticks(link_rate);
+                }
+                relay.set_onion_keys(&view.onion_keys);
+                guard.handle_directory(view.directory);
+                maintenance_at = clock.now();
+            }
+            Some((handle, message)) = replies.recv() => relay.send_reply(handle, &message),
+            (link_id, event) = links.receive_event() => {
+                handle_link_event(&mut relay, &mut guard, link_id, event, clock.now());
+            }
+        }
+        links.send_messages(guard.poll_messages());
+        for (handle, request) in relay.poll_requests() {
+            if requests.try_send((handle, request)).is_err() {
+                relay.fail_circuit(handle, FailureReason::Overloaded);
+            }
+        }
+        if clock.now() >= maintenance_at {
+            maintenance_at = clock.now() + MAINTENANCE_INTERVAL;
+            if !guard.has_entry_link() {
+                // Sends the clients to their standbys.
+                links.close_client_links();
+            }
+            let is_connected = links.reconcile_links(&view.borrow(), clock.now());
+            context.status_file.update_status(|status| status.is_connected = is_connected);
+            let received_times = links
+                .iter_peer_links()
+                .map(|link| (link.assignment.remote_id, link.last_received_at))
+                .collect();
+            // The next report replaces one that a full queue drops.
+            let _ = context
+                .directory_commands
+                .try_send(DirectoryCommand::ReportLinks(received_times, relay.poll_link_report()));
+        }
+    }
+}
+
+/// Each state machine ignores the links that it was not given.
+fn handle_link_event(
+    relay: &mut Relay,
+    guard: &mut Guard,
+    link_id: LinkId,
+    event: LinkEvent,
+    now: MonotonicTime,
+) {
+    match event {
+        LinkEvent::Opened(None) => guard.add_client_link(link_id),
+        LinkEvent::Opened(Some(AssignedLink { remote_id, purpose, is_outgoing })) => {
+            match purpose {
+                LinkPurpose::Ring { .. } => relay.add_ring_link(link_id, remote_id),
+                _ if is_outgoing => guard.add_entry_link(link_id, remote_id),
+                _ => relay.add_guard_link(link_id),
+            }
+        }
+        LinkEvent::Message(message) if relay.has_link(link_id) => {
+            relay.handle_message(link_id, &message, now, &mut rand::rng())
+        }
+        LinkEvent::Message(message) => {
+            guard.handle_message(link_id, &message, now, &mut rand::rng())
+        }
+        LinkEvent::Closed => {
+            relay.remove_link(link_id);
+            guard.remove_link(link_id);
+        }
+    }
+}
+
+/// Starts a timer with a random phase, which a late tick does not shift.
+fn start_ticks(link_rate: LinkRate) -> Interval {
+    let period = Duration::from_millis(link_rate.tick_ms.into());
+    let mut ticks =
+        tokio::time::interval_at(Instant::now() + period.mul_f64(rand::random()), period);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    ticks
+}

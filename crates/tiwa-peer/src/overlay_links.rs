@@ -1,0 +1,253 @@
+//! Keeps open the overlay links that the directory assigns, and merges the events of all links.
+
+use std::{
+    collections::{HashMap, HashSet},
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use tiwa_protocol::{
+    directory::{PeerInfo, Role},
+    link::{LinkId, LinkPurpose},
+    overlay::{AssignedLink, MAX_ACCESS_MESSAGE_BYTES, MAX_FRAME_BYTES},
+    time::MonotonicTime,
+};
+use tiwa_transport::{Connection, LinkOptions, LinkSender, TransportError};
+use tokio::{sync::mpsc, task::JoinHandle, time::sleep};
+
+use crate::{daemon::PeerContext, peer_view::PeerView};
+
+const MAX_QUEUED_EVENTS: usize = 256;
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
+/// How long a link stays open after the directory stops assigning it.
+const LINGER_DURATION: Duration = Duration::from_secs(60);
+
+const RING_LINK: LinkOptions = LinkOptions {
+    max_message_bytes: MAX_FRAME_BYTES,
+    max_queued_bytes: 1 << 20,
+    silence_timeout: Duration::from_secs(2),
+    heartbeat_interval: None,
+};
+const ENTRY_LINK: LinkOptions = LinkOptions {
+    max_message_bytes: MAX_ACCESS_MESSAGE_BYTES,
+    max_queued_bytes: 8 << 20,
+    heartbeat_interval: Some(Duration::from_millis(250)),
+    ..RING_LINK
+};
+const CLIENT_LINK: LinkOptions = LinkOptions {
+    max_message_bytes: MAX_ACCESS_MESSAGE_BYTES,
+    max_queued_bytes: 16 << 20,
+    silence_timeout: Duration::from_secs(900),
+    heartbeat_interval: None,
+};
+
+pub enum LinkEvent {
+    /// The value is `None` for a client's link.
+    Opened(Option<AssignedLink>),
+    Message(Vec<u8>),
+    Closed,
+}
+
+/// All open overlay links of a peer.
+pub struct OverlayLinks {
+    spawner: LinkSpawner,
+    events: mpsc::Receiver<(LinkId, TaskEvent)>,
+    senders: HashMap<LinkId, LinkSender>,
+    peer_links: HashMap<LinkId, PeerLink>,
+    dialers: HashMap<AssignedLink, JoinHandle<()>>,
+}
+
+pub struct PeerLink {
+    pub assignment: AssignedLink,
+    pub last_received_at: MonotonicTime,
+    last_assigned_at: MonotonicTime,
+}
+
+enum TaskEvent {
+    Opened(Option<AssignedLink>, LinkSender),
+    Message(Vec<u8>),
+    Closed,
+}
+
+/// Runs links, and reports their events to [`OverlayLinks`].
+#[derive(Clone)]
+pub struct LinkSpawner {
+    context: Arc<PeerContext>,
+    next_link_id: Arc<AtomicU64>,
+    events: mpsc::Sender<(LinkId, TaskEvent)>,
+}
+
+impl OverlayLinks {
+    pub fn new(context: Arc<PeerContext>) -> (Self, LinkSpawner) {
+        let (event_sender, events) = mpsc::channel(MAX_QUEUED_EVENTS);
+        let spawner = LinkSpawner { context, next_link_id: Arc::default(), events: event_sender };
+        let links = Self {
+            spawner: spawner.clone(),
+            events,
+            senders: HashMap::new(),
+            peer_links: HashMap::new(),
+            dialers: HashMap::new(),
+        };
+        (links, spawner)
+    }
+
+    /// Starts opening newly assigned links, and closes those that have lingered long enough.
+    /// Returns whether every assigned link to a reachable peer is open.
+    pub fn reconcile_links(&mut self, view: &PeerView, now: MonotonicTime) -> bool {
+        self.dialers.retain(|_, task| !task.is_finished());
+        for &assignment in view.links.iter().filter(|link| link.is_outgoing) {
+            self.dialers
+                .entry(assignment)
+                .or_insert_with(|| tokio::spawn(self.spawner.clone().maintain_link(assignment)));
+        }
+        let mut open_links = HashSet::new();
+        for (link_id, link) in &mut self.peer_links {
+            // A guard must not relay, so the links of its former role do not linger.
+            let is_of_former_role = view.get_role() == Some(Role::Guard)
+                && !(link.assignment.is_outgoing && link.assignment.purpose == LinkPurpose::Entry);
+            if view.links.contains(&link.assignment) {
+                link.last_assigned_at = now;
+                open_links.insert(link.assignment);
+            } else if is_of_former_role || now >= link.last_assigned_at + LINGER_DURATION {
+                self.senders.remove(link_id);
+            }
+        }
+        view.links.iter().all(|link| {
+            open_links.contains(link)
+                || !view.directory.get_peer(link.remote_id).is_some_and(PeerInfo::is_reachable)
+        })
+    }
+
+    pub fn close_client_links(&mut self) {
+        self.senders.retain(|link_id, _| self.peer_links.contains_key(link_id));
+    }
+
+    pub fn iter_peer_links(&self) -> impl Iterator<Item = &PeerLink> {
+        self.peer_links.values()
+    }
+
+    /// Returns the next event of any link. Cancelling the future loses no event.
+    pub async fn receive_event(&mut self) -> (LinkId, LinkEvent) {
+        let (link_id, event) = self.events.recv().await.expect("the spawner holds a sender");
+        let now = self.spawner.context.clock.now();
+        let event = match event {
+            TaskEvent::Message(message) => {
+                self.peer_links.entry(link_id).and_modify(|link| link.last_received_at = now);
+                LinkEvent::Message(message)
+            }
+            TaskEvent::Opened(assignment, sender) => {
+                self.senders.insert(link_id, sender);
+                if let Some(assignment) = assignment {
+                    // A peer that reconnects replaces its earlier link, so it cannot accumulate links.
+                    for (earlier_id, _) in
+                        self.peer_links.extract_if(|_, link| link.assignment == assignment)
+                    {
+                        self.senders.remove(&earlier_id);
+                    }
+                    self.peer_links.insert(
+                        link_id,
+                        PeerLink { assignment, last_received_at: now, last_assigned_at: now },
+                    );
+                }
+                LinkEvent::Opened(assignment)
+            }
+            TaskEvent::Closed => {
+                self.senders.remove(&link_id);
+                self.peer_links.remove(&link_id);
+                LinkEvent::Closed
+            }
+        };
+        (link_id, event)
+    }
+
+    /// Queues each message on its link. Messages for closed links are dropped.
+    pub fn send_messages(&self, messages: Vec<(LinkId, Vec<u8>)>) {
+        for (link_id, message) in messages {
+            if let Some(sender) = self.senders.get(&link_id) {
+                sender.send_message(message);
+            }
+        }
+    }
+}
+
+impl LinkSpawner {
+    /// Serves an accepted connection. Only a guard that holds no share accepts clients, and a peer
+    /// accepts only the links that the directory assigns to it.
+    pub async fn serve_connection(&self, connection: Connection) {
+        let (view, purpose) = (self.context.view.borrow().clone(), connection.purpose);
+        let remote = connection.remote_key.and_then(|key| view.directory.find_peer(&key));
+        let assignment =
+            remote.map(|(remote_id, _)| AssignedLink { remote_id, purpose, is_outgoing: false });
+        let is_authorized = match assignment {
+            Some(assignment) => view.links.contains(&assignment),
+            None => {
+                purpose == LinkPurpose::Client
+                    && self.context.accepts_clients.load(Ordering::Relaxed)
+            }
+        };
+        drop(view);
+        if is_authorized {
+            self.run_link(connection, assignment).await;
+        }
+    }
+
+    /// Reconnects for as long as the directory assigns the link.
+    async fn maintain_link(self, assignment: AssignedLink) {
+        let AssignedLink { remote_id, purpose, .. } = assignment;
+        let find_remote = || {
+            let view = self.context.view.borrow();
+            view.directory.get_peer(remote_id).filter(|_| view.links.contains(&assignment)).cloned()
+        };
+        let mut reconnect_delay = MIN_RECONNECT_DELAY;
+        while let Some(remote) = find_remote() {
+            match self
+                .context
+                .connector
+                .connect(remote.address, Some(remote.identity_key), purpose)
+                .await
+            {
+                Ok(connection) => {
+                    let error = self.run_link(connection, Some(assignment)).await;
+                    tracing::info!(%remote_id, ?purpose, %error, "link closed");
+                }
+                Err(error) => tracing::debug!(%remote_id, ?purpose, %error, "cannot open link"),
+            }
+            sleep(reconnect_delay).await;
+            reconnect_delay = (2 * reconnect_delay).min(MAX_RECONNECT_DELAY);
+        }
+    }
+
+    async fn run_link(
+        &self,
+        connection: Connection,
+        assignment: Option<AssignedLink>,
+    ) -> TransportError {
+        let options = match connection.purpose {
+            LinkPurpose::Ring { .. } => RING_LINK,
+            LinkPurpose::Entry => ENTRY_LINK,
+            _ => CLIENT_LINK,
+        };
+        let (mut link, sender, writer) = connection.into_link(options);
+        let link_id = LinkId(self.next_link_id.fetch_add(1, Ordering::Relaxed));
+        let send_event = async |event| {
+            self.events.send((link_id, event)).await.map_err(|_| TransportError::Closed)
+        };
+        let forward_messages = async {
+            send_event(TaskEvent::Opened(assignment, sender)).await?;
+            loop {
+                send_event(TaskEvent::Message(link.receive_message().await?)).await?;
+            }
+        };
+        let Err::<Infallible, _>(error) = tokio::select! {
+            biased;
+            error = writer.run() => Err(error),
+            result = forward_messages => result,
+        };
+        send_event(TaskEvent::Closed).await.err().unwrap_or(error)
+    }
+}

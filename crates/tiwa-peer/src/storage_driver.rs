@@ -1,0 +1,167 @@
+//! The event loop that runs the shard host on the peer's store.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use tiwa_crypto::encoding::encode;
+use tiwa_protocol::{
+    directory::Role,
+    handoff::{HostAction, ShardHost},
+    link::DirectChannel,
+    overlay::CircuitHandle,
+    placement::ConfigurationId,
+    register::{IncomingRequest, RecordStore, StoreError},
+};
+use tiwa_storage::DiskStore;
+use tokio::{sync::mpsc, time::MissedTickBehavior};
+
+use crate::{
+    PeerError, ShardReport,
+    daemon::PeerContext,
+    direct_links::{DirectLinks, DirectMessage},
+    directory_driver::DirectoryCommand,
+    peer_view::PeerView,
+};
+
+const STORE_DIRECTORY_NAME: &str = "store";
+/// Most requests that share one sync.
+const MAX_BATCH_REQUESTS: usize = 128;
+const TIMER_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct StorageChannels {
+    pub context: Arc<PeerContext>,
+    pub links: Arc<DirectLinks>,
+    pub handoff_messages: mpsc::Receiver<DirectMessage>,
+    pub repair_messages: mpsc::Receiver<DirectMessage>,
+    pub seal_demands: mpsc::Receiver<ConfigurationId>,
+    pub requests: mpsc::Receiver<(CircuitHandle, IncomingRequest)>,
+    pub replies: mpsc::Sender<(CircuitHandle, Vec<u8>)>,
+}
+
+pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError> {
+    let context = channels.context.clone();
+    let path = context.config.data_dir.join(STORE_DIRECTORY_NAME);
+    let (mut store, damage) =
+        DiskStore::open_or_recover(&path).map_err(PeerError::for_file(&path))?;
+    if let Some(error) = damage {
+        tracing::warn!(%error, "kept the store's readable rows; handoffs restore the rest");
+    }
+    let mut host = ShardHost::new(context.identity_key.clone(), context.config.repair_bytes_per_s);
+    let (clock, mut views, mut rng) = (context.clock, context.view.clone(), rand::rng());
+    let mut view = views.borrow().clone();
+    let mut timer = tokio::time::interval(TIMER_INTERVAL);
+    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut has_logged_error = false;
+    loop {
+        let (mut requests, mut peer_message) = (Vec::new(), None);
+        tokio::select! {
+            _ = views.changed() => views.mark_changed(),
+            1.. = channels.requests.recv_many(&mut requests, MAX_BATCH_REQUESTS) => {}
+            Some(message) = channels.handoff_messages.recv() => peer_message = Some(message),
+            Some(message) = channels.repair_messages.recv() => peer_message = Some(message),
+            Some(configuration) = channels.seal_demands.recv() => {
+                if let Some(signed) = host.handle_seal_demand(&mut store, configuration, clock.now(), &mut rng) {
+                    channels.send_command(DirectoryCommand::SupplySeal(signed.summary)).await;
+                }
+            }
+            _ = timer.tick() => {
+                host.handle_timeout(&mut store, clock.now(), &mut rng);
+                publish_status(&context, &view, &host, &mut store);
+            }
+        }
+        // The sender of a message may already act on an epoch that this peer has just received.
+        match views.has_changed() {
+            Ok(true) => {
+                view = views.borrow_and_update().clone();
+                let incarnation = view.get_incarnation().map(|(_, incarnation)| incarnation);
+                host.handle_directory(
+                    &mut store,
+                    view.directory.clone(),
+                    incarnation,
+                    clock.now(),
+                    &mut rng,
+                );
+            }
+            Ok(false) => {}
+            // The directory thread has ended, and its result ends the process.
+            Err(_) => std::future::pending().await,
+        }
+        if let Some((sender_key, message)) = peer_message
+            && let Some((sender_id, _)) = view.directory.find_peer(&sender_key)
+        {
+            host.handle_peer_message(&mut store, sender_id, &message, clock.now(), &mut rng);
+        }
+        if !requests.is_empty() {
+            let (handles, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
+            let replies = host.handle_requests(&mut store, &requests, clock.now());
+            for reply in handles.into_iter().zip(replies.iter().map(encode)) {
+                channels.replies.send(reply).await.map_err(|_| PeerError::ThreadStopped)?;
+            }
+        }
+        while let Some(action) = host.poll_action() {
+            channels.perform_action(action, &view).await;
+        }
+        if let Some(error) = host.poll_store_error() {
+            log_store_error(&error, &mut has_logged_error);
+        }
+    }
+}
+
+impl StorageChannels {
+    async fn perform_action(&self, action: HostAction, view: &PeerView) {
+        match action {
+            HostAction::Send { to, message, is_bulk } => {
+                let Some(peer) = view.directory.get_peer(to) else { return };
+                self.context
+                    .status_file
+                    .update_status(|status| status.repair_sent_bytes += message.len() as u64);
+                let channel = if is_bulk { DirectChannel::Repair } else { DirectChannel::Handoff };
+                self.links.send_message(peer.identity_key, channel, message);
+            }
+            HostAction::SubmitActivation(activation) => {
+                self.send_command(DirectoryCommand::SubmitActivation(activation)).await
+            }
+            HostAction::ReportMissingSeal { member, configuration } => {
+                self.send_command(DirectoryCommand::ReportMissingSeal(member, configuration)).await
+            }
+        }
+    }
+
+    async fn send_command(&self, command: DirectoryCommand) {
+        // This fails only while the process is ending.
+        let _ = self.context.directory_commands.send(command).await;
+    }
+}
+
+/// A request may have caused the error, so the line has no timestamp and is not repeated.
+fn log_store_error(error: &StoreError, has_logged_error: &mut bool) {
+    if !std::mem::replace(has_logged_error, true) {
+        eprintln!("WARN {error}");
+    }
+}
+
+fn publish_status(context: &PeerContext, view: &PeerView, host: &ShardHost, store: &mut DiskStore) {
+    let shards = host.get_status();
+    let is_guard = view.get_role() == Some(Role::Guard);
+    let is_serving = if is_guard {
+        store.list_configurations().is_empty()
+    } else {
+        let serving_count = shards.iter().filter(|shard| shard.is_serving).count();
+        view.get_peer_id()
+            .is_some_and(|peer_id| view.directory.get_seat_count(peer_id) as usize == serving_count)
+    };
+    context.accepts_clients.store(is_guard && is_serving, Ordering::Relaxed);
+    let reports = shards.iter().map(|shard| ShardReport {
+        shard: shard.configuration.shard,
+        configuration_number: shard.configuration.number,
+        has_all_shares: shard.has_all_shares,
+        unerased_count: shard.unerased_count,
+        seal_to_activation_ms: shard.last_seal_duration.map(|duration| duration.as_millis() as u64),
+    });
+    context.status_file.update_status(|status| {
+        status.is_serving = is_serving && status.directory_hash == view.directory.get_public_hash();
+        status.shards = reports.collect();
+    });
+}
