@@ -59,6 +59,8 @@ pub struct Report {
     pub preload_s: f64,
     /// From each scheduled arrival until its task ran. Latencies include it.
     pub scheduler_lag: LatencySummary,
+    /// How late the emulator's timers fired. Every hop of an operation includes it.
+    pub emulator_lag: LatencySummary,
     /// The injected faults.
     pub faults: Vec<AppliedFault>,
     /// The faults that clients attributed to members, in all parts of the run.
@@ -152,6 +154,7 @@ impl fmt::Display for Report {
             ("write", self.write),
             ("delete", self.delete),
             ("scheduler lag", self.scheduler_lag),
+            ("emulator lag", self.emulator_lag),
         ] {
             let LatencySummary { count, refused, p50_ms, p99_ms, p999_ms, .. } = summary;
             let [p50, p99, p999] = [p50_ms, p99_ms, p999_ms].map(|value| format_value(value, 0));

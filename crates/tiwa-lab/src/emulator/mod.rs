@@ -18,7 +18,12 @@ use anyhow::{Context, Result, ensure};
 pub use delay_queue::{DelayQueue, MAX_QUEUED_BYTES, SEGMENT_BYTES};
 use proxy::{Direction, Host, proxy_connection};
 use tiwa::cluster::PeerAddress;
-use tokio::{net::TcpListener, runtime::Handle, task::JoinSet};
+use tokio::{
+    net::TcpListener,
+    runtime::Handle,
+    task::{JoinHandle, JoinSet},
+    time::{Instant, sleep, sleep_until},
+};
 
 use crate::workload::NetworkConditions;
 
@@ -30,6 +35,8 @@ const BLOCK_INDEXES: Range<u32> = 8..2047;
 /// Below the ephemeral range, so that no connection takes the port of a stopped peer.
 const LISTEN_PORTS: Range<u16> = 9000..10_000;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// A prime, so that the probe does not keep one phase of the peers' ticks.
+const LAG_PROBE_INTERVAL: Duration = Duration::from_millis(47);
 
 /// An emulated network. Dropping it closes every proxy and connection.
 pub struct Emulator {
@@ -98,6 +105,20 @@ impl Emulator {
         self.network.lock_peers().values().map(|host| host.sent_bytes.load(Ordering::Relaxed)).sum()
     }
 
+    /// Starts a task that samples how late the proxies' runtime serves timers, for `duration`.
+    pub fn spawn_lag_probe(&self, duration: Duration) -> JoinHandle<Vec<Duration>> {
+        let start = Instant::now();
+        self.runtime.spawn(async move {
+            let offsets = (1..).map(|index| LAG_PROBE_INTERVAL * index);
+            let mut lags = Vec::new();
+            for offset in offsets.take_while(|&offset| offset < duration) {
+                sleep_until(start + offset).await;
+                lags.push((start + offset).elapsed());
+            }
+            lags
+        })
+    }
+
     fn get_peer_ip(&self, peer_index: usize) -> IpAddr {
         Ipv4Addr::from_bits(self.first_ip + peer_index as u32).into()
     }
@@ -117,7 +138,7 @@ impl Network {
         let mut connections = JoinSet::new();
         loop {
             let Ok((stream, source_address)) = listener.accept().await else {
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             };
             // The endpoints of a failed connection see it close, so its error is not needed.

@@ -94,9 +94,8 @@ impl Direction<'_> {
                 Some(([], _)) => return writer.shutdown().await,
                 Some((bytes, _)) => (Some(bytes), None),
             };
-            // A pending timer is never postponed, or a busy sender could defer a retry forever.
             if let Some(deadline) = wake_time.map(|wake_time| origin + wake_time)
-                && (timer.is_elapsed() || deadline < timer.deadline())
+                && deadline != timer.deadline()
             {
                 timer.as_mut().reset(deadline);
             }

@@ -86,7 +86,7 @@ pub fn run_command(options: &RunOptions) -> Result<()> {
         }
     })?;
     for (peer_index, log_line) in &report.exited_peers {
-        eprintln!("warning: peer {peer_index} exited: {}", log_line.escape_debug());
+        eprintln!("warning: peer {peer_index} exited: {log_line:?}");
     }
     // Every output is attempted, so that one failure does not discard the whole result.
     let json = serde_json::to_string_pretty(&report)?;

@@ -120,14 +120,15 @@ impl FaultInjector {
         for peer in &peers {
             match kind {
                 FaultKind::Kill => testbed.cluster.kill_peer(peer.index)?,
-                FaultKind::Pause => testbed.cluster.signal_peer(peer.index, Signal::SIGSTOP)?,
+                FaultKind::Pause => {
+                    if !testbed.pause_peer(peer.index)? {
+                        let reason = format!("peer {} was not running", peer.index);
+                        self.log.not_applied.push(format!("faults[{fault_index}]: {reason}"));
+                    }
+                }
                 FaultKind::Partition => testbed.emulator.set_partition(peer.index, fault_index + 1),
                 FaultKind::Corrupt => corrupt_files(&peer.data_dir)?,
                 FaultKind::Wipe | FaultKind::Rollback => unreachable!("{kind:?} is not scheduled"),
-            }
-            if kind == FaultKind::Pause && peer.pid.is_none() {
-                let reason = format!("peer {} was not running", peer.index);
-                self.log.not_applied.push(format!("faults[{fault_index}]: {reason}"));
             }
         }
         let peer_indexes = peers.iter().map(|peer| peer.index).collect();

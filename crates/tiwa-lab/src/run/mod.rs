@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 pub use command::{RunOptions, run_command};
 pub use faults::corrupt_files;
 use faults::{FaultInjector, FaultLog, find_skip_reason};
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{StreamExt, TryStreamExt, future::OptionFuture};
 use load::{BatchRunner, Sample, run_arrivals};
 use testbed::Testbed;
 use tiwa::cluster::PEER_COUNT_RANGE;
@@ -82,12 +82,15 @@ async fn run_workload(
 
     eprintln!("running {} operations in {} s", arrivals.len(), workload.duration_s);
     let start = Instant::now();
+    let duration = Duration::from_secs_f64(workload.duration_s);
+    let lag_probe = testbed.as_ref().map(|testbed| testbed.emulator.spawn_lag_probe(duration));
     let load = tokio::spawn(run_arrivals(users.clone(), arrivals, start));
     let (usage, mut fault_log) =
         supervise_peers(testbed.as_mut(), &workload, origin, start).await?;
     print_not_applied(&fault_log.not_applied);
     not_applied.append(&mut fault_log.not_applied);
     let samples = load.await?;
+    let emulator_lags = OptionFuture::from(lag_probe).await.transpose()?.unwrap_or_default();
 
     eprintln!("reading back {} records", record_owners.len());
     if let Some(testbed) = &testbed {
@@ -102,8 +105,9 @@ async fn run_workload(
     let saved_versions = saved_versions.join_all().await;
     let exited_peers =
         testbed.as_ref().map(Testbed::list_exited_peers).transpose()?.unwrap_or_default();
-    fault_log.outages.extend(exited_peers.keys().map(|&peer_index| {
-        Outage::Unreachable(PeerId(peer_index as u32), origin.elapsed()..Duration::MAX)
+    fault_log.outages.extend(exited_peers.iter().map(|peer| {
+        let exit_time = origin.elapsed().saturating_sub(peer.log_age);
+        Outage::Unreachable(PeerId(peer.index as u32), exit_time..Duration::MAX)
     }));
     // Dropping the testbed here frees the cores for the checker.
     let cluster_start_s = testbed.map(|testbed| testbed.start_duration.as_secs_f64());
@@ -130,12 +134,16 @@ async fn run_workload(
         cluster_start_s,
         preload_s: preload_duration.as_secs_f64(),
         scheduler_lag: samples.iter().map(|sample| Some(sample.scheduler_lag)).collect(),
+        emulator_lag: emulator_lags.into_iter().map(Some).collect(),
         faults: fault_log.applied,
         member_faults: member_fault_counts
             .into_iter()
             .map(|((peer_id, kind), count)| MemberFaultCount { peer_id, kind, count })
             .collect(),
-        exited_peers,
+        exited_peers: exited_peers
+            .into_iter()
+            .map(|peer| (peer.index, peer.last_log_line))
+            .collect(),
     };
     Ok((report, history))
 }
