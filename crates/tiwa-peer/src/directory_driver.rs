@@ -95,7 +95,7 @@ pub async fn run_directory(mut channels: DirectoryChannels) -> Result<(), PeerEr
                 }
                 // The queue has room for every seat of a peer.
                 DirectoryAction::SealDemanded(configuration) => {
-                    drop(channels.seal_demands.try_send(configuration))
+                    let _ = channels.seal_demands.try_send(configuration);
                 }
                 DirectoryAction::Persist { .. } | DirectoryAction::SealSupplied(_) => {}
             }
