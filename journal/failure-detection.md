@@ -1,0 +1,26 @@
+# Failure detection
+
+## Problem
+
+Durability needs a departed peer removed in about 15 s. A liar, a pause or a partition must not remove
+a working peer or start a loop of removals. The rejected options below were rejected by
+counterexample, not by a run.
+
+| Rejected | Counterexample | Chosen |
+|---|---|---|
+| 5 attestations | 4 liars and one honest authority with a bad link evict a peer | A quorum of 9 |
+| Timeouts on the local clock | A resumed peer finds all its neighbours overdue | Count unanswered probes |
+| Removal by signed time | The first epoch after an outage removes every silent peer | A log time that advances at most 4 s an epoch |
+| Test for mass silence at each epoch | The last 3 peers to resume are no longer a mass, and are overdue | A flag on each peer until it resumes |
+| Any removed peer returns at once | A member that withholds its seal announces itself again and blocks the 5-seal path | A 5-minute suspension if it was active |
+| No limit on slow peers | Peers of 3 groups mark every honest relay slow | At most 5% of storage peers |
+
+## Measured, in simulated time
+
+- A killed authority of 16 peers was silent after 6.8 s and removed after 15.1 s.
+- A pause of 4 s changed nothing. After 10 s the peer resumed in the same incarnation, and after 30 s
+  it returned in a new one. No other peer's status changed.
+- Of 32 peers, 7 were cut off for a minute. Each went silent once and resumed, and none was removed.
+- A partition with no quorum on either side changed no status.
+
+Open: authorities have no probe of their own for a slow peer.
