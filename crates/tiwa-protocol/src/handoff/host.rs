@@ -11,7 +11,7 @@ use tiwa_crypto::{encoding::decode, signature::SigningKey};
 
 use super::{
     Envelope, MAX_PEER_MESSAGE_BYTES, Message,
-    context::{Context, SharedState, StepError, StepResult, ignore_unless},
+    context::{Context, SharedState, StepResult, ignore_unless},
     shard::Shard,
 };
 use crate::{
