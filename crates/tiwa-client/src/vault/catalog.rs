@@ -1,0 +1,146 @@
+//! The catalog: a sequence of small records, without gaps, that lists an owner's names.
+//!
+//! Only listing depends on it. Two invariants make a listing complete:
+//!
+//! - A device claims an index only after it has read or saved a version of every lower one.
+//! - A record is created only after this device holds 7 receipts for its catalog entry. Reading
+//!   the entry back is not enough, because a concurrent claim can still replace an unsaved entry.
+
+use std::{fs::TryLockError, time::Duration};
+
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::encoding::{decode, encode};
+
+use super::{
+    MAX_WRITE_ATTEMPTS, Vault, VaultError,
+    index::{CachedRecord, CachedValue, Index, derive_record_index},
+    remote::MAX_CONCURRENT_READS,
+};
+use crate::{OperationError, Plaintext, Version};
+
+/// Stops processes on one device from preempting each other's claims. Correctness does not depend
+/// on it, so a process continues without it after [`CLAIM_LOCK_TIMEOUT`].
+const CLAIM_LOCK_FILE_NAME: &str = "catalog.lock";
+const CLAIM_LOCK_TIMEOUT: Duration = Duration::from_secs(60);
+const CLAIM_LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The content of a catalog entry. The entry's name is the listed name.
+#[derive(Serialize, Deserialize)]
+enum EncodedEntry {
+    V1 { base_version: Option<Version> },
+}
+
+pub fn decode_catalog_entry(plaintext: &Plaintext) -> Result<CachedValue, VaultError> {
+    let EncodedEntry::V1 { base_version } =
+        decode(&plaintext.content).map_err(|_| VaultError::UnexpectedRecord)?;
+    Ok(CachedValue::CatalogEntry { name: plaintext.name.clone(), base_version })
+}
+
+impl Vault {
+    /// Saves an entry for the creation of `name` over `base_version`, unless this device has.
+    pub(super) async fn add_catalog_entry(
+        &self,
+        name: &str,
+        base_version: Option<Version>,
+    ) -> Result<(), VaultError> {
+        let content = encode(&EncodedEntry::V1 { base_version });
+        let plaintext = Plaintext { name: name.to_owned(), content };
+        let value = decode_catalog_entry(&plaintext)?;
+        let lock_file = self.state.open_lock_file(CLAIM_LOCK_FILE_NAME)?;
+        let _ = tokio::time::timeout(CLAIM_LOCK_TIMEOUT, async {
+            while matches!(lock_file.try_lock(), Err(TryLockError::WouldBlock)) {
+                tokio::time::sleep(CLAIM_LOCK_POLL_INTERVAL).await;
+            }
+        })
+        .await;
+        let mut index = self.state.load_index()?;
+        if index.iter_catalog().any(|(_, record)| record.proof.is_some() && record.value == value) {
+            return Ok(());
+        }
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            let claim = self.write_record(index.find_catalog_end(), Some(plaintext.clone()), None);
+            let Err(error) = claim.await else { return Ok(()) };
+            match error.as_operation_error() {
+                Some(OperationError::Conflict(_) | OperationError::OutcomeUnknown(_)) => {
+                    index = self.scan_new_entries().await?;
+                }
+                _ => return Err(error),
+            }
+        }
+        Err(VaultError::Contention)
+    }
+
+    /// Deletes the entries of `name` that the saved deletion `deletion_version` made obsolete. The
+    /// entry of a later creation has a `base_version` of at least that version, and stays.
+    pub(super) async fn erase_catalog_entries(
+        &self,
+        name: &str,
+        deletion_version: Version,
+    ) -> Result<(), VaultError> {
+        let index = self.scan_new_entries().await?;
+        for (record_index, record) in index.iter_catalog() {
+            if let CachedValue::CatalogEntry { name: listed_name, base_version } = &record.value
+                && listed_name == name
+                && *base_version < Some(deletion_version)
+                && let Err(error) =
+                    self.write_record(record_index, None, Some(record.version)).await
+                && !error.is_conflict()
+            {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns an index that has an entry for every record that existed before the call.
+    pub(super) async fn refresh_catalog(&self) -> Result<Index, VaultError> {
+        let index = self.state.load_index()?;
+        let unsettled_indexes = index
+            .iter_catalog()
+            .filter(|(_, record)| !self.is_entry_settled(&index, record))
+            .map(|(record_index, _)| record_index)
+            .collect();
+        tokio::try_join!(self.refresh_records(unsettled_indexes), self.scan_new_entries())?;
+        self.state.load_index()
+    }
+
+    /// An entry that this device saved changes only after the record that it lists is removed.
+    fn is_entry_settled(&self, index: &Index, entry: &CachedRecord) -> bool {
+        let CachedValue::CatalogEntry { name, .. } = &entry.value else {
+            return entry.proof.is_some();
+        };
+        let listed_record = index.records.get(&derive_record_index(&self.seed, name));
+        entry.proof.is_some() && listed_record.and_then(CachedRecord::as_content).is_some()
+    }
+
+    /// Reads from the end of the cached catalog to the first index that was never written. The
+    /// batch size starts at 1 and doubles, so an up-to-date device reads one record.
+    async fn scan_new_entries(&self) -> Result<Index, VaultError> {
+        let mut index = self.state.load_index()?;
+        let mut batch_size = 1;
+        loop {
+            let batch = (index.find_catalog_end()..).take(batch_size);
+            let results =
+                join_all(batch.map(|record_index| self.read_latest_version(&index, record_index)));
+            let records: Vec<_> =
+                results.await.into_iter().map_while(Result::transpose).collect::<Result<_, _>>()?;
+            index = self.cache_records(&records)?;
+            if records.len() < batch_size {
+                return Ok(index);
+            }
+            batch_size = (batch_size * 2).min(MAX_CONCURRENT_READS);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_1_entry_encoding_is_stable() {
+        let base_version = Some(Version { counter: 2, random: 3 });
+        assert_eq!(encode(&EncodedEntry::V1 { base_version }), [0, 1, 2, 3]);
+    }
+}

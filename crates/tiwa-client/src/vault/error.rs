@@ -1,0 +1,104 @@
+//! Errors of the vault.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+use tiwa_crypto::size_class::MAX_NAME_BYTES;
+use tiwa_protocol::directory::GenesisError;
+
+use crate::{ClientError, OperationError};
+
+/// Why a [`super::Vault`] method gave no result. No variant holds a record's name or content.
+#[derive(Debug, thiserror::Error)]
+pub enum VaultError {
+    /// The normalized name has this many bytes.
+    #[error("the name has {0} bytes of UTF-8, but must have 1 to {MAX_NAME_BYTES}")]
+    InvalidNameLength(usize),
+    /// A quorum confirmed that the record was never written, or is removed.
+    #[error("no record has this name")]
+    NotFound,
+    /// The record exists, and the mode is [`super::PutMode::Create`].
+    #[error("a record with this name already exists")]
+    AlreadyExists,
+    /// The write would discard content that this device has neither read nor written.
+    /// [`super::Vault::get`] returns that content and clears the conflict.
+    #[error("conflict: another device saved a version that this device has not read")]
+    UnseenVersion,
+    /// Concurrent writers preempted every attempt. The record was not changed.
+    #[error("concurrent writes preempted every attempt; the record was not changed")]
+    Contention,
+    /// A quorum returned an older version than the index holds, which exceeds the fault budget.
+    #[error("the committee returned an older version than this device has already verified")]
+    Rollback,
+    /// The record is removed, but its catalog entry is not. Repeating the removal erases it.
+    #[error("the content is removed, but its encrypted name is still stored")]
+    NameNotErased(#[source] Box<VaultError>),
+    /// A record decrypted, but is not the catalog entry or the name that its index stands for.
+    #[error("a record has an unexpected name or format; a newer Tiwa may have written it")]
+    UnexpectedRecord,
+    /// The network did not complete a read or a write.
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    /// The genesis is invalid.
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+    /// This directory already holds a vault.
+    #[error("{0:?} is already initialized, and was not changed")]
+    AlreadyInitialized(PathBuf),
+    /// This directory holds no vault.
+    #[error("{0:?} is not initialized")]
+    NotInitialized(PathBuf),
+    /// The passphrase has no characters.
+    #[error("the passphrase is empty")]
+    EmptyPassphrase,
+    /// The passphrase does not decrypt this identity file.
+    #[error("the passphrase is wrong, or {0:?} is damaged")]
+    WrongPassphrase(PathBuf),
+    /// This identity file does not decode.
+    #[error("{0:?} is damaged, or a newer Tiwa wrote it")]
+    UnreadableIdentity(PathBuf),
+    /// This index file does not decrypt or decode. Deleting it loses no record.
+    #[error("{0:?} is damaged, or a newer Tiwa wrote it")]
+    UnreadableIndex(PathBuf),
+    /// A file operation failed.
+    #[error("cannot access {path:?}")]
+    Io {
+        /// The file or directory.
+        path: PathBuf,
+        /// The operating system's error.
+        source: io::Error,
+    },
+}
+
+impl VaultError {
+    /// Whether the network refused or the outcome is unknown, so that repeating the same call is
+    /// safe and may succeed.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Client(
+                ClientError::TooLarge(_)
+                | ClientError::Operation { error: OperationError::InvalidDealing(_), .. },
+            ) => false,
+            Self::Client(_) | Self::Contention | Self::Rollback => true,
+            Self::NameNotErased(cause) => cause.is_retryable(),
+            _ => false,
+        }
+    }
+
+    pub(super) fn as_operation_error(&self) -> Option<&OperationError> {
+        match self {
+            Self::Client(ClientError::Operation { error, .. }) => Some(error),
+            _ => None,
+        }
+    }
+
+    pub(super) fn is_conflict(&self) -> bool {
+        matches!(self.as_operation_error(), Some(OperationError::Conflict(_)))
+    }
+
+    pub(super) fn for_path(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |source| Self::Io { path: path.to_owned(), source }
+    }
+}

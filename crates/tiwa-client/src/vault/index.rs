@@ -1,0 +1,188 @@
+//! A device's cache of what it has read from the network and written to it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::{
+    hash::{Digest, hash_value},
+    size_class::MAX_NAME_BYTES,
+};
+use unicode_normalization::UnicodeNormalization;
+
+use super::{RecordInfo, VaultError};
+use crate::{SaveProof, Secret, Version};
+
+/// Catalog entries have consecutive record indexes from 0. Named records have this bit set.
+pub const NAMED_RECORD_BIT: u64 = 1 << 63;
+/// Beyond this many unresolved writes, the oldest is dropped, and its retry needs an overwrite.
+const MAX_INTENT_COUNT: usize = 1024;
+
+/// The content of the index file.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Index {
+    /// The highest known version of each record, by record index.
+    pub records: BTreeMap<u64, CachedRecord>,
+    /// Writes that this device started and has not completed, oldest first.
+    pub intents: Vec<Intent>,
+}
+
+/// One version of one record.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct CachedRecord {
+    pub version: Version,
+    pub value: CachedValue,
+    /// Present if this device saved the version.
+    pub proof: Option<SaveProof>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum CachedValue {
+    Deleted,
+    /// Lists `name` for a creation that replaces `base_version`: nothing, or a deletion.
+    CatalogEntry {
+        name: String,
+        base_version: Option<Version>,
+    },
+    Content(ContentSummary),
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct ContentSummary {
+    pub name: String,
+    /// Determines the size class, which is the read hint.
+    pub size_bytes: usize,
+    pub digest: Digest,
+    /// Whether this device wrote the content or returned it from `get`. Listing does not count.
+    pub is_seen: bool,
+}
+
+/// A write that may have taken effect.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Intent {
+    pub record_index: u64,
+    /// `None` for a removal.
+    pub content_digest: Option<Digest>,
+}
+
+/// Returns `name` in Unicode Normalization Form C, if that has 1 to 255 bytes.
+pub fn normalize_name(name: &str) -> Result<String, VaultError> {
+    let name: String = name.nfc().collect();
+    match name.len() {
+        1..=MAX_NAME_BYTES => Ok(name),
+        byte_count => Err(VaultError::InvalidNameLength(byte_count)),
+    }
+}
+
+/// Derives the record index of the normalized `name`, which is the same on every device.
+pub fn derive_record_index(seed: &Secret, name: &str) -> u64 {
+    Digest(*seed.derive_secret("tiwa/1/record-name", name).expose_bytes()).to_u64()
+        | NAMED_RECORD_BIT
+}
+
+pub fn hash_content(content: &[u8]) -> Digest {
+    hash_value("tiwa/1/vault-content", content)
+}
+
+impl CachedRecord {
+    pub fn as_content(&self) -> Option<&ContentSummary> {
+        match &self.value {
+            CachedValue::Content(summary) => Some(summary),
+            _ => None,
+        }
+    }
+
+    pub fn mark_seen(&mut self) {
+        if let CachedValue::Content(summary) = &mut self.value {
+            summary.is_seen = true;
+        }
+    }
+
+    /// Returns `None` for a deletion or a catalog entry.
+    pub fn to_info(&self) -> Option<RecordInfo> {
+        self.as_content().map(|summary| RecordInfo {
+            name: summary.name.clone(),
+            size_bytes: summary.size_bytes,
+            version: self.version,
+            proof: self.proof.clone(),
+        })
+    }
+}
+
+impl Index {
+    /// Keeps the higher of `record` and the cached version, since processes finish in any order.
+    pub fn merge_record(&mut self, record_index: u64, record: &CachedRecord) {
+        let cached = self.records.entry(record_index).or_insert_with(|| record.clone());
+        let mut lower = record.clone();
+        if (lower.version, lower.proof.is_some()) > (cached.version, cached.proof.is_some()) {
+            std::mem::swap(cached, &mut lower);
+        }
+        if let (Some(lower), Some(higher)) = (lower.as_content(), cached.as_content())
+            && lower.is_seen
+            && lower.digest == higher.digest
+        {
+            cached.mark_seen();
+        }
+    }
+
+    pub fn add_intent(&mut self, intent: Intent) {
+        if !self.intents.contains(&intent) {
+            self.intents.push(intent);
+            self.intents.drain(..self.intents.len().saturating_sub(MAX_INTENT_COUNT));
+        }
+    }
+
+    /// Iterates over the catalog's records, deleted ones included.
+    pub fn iter_catalog(&self) -> impl Iterator<Item = (u64, &CachedRecord)> {
+        self.records.range(..NAMED_RECORD_BIT).map(|(&record_index, record)| (record_index, record))
+    }
+
+    /// Returns the lowest catalog index that this device has not seen written.
+    pub fn find_catalog_end(&self) -> u64 {
+        let pairs = self.iter_catalog().zip(0..);
+        pairs.take_while(|((record_index, _), position)| record_index == position).count() as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_record(counter: u64, content: &[u8], is_seen: bool) -> CachedRecord {
+        let (name, digest) = ("notes".to_owned(), hash_content(content));
+        let summary = ContentSummary { name, size_bytes: content.len(), digest, is_seen };
+        let version = Version { counter, random: 0 };
+        CachedRecord { version, value: CachedValue::Content(summary), proof: None }
+    }
+
+    #[test]
+    fn merge_is_commutative_and_marks_only_identical_content_as_seen() {
+        let seen = build_record(1, b"draft", true);
+        for (counter, content, is_seen) in
+            [(1, b"draft", true), (2, b"draft", true), (2, b"final", false)]
+        {
+            let listed = build_record(counter, content, false);
+            for order in [[&seen, &listed], [&listed, &seen]] {
+                let mut index = Index::default();
+                order.into_iter().for_each(|record| index.merge_record(0, record));
+                assert!(index.records[&0] == build_record(counter, content, is_seen));
+            }
+        }
+    }
+
+    #[test]
+    fn catalog_end_is_the_first_uncached_index() {
+        let mut index = Index::default();
+        for record_index in [0, 1, 3, NAMED_RECORD_BIT] {
+            index.merge_record(record_index, &build_record(1, b"", false));
+        }
+        assert_eq!(index.find_catalog_end(), 2);
+    }
+
+    #[test]
+    fn name_length_is_checked_after_normalization() {
+        assert_eq!(normalize_name(&"e\u{301}".repeat(127)).unwrap(), "\u{e9}".repeat(127));
+        assert!(matches!(normalize_name(""), Err(VaultError::InvalidNameLength(0))));
+        let result = normalize_name(&"\u{e9}".repeat(128));
+        assert!(matches!(result, Err(VaultError::InvalidNameLength(256))));
+    }
+}

@@ -1,0 +1,312 @@
+//! Named records for one owner, on any number of devices.
+//!
+//! A name determines its record's keys, so each name is one linearizable register. The catalog
+//! lists the names for a device that does not know them. The local index is only a cache.
+
+mod catalog;
+mod error;
+mod index;
+mod phrase;
+mod remote;
+mod state;
+
+use std::{
+    collections::BTreeSet,
+    fmt,
+    path::Path,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+pub use error::VaultError;
+use index::{
+    CachedRecord, CachedValue, ContentSummary, Index, Intent, derive_record_index, hash_content,
+    normalize_name,
+};
+pub use phrase::{
+    PhraseError, RECOVERY_WORD_COUNT, format_recovery_phrase, parse_recovery_phrase,
+    split_recovery_words,
+};
+pub use state::write_private_file;
+use state::{Identity, StateDirectory};
+use tiwa_crypto::size_class::SizeClass;
+pub use tiwa_protocol::directory::SignedGenesis;
+
+use crate::{
+    Client, ClientError, MemberFault, NetworkView, Plaintext, ReadHint, SaveProof, Secret, Version,
+};
+
+/// Most writes that one call starts while concurrent writers cause conflicts.
+const MAX_WRITE_ATTEMPTS: usize = 16;
+
+/// One owner's records, with this device's encrypted state.
+///
+/// Any number of tasks and processes may use the same directory at once. Dropping a future or
+/// killing the process is safe, and repeating the call completes it. Methods do short blocking
+/// file I/O. `examples/save_and_read.rs` is a complete program.
+pub struct Vault {
+    seed: Secret,
+    state: StateDirectory,
+    client: Client,
+    /// Bounded by the number of peers, member indexes and fault kinds.
+    faults: Mutex<BTreeSet<MemberFault>>,
+}
+
+/// What [`Vault::put`] does if the name exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PutMode {
+    /// Fail with [`VaultError::AlreadyExists`].
+    Create,
+    /// Replace the content, provided that this device has read or written it.
+    Overwrite,
+}
+
+/// One version of a named record, without its content.
+#[derive(Clone, PartialEq, Eq)]
+pub struct RecordInfo {
+    /// In Unicode Normalization Form C. It may hold control characters and path separators.
+    pub name: String,
+    /// The length of the content.
+    pub size_bytes: usize,
+    /// The version.
+    pub version: Version,
+    /// The verified receipts, if this device saved the version.
+    pub proof: Option<SaveProof>,
+}
+
+impl fmt::Debug for RecordInfo {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("RecordInfo(redacted)")
+    }
+}
+
+impl Vault {
+    /// Whether `directory` holds a vault.
+    pub fn exists(directory: &Path) -> bool {
+        StateDirectory::exists(directory)
+    }
+
+    /// Creates the state for a new or recovered `seed` in `directory`, without using the network.
+    /// It never replaces existing state.
+    ///
+    /// # Panics
+    ///
+    /// Panics outside a Tokio runtime.
+    pub fn create(
+        directory: &Path,
+        passphrase: &str,
+        genesis: &SignedGenesis,
+        seed: Secret,
+    ) -> Result<Self, VaultError> {
+        let network = NetworkView::new(genesis.verify()?);
+        let identity = Identity { seed, network_toml: genesis.to_toml() };
+        let state = StateDirectory::create(directory, passphrase, &identity)?;
+        Ok(Self::new(state, network, identity.seed))
+    }
+
+    /// Unlocks the state in `directory`, without using the network. It blocks to run Argon2id.
+    ///
+    /// # Panics
+    ///
+    /// Panics outside a Tokio runtime.
+    pub fn open(directory: &Path, passphrase: &str) -> Result<Self, VaultError> {
+        let (state, identity) = StateDirectory::open(directory, passphrase)?;
+        let network = NetworkView::new(SignedGenesis::from_toml(&identity.network_toml)?.verify()?);
+        Ok(Self::new(state, network, identity.seed))
+    }
+
+    fn new(state: StateDirectory, network: NetworkView, seed: Secret) -> Self {
+        let client = Client::new(Arc::new(network), &seed);
+        Self { seed, state, client, faults: Mutex::default() }
+    }
+
+    /// Saves `content` under `name`, and returns once 7 members have signed receipts.
+    pub async fn put(
+        &self,
+        name: &str,
+        content: Vec<u8>,
+        mode: PutMode,
+    ) -> Result<RecordInfo, VaultError> {
+        let plaintext = Plaintext { name: normalize_name(name)?, content };
+        plaintext.get_size_class().map_err(ClientError::from)?;
+        let intent = Intent {
+            record_index: derive_record_index(&self.seed, &plaintext.name),
+            content_digest: Some(hash_content(&plaintext.content)),
+        };
+        let record = self.apply_intent(intent, &plaintext.name, Some(&plaintext), mode).await?;
+        self.state.update_index(|index| index.intents.retain(|other| *other != intent))?;
+        Ok(record.to_info().expect("the saved version has content"))
+    }
+
+    /// Returns the latest saved version of `name` and its content, always from the network.
+    pub async fn get(&self, name: &str) -> Result<(RecordInfo, Vec<u8>), VaultError> {
+        let name = normalize_name(name)?;
+        let record_index = derive_record_index(&self.seed, &name);
+        let cached = self.state.load_index()?.records.remove(&record_index);
+        let hint = (cached.as_ref().and_then(CachedRecord::as_content))
+            .and_then(|summary| SizeClass::from_content_bytes(summary.size_bytes))
+            .map_or(ReadHint::None, ReadHint::SizeClass);
+        let latest = self.read_record(record_index, cached.as_ref(), hint).await?;
+        let (mut record, content) = latest.ok_or(VaultError::NotFound)?;
+        check_name(record.as_content(), &name)?;
+        record.mark_seen();
+        record.proof = cached
+            .filter(|cached| cached.version == record.version)
+            .and_then(|cached| cached.proof);
+        let info = record.to_info();
+        self.cache_records(&[(record_index, record)])?;
+        Ok((info.ok_or(VaultError::NotFound)?, content))
+    }
+
+    /// Lists every record in name order, each confirmed by a quorum. It downloads the records that
+    /// are new or changed, and fails rather than return a partial list.
+    pub async fn list(&self) -> Result<Vec<RecordInfo>, VaultError> {
+        Ok(list_records(&self.refresh_all_records().await?))
+    }
+
+    /// Lists the records in the index cache, in name order, without using the network.
+    pub fn list_cached(&self) -> Result<Vec<RecordInfo>, VaultError> {
+        Ok(list_records(&self.state.load_index()?))
+    }
+
+    /// Like [`Self::list`], and lets this device overwrite or remove the listed versions without
+    /// reading them. A device calls this once, after [`Self::create`] with a recovered seed.
+    pub async fn recover_records(&self) -> Result<Vec<RecordInfo>, VaultError> {
+        let mut records: Vec<_> = self.refresh_all_records().await?.records.into_iter().collect();
+        records.iter_mut().for_each(|(_, record)| record.mark_seen());
+        Ok(list_records(&self.cache_records(&records)?))
+    }
+
+    /// Deletes the content of `name`, provided that this device has read or written it, and then
+    /// erases the name from the catalog.
+    pub async fn remove(&self, name: &str) -> Result<(), VaultError> {
+        let name = normalize_name(name)?;
+        let record_index = derive_record_index(&self.seed, &name);
+        let intent = Intent { record_index, content_digest: None };
+        let deletion = self.apply_intent(intent, &name, None, PutMode::Overwrite).await?;
+        let result = self.erase_catalog_entries(&name, deletion.version).await;
+        result.map_err(|error| VaultError::NameNotErased(Box::new(error)))?;
+        self.state.update_index(|index| {
+            index.intents.retain(|other| other.record_index != record_index)
+        })?;
+        Ok(())
+    }
+
+    /// Returns the members that refused or misbehaved since the last call, in failed calls too.
+    pub fn take_faults(&self) -> Vec<MemberFault> {
+        std::mem::take(&mut *self.lock_faults()).into_iter().collect()
+    }
+
+    /// The vault's view of the network.
+    pub fn network(&self) -> Arc<NetworkView> {
+        self.client.network()
+    }
+
+    /// Waits for saved writes to reach their remaining members. A program calls this before it exits.
+    pub async fn close(&self) {
+        self.client.close().await;
+    }
+
+    /// Reads the record, checks that the write is allowed, and writes over exactly that version.
+    ///
+    /// A retry writes again even if the earlier write is visible: only receipts prove that no
+    /// concurrent write will replace it.
+    async fn apply_intent(
+        &self,
+        intent: Intent,
+        name: &str,
+        plaintext: Option<&Plaintext>,
+        mode: PutMode,
+    ) -> Result<CachedRecord, VaultError> {
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            let index = self.refresh_records(vec![intent.record_index]).await?;
+            let latest = index.records.get(&intent.record_index);
+            let existing = latest.and_then(CachedRecord::as_content);
+            check_name(existing, name)?;
+            check_intent(intent, mode, existing, &index.intents)?;
+            let base_version = latest.map(|record| record.version);
+            if plaintext.is_some() && existing.is_none() {
+                self.add_catalog_entry(name, base_version).await?;
+            }
+            self.state.update_index(|index| index.add_intent(intent))?;
+            match self.write_record(intent.record_index, plaintext.cloned(), base_version).await {
+                Err(error) if error.is_conflict() => {}
+                result => return result,
+            }
+        }
+        Err(VaultError::Contention)
+    }
+
+    async fn refresh_all_records(&self) -> Result<Index, VaultError> {
+        let mut record_indexes = BTreeSet::new();
+        for record in self.refresh_catalog().await?.records.into_values() {
+            if let CachedValue::CatalogEntry { name, .. }
+            | CachedValue::Content(ContentSummary { name, .. }) = record.value
+            {
+                record_indexes.insert(derive_record_index(&self.seed, &name));
+            }
+        }
+        self.refresh_records(record_indexes.into_iter().collect()).await
+    }
+
+    fn lock_faults(&self) -> MutexGuard<'_, BTreeSet<MemberFault>> {
+        self.faults.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn list_records(index: &Index) -> Vec<RecordInfo> {
+    let mut records: Vec<_> = index.records.values().filter_map(CachedRecord::to_info).collect();
+    records.sort_by(|left, right| left.name.cmp(&right.name));
+    records
+}
+
+/// Rejects the record of another name whose 63-bit record index collides with that of `name`.
+fn check_name(existing: Option<&ContentSummary>, name: &str) -> Result<(), VaultError> {
+    match existing {
+        Some(existing) if existing.name != name => Err(VaultError::UnexpectedRecord),
+        _ => Ok(()),
+    }
+}
+
+/// Decides whether `intent` may replace `existing`, given this device's `unresolved` intents.
+fn check_intent(
+    intent: Intent,
+    mode: PutMode,
+    existing: Option<&ContentSummary>,
+    unresolved: &[Intent],
+) -> Result<(), VaultError> {
+    let Some(existing) = existing else {
+        let is_allowed = intent.content_digest.is_some() || unresolved.contains(&intent);
+        return if is_allowed { Ok(()) } else { Err(VaultError::NotFound) };
+    };
+    let existing_intent = Intent { content_digest: Some(existing.digest), ..intent };
+    let (is_own_write, is_identical) =
+        (unresolved.contains(&existing_intent), existing_intent == intent);
+    match mode {
+        PutMode::Create if is_own_write && is_identical => Ok(()),
+        PutMode::Create => Err(VaultError::AlreadyExists),
+        PutMode::Overwrite if existing.is_seen || is_own_write || is_identical => Ok(()),
+        PutMode::Overwrite => Err(VaultError::UnseenVersion),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{PutMode::*, VaultError::*, *};
+
+    #[test]
+    fn unresolved_intent_permits_only_its_own_retry_or_an_overwrite() {
+        let digest = hash_content(b"draft");
+        let [draft, other, removal] = [Some(digest), Some(hash_content(b"other")), None]
+            .map(|content_digest| Intent { record_index: 1, content_digest });
+        let unseen =
+            Some(&ContentSummary { name: String::new(), size_bytes: 5, digest, is_seen: false });
+        assert!(check_intent(draft, Create, unseen, &[draft]).is_ok());
+        assert!(check_intent(other, Overwrite, unseen, &[draft]).is_ok());
+        assert!(check_intent(removal, Overwrite, None, &[removal]).is_ok());
+        assert!(matches!(check_intent(draft, Create, unseen, &[]), Err(AlreadyExists)));
+        assert!(matches!(check_intent(other, Create, unseen, &[draft, other]), Err(AlreadyExists)));
+        assert!(matches!(check_intent(other, Overwrite, unseen, &[other]), Err(UnseenVersion)));
+        assert!(matches!(check_intent(removal, Overwrite, unseen, &[removal]), Err(UnseenVersion)));
+        assert!(matches!(check_intent(removal, Overwrite, None, &[draft]), Err(NotFound)));
+    }
+}

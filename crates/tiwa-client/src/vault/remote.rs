@@ -1,0 +1,151 @@
+//! Reads and writes by record index, with their results merged into the index cache.
+
+use futures_util::{StreamExt, stream};
+use rand::seq::SliceRandom;
+
+use super::{
+    Vault, VaultError,
+    catalog::decode_catalog_entry,
+    index::{
+        CachedRecord, CachedValue, ContentSummary, Index, NAMED_RECORD_BIT, derive_record_index,
+        hash_content,
+    },
+};
+use crate::{
+    ClientError, MemberFault, Plaintext, Precondition, ReadHint, ReadValue, RecordKeys, Version,
+};
+
+/// Most reads in flight during a listing or a catalog scan.
+pub const MAX_CONCURRENT_READS: usize = 8;
+/// A listing updates the index file after this many reads, so an interrupted one resumes.
+const READS_PER_INDEX_UPDATE: usize = 64;
+
+impl Vault {
+    /// Reads a record with `hint`. Returns `None` if it was never written, and otherwise its
+    /// version with its content, which is empty unless it was downloaded. `cached` is from an
+    /// index that was loaded before this call.
+    pub(super) async fn read_record(
+        &self,
+        record_index: u64,
+        cached: Option<&CachedRecord>,
+        hint: ReadHint,
+    ) -> Result<Option<(CachedRecord, Vec<u8>)>, VaultError> {
+        let result = self.client.read(&self.derive_keys(record_index), hint).await;
+        let read = self.collect_faults(result, |read| &read.faults)?;
+        if read.version < cached.map(|record| record.version) {
+            return Err(VaultError::Rollback);
+        }
+        let Some(version) = read.version else { return Ok(None) };
+        let plaintext = match read.value {
+            ReadValue::Unchanged => return Ok(cached.map(|record| (record.clone(), Vec::new()))),
+            ReadValue::NotFound => None,
+            ReadValue::Found(plaintext) => Some(plaintext),
+        };
+        let value = self.summarize_plaintext(record_index, plaintext.as_ref())?;
+        let content = plaintext.map(|plaintext| plaintext.content).unwrap_or_default();
+        Ok(Some((CachedRecord { version, value, proof: None }, content)))
+    }
+
+    /// Reads a record's latest version, and downloads it only if `index` holds another.
+    pub(super) async fn read_latest_version(
+        &self,
+        index: &Index,
+        record_index: u64,
+    ) -> Result<Option<(u64, CachedRecord)>, VaultError> {
+        let cached = index.records.get(&record_index);
+        let hint = cached.map_or(ReadHint::None, |record| ReadHint::KnownVersion(record.version));
+        let latest = self.read_record(record_index, cached, hint).await?;
+        Ok(latest.map(|(record, _)| (record_index, record)))
+    }
+
+    /// Brings `record_indexes` up to date in the cache, in random order, and returns the new index.
+    pub(super) async fn refresh_records(
+        &self,
+        mut record_indexes: Vec<u64>,
+    ) -> Result<Index, VaultError> {
+        let index = &self.state.load_index()?;
+        record_indexes.shuffle(&mut rand::rng());
+        let mut reads = stream::iter(record_indexes)
+            .map(|record_index| self.read_latest_version(index, record_index))
+            .buffer_unordered(MAX_CONCURRENT_READS);
+        let mut records = Vec::new();
+        while let Some(result) = reads.next().await {
+            if result.is_err() || records.len() == READS_PER_INDEX_UPDATE {
+                self.cache_records(&std::mem::take(&mut records))?;
+            }
+            records.extend(result?);
+        }
+        self.cache_records(&records)
+    }
+
+    /// Saves `plaintext`, or a deletion, unless the record is newer than `base_version`.
+    pub(super) async fn write_record(
+        &self,
+        record_index: u64,
+        plaintext: Option<Plaintext>,
+        base_version: Option<Version>,
+    ) -> Result<CachedRecord, VaultError> {
+        let value = self.summarize_plaintext(record_index, plaintext.as_ref())?;
+        let (keys, precondition) =
+            (self.derive_keys(record_index), Precondition::NotNewerThan(base_version));
+        let result = self.client.write(&keys, plaintext, precondition).await;
+        let saved = self.collect_faults(result, |saved| &saved.faults)?;
+        let mut record = CachedRecord { version: saved.version(), value, proof: Some(saved.proof) };
+        record.mark_seen();
+        self.cache_records(&[(record_index, record.clone())])?;
+        Ok(record)
+    }
+
+    pub(super) fn cache_records(
+        &self,
+        records: &[(u64, CachedRecord)],
+    ) -> Result<Index, VaultError> {
+        self.state.update_index(|index| {
+            for (record_index, record) in records {
+                index.merge_record(*record_index, record);
+            }
+        })
+    }
+
+    fn derive_keys(&self, record_index: u64) -> RecordKeys {
+        let network_id = self.client.network().directory().network_id();
+        RecordKeys::derive(&self.seed, &network_id, record_index)
+    }
+
+    fn summarize_plaintext(
+        &self,
+        record_index: u64,
+        plaintext: Option<&Plaintext>,
+    ) -> Result<CachedValue, VaultError> {
+        match plaintext {
+            None => Ok(CachedValue::Deleted),
+            Some(plaintext) if record_index < NAMED_RECORD_BIT => decode_catalog_entry(plaintext),
+            Some(Plaintext { name, content })
+                if derive_record_index(&self.seed, name) == record_index =>
+            {
+                Ok(CachedValue::Content(ContentSummary {
+                    name: name.clone(),
+                    size_bytes: content.len(),
+                    digest: hash_content(content),
+                    is_seen: false,
+                }))
+            }
+            Some(_) => Err(VaultError::UnexpectedRecord),
+        }
+    }
+
+    /// Adds the member faults of `result` to those that [`Self::take_faults`] returns.
+    fn collect_faults<T>(
+        &self,
+        result: Result<T, ClientError>,
+        get_faults: impl Fn(&T) -> &[MemberFault],
+    ) -> Result<T, ClientError> {
+        let faults = match &result {
+            Ok(output) => get_faults(output),
+            Err(ClientError::Operation { faults, .. }) => faults,
+            Err(_) => &[][..],
+        };
+        self.lock_faults().extend(faults);
+        result
+    }
+}

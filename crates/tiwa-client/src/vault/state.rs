@@ -1,0 +1,252 @@
+//! The encrypted files in a vault's directory.
+//!
+//! `identity` is written once, so no later failure can damage the seed. `index` is replaced
+//! atomically, so readers take no lock, and `index.lock` is never held across a network wait.
+
+use std::{
+    fs::{self, DirBuilder, File, Permissions},
+    io::{self, ErrorKind, Write},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
+
+use argon2::{Algorithm, Argon2, Block, Params};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+use tiwa_crypto::{
+    aead::AeadKey,
+    encoding::{decode, encode},
+};
+use unicode_normalization::UnicodeNormalization;
+use zeroize::Zeroizing;
+
+use super::{VaultError, index::Index};
+use crate::Secret;
+
+const IDENTITY_FILE_NAME: &str = "identity";
+const INDEX_FILE_NAME: &str = "index";
+const INDEX_LOCK_FILE_NAME: &str = "index.lock";
+/// RFC 9106's second recommended option: 64 MiB, 3 passes, 4 lanes.
+const ARGON2_MEMORY_KIB: u32 = 64 << 10;
+const ARGON2_PASS_COUNT: u32 = 3;
+const ARGON2_LANE_COUNT: u32 = 4;
+/// The index is padded to a power of two of at least this size, which hides the record count.
+const MIN_INDEX_BYTES: usize = 64 << 10;
+
+/// The identity file. The variant fixes the Argon2id parameters.
+#[derive(Serialize, Deserialize)]
+enum EncodedIdentity {
+    V1 { salt: [u8; 16], ciphertext: Vec<u8> },
+}
+
+/// The index file. The plaintext is a 64-bit length, the encoded [`Index`] and zero padding.
+#[derive(Serialize, Deserialize)]
+enum EncodedIndex {
+    V1 { ciphertext: Vec<u8> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Identity {
+    pub seed: Secret,
+    /// The signed genesis as `network.toml`, which has its own format version.
+    pub network_toml: String,
+}
+
+/// An unlocked state directory.
+pub struct StateDirectory {
+    path: PathBuf,
+    index_key: AeadKey,
+}
+
+/// Replaces the file at `path` with `content`, atomically and durably, with mode 0600.
+pub fn write_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let directory = path.parent().ok_or(ErrorKind::IsADirectory)?;
+    let mut file = NamedTempFile::new_in(directory)?;
+    file.write_all(content)?;
+    file.as_file().sync_all()?;
+    file.persist(&path)?;
+    File::open(directory)?.sync_all()
+}
+
+fn derive_passphrase_key(passphrase: &str, salt: &[u8; 16]) -> Result<AeadKey, VaultError> {
+    if passphrase.is_empty() {
+        return Err(VaultError::EmptyPassphrase);
+    }
+    let passphrase = Zeroizing::new(passphrase.nfkc().collect::<String>());
+    let parameters = Params::new(ARGON2_MEMORY_KIB, ARGON2_PASS_COUNT, ARGON2_LANE_COUNT, None)
+        .expect("the constants are within Argon2's limits");
+    let mut memory = Zeroizing::new(vec![Block::default(); parameters.block_count()]);
+    let mut key = Zeroizing::new([0; 32]);
+    Argon2::new(Algorithm::Argon2id, argon2::Version::V0x13, parameters)
+        .hash_password_into_with_memory(passphrase.as_bytes(), salt, &mut *key, &mut *memory)
+        .expect("the passphrase is under 4 GiB");
+    Ok(AeadKey::new(&Secret::from_bytes(*key)))
+}
+
+fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>, VaultError> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).map_err(VaultError::for_path(path)),
+    }
+}
+
+fn create_private_directory(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    const STICKY_BIT: u32 = 0o1000;
+    if fs::metadata(path)?.permissions().mode() & STICKY_BIT != 0 {
+        return Err(io::Error::other("the directory is shared between users; use a subdirectory"));
+    }
+    fs::set_permissions(path, Permissions::from_mode(0o700))?;
+    File::open(path.join(".."))?.sync_all()
+}
+
+impl StateDirectory {
+    pub fn exists(path: &Path) -> bool {
+        path.join(IDENTITY_FILE_NAME).symlink_metadata().is_ok()
+    }
+
+    pub fn create(path: &Path, passphrase: &str, identity: &Identity) -> Result<Self, VaultError> {
+        let salt = rand::random();
+        let key = derive_passphrase_key(passphrase, &salt)?;
+        let ciphertext = key.seal_message(&[], &Zeroizing::new(encode(identity)), &mut rand::rng());
+        create_private_directory(path).map_err(VaultError::for_path(path))?;
+        let state = Self::new(path, identity);
+        let _lock = state.lock_index()?;
+        if Self::exists(path) || path.join(INDEX_FILE_NAME).exists() {
+            return Err(VaultError::AlreadyInitialized(path.to_owned()));
+        }
+        state.write_file(IDENTITY_FILE_NAME, &EncodedIdentity::V1 { salt, ciphertext })?;
+        Ok(state)
+    }
+
+    pub fn open(path: &Path, passphrase: &str) -> Result<(Self, Identity), VaultError> {
+        let identity_path = path.join(IDENTITY_FILE_NAME);
+        let bytes = read_optional_file(&identity_path)?
+            .ok_or_else(|| VaultError::NotInitialized(path.to_owned()))?;
+        let to_unreadable = |_| VaultError::UnreadableIdentity(identity_path.clone());
+        let EncodedIdentity::V1 { salt, ciphertext } = decode(&bytes).map_err(to_unreadable)?;
+        let plaintext = derive_passphrase_key(passphrase, &salt)?
+            .open_message(&[], &ciphertext)
+            .map_err(|_| VaultError::WrongPassphrase(identity_path.clone()))?;
+        let identity = decode(&Zeroizing::new(plaintext)).map_err(to_unreadable)?;
+        Ok((Self::new(path, &identity), identity))
+    }
+
+    fn new(path: &Path, identity: &Identity) -> Self {
+        let index_key = AeadKey::new(&identity.seed.derive_secret("tiwa/1/index-key", &()));
+        Self { path: path.to_owned(), index_key }
+    }
+
+    pub fn load_index(&self) -> Result<Index, VaultError> {
+        let path = self.path.join(INDEX_FILE_NAME);
+        match read_optional_file(&path)? {
+            Some(bytes) => self.decrypt_index(&bytes).ok_or(VaultError::UnreadableIndex(path)),
+            None => Ok(Index::default()),
+        }
+    }
+
+    /// Applies `update` to the latest index, and returns the result. An update that changes
+    /// nothing takes no lock and writes nothing.
+    pub fn update_index(&self, update: impl Fn(&mut Index)) -> Result<Index, VaultError> {
+        let previous = self.load_index()?;
+        let mut index = previous.clone();
+        update(&mut index);
+        if index != previous {
+            let _lock = self.lock_index()?;
+            index = self.load_index()?;
+            update(&mut index);
+            self.write_file(INDEX_FILE_NAME, &self.encrypt_index(&index))?;
+        }
+        Ok(index)
+    }
+
+    /// Opens an empty file for advisory locking, without locking it.
+    pub fn open_lock_file(&self, file_name: &str) -> Result<File, VaultError> {
+        let path = self.path.join(file_name);
+        let result = File::options().create(true).append(true).mode(0o600).open(&path);
+        result.map_err(VaultError::for_path(&path))
+    }
+
+    fn lock_index(&self) -> Result<File, VaultError> {
+        let file = self.open_lock_file(INDEX_LOCK_FILE_NAME)?;
+        file.lock().map_err(VaultError::for_path(&self.path))?;
+        Ok(file)
+    }
+
+    fn write_file(&self, file_name: &str, value: &impl Serialize) -> Result<(), VaultError> {
+        let path = self.path.join(file_name);
+        write_private_file(&path, &encode(value)).map_err(VaultError::for_path(&path))
+    }
+
+    fn encrypt_index(&self, index: &Index) -> EncodedIndex {
+        let encoded = Zeroizing::new(encode(index));
+        let length = (encoded.len() as u64).to_le_bytes();
+        let used_bytes = length.len() + encoded.len();
+        let padding = vec![0; used_bytes.next_power_of_two().max(MIN_INDEX_BYTES) - used_bytes];
+        let plaintext = Zeroizing::new([&length[..], &encoded, &padding].concat());
+        let ciphertext = self.index_key.seal_message(&[], &plaintext, &mut rand::rng());
+        EncodedIndex::V1 { ciphertext }
+    }
+
+    fn decrypt_index(&self, bytes: &[u8]) -> Option<Index> {
+        let EncodedIndex::V1 { ciphertext } = decode(bytes).ok()?;
+        let plaintext = Zeroizing::new(self.index_key.open_message(&[], &ciphertext).ok()?);
+        let (length, padded) = plaintext.split_first_chunk()?;
+        decode(padded.get(..usize::try_from(u64::from_le_bytes(*length)).ok()?)?).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{
+        super::index::{CachedValue, Intent, derive_record_index, hash_content},
+        *,
+    };
+
+    fn create_state(path: &Path, seed_byte: u8) -> Result<StateDirectory, VaultError> {
+        let seed = Secret::from_bytes([seed_byte; 32]);
+        StateDirectory::create(path, "caf\u{e9}", &Identity { seed, network_toml: String::new() })
+    }
+
+    /// The fixture is the result of `init --recover` with the zero seed, `put` of `removed` and of
+    /// `notes.txt`, and `rm removed`.
+    #[test]
+    fn version_1_fixture_opens() {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/vault/fixtures/v1");
+        let (state, identity) = StateDirectory::open(&path, "fixture").unwrap();
+        assert_eq!(identity.seed.expose_bytes(), &[0; 32]);
+        assert!(identity.network_toml.starts_with("format_version = 1"));
+        let index = state.load_index().unwrap();
+        assert!(index.records[&0].value == CachedValue::Deleted);
+        let entry = CachedValue::CatalogEntry { name: "notes.txt".to_owned(), base_version: None };
+        assert!(index.records[&1].value == entry);
+        let record = &index.records[&derive_record_index(&identity.seed, "notes.txt")];
+        assert_eq!(record.as_content().unwrap().digest, hash_content(b"notes"));
+        assert!(record.proof.as_ref().unwrap().receipts.len() >= 7);
+    }
+
+    #[test]
+    fn identity_is_never_replaced_and_opens_only_with_an_equivalent_passphrase() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        create_state(path, 1).unwrap();
+        assert!(matches!(create_state(path, 2), Err(VaultError::AlreadyInitialized(_))));
+        let (_, identity) = StateDirectory::open(path, "cafe\u{301}").unwrap();
+        assert_eq!(identity.seed.expose_bytes(), &[1; 32]);
+        assert!(matches!(StateDirectory::open(path, "cafe"), Err(VaultError::WrongPassphrase(_))));
+    }
+
+    #[test]
+    fn concurrent_index_updates_are_all_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let state = &create_state(directory.path(), 1).unwrap();
+        std::thread::scope(|scope| {
+            for record_index in 0..16 {
+                let intent = Intent { record_index, content_digest: None };
+                scope.spawn(move || state.update_index(|index| index.add_intent(intent)).unwrap());
+            }
+        });
+        assert_eq!(state.load_index().unwrap().intents.len(), 16);
+    }
+}
