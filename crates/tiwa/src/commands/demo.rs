@@ -1,0 +1,73 @@
+//! `tiwa demo`.
+
+use std::{path::Path, time::Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use tiwa_client::{Secret, Vault, vault::PutMode};
+
+use super::{
+    cluster::{DEFAULT_PEER_COUNT, create_cluster, listen_for_termination},
+    output::{Report, print_progress},
+    records::list_receipt_signers,
+    session::Session,
+};
+
+const RECORD_NAME: &str = "interview-notes";
+const RECORD_BYTES: usize = 32 << 10;
+const KILLED_MEMBER_COUNT: usize = 2;
+
+/// Runs the demo. Destructors stop the peers and then delete the directory, however it ends.
+pub async fn run_demo(session: &mut Session) -> Result<Report> {
+    let termination = listen_for_termination()?;
+    let directory = tempfile::TempDir::with_prefix("tiwa-demo-")
+        .context("cannot create a temporary directory; set TMPDIR to a writable directory")?;
+    tokio::select! {
+        () = termination => bail!("interrupted; the temporary cluster was removed"),
+        result = run_steps(directory.path(), session) => result,
+    }
+}
+
+async fn run_steps(directory: &Path, session: &mut Session) -> Result<Report> {
+    let start_time = Instant::now();
+    let print_step = |message: String| {
+        print_progress(&format!("[{:5.2} s] {message}", start_time.elapsed().as_secs_f64()));
+    };
+
+    let mut cluster = create_cluster(&directory.join("cluster"), DEFAULT_PEER_COUNT)?;
+    cluster.start()?;
+    print_step(format!("Started {DEFAULT_PEER_COUNT} peer processes in {directory:?}."));
+
+    let passphrase = hex::encode(rand::random::<[u8; 16]>());
+    let seed = Secret::generate(&mut rand::rng());
+    let vault = Vault::create(&directory.join("home"), &passphrase, cluster.genesis(), seed)?;
+    let vault = session.set_vault(vault);
+    let saved_content: Vec<u8> = rand::random_iter().take(RECORD_BYTES).collect();
+    let record = vault.put(RECORD_NAME, saved_content.clone(), PutMode::Create).await?;
+    let signers = list_receipt_signers(vault, &record);
+    print_step(format!(
+        "Saved {RECORD_BYTES} random bytes through onion circuits, with {} signed receipts.",
+        signers.len()
+    ));
+
+    let killed_peers = &signers[..KILLED_MEMBER_COUNT];
+    for peer_id in killed_peers {
+        cluster.kill_peer(peer_id.0 as usize)?;
+        print_step(format!("Killed peer {peer_id}, one of the record's 9 members."));
+    }
+
+    let (_, read_content) = vault.get(RECORD_NAME).await?;
+    ensure!(read_content == saved_content, "the content that was read differs from the saved one");
+    print_step("Read the record from the remaining members.".to_owned());
+    Ok(Report {
+        text: format!(
+            "The record was identical after {KILLED_MEMBER_COUNT} of its 9 members were killed.\n"
+        ),
+        json: json!({
+            "peer_count": DEFAULT_PEER_COUNT,
+            "size_bytes": read_content.len(),
+            "receipt_count": signers.len(),
+            "killed_peers": killed_peers,
+        }),
+    })
+}

@@ -1,0 +1,75 @@
+//! The exit code and the next step for each error.
+
+use tiwa_client::vault::VaultError;
+
+const EXIT_ERROR: u8 = 1;
+const EXIT_USAGE: u8 = 2;
+const EXIT_NOT_FOUND: u8 = 3;
+const EXIT_RETRYABLE: u8 = 4;
+
+/// Invalid arguments that the parser cannot detect.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UsageError(pub String);
+
+pub struct Failure {
+    pub exit_code: u8,
+    /// A stable identifier for scripts.
+    pub kind: &'static str,
+    /// What to do next, unless the error's own message says so.
+    pub hint: Option<&'static str>,
+}
+
+pub fn classify_error(error: &anyhow::Error) -> Failure {
+    let (exit_code, kind, hint) = match error.downcast_ref::<VaultError>() {
+        Some(error) if error.is_retryable() => (
+            EXIT_RETRYABLE,
+            "unavailable",
+            "check the network connection and run the same command again; retrying is safe",
+        ),
+        Some(VaultError::NotFound) => (EXIT_NOT_FOUND, "not_found", "`tiwa ls` lists the names"),
+        Some(VaultError::InvalidNameLength(_)) => (EXIT_USAGE, "usage", "use another name"),
+        Some(VaultError::AlreadyExists) => (
+            EXIT_ERROR,
+            "already_exists",
+            "pass --overwrite to replace it, or --name to save under another name",
+        ),
+        Some(VaultError::UnseenVersion) => (
+            EXIT_ERROR,
+            "conflict",
+            "nothing was changed; read that version with `tiwa get NAME -o OTHER_FILE`, \
+             merge what you need, and run this command again",
+        ),
+        Some(VaultError::AlreadyInitialized(_)) => (
+            EXIT_ERROR,
+            "already_initialized",
+            "set TIWA_HOME to another directory for another owner or network",
+        ),
+        Some(VaultError::NotInitialized(_)) => (
+            EXIT_ERROR,
+            "not_initialized",
+            "run `tiwa init --network FILE`, or set TIWA_HOME to an initialized directory",
+        ),
+        Some(VaultError::WrongPassphrase(_)) => (
+            EXIT_ERROR,
+            "wrong_passphrase",
+            "letter case and spaces, also leading and trailing ones, are significant; without the \
+             passphrase, run `tiwa init --network FILE --recover` with a new TIWA_HOME",
+        ),
+        Some(VaultError::UnreadableIdentity(_)) => (
+            EXIT_ERROR,
+            "unreadable_state",
+            "upgrade Tiwa, or run `tiwa init --network FILE --recover` with a new TIWA_HOME",
+        ),
+        Some(VaultError::UnreadableIndex(_)) => (
+            EXIT_ERROR,
+            "unreadable_state",
+            "upgrade Tiwa, or delete that file and run `tiwa ls` to rebuild it; no record is lost",
+        ),
+        _ if error.is::<UsageError>() => {
+            return Failure { exit_code: EXIT_USAGE, kind: "usage", hint: None };
+        }
+        _ => return Failure { exit_code: EXIT_ERROR, kind: "error", hint: None },
+    };
+    Failure { exit_code, kind, hint: Some(hint) }
+}

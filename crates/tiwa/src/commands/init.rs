@@ -1,0 +1,72 @@
+//! `tiwa init`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde_json::json;
+use tiwa_client::{
+    Secret, Vault,
+    vault::{VaultError, format_recovery_phrase},
+};
+
+use super::{
+    input::{read_new_passphrase, read_recovery_phrase},
+    output::{Report, print_progress},
+    session::{Session, get_state_directory},
+};
+
+#[derive(clap::Args)]
+pub struct InitArguments {
+    /// The network's network.toml
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// Read an existing owner's 24-word recovery phrase from standard input
+    #[arg(long)]
+    recover: bool,
+}
+
+pub async fn create_state(arguments: InitArguments, session: &mut Session) -> Result<Report> {
+    let directory = get_state_directory()?;
+    if Vault::exists(&directory) {
+        return Err(VaultError::AlreadyInitialized(directory).into());
+    }
+    let genesis = tiwa_peer::read_network_file(&arguments.network)?;
+    let network_id = genesis.verify()?.network_id();
+    let seed = if arguments.recover {
+        read_recovery_phrase()?
+    } else {
+        Secret::generate(&mut rand::rng())
+    };
+    let phrase = format_recovery_phrase(&seed);
+    let vault =
+        session.set_vault(Vault::create(&directory, &read_new_passphrase()?, &genesis, seed)?);
+    print_progress(&format!("Initialized {directory:?}."));
+    let mut report = Report::from_json(json!({
+        "home": directory.to_string_lossy(),
+        "network_id": network_id,
+        "recovery_phrase": *phrase,
+    }));
+    if arguments.recover {
+        report.json["record_count"] = json!(recover_records(vault).await);
+    } else {
+        print_progress(
+            "Write down this recovery phrase and keep it away from this device. It is not shown \
+             again.\nAnyone who has it can read, change and remove all your records.",
+        );
+        report.text = format!("{}\n", *phrase);
+    }
+    Ok(report)
+}
+
+/// Returns the record count. A failed scan is only a warning, because the state is complete and
+/// `init` cannot be repeated.
+async fn recover_records(vault: &Vault) -> Option<usize> {
+    print_progress("Scanning the network for records...");
+    let result = vault.recover_records().await.map(|records| records.len());
+    print_progress(&match &result {
+        Ok(0) => "warning: this phrase has no records on this network".to_owned(),
+        Ok(record_count) => format!("Records recovered: {record_count}."),
+        Err(error) => format!("warning: the scan failed ({error}); run `tiwa ls` to repeat it"),
+    });
+    result.ok()
+}

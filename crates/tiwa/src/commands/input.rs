@@ -1,0 +1,118 @@
+//! Bounded reads of files, passphrases, recovery phrases and confirmations.
+
+use std::{
+    fs::File,
+    io::{BufRead, IsTerminal, Read, stdin},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use tiwa_client::{
+    Secret,
+    vault::{RECOVERY_WORD_COUNT, parse_recovery_phrase, split_recovery_words},
+};
+use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
+use zeroize::Zeroizing;
+
+use super::output::print_progress;
+
+const PASSPHRASE_FILE_VARIABLE: &str = "TIWA_PASSPHRASE_FILE";
+/// Longest passphrase file, recovery phrase or answer to a confirmation.
+const MAX_TEXT_BYTES: usize = 4096;
+
+/// Returns the environment variable `name`, unless it is unset or empty.
+pub fn get_path_variable(name: &str) -> Option<PathBuf> {
+    std::env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from)
+}
+
+/// Whether `path` is `-`, which stands for standard input or standard output.
+pub fn is_standard_stream(path: &Path) -> bool {
+    path.as_os_str() == "-"
+}
+
+/// Reads a record's content, and stops at the first byte above the limit.
+pub fn read_content(path: &Path) -> Result<Vec<u8>> {
+    let (mut content, limit) = (Vec::new(), MAX_CONTENT_BYTES as u64 + 1);
+    let result = if is_standard_stream(path) {
+        stdin().take(limit).read_to_end(&mut content)
+    } else {
+        File::open(path).and_then(|file| file.take(limit).read_to_end(&mut content))
+    };
+    result.with_context(|| format!("cannot read {path:?}"))?;
+    ensure!(
+        content.len() <= MAX_CONTENT_BYTES,
+        "the input exceeds the limit of 2 MiB ({MAX_CONTENT_BYTES} bytes) for a record; \
+         compress it, or split it with `split -b 2M`"
+    );
+    Ok(content)
+}
+
+/// Reads the passphrase from `TIWA_PASSPHRASE_FILE`, or from the terminal.
+pub fn read_passphrase() -> Result<Zeroizing<String>> {
+    match get_path_variable(PASSPHRASE_FILE_VARIABLE) {
+        Some(path) => read_passphrase_file(&path)
+            .with_context(|| format!("cannot use {PASSPHRASE_FILE_VARIABLE} {path:?}")),
+        None => prompt_passphrase("Passphrase for this device: "),
+    }
+}
+
+/// Like [`read_passphrase`], but a typed passphrase must be typed twice.
+pub fn read_new_passphrase() -> Result<Zeroizing<String>> {
+    let passphrase = read_passphrase()?;
+    ensure!(
+        get_path_variable(PASSPHRASE_FILE_VARIABLE).is_some()
+            || prompt_passphrase("Repeat the passphrase: ")? == passphrase,
+        "the two passphrases differ; run the command again"
+    );
+    Ok(passphrase)
+}
+
+fn prompt_passphrase(prompt: &str) -> Result<Zeroizing<String>> {
+    rpassword::prompt_password(prompt).map(Zeroizing::new).with_context(|| {
+        format!(
+            "cannot prompt for the passphrase; use a terminal or set {PASSPHRASE_FILE_VARIABLE}"
+        )
+    })
+}
+
+fn read_passphrase_file(path: &Path) -> Result<Zeroizing<String>> {
+    let mut text = Zeroizing::new(String::with_capacity(MAX_TEXT_BYTES + 1));
+    File::open(path)?.take(MAX_TEXT_BYTES as u64 + 1).read_to_string(&mut text)?;
+    ensure!(text.len() <= MAX_TEXT_BYTES, "the file exceeds {MAX_TEXT_BYTES} bytes");
+    let passphrase = text.trim_start_matches('\u{feff}').trim_matches(['\r', '\n']);
+    ensure!(
+        !passphrase.contains(|character: char| character.is_control() && character != '\t'),
+        "the file must hold one line of UTF-8 text without control characters"
+    );
+    Ok(Zeroizing::new(passphrase.to_owned()))
+}
+
+/// Reads a recovery phrase from standard input. On a terminal it stops at the line with the last
+/// word, or at an empty line.
+pub fn read_recovery_phrase() -> Result<Secret> {
+    let is_terminal = stdin().is_terminal();
+    if is_terminal {
+        print_progress(&format!("Type the {RECOVERY_WORD_COUNT} words of the recovery phrase:"));
+    }
+    let mut text = Zeroizing::new(String::with_capacity(MAX_TEXT_BYTES));
+    let mut reader = stdin().lock().take(MAX_TEXT_BYTES as u64);
+    loop {
+        let line_bytes = reader.read_line(&mut text).context("cannot read the recovery phrase")?;
+        let is_complete = split_recovery_words(&text).count() >= RECOVERY_WORD_COUNT;
+        if line_bytes == 0 || is_terminal && (is_complete || line_bytes == 1) {
+            return Ok(parse_recovery_phrase(&text)?);
+        }
+    }
+}
+
+/// Asks `question` if standard input is a terminal, and fails unless the answer is yes.
+pub fn ask_confirmation(question: &str) -> Result<()> {
+    if stdin().is_terminal() {
+        print_progress(&format!("{question} [y/N]"));
+        let mut answer = String::new();
+        stdin().lock().take(MAX_TEXT_BYTES as u64).read_line(&mut answer)?;
+        let is_confirmed = matches!(answer.trim().to_lowercase().as_str(), "y" | "yes");
+        ensure!(is_confirmed, "cancelled; nothing was changed");
+    }
+    Ok(())
+}

@@ -1,0 +1,144 @@
+//! `tiwa put`, `get`, `ls` and `rm`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+use tiwa_client::{
+    Vault,
+    vault::{PutMode, RecordInfo},
+};
+use tiwa_protocol::directory::PeerId;
+
+use super::{
+    destination::Destination,
+    failure::UsageError,
+    input::{ask_confirmation, is_standard_stream, read_content},
+    output::{Report, escape_controls, print_progress},
+    session::Session,
+};
+
+#[derive(clap::Args)]
+pub struct PutArguments {
+    /// The file to save, or - for standard input
+    file: PathBuf,
+    /// The record's name, of 1 to 255 bytes [default: the file name]
+    #[arg(long)]
+    name: Option<String>,
+    /// Replace the record if it exists
+    #[arg(long)]
+    overwrite: bool,
+}
+
+#[derive(clap::Args)]
+pub struct GetArguments {
+    /// The record's name
+    name: String,
+    /// The file to create or replace, with mode 0600, or - for standard output
+    #[arg(long, short, value_name = "FILE", default_value = "-")]
+    output: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct ListArguments {
+    /// List this device's cache without using the network; it may be out of date
+    #[arg(long)]
+    cached: bool,
+}
+
+#[derive(clap::Args)]
+pub struct RemoveArguments {
+    /// The record's name
+    name: String,
+}
+
+pub async fn put_record(arguments: PutArguments, session: &mut Session) -> Result<Report> {
+    let name = match &arguments.name {
+        Some(name) => name,
+        None => get_default_name(&arguments.file)?,
+    };
+    let content = read_content(&arguments.file)?;
+    let mode = if arguments.overwrite { PutMode::Overwrite } else { PutMode::Create };
+    let vault = session.open_vault()?;
+    let record =
+        vault.put(name, content, mode).await.with_context(|| format!("cannot save {name:?}"))?;
+    let signers = list_receipt_signers(vault, &record);
+    print_progress(&format!(
+        "Saved {name:?}: {} bytes, version {}, {} signed receipts.",
+        record.size_bytes,
+        record.version.counter,
+        signers.len()
+    ));
+    let mut json = describe_record(&record);
+    json["receipts"] = signers.iter().map(|peer_id| json!({ "peer_id": peer_id })).collect();
+    Ok(Report::from_json(json))
+}
+
+pub async fn get_record(arguments: GetArguments, session: &mut Session) -> Result<Report> {
+    let GetArguments { name, output } = arguments;
+    let describe_write_error = || format!("cannot write to {output:?}");
+    let destination = Destination::open(&output).with_context(describe_write_error)?;
+    let (record, content) =
+        session.open_vault()?.get(&name).await.with_context(|| format!("cannot read {name:?}"))?;
+    let mut json = describe_record(&record);
+    if session.is_json && matches!(destination, Destination::StandardOutput) {
+        json["content"] = json!(str::from_utf8(&content).ok());
+        json["content_hex"] = json!(hex::encode(&content));
+    } else {
+        destination.write_content(&content).with_context(describe_write_error)?;
+    }
+    Ok(Report::from_json(json))
+}
+
+pub async fn list_records(arguments: ListArguments, session: &mut Session) -> Result<Report> {
+    let vault = session.open_vault()?;
+    let result = if arguments.cached { vault.list_cached() } else { vault.list().await };
+    let records = result.context("cannot list the records")?;
+    let format_row = |record: &RecordInfo| {
+        format!("{:>7}  {}\n", record.size_bytes, escape_controls(&record.name, &[]))
+    };
+    Ok(Report {
+        text: records.iter().map(format_row).collect(),
+        json: json!({
+            "records": records.iter().map(describe_record).collect::<Value>(),
+            "cached": arguments.cached,
+        }),
+    })
+}
+
+pub async fn remove_record(arguments: RemoveArguments, session: &mut Session) -> Result<Report> {
+    let name = arguments.name;
+    if !session.is_confirmed {
+        ask_confirmation(&format!("Remove {name:?} permanently, for all devices?"))?;
+    }
+    session.open_vault()?.remove(&name).await.with_context(|| format!("cannot remove {name:?}"))?;
+    print_progress(&format!("Removed {name:?}."));
+    Ok(Report::from_json(json!({ "name": name, "removed": true })))
+}
+
+/// Returns the peers whose receipts this device holds for `record`.
+pub fn list_receipt_signers(vault: &Vault, record: &RecordInfo) -> Vec<PeerId> {
+    let Some(proof) = &record.proof else { return Vec::new() };
+    let configuration = vault.network().get_configuration(&proof.commit.proposal.record_id());
+    let receipts = proof.receipts.iter();
+    receipts.map(|receipt| configuration.get_seat(receipt.member_index).peer_id).collect()
+}
+
+fn get_default_name(path: &Path) -> Result<&str, UsageError> {
+    if is_standard_stream(path) {
+        return Err(UsageError("standard input has no file name; pass --name NAME".to_owned()));
+    }
+    path.file_name()
+        .and_then(|file_name| file_name.to_str())
+        .ok_or_else(|| UsageError(format!("{path:?} has no UTF-8 file name; pass --name NAME")))
+}
+
+/// `random` is hexadecimal because many JSON parsers round integers above 2^53.
+fn describe_record(record: &RecordInfo) -> Value {
+    let version = record.version;
+    json!({
+        "name": record.name,
+        "size_bytes": record.size_bytes,
+        "version": { "counter": version.counter, "random": format!("{:016x}", version.random) },
+    })
+}

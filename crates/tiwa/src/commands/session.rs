@@ -1,0 +1,54 @@
+//! The global options and the vault of one invocation.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use tiwa_client::{MemberFault, Vault, vault::VaultError};
+
+use super::input::{get_path_variable, read_passphrase};
+
+pub struct Session {
+    /// `--json`.
+    pub is_json: bool,
+    /// `--yes`.
+    pub is_confirmed: bool,
+    vault: Option<Vault>,
+}
+
+/// Returns `TIWA_HOME`, or `~/.tiwa`.
+pub fn get_state_directory() -> Result<PathBuf> {
+    get_path_variable("TIWA_HOME")
+        .or_else(|| Some(std::env::home_dir()?.join(".tiwa")))
+        .context("the home directory is unknown; set TIWA_HOME")
+}
+
+impl Session {
+    pub fn new(is_json: bool, is_confirmed: bool) -> Self {
+        Self { is_json, is_confirmed, vault: None }
+    }
+
+    /// Reads the passphrase and unlocks the user's vault.
+    pub fn open_vault(&mut self) -> Result<&Vault> {
+        let directory = get_state_directory()?;
+        if !Vault::exists(&directory) {
+            return Err(VaultError::NotInitialized(directory).into());
+        }
+        Ok(self.set_vault(Vault::open(&directory, &read_passphrase()?)?))
+    }
+
+    /// Keeps `vault`, so that it is closed and its faults are reported however the command ends.
+    pub fn set_vault(&mut self, vault: Vault) -> &Vault {
+        self.vault.insert(vault)
+    }
+
+    pub async fn close_vault(&self) {
+        if let Some(vault) = &self.vault {
+            vault.close().await;
+        }
+    }
+
+    /// Returns `None` if the command used no vault.
+    pub fn take_faults(&self) -> Option<Vec<MemberFault>> {
+        self.vault.as_ref().map(Vault::take_faults)
+    }
+}

@@ -1,0 +1,113 @@
+//! The `tiwa` command line.
+
+mod commands;
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use commands::{
+    cluster::{self, ClusterCommand},
+    demo,
+    init::{self, InitArguments},
+    output::{Report, print_outcome},
+    records::{self, GetArguments, ListArguments, PutArguments, RemoveArguments},
+    session::Session,
+};
+
+const AFTER_HELP: &str = "\
+Environment:
+  TIWA_HOME             State directory [default: ~/.tiwa]
+  TIWA_PASSPHRASE_FILE  File that holds the passphrase, instead of the prompt
+
+Exit codes:
+  0 done, 1 error, 2 usage, 3 not found (confirmed by a quorum),
+  4 refused or outcome unknown (safe to retry)";
+
+/// Saves and reads records anonymously on a network of untrusted peers.
+#[derive(Parser)]
+#[command(version, after_help = AFTER_HELP, args_override_self = true)]
+struct Arguments {
+    /// Print the result or the error as one JSON object on standard output
+    #[arg(long, global = true)]
+    json: bool,
+    /// Do not ask for confirmation
+    #[arg(long, short, global = true)]
+    yes: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Client(ClientCommand),
+    /// Operate a volunteer's peer
+    #[command(subcommand)]
+    Peer(PeerCommand),
+}
+
+/// The commands that run on this module's Tokio runtime. A peer builds its own.
+#[derive(Subcommand)]
+enum ClientCommand {
+    /// On a temporary cluster: save a record, kill 2 of its members, and read it back
+    Demo,
+    /// Create this device's state, for a new owner or from a recovery phrase
+    Init(InitArguments),
+    /// Save a file of up to 2 MiB as a record
+    Put(PutArguments),
+    /// Read the latest version of a record
+    Get(GetArguments),
+    /// List the records, with their sizes in bytes
+    Ls(ListArguments),
+    /// Remove a record
+    Rm(RemoveArguments),
+    /// Run a cluster of peers on this machine
+    #[command(subcommand)]
+    Cluster(ClusterCommand),
+}
+
+#[derive(Subcommand)]
+enum PeerCommand {
+    /// Run a peer until SIGINT or SIGTERM
+    Run {
+        /// The peer's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+}
+
+async fn run_client_command(command: ClientCommand, session: &mut Session) -> Result<Report> {
+    match command {
+        ClientCommand::Demo => demo::run_demo(session).await,
+        ClientCommand::Init(arguments) => init::create_state(arguments, session).await,
+        ClientCommand::Put(arguments) => records::put_record(arguments, session).await,
+        ClientCommand::Get(arguments) => records::get_record(arguments, session).await,
+        ClientCommand::Ls(arguments) => records::list_records(arguments, session).await,
+        ClientCommand::Rm(arguments) => records::remove_record(arguments, session).await,
+        ClientCommand::Cluster(command) => cluster::run_command(command, session).await,
+    }
+}
+
+fn run_command(command: Command, session: &mut Session) -> Result<Report> {
+    match command {
+        Command::Peer(PeerCommand::Run { config }) => {
+            tiwa_peer::run_peer(&config)?;
+            Ok(Report::from_json(serde_json::json!({ "state": "down" })))
+        }
+        Command::Client(command) => {
+            tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+                let result = run_client_command(command, session).await;
+                session.close_vault().await;
+                result
+            })
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let mut session = Session::new(arguments.json, arguments.yes);
+    let result = run_command(arguments.command, &mut session);
+    print_outcome(result, &session)
+}

@@ -1,0 +1,93 @@
+//! Several devices of one owner.
+
+use std::{fs, thread};
+
+use tiwa_client::{Client, ReadHint, ReadValue, RecordKeys, Vault, vault::parse_recovery_phrase};
+
+use super::support::{CommandAssertions, Device, TestNetwork};
+
+/// Runs one `put` for each `(device, name, content)` at once, and returns the exit codes. Each
+/// repeats after exit code 4, which concurrent writers of one record can get.
+fn put_concurrently<const N: usize>(puts: [(&Device, &str, &str); N]) -> [i32; N] {
+    thread::scope(|scope| {
+        let threads = puts.map(|(device, name, content)| {
+            let run_put = move |_| device.build_put(name, content).output().unwrap().status.code();
+            scope.spawn(move || (0..5).filter_map(run_put).find(|&code| code != 4).unwrap())
+        });
+        threads.map(|thread| thread.join().unwrap())
+    })
+}
+
+#[test]
+fn phrase_recovers_every_record_after_a_removed_one() {
+    let network = TestNetwork::start();
+    let (laptop, phrase) = network.create_owner();
+    for name in ["a", "b", "c"] {
+        laptop.build_put(name, name).expect_exit(0);
+    }
+    laptop.build_command("rm a").expect_exit(0);
+    let recovered = network.recover_device(&phrase.to_uppercase().replace(' ', " \r\n"));
+    assert_eq!(recovered.list_names(), ["b", "c"]);
+    assert_eq!(recovered.get_content("b"), b"b");
+    recovered.build_command("rm c").expect_exit(0);
+    recovered.build_put("a", "again").expect_exit(0);
+    assert_eq!(laptop.list_names(), ["a", "b"]);
+
+    fs::write(laptop.get_path("home/index"), "damaged").unwrap();
+    laptop.build_command("ls").expect_error(1, "delete that file");
+    fs::remove_file(laptop.get_path("home/index")).unwrap();
+    assert_eq!(laptop.list_names(), ["a", "b"]);
+}
+
+#[test]
+fn unseen_edit_is_a_conflict_until_it_is_read() {
+    let network = TestNetwork::start();
+    let (laptop, phrase) = network.create_owner();
+    let desktop = network.recover_device(&phrase);
+    laptop.build_put("notes", "first").expect_exit(0);
+    desktop.build_put("notes", "second").expect_error(1, "already exists");
+    desktop.build_put("notes --overwrite", "second").expect_error(1, "conflict");
+    assert_eq!(desktop.get_content("notes"), b"first");
+    desktop.build_put("notes --overwrite", "second").expect_exit(0);
+
+    assert_eq!(laptop.list_names(), ["notes"]);
+    laptop.build_command("get notes -o missing/file").expect_error(1, "cannot write");
+    laptop.build_put("notes --overwrite", "third").expect_error(1, "tiwa get");
+    laptop.build_command("rm notes --yes").expect_error(1, "conflict");
+    assert_eq!(laptop.get_content("notes"), b"second");
+    laptop.build_command("rm notes --yes").expect_exit(0);
+    desktop.build_command("get notes").expect_exit(3);
+}
+
+#[test]
+fn concurrent_devices_keep_distinct_names_and_agree_on_a_shared_one() {
+    let network = TestNetwork::start();
+    let (laptop, phrase) = network.create_owner();
+    let desktop = network.recover_device(&phrase);
+    assert_eq!(put_concurrently([(&laptop, "a", ""), (&desktop, "b", "")]), [0, 0]);
+    let expected = match put_concurrently([(&laptop, "c", "laptop"), (&desktop, "c", "desktop")]) {
+        [0, 1] => "laptop",
+        [1, 0] => "desktop",
+        exit_codes => panic!("expected exactly one success, but got {exit_codes:?}"),
+    };
+    for device in [laptop, desktop, network.recover_device(&phrase)] {
+        assert_eq!(device.list_names(), ["a", "b", "c"]);
+        assert_eq!(device.get_content("c"), expected.as_bytes());
+    }
+}
+
+#[tokio::test]
+async fn removal_erases_the_name_from_the_catalog() {
+    let network = TestNetwork::start();
+    let (device, phrase) = network.create_owner();
+    let seed = parse_recovery_phrase(&phrase).unwrap();
+    let view = Vault::open(&device.get_path("home"), "test passphrase").unwrap().network();
+    let entry_keys = RecordKeys::derive(&seed, &view.directory().network_id(), 0);
+    let client = Client::new(view, &seed);
+    let read_entry = async || client.read(&entry_keys, ReadHint::None).await.unwrap().value;
+
+    device.build_put("notes", "").expect_exit(0);
+    assert!(matches!(read_entry().await, ReadValue::Found(entry) if entry.name == "notes"));
+    device.build_command("rm notes").expect_exit(0);
+    assert_eq!(read_entry().await, ReadValue::NotFound);
+}

@@ -1,0 +1,49 @@
+//! Commands that end before they use the network.
+
+use std::fs::{self, File};
+
+use super::support::{CommandAssertions, TestNetwork};
+
+#[test]
+fn init_rejects_invalid_input_and_never_replaces_state() {
+    let device = TestNetwork::create().create_blank_device();
+    device.build_command("ls").expect_error(1, "tiwa init");
+    device.build_command("init --network passphrase").expect_error(1, "malformed");
+    let mut recovery = device.build_command("init --network network.toml --recover");
+    recovery.set_input("abandon ".repeat(24)).expect_error(1, "checksum");
+    assert!(!device.get_path("home").exists());
+
+    let phrase = device.build_command("init --network network.toml").expect_exit(0).stdout;
+    assert_eq!(String::from_utf8(phrase).unwrap().split(' ').count(), 24);
+    let identity = fs::read(device.get_path("home/identity")).unwrap();
+    let result = device.build_command("init --network network.toml --yes").expect_json(1);
+    assert_eq!(result["error"]["kind"], "already_initialized");
+    assert_eq!(fs::read(device.get_path("home/identity")).unwrap(), identity);
+}
+
+#[test]
+fn passphrase_file_ignores_only_line_endings_and_a_byte_order_mark() {
+    let (device, _) = TestNetwork::create().create_owner();
+    let build_listing = |passphrase: &str| {
+        fs::write(device.get_path("passphrase"), passphrase).unwrap();
+        device.build_command("ls --cached")
+    };
+    build_listing("test passphrase").expect_exit(0);
+    build_listing("\u{feff}test passphrase\r\n").expect_exit(0);
+    build_listing("test passphrase \n").expect_error(1, "passphrase is wrong");
+    build_listing("\n").expect_error(1, "passphrase is empty");
+    build_listing("test\npassphrase").expect_error(1, "one line");
+}
+
+#[test]
+fn put_rejects_oversized_input_and_invalid_names() {
+    let (device, _) = TestNetwork::create().create_owner();
+    device.build_put("large", vec![0; (2 << 20) + 1]).expect_error(1, "2 MiB");
+    device
+        .build_put("endless", "")
+        .stdin(File::open("/dev/zero").unwrap())
+        .expect_error(1, "2 MiB");
+    device.build_put(&"x".repeat(256), "").expect_error(2, "256 bytes");
+    device.build_put("", "").expect_error(2, "0 bytes");
+    device.build_command("put -").expect_error(2, "--name");
+}

@@ -1,0 +1,8 @@
+//! Tests that run the `tiwa` binary as a user does.
+
+mod cluster;
+mod devices;
+mod faults;
+mod local_state;
+mod records;
+mod support;

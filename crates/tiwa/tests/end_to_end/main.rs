@@ -1,0 +1,3 @@
+//! Tests against real peer processes.
+
+mod command_line;
