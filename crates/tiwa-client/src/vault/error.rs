@@ -50,8 +50,8 @@ pub enum VaultError {
     /// This directory holds no vault.
     #[error("{0:?} is not initialized")]
     NotInitialized(PathBuf),
-    /// The passphrase has no characters.
-    #[error("the passphrase is empty")]
+    /// The passphrase is empty or only whitespace.
+    #[error("the passphrase is empty; one is required to encrypt this device's state")]
     EmptyPassphrase,
     /// The passphrase does not decrypt this identity file.
     #[error("the passphrase is wrong, or {0:?} is damaged")]

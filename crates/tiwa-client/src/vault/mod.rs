@@ -86,7 +86,7 @@ impl Vault {
     }
 
     /// Creates the state for a new or recovered `seed` in `directory`, without using the network.
-    /// It never replaces existing state.
+    /// It never replaces existing state. `passphrase` is trimmed and NFKC-normalized.
     ///
     /// # Panics
     ///

@@ -70,6 +70,7 @@ pub fn write_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
 }
 
 fn derive_passphrase_key(passphrase: &str, salt: &[u8; 16]) -> Result<AeadKey, VaultError> {
+    let passphrase = passphrase.trim();
     if passphrase.is_empty() {
         return Err(VaultError::EmptyPassphrase);
     }

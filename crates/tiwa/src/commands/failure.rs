@@ -53,7 +53,7 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
         Some(VaultError::WrongPassphrase(_)) => (
             EXIT_ERROR,
             "wrong_passphrase",
-            "letter case and spaces, also leading and trailing ones, are significant; without the \
+            "check the letter case and the keyboard layout; without the \
              passphrase, run `tiwa init --network FILE --recover` with a new TIWA_HOME",
         ),
         Some(VaultError::UnreadableIdentity(_)) => (

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use serde_json::json;
 use tiwa_client::{
     Secret, Vault,
@@ -30,8 +30,8 @@ pub async fn create_state(arguments: InitArguments, session: &mut Session) -> Re
     if Vault::exists(&directory) {
         return Err(VaultError::AlreadyInitialized(directory).into());
     }
-    let genesis = tiwa_peer::read_network_file(&arguments.network)?;
-    let network_id = genesis.verify()?.network_id();
+    let genesis = tiwa_peer::read_network_file(&arguments.network).map_err(add_network_hint)?;
+    let network_id = genesis.verify().map_err(add_network_hint)?.network_id();
     let seed = if arguments.recover {
         read_recovery_phrase()?
     } else {
@@ -56,6 +56,10 @@ pub async fn create_state(arguments: InitArguments, session: &mut Session) -> Re
         report.text = format!("{}\n", *phrase);
     }
     Ok(report)
+}
+
+fn add_network_hint(error: impl std::error::Error) -> anyhow::Error {
+    anyhow!("{error}; --network must name an unmodified copy of the network's network.toml")
 }
 
 /// Returns the record count. A failed scan is only a warning, because the state is complete and

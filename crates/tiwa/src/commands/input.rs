@@ -79,7 +79,7 @@ fn read_passphrase_file(path: &Path) -> Result<Zeroizing<String>> {
     let mut text = Zeroizing::new(String::with_capacity(MAX_TEXT_BYTES + 1));
     File::open(path)?.take(MAX_TEXT_BYTES as u64 + 1).read_to_string(&mut text)?;
     ensure!(text.len() <= MAX_TEXT_BYTES, "the file exceeds {MAX_TEXT_BYTES} bytes");
-    let passphrase = text.trim_start_matches('\u{feff}').trim_matches(['\r', '\n']);
+    let passphrase = text.trim_start_matches('\u{feff}').trim();
     ensure!(
         !passphrase.contains(|character: char| character.is_control() && character != '\t'),
         "the file must hold one line of UTF-8 text without control characters"

@@ -22,15 +22,15 @@ fn init_rejects_invalid_input_and_never_replaces_state() {
 }
 
 #[test]
-fn passphrase_file_ignores_only_line_endings_and_a_byte_order_mark() {
+fn passphrase_file_ignores_surrounding_whitespace_and_a_byte_order_mark() {
     let (device, _) = TestNetwork::create().create_owner();
     let build_listing = |passphrase: &str| {
         fs::write(device.get_path("passphrase"), passphrase).unwrap();
         device.build_command("ls --cached")
     };
     build_listing("test passphrase").expect_exit(0);
-    build_listing("\u{feff}test passphrase\r\n").expect_exit(0);
-    build_listing("test passphrase \n").expect_error(1, "passphrase is wrong");
+    build_listing("\u{feff}test passphrase \r\n").expect_exit(0);
+    build_listing("Test passphrase").expect_error(1, "passphrase is wrong");
     build_listing("\n").expect_error(1, "passphrase is empty");
     build_listing("test\npassphrase").expect_error(1, "one line");
 }
