@@ -40,3 +40,18 @@ C now scans from index 6, so `get b` reports not-found for a saved record, and `
 - Twice the records for small files: 7.9 KB of pieces, and one more secret to reshare, for each name.
 - A name that is removed and created again has the same record ID, so its committee can link the two.
 - The catalog write and the content write follow each other within a round trip, so colluding members of both committees can pair them on a quiet network.
+
+## Measurements
+
+One run of each command with the dev profile, on a 16-peer loopback cluster. The 2 cores had a load average of about 20 from other jobs, so wall times are upper bounds; `ls --cached` shows the time with no network. Most of the CPU time is common to every command that unlocks the state with Argon2id.
+
+| Command | Round trips | Wall (s) | CPU (s) |
+|---|---|---|---|
+| `ls --cached` | 0 | 1.6 | 0.23 |
+| `get`, 5 bytes | 1 | 1.9 | 0.23 |
+| `get`, 2 MiB | 1 | 3.8 | 0.37 |
+| `get`, missing name | 1 | 1.5 | 0.25 |
+| `put`, new name, 5 bytes | 5 | 6.1 | 0.28 |
+| `put`, new name, 2 MiB | 5 | 6.6 | 0.42 |
+| `ls`, 2 records | 2 | 2.0 | 0.24 |
+| `rm` | 6 | 4.6 | 0.26 |
