@@ -123,8 +123,10 @@ impl Member {
         for Cleanup { key, version, .. } in self.cleanups.iter().take(due_count) {
             match RecordState::load(store, key) {
                 Ok(mut state) => {
-                    let version =
-                        version.or_else(|| Some(state.get_highest_commit()?.proposal.version()));
+                    // A failed sync may have discarded the commit that scheduled this cleanup.
+                    let committed =
+                        state.get_highest_commit().map(|commit| commit.proposal.version());
+                    let version = version.or(committed).min(committed);
                     if version.is_some_and(|version| state.remove_versions_below(store, version)) {
                         state.save(store, key);
                     }
@@ -223,7 +225,7 @@ impl Member {
             return Ok(ReplyBody::Preempted(higher));
         }
         self.apply_rate_limit(&record, part.as_ref(), now)?;
-        let held = record.state.get_or_insert_version(proposal);
+        let held = record.state.get_or_insert_version(store, proposal);
         held.proposal_signature = Some(signed.signature);
         if let Some(part) = part {
             held.put_part(store, part);
@@ -253,11 +255,14 @@ impl Member {
             Some(highest) if highest.proposal.version() == version => {}
             _ => {
                 self.apply_rate_limit(&record, part.as_ref(), now)?;
-                let held = record.state.get_or_insert_version(proposal);
-                match part {
-                    Some(part) => held.put_part(store, part),
-                    None if held.is_complete() => {}
-                    None => return Ok(ReplyBody::Incomplete),
+                let is_staged =
+                    record.state.find_version(version).is_some_and(|held| held.is_complete());
+                if part.is_none() && proposal.stripe_count() > 0 && !is_staged {
+                    return Ok(ReplyBody::Incomplete);
+                }
+                let held = record.state.get_or_insert_version(store, proposal);
+                if let Some(part) = part {
+                    held.put_part(store, part);
                 }
                 let is_complete = held.is_complete();
                 held.commit_signature = is_complete.then_some(commit.signature);
@@ -274,7 +279,8 @@ impl Member {
         }
         // The writer of a higher staged version may replace this one without having seen it, so
         // the two must not both be told that they saved.
-        let is_preempted = record.state.find_proposal_above(version).is_some();
+        let is_preempted =
+            record.state.versions().iter().any(|held| held.proposal.version() > version);
         Ok(ReplyBody::Committed(
             (!is_preempted)
                 .then(|| Receipt::sign(proposal, record.member_index, &self.identity_key)),

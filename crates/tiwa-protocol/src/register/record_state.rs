@@ -11,7 +11,7 @@ use super::{
     Commit, Part, PieceKey, Proposal, RecordKey, RecordStore, SignedProposal, StoreError, Version,
 };
 
-/// Most versions above the highest commit. Beyond it the lowest is dropped.
+/// Most versions above the highest commit. A further one evicts the lowest.
 const MAX_STAGED_VERSIONS: usize = 8;
 /// Most versions below the highest commit. Beyond it the lowest is dropped.
 const MAX_SUPERSEDED_VERSIONS: usize = 8;
@@ -85,13 +85,9 @@ impl RecordState {
         Ok(state)
     }
 
-    /// Drops the versions beyond the limits, and writes the state.
+    /// Drops the superseded versions beyond the limit, and writes the state.
     pub fn save(&mut self, store: &mut impl RecordStore, key: &RecordKey) {
         let committed_index = self.find_committed_index();
-        let first_staged_index = committed_index.map_or(0, |index| index + 1);
-        let excess_count =
-            (self.versions.len() - first_staged_index).saturating_sub(MAX_STAGED_VERSIONS);
-        self.remove_versions(store, first_staged_index..first_staged_index + excess_count);
         self.remove_versions(
             store,
             0..committed_index.unwrap_or(0).saturating_sub(MAX_SUPERSEDED_VERSIONS),
@@ -107,7 +103,19 @@ impl RecordState {
         self.versions.iter().find(|held| held.proposal.version() == version)
     }
 
-    pub fn get_or_insert_version(&mut self, proposal: &Proposal) -> &mut HeldVersion {
+    /// Evicts before it inserts, so that a write-back below every staged version does not evict
+    /// itself. The caller must then call [`Self::save`].
+    pub fn get_or_insert_version(
+        &mut self,
+        store: &mut impl RecordStore,
+        proposal: &Proposal,
+    ) -> &mut HeldVersion {
+        let first_staged_index = self.find_committed_index().map_or(0, |index| index + 1);
+        if self.versions.len() - first_staged_index >= MAX_STAGED_VERSIONS
+            && self.find_version(proposal.version()).is_none()
+        {
+            self.remove_versions(store, first_staged_index..first_staged_index + 1);
+        }
         let search =
             self.versions.binary_search_by_key(&proposal.version(), |held| held.proposal.version());
         let index = search.unwrap_or_else(|index| {

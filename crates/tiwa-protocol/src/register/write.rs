@@ -68,6 +68,10 @@ struct Attempt {
     encoded: EncodedVersion,
     signed: SignedProposal,
     staged_members: BTreeSet<MemberIndex>,
+    /// Members that answered with an owner-signed version that this one cannot follow.
+    rejecting_members: BTreeSet<MemberIndex>,
+    /// The highest of those versions and this one.
+    highest_version: Version,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,7 +102,18 @@ impl Attempt {
         let encoded =
             EncodedVersion::deal(keys, plaintext, version, replaces, configuration.id, rng)?;
         let signed = encoded.proposal.clone().sign_proposal(&keys.owner_key);
-        Ok(Self { encoded, signed, staged_members: BTreeSet::new() })
+        Ok(Self {
+            encoded,
+            signed,
+            staged_members: BTreeSet::new(),
+            rejecting_members: BTreeSet::new(),
+            highest_version: version,
+        })
+    }
+
+    fn record_rejection(&mut self, member_index: MemberIndex, version: Version) {
+        self.rejecting_members.insert(member_index);
+        self.highest_version = self.highest_version.max(version);
     }
 }
 
@@ -154,13 +169,7 @@ impl WriteOperation {
         }
     }
 
-    fn handle_reply(
-        &mut self,
-        task: Task,
-        body: ReplyBody,
-        now: MonotonicTime,
-        rng: &mut impl CryptoRng,
-    ) -> Result<(), FaultKind> {
+    fn handle_reply(&mut self, task: Task, body: ReplyBody) -> Result<(), FaultKind> {
         let proposal = &self.attempt.signed.proposal;
         let replaces = proposal.header.replaces;
         match (task.kind, body) {
@@ -178,7 +187,9 @@ impl WriteOperation {
                     Precondition::NotNewerThan(_) => {
                         self.end_with_error(OperationError::Conflict(newer))
                     }
-                    Precondition::Overwrite(_) => self.restart_above(newer, Some(newer), now, rng),
+                    Precondition::Overwrite(_) => {
+                        self.attempt.record_rejection(task.member_index, newer)
+                    }
                 }
             }
             (TaskKind::Store, ReplyBody::Preempted(higher)) => {
@@ -187,9 +198,8 @@ impl WriteOperation {
                     .map_err(|_| FaultKind::InvalidVersion)?;
                 if higher.proposal.version() <= self.version() {
                     return Err(FaultKind::MalformedReply);
-                } else if self.commit.is_none() {
-                    self.restart_above(higher.proposal.version(), replaces, now, rng);
                 }
+                self.attempt.record_rejection(task.member_index, higher.proposal.version());
             }
             (TaskKind::Commit, ReplyBody::Committed(Some(receipt))) => {
                 if receipt.member_index != task.member_index
@@ -206,17 +216,23 @@ impl WriteOperation {
         Ok(())
     }
 
-    fn restart_above(
-        &mut self,
-        other: Version,
-        replaces: Option<Version>,
-        now: MonotonicTime,
-        rng: &mut impl CryptoRng,
-    ) {
+    /// Starts the next attempt once 7 members have answered and under 7 have staged. If the first
+    /// rejection were enough, one fast liar could use up the attempts by replaying old versions.
+    fn restart_if_rejected(&mut self, now: MonotonicTime, rng: &mut impl CryptoRng) {
+        let answer_count =
+            self.attempt.staged_members.union(&self.attempt.rejecting_members).count();
+        if self.phase != Phase::Saving || self.commit.is_some() || answer_count < QUORUM {
+            return;
+        }
         if self.attempt_count == MAX_ATTEMPT_COUNT {
             return self.end_with_error(OperationError::Refused);
         }
-        let above = Some(other.max(self.version()));
+        let above = Some(self.attempt.highest_version);
+        let replaces = match self.precondition {
+            Precondition::NotNewerThan(expected) => expected,
+            // Also covers staged versions, whose commits a liar could reveal one at a time.
+            Precondition::Overwrite(_) => above,
+        };
         self.attempt = Attempt::new(
             &self.keys,
             self.plaintext.as_ref(),
@@ -285,8 +301,9 @@ impl Operation for WriteOperation {
             && let Some((task, body)) = self.tracker.handle_event(request_id, event, now)
             && task.version == Some(self.version())
         {
-            let result = self.handle_reply(task, body, now, rng);
+            let result = self.handle_reply(task, body);
             self.tracker.record_fault(task.member_index, result);
+            self.restart_if_rejected(now, rng);
         }
     }
 

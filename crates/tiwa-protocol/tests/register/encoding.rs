@@ -1,0 +1,141 @@
+//! Snapshots of the wire and disk formats, and mutated messages.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tiwa_crypto::{
+    encoding::encode, erasure::Piece, secret::Secret, signature::SigningKey, vss::MemberIndex,
+};
+use tiwa_protocol::register::*;
+
+use crate::committee::*;
+
+/// Returns one line, `name hex`, for each format.
+fn build_snapshot() -> String {
+    let mut snapshot = String::new();
+    let mut add_line = |name: &str, bytes: &[u8]| {
+        snapshot += &format!("{name} {}\n", hex::encode(bytes));
+    };
+    let mut committee = Committee::new();
+    let version = committee.deal_version(2, 1);
+    let (keys, proposal) = (committee.keys.clone(), &version.proposal);
+    let record_id = keys.record_id();
+    add_line("key.owner", &keys.owner_key.verifying_key().0);
+    add_line("key.read", &keys.read_key.verifying_key().0);
+    add_line("key.record_id", record_id.expose_bytes());
+    add_line("key.inner_secret", keys.derive_inner_secret(&proposal.version()).expose_bytes());
+
+    let piece = Piece { data: vec![4; 3], proof: vec![[5; 32]] };
+    let part = Some(Part { piece, ..version.get_part(0, MemberIndex::ALL[0]).unwrap() });
+    let mut deletion = proposal.clone();
+    deletion.header.body = Body::Deleted;
+    for (name, request) in [
+        ("request.read", committee.build_read(2)),
+        ("request.store", committee.build_store(proposal, part.clone())),
+        ("request.store_deletion", committee.build_store(&deletion, None)),
+        ("request.commit", committee.build_commit(proposal, None)),
+    ] {
+        add_line(name, &encode(&request));
+    }
+
+    let configuration = proposal.configuration;
+    let commit = proposal.clone().sign_commit(&keys.owner_key);
+    let identity_key = SigningKey::from_secret(&Secret::from_bytes([6; 32]));
+    let receipt = Receipt::sign(proposal, MemberIndex::ALL[8], &identity_key);
+    for (name, body) in [
+        ("reply.state", ReplyBody::State { commit: Some(commit.clone()), part }),
+        ("reply.incomplete", ReplyBody::Incomplete),
+        ("reply.staged", ReplyBody::Staged),
+        ("reply.conflict", ReplyBody::Conflict(commit)),
+        ("reply.preempted", ReplyBody::Preempted(proposal.clone().sign_proposal(&keys.owner_key))),
+        ("reply.committed", ReplyBody::Committed(Some(receipt))),
+    ] {
+        add_line(name, &encode(&Reply::Served { configuration, body: Box::new(body) }));
+    }
+    for refusal in [
+        Refusal::Malformed,
+        Refusal::NotServing,
+        Refusal::Unauthorized,
+        Refusal::InvalidShare,
+        Refusal::InvalidPiece,
+        Refusal::RateLimited,
+        Refusal::StoreFailure,
+    ] {
+        add_line(&format!("reply.refused.{refusal:?}"), &encode(&Reply::Refused(refusal)));
+    }
+
+    committee.stage_version(&version, 0..1);
+    committee.commit_version(proposal, 0..1);
+    let store = &mut committee.stores[0];
+    let state = store.get_record(&RecordKey { configuration, record_id });
+    add_line("disk.record_state", &state.unwrap().unwrap());
+    let piece =
+        store.get_piece(&PieceKey { record_id, version: proposal.version(), stripe_index: 0 });
+    add_line("disk.piece_hash", blake3::hash(&piece.unwrap().unwrap()).as_bytes());
+    snapshot
+}
+
+#[test]
+fn encodings_and_key_derivation_match_their_snapshot() {
+    let actual = build_snapshot();
+    assert!(
+        actual == include_str!("encodings_v1.txt"),
+        "existing peers and disks depend on encodings_v1.txt, but the encodings are now:\n{actual}"
+    );
+}
+
+/// Half of the mutations are in the first 500 bytes, which hold the tags and the lengths.
+fn mutate_bytes(bytes: &mut Vec<u8>, rng: &mut ChaCha8Rng) {
+    let limit = if rng.random() { bytes.len().min(500) } else { bytes.len() };
+    let index = rng.random_range(0..limit);
+    match rng.random_range(0..5) {
+        0 => bytes.truncate(index),
+        1 => bytes.insert(index, rng.random()),
+        2 => drop(bytes.splice(index..index, [0xff; 8])),
+        _ => bytes[index] ^= 1 << rng.random_range(0..8),
+    }
+}
+
+#[test]
+fn mutated_requests_neither_change_nor_reveal_a_record() {
+    let mut committee = Committee::new();
+    committee.save_version(1, 1, 0..1);
+    let version = committee.deal_version(2, 1);
+    let part = version.get_part(0, MemberIndex::ALL[0]);
+    let requests = [
+        committee.build_read(1),
+        committee.build_store(&version.proposal, part.clone()),
+        committee.build_commit(&version.proposal, part),
+    ];
+    for (seed, request) in (0..3000).zip(requests.iter().cycle()) {
+        let mut message = encode(request);
+        mutate_bytes(&mut message, &mut ChaCha8Rng::seed_from_u64(seed));
+        if let Reply::Served { body, .. } = committee.send_bytes(0, message, build_binding(0)) {
+            assert!(matches!(*body, ReplyBody::State { commit: None, part: None }), "seed {seed}");
+        }
+    }
+    assert_eq!([1, 2].map(|counter| committee.has_part(0, counter)), [true, false]);
+}
+
+#[test]
+fn mutated_replies_of_two_members_do_not_change_a_result() {
+    let mut committee = Committee::new();
+    for seed in 0..150 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut mutate_reply = |index: usize, reply: &mut Vec<u8>| {
+            if index < 2 && rng.random_bool(0.7) {
+                mutate_bytes(reply, &mut rng);
+            }
+        };
+        let plaintext = build_plaintext(seed, 1);
+        let mut write = committee.start_write(plaintext.clone(), Precondition::Overwrite(None));
+        assert!(
+            committee.run_operation(&mut write, 0..9, &mut mutate_reply).is_ok(),
+            "seed {seed}"
+        );
+        let mut read = committee.start_read();
+        let outcome = committee.run_operation(&mut read, 0..9, &mut mutate_reply);
+        assert_eq!(outcome.unwrap().value, ReadValue::Found(plaintext), "seed {seed}");
+        let mut faults = write.faults().union(read.faults());
+        assert!(faults.all(|fault| fault.member_index.to_usize() < 2), "seed {seed}");
+    }
+}

@@ -1,0 +1,7 @@
+//! Tests of the register's state machines on chosen schedules.
+
+mod committee;
+mod dealer;
+mod encoding;
+mod member;
+mod operations;

@@ -1,0 +1,65 @@
+//! Reads and writes from states that random schedules rarely reach.
+
+use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
+use tiwa_protocol::register::*;
+
+use crate::committee::*;
+
+fn overwrite_and_read(committee: &mut Committee, content_bytes: usize) {
+    let plaintext = build_plaintext(99, content_bytes);
+    let mut write = committee.start_write(plaintext.clone(), Precondition::Overwrite(None));
+    let outcome = committee.run_operation(&mut write, 0..7, |_, _| {}).unwrap();
+    assert_eq!(outcome.proof.verify(&committee.configuration), Ok(()));
+    assert_eq!(committee.read_value(2..9), Ok(ReadValue::Found(plaintext)));
+}
+
+#[test]
+fn empty_and_largest_records_are_read_from_five_holders() {
+    let mut committee = Committee::new();
+    for content_bytes in [0, MAX_CONTENT_BYTES] {
+        overwrite_and_read(&mut committee, content_bytes);
+    }
+}
+
+#[test]
+fn read_writes_back_a_commit_that_one_member_holds() {
+    let mut committee = Committee::new();
+    committee.save_version(1, 1, 0..9);
+    let version = committee.deal_version(2, 1);
+    committee.stage_version(&version, 0..7);
+    committee.commit_version(&version.proposal, 0..1);
+    for (indexes, counter) in [(2..9, 1), (0..7, 2), (2..9, 2)] {
+        let expected = ReadValue::Found(build_plaintext(counter, 1));
+        assert_eq!(committee.read_value(indexes), Ok(expected));
+    }
+}
+
+#[test]
+fn six_members_neither_confirm_absence_nor_save() {
+    let mut committee = Committee::new();
+    assert_eq!(committee.read_value(0..6), Err(OperationError::Refused));
+    let mut write = committee.start_write(build_plaintext(1, 1), Precondition::Overwrite(None));
+    assert_eq!(committee.run_operation(&mut write, 0..6, |_, _| {}), Err(OperationError::Refused));
+    assert_eq!(committee.read_value(0..9), Ok(ReadValue::NotFound));
+}
+
+#[test]
+fn write_back_completes_on_members_at_the_staging_limit() {
+    let mut committee = Committee::new();
+    committee.save_version(1, TWO_STRIPE_BYTES, 0..7);
+    committee.abandon_versions(2..10, 0..9);
+    let expected = ReadValue::Found(build_plaintext(1, TWO_STRIPE_BYTES));
+    assert_eq!(committee.read_value(2..9), Ok(expected));
+}
+
+#[test]
+fn evicted_half_committed_version_refuses_reads_until_an_overwrite() {
+    let mut committee = Committee::new();
+    committee.save_version(1, 1, 0..9);
+    let version = committee.deal_version(2, 1);
+    committee.stage_version(&version, 0..9);
+    committee.commit_version(&version.proposal, 0..3);
+    committee.abandon_versions(3..11, 0..9);
+    assert_eq!(committee.read_value(0..9), Err(OperationError::Refused));
+    overwrite_and_read(&mut committee, 1);
+}
