@@ -7,4 +7,5 @@ pub mod live_shares;
 pub mod report;
 pub mod run;
 pub mod schedule;
+pub mod simulator;
 pub mod workload;

@@ -3,6 +3,8 @@
 use std::{
     fs::File,
     io::BufReader,
+    ops::RangeInclusive,
+    panic::catch_unwind,
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -13,6 +15,7 @@ use tiwa_lab::{
     checker::check_history,
     history::read_history,
     run::{RunOptions, run_command},
+    simulator::{Scenario, run_scenario},
 };
 
 /// Tests Tiwa's promises. Every command exits non-zero on a broken promise.
@@ -36,6 +39,15 @@ enum Command {
         #[arg(value_name = "HISTORY.jsonl")]
         history_path: PathBuf,
     },
+    /// Runs the protocol under seeded faults in virtual time, and checks each history.
+    Simulate {
+        /// The seeds to run, both ends included.
+        #[arg(long, value_name = "FIRST..LAST", value_parser = parse_seed_range)]
+        seeds: RangeInclusive<u64>,
+        /// Prints the scenario and the operations of every seed.
+        #[arg(long)]
+        verbose: bool,
+    },
 }
 
 #[derive(Subcommand)]
@@ -51,6 +63,7 @@ fn main() -> ExitCode {
         Command::Run(options) => run_command(&options),
         Command::Peer(PeerCommand::Run { config }) => run_child_peer(&config),
         Command::Check { history_path } => check_history_file(&history_path),
+        Command::Simulate { seeds, verbose } => simulate_seeds(seeds, verbose),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,
@@ -83,5 +96,43 @@ fn check_history_file(path: &Path) -> anyhow::Result<()> {
         report.lost_record_count
     );
     ensure!(report.violations.is_empty(), "the history breaks a promise");
+    Ok(())
+}
+
+fn parse_seed_range(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
+    text.split_once("..")
+        .and_then(|(first, last)| Some(first.trim().parse().ok()?..=last.trim().parse().ok()?))
+        .filter(|seeds| !seeds.is_empty())
+        .ok_or("expected two unsigned integers with FIRST at most LAST, such as 1..100 or 7..7")
+}
+
+fn simulate_seeds(seeds: RangeInclusive<u64>, is_verbose: bool) -> anyhow::Result<()> {
+    let (mut seed_count, mut operation_count, mut failed_count) = (0u64, 0, 0u64);
+    for seed in seeds {
+        let scenario = Scenario::from_seed(seed);
+        // The panic hook prints the message of a panic, and the seed follows it.
+        let result = catch_unwind(|| run_scenario(&scenario));
+        if let Ok(report) = &result {
+            operation_count += report.history.len();
+            if is_verbose {
+                println!("{scenario:#?}");
+                for (index, entry) in report.history.iter().enumerate() {
+                    println!("operation {index}: {entry}");
+                }
+            }
+            for failure in &report.failures {
+                println!("seed {seed}: {failure}");
+            }
+        }
+        if !result.is_ok_and(|report| report.failures.is_empty()) {
+            println!(
+                "seed {seed} failed; replay: tiwa-lab simulate --seeds {seed}..{seed} --verbose"
+            );
+            failed_count += 1;
+        }
+        seed_count += 1;
+    }
+    println!("seeds: {seed_count}, operations: {operation_count}, failed seeds: {failed_count}");
+    ensure!(failed_count == 0, "the simulation broke a promise or an invariant");
     Ok(())
 }

@@ -1,7 +1,13 @@
 //! Tests of the lab.
 
+mod checker;
+mod command_line;
 mod emulator;
+mod history_builder;
+mod history_file;
+mod planted_faults;
 mod report;
 mod run;
 mod schedule;
+mod simulator;
 mod workload;

@@ -1,0 +1,78 @@
+//! What a run must satisfy beyond P1 and P2. These checks know which members are faulty.
+
+use tiwa_protocol::{
+    directory::PeerId,
+    register::{FaultKind, MemberFault, Precondition, Refusal, Version},
+};
+
+use super::PeerFault;
+use crate::{
+    checker::Violation,
+    history::{HistoryEntry, WriteResult},
+};
+
+/// A broken promise or invariant.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// The history checker found a violation.
+    #[error("{0}")]
+    Violation(Violation),
+    /// An operation failed within the fault budget, or a write ignored its precondition.
+    #[error("the faults, contention and precondition do not allow this outcome: {0}")]
+    UnexpectedOutcome(Box<HistoryEntry>),
+    /// A client attributed a fault to a member that follows the protocol.
+    #[error("a client named an honest member: {0}")]
+    HonestMemberNamed(MemberFault),
+    /// A client received an invalid value and did not name its sender.
+    #[error("peer {0} {1}, and the client did not name it")]
+    FaultNotNamed(PeerId, FaultKind),
+    /// A member that follows the protocol reported an older commit than it had acknowledged.
+    #[error("honest peer {0} lost a commit that it had acknowledged")]
+    CommitLost(PeerId),
+    /// The run reached its limit of this many events.
+    #[error("the operations did not end within {0} events")]
+    EventLimitReached(usize),
+}
+
+/// Tracks the writes to one record, to decide which outcomes each may have.
+#[derive(Clone, Copy, Default)]
+pub(super) struct WriteActivity {
+    pub started_count: usize,
+    pub ended_count: usize,
+    pub highest_proposed: Option<Version>,
+    pub highest_saved: Option<Version>,
+}
+
+/// `before` and `after` are the record's activity just before the write's start and its end.
+pub(super) fn is_write_outcome_allowed(
+    outcome: &WriteResult,
+    precondition: Precondition,
+    before: WriteActivity,
+    after: WriteActivity,
+    is_progress_promised: bool,
+) -> bool {
+    let must_progress = is_progress_promised && after.started_count == before.ended_count + 1;
+    // An abandoned version contends with later writes until a higher one is saved.
+    let has_abandoned_version = before.highest_proposed > before.highest_saved;
+    match (outcome, precondition) {
+        (WriteResult::Saved { proof, .. }, Precondition::NotNewerThan(expected)) => {
+            proof.commit.proposal.header.replaces == expected
+        }
+        (WriteResult::Saved { .. } | WriteResult::Crashed, _) => true,
+        (WriteResult::Conflict, Precondition::NotNewerThan(expected)) => {
+            !must_progress || before.highest_proposed > expected
+        }
+        (WriteResult::Conflict, Precondition::Overwrite(_)) => false,
+        (WriteResult::Unknown { .. }, _) => !must_progress || has_abandoned_version,
+        (WriteResult::Refused, _) => !must_progress,
+    }
+}
+
+/// Whether a client may attribute `kind` to a member that has `peer_fault`.
+pub(super) fn is_attribution_allowed(kind: FaultKind, peer_fault: Option<&PeerFault>) -> bool {
+    match peer_fault {
+        Some(PeerFault::Lying { .. }) => true,
+        Some(PeerFault::FailingSync) => kind == FaultKind::Refused(Refusal::StoreFailure),
+        Some(PeerFault::Down { .. } | PeerFault::DeferredSync) | None => false,
+    }
+}

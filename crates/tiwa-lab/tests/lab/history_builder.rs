@@ -1,0 +1,113 @@
+//! Builds the entries of small histories of one record, with real signatures.
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tiwa_crypto::{
+    hash::Digest, keys::RecordKeys, record::Plaintext, secret::Secret, signature::SigningKey,
+    vss::MemberIndex,
+};
+use tiwa_lab::history::{Action, HistoryEntry, ReadResult, WriteResult, hash_content};
+use tiwa_protocol::{
+    directory::PeerId,
+    placement::{Configuration, ConfigurationId, Seat, ShardId},
+    register::{EncodedVersion, Receipt, SaveProof, Version},
+};
+
+/// The start and end times of an operation.
+type Interval = std::ops::Range<u64>;
+
+fn derive_keys() -> RecordKeys {
+    RecordKeys::derive(&Secret::from_bytes([1; 32]), &Digest::default(), 0)
+}
+
+fn derive_identity_key(member_index: MemberIndex) -> SigningKey {
+    SigningKey::from_secret(&Secret::from_bytes([member_index.to_usize() as u8; 32]))
+}
+
+fn build_entry(time: Interval, action: Action) -> HistoryEntry {
+    let record_id = derive_keys().record_id();
+    HistoryEntry { client_id: 0, record_id, start_us: time.start, end_us: time.end, action }
+}
+
+/// `counter` 0 is no version.
+pub fn build_version(counter: u64) -> Option<Version> {
+    (counter > 0).then_some(Version { counter, random: u64::MAX })
+}
+
+/// A `content` of `None` is a delete.
+pub fn build_write(time: Interval, content: Option<&str>, outcome: WriteResult) -> HistoryEntry {
+    let content_hash = content.map(|content| hash_content(content.as_bytes()));
+    build_entry(time, Action::Write { content_hash, outcome })
+}
+
+pub fn build_saved_write(time: Interval, content: Option<&str>, counter: u64) -> HistoryEntry {
+    build_replacing_write(time, content, counter, counter - 1)
+}
+
+pub fn build_replacing_write(
+    time: Interval,
+    content: Option<&str>,
+    counter: u64,
+    replaced_counter: u64,
+) -> HistoryEntry {
+    let configuration = Configuration {
+        id: ConfigurationId { shard: ShardId(0), number: 0 },
+        seats: MemberIndex::ALL.map(|index| Seat {
+            peer_id: PeerId(index.to_usize() as u32),
+            identity_key: derive_identity_key(index).verifying_key(),
+        }),
+    };
+    let encoded = EncodedVersion::deal(
+        &derive_keys(),
+        content.map(|content| Plaintext { name: String::new(), content: content.into() }).as_ref(),
+        build_version(counter).unwrap(),
+        build_version(replaced_counter),
+        configuration.id,
+        &mut ChaCha8Rng::seed_from_u64(counter),
+    );
+    let proposal = encoded.unwrap().proposal;
+    let receipts = MemberIndex::ALL[..7]
+        .iter()
+        .map(|&index| Receipt::sign(&proposal, index, &derive_identity_key(index)))
+        .collect();
+    let proof = SaveProof { commit: proposal.sign_commit(&derive_keys().owner_key), receipts };
+    build_write(time, content, WriteResult::from_proof(proof, configuration))
+}
+
+pub fn build_read(time: Interval, content: Option<&str>, counter: u64) -> HistoryEntry {
+    let outcome = build_read_result(content, counter);
+    build_entry(time, Action::Read { is_final: false, outcome })
+}
+
+pub fn build_final_read(time: Interval, outcome: ReadResult) -> HistoryEntry {
+    build_entry(time, Action::Read { is_final: true, outcome })
+}
+
+pub fn build_read_result(content: Option<&str>, counter: u64) -> ReadResult {
+    let version = build_version(counter);
+    content.map_or(ReadResult::NotFound { version }, |content| ReadResult::Found {
+        version: version.unwrap(),
+        content_hash: hash_content(content.as_bytes()),
+    })
+}
+
+pub fn build_valid_history() -> Vec<HistoryEntry> {
+    vec![
+        build_saved_write(0..1, Some("a"), 1),
+        build_final_read(2..3, build_read_result(Some("a"), 1)),
+    ]
+}
+
+pub fn find_first_proof(history: &mut [HistoryEntry]) -> &mut SaveProof {
+    let proof = history.iter_mut().find_map(|entry| match &mut entry.action {
+        Action::Write { outcome: WriteResult::Saved { proof, .. }, .. } => Some(proof),
+        _ => None,
+    });
+    proof.expect("the history has a saved write")
+}
+
+pub fn encode_history(history: &[HistoryEntry]) -> String {
+    let mut bytes = Vec::new();
+    tiwa_lab::history::write_history(&mut bytes, history).unwrap();
+    String::from_utf8(bytes).unwrap()
+}
