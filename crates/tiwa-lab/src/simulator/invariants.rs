@@ -73,6 +73,6 @@ pub(super) fn is_attribution_allowed(kind: FaultKind, peer_fault: Option<&PeerFa
     match peer_fault {
         Some(PeerFault::Lying { .. }) => true,
         Some(PeerFault::FailingSync) => kind == FaultKind::Refused(Refusal::StoreFailure),
-        Some(PeerFault::Down { .. } | PeerFault::DeferredSync) | None => false,
+        Some(PeerFault::Down { .. } | PeerFault::DeferredSync { .. }) | None => false,
     }
 }

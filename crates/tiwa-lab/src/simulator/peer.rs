@@ -17,8 +17,6 @@ use tiwa_protocol::{
 use super::{Failure, PeerFault, SeededRng, liar::Liar, scenario::choose_value};
 
 const SYNC_FAILURE_PROBABILITY: f64 = 0.3;
-/// That a [`PeerFault::DeferredSync`] store becomes durable in one tick.
-const DEFERRED_FLUSH_PROBABILITY: f64 = 0.1;
 const MAX_RESTART_DELAY: Duration = Duration::from_millis(1500);
 
 /// The return address of a client's request.
@@ -168,8 +166,8 @@ impl SimulatedPeer {
         }
         self.prepare_step(now, rng);
         self.process.member.handle_timeout(&mut self.process.store, now);
-        if self.fault == Some(PeerFault::DeferredSync)
-            && rng.random_bool(DEFERRED_FLUSH_PROBABILITY)
+        if let Some(PeerFault::DeferredSync { flush_probability }) = self.fault
+            && rng.random_bool(flush_probability)
         {
             self.flushed_store = self.process.store.clone();
         }
@@ -178,7 +176,7 @@ impl SimulatedPeer {
     /// Loses the member's memory and its unsynced writes, and drops requests until the restart.
     pub fn crash_and_restart(&mut self, now: MonotonicTime, rng: &mut SeededRng) {
         let mut store = match self.fault {
-            Some(PeerFault::DeferredSync) => self.flushed_store.clone(),
+            Some(PeerFault::DeferredSync { .. }) => self.flushed_store.clone(),
             _ => std::mem::take(&mut self.process.store),
         };
         store.discard_unsynced_writes();
@@ -219,7 +217,7 @@ impl SimulatedPeer {
             }
             (_, ReplyBody::State { commit, .. })
                 if commit.as_ref().map(|commit| commit.proposal.version()) < *acknowledged
-                    && self.fault != Some(PeerFault::DeferredSync) =>
+                    && !matches!(self.fault, Some(PeerFault::DeferredSync { .. })) =>
             {
                 return Err(Failure::CommitLost(self.process.peer_id));
             }

@@ -56,8 +56,11 @@ pub enum PeerFault {
     },
     /// Some of its syncs fail, and it keeps running.
     FailingSync,
-    /// Its store acknowledges a sync seconds before the writes are durable.
-    DeferredSync,
+    /// Its store acknowledges a sync before the writes are durable.
+    DeferredSync {
+        /// That the writes become durable in each second.
+        flush_probability: f64,
+    },
     /// It deviates from the protocol.
     Lying {
         /// The deviations that it chooses from.
@@ -130,7 +133,7 @@ impl PeerFault {
         match rng.random_range(0..8) {
             0 => Self::generate_down(rng),
             1 => Self::FailingSync,
-            2 => Self::DeferredSync,
+            2 => Self::DeferredSync { flush_probability: 0.1 },
             _ => Self::generate_lying(rng),
         }
     }

@@ -76,7 +76,9 @@ fn share_of_another_version_is_rejected_and_its_content_is_caught() {
 fn store_that_acknowledges_before_it_syncs_loses_a_record() {
     let count_lost_records = |peer_count| {
         let max_idle_time = std::time::Duration::ZERO;
-        let scenario = build_scenario(1, PeerFault::DeferredSync, peer_count);
+        // A store that happens to flush before the power cut loses nothing.
+        let fault = PeerFault::DeferredSync { flush_probability: 0.0 };
+        let scenario = build_scenario(1, fault, peer_count);
         check_history(&run_scenario(&Scenario { max_idle_time, ..scenario }).history)
             .lost_record_count
     };
