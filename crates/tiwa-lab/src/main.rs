@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use clap::{Parser, Subcommand};
+use clap::{Parser, Subcommand, ValueEnum};
 use tiwa_lab::{
     checker::check_history,
     history::read_history,
@@ -140,8 +140,11 @@ fn simulate_seeds(
             }
         }
         if !result.is_ok_and(|(report, _)| report.failures.is_empty()) {
+            let name = churn.and_then(|churn| churn.to_possible_value());
+            let option =
+                name.map(|name| format!(" --churn {}", name.get_name())).unwrap_or_default();
             println!(
-                "seed {seed} failed; replay: tiwa-lab simulate --seeds {seed}..{seed} --verbose"
+                "seed {seed} failed; replay: tiwa-lab simulate --seeds {seed}..{seed}{option} --verbose"
             );
             failed_count += 1;
         }

@@ -1,6 +1,7 @@
 //! Tests of the lab.
 
 mod checker;
+mod churn;
 mod command_line;
 mod emulator;
 mod history_builder;

@@ -38,6 +38,8 @@ pub(super) struct SharedState {
     /// How many more shards this peer may seal now, as a coordinator.
     pub free_seal_slots: usize,
     pub directory_advanced_at: MonotonicTime,
+    /// Whether the directory listed this peer as departing, when it was last active.
+    pub is_departing: bool,
     pub store_error: Option<StoreError>,
 }
 

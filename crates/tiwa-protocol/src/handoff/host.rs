@@ -15,7 +15,7 @@ use super::{
     shard::Shard,
 };
 use crate::{
-    directory::{Activation, Directory, PeerId, SignedSealSummary},
+    directory::{Activation, Directory, DrainReason, PeerId, PeerStatus, SignedSealSummary},
     placement::{ConfigurationId, ShardId},
     rate_limit::RateLimit,
     register::{IncomingRequest, Member, RecordStore, Reply, StoreError},
@@ -96,6 +96,7 @@ impl ShardHost {
             faulty_dealers: BTreeSet::new(),
             free_seal_slots: MAX_CONCURRENT_SEALS,
             directory_advanced_at: MonotonicTime::default(),
+            is_departing: false,
             store_error: None,
         };
         Self { shared, membership: None, shards: BTreeMap::new() }
@@ -135,6 +136,9 @@ impl ShardHost {
         };
         if previous_epoch < Some(directory.epoch()) {
             self.shared.directory_advanced_at = now;
+        }
+        if let Some((_, peer)) = listed.filter(|(_, peer)| peer.status == PeerStatus::Active) {
+            self.shared.is_departing = peer.drain == Some(DrainReason::Departure);
         }
         self.membership = Some((directory, peer_id, incarnation));
         self.run_step(store, now, rng, |shards, context| {

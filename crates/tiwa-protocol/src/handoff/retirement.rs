@@ -42,15 +42,25 @@ impl Retirement {
 }
 
 impl Shard {
-    pub fn advance_retirement(&mut self, context: &mut Context) {
-        if self.held.first().is_some_and(|&number| number < self.active.id.number)
-            && context.now >= self.created_at + STATUS_RETRY_STEP
+    pub fn advance_retirement(&mut self, context: &mut Context) -> StepResult {
+        let Some(&oldest_number) = self.held.range(..self.active.id.number).next() else {
+            return Ok(());
+        };
+        // A peer that has handed off its seats and left has no links on which to ask.
+        if context.shared.is_departing
+            && self.last_seal_duration.is_some()
+            && context.get_peer_status(context.peer_id) == PeerStatus::Removed
+        {
+            return self.erase_configuration(context, oldest_number);
+        }
+        if context.now >= self.created_at + STATUS_RETRY_STEP
             && self.retirement.timer.start_attempt(STATUS_RETRY_STEP, context.now)
         {
             for seat in self.active.seats {
                 context.send_message(seat.peer_id, self.active.id, &[], Message::GetStatus);
             }
         }
+        Ok(())
     }
 
     pub fn send_status(&mut self, context: &mut Context, requester: PeerId) {

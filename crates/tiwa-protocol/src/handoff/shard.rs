@@ -53,7 +53,7 @@ pub(super) struct Shard {
     pub target: Configuration,
     pub created_at: MonotonicTime,
     pub live_member_count: usize,
-    last_seal_duration: Option<Duration>,
+    pub last_seal_duration: Option<Duration>,
     /// The active manifest, in memory only during a handoff.
     pub base: Option<Arc<Manifest>>,
     /// Whether this process has served `active`.
@@ -128,7 +128,7 @@ impl Shard {
         self.update_due_time(context);
         self.advance_signer(context)?;
         self.advance_coordinator(context);
-        self.advance_retirement(context);
+        self.advance_retirement(context)?;
         self.advance_audit(context)
     }
 

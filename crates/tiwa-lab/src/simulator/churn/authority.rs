@@ -35,7 +35,7 @@ impl Cluster {
         for peer_id in self.list_peer_ids() {
             self.update_peer_status(peer_id);
         }
-        if now.0.as_millis() as u64 >= self.directory.time_ms() + IDLE_EPOCH_INTERVAL_MS {
+        if self.get_unix_time_ms() >= self.directory.time_ms() + IDLE_EPOCH_INTERVAL_MS {
             self.apply_entries(&[]);
         }
         if self.directory.epoch() > first_epoch {
@@ -60,7 +60,18 @@ impl Cluster {
         }
     }
 
-    pub fn apply_statement(&mut self, peer_id: PeerId, kind: StatementKind) -> bool {
+    pub fn submit_departure(&mut self, peer_id: PeerId) {
+        let peer = &mut self.peers[peer_id.0 as usize];
+        peer.is_departing = true;
+        let statement = Statement::sign(&self.directory, StatementKind::Leave, &peer.identity_key);
+        self.pending_entries.push(Entry::Statement(statement));
+    }
+
+    fn get_unix_time_ms(&self) -> u64 {
+        (self.scheduler.now().0 + self.clock_offset).as_millis() as u64
+    }
+
+    fn apply_statement(&mut self, peer_id: PeerId, kind: StatementKind) -> bool {
         let statement =
             Statement::sign(&self.directory, kind, &self.peers[peer_id.0 as usize].identity_key);
         self.apply_entries(&[Entry::Statement(statement)])
@@ -78,9 +89,7 @@ impl Cluster {
             return;
         }
         peer.reachable_at = now;
-        if peer.incarnation.is_none()
-            || (status == PeerStatus::Removed && peer.misbehavior.is_none())
-        {
+        if peer.incarnation.is_none() || (status == PeerStatus::Removed && !peer.is_departing) {
             let kind = StatementKind::Announce {
                 onion_key: OnionPublicKey([9; 32]),
                 address: build_address(peer_id.0 as u16),
@@ -114,7 +123,7 @@ impl Cluster {
     }
 
     fn apply_entries(&mut self, entries: &[Entry]) -> bool {
-        let next = self.directory.apply_entries(entries, self.scheduler.now().0.as_millis() as u64);
+        let next = self.directory.apply_entries(entries, self.get_unix_time_ms());
         next.map(|next| self.directory = Arc::new(next)).is_ok()
     }
 }

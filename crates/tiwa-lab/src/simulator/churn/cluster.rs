@@ -50,6 +50,7 @@ pub(super) struct Peer {
     /// `None` until the directory accepts the process's announcement.
     pub incarnation: Option<u32>,
     pub is_partitioned: bool,
+    pub is_departing: bool,
     pub reachable_at: MonotonicTime,
     pub misbehavior: Option<Misbehavior>,
 }
@@ -63,6 +64,8 @@ pub(super) struct Cluster {
     pub peers: Vec<Peer>,
     pub clients: Clients,
     pub loss_probability: f64,
+    /// The authorities' Unix time at the start of the run.
+    pub clock_offset: Duration,
     /// The recipients of each configuration's seals, and the time of the first seal.
     pub seals: BTreeMap<ConfigurationId, (BTreeSet<PeerId>, MonotonicTime)>,
     pub complaint_count: usize,
@@ -82,6 +85,7 @@ impl Peer {
             store: MemoryStore::default(),
             incarnation: None,
             is_partitioned: false,
+            is_departing: false,
             reachable_at: MonotonicTime::default(),
             misbehavior: None,
         }
@@ -124,6 +128,7 @@ impl Cluster {
             pending_entries: Vec::new(),
             peers: peers.collect(),
             loss_probability: 0.0,
+            clock_offset: Duration::ZERO,
             seals: BTreeMap::new(),
             complaint_count: 0,
             intercepted: Vec::new(),

@@ -4,10 +4,7 @@ use std::time::Duration;
 
 use rand::{RngExt, seq::IndexedRandom};
 use tiwa_crypto::vss::MemberIndex;
-use tiwa_protocol::{
-    directory::StatementKind,
-    register::{MemoryStore, PieceKey, RecordStore},
-};
+use tiwa_protocol::register::{MemoryStore, PieceKey, RecordStore};
 
 use super::{
     HandoffMetrics,
@@ -42,7 +39,7 @@ pub(super) fn apply_random_churn(cluster: &mut Cluster) {
                     peer.host = None;
                     cluster.add_peer();
                 }
-                _ => drop(cluster.apply_statement(peer_id, StatementKind::Leave)),
+                _ => cluster.submit_departure(peer_id),
             }
         }
         run_for_random_time(cluster, 20_000);
@@ -120,7 +117,9 @@ pub(super) fn delay_seals(cluster: &mut Cluster) {
     cluster.set_partitioned(&members[4..6], true);
     cluster.save_records();
     cluster.set_partitioned(&members[4..6], false);
-    for (peer_id, snapshot) in snapshots.into_iter().take(4) {
+    // After 4 rollbacks no reachable member knows the write, and only 3 of its shares exist.
+    let is_recoverable = cluster.rng.random();
+    for (peer_id, snapshot) in snapshots.into_iter().take(if is_recoverable { 2 } else { 4 }) {
         cluster.get_peer(peer_id).store = snapshot;
     }
     cluster.peers.iter_mut().for_each(Peer::restart_process);
@@ -140,7 +139,7 @@ pub(super) fn delay_seals(cluster: &mut Cluster) {
         "the surviving versions are readable",
     );
     cluster.report.history.truncate(first_index);
-    if cluster.rng.random() {
+    if is_recoverable {
         cluster.set_partitioned(&members[6..], false);
         cluster.wait_for_handoff();
     } else {
@@ -177,6 +176,28 @@ pub(super) fn damage_members(cluster: &mut Cluster) {
     });
     cluster.check_expectation(is_damaged && is_restored, "scrubbing restores lost pieces");
     cluster.check_expectation(cluster.metrics.handoff_count == 1, "lost pieces need no handoff");
+}
+
+pub(super) fn skip_one_day(cluster: &mut Cluster) {
+    cluster.clock_offset = Duration::from_secs(24 * 3600);
+    // Genesis has no signed time, so the day counts from a first handoff.
+    let [member, ..] = cluster.shuffle_members();
+    cluster.get_peer(member).restart_process();
+    cluster.run_for(Duration::from_secs(30));
+    cluster
+        .check_expectation(cluster.metrics.handoff_count == 1, "a complete shard stays as it is");
+    cluster.clock_offset *= 2;
+    cluster.wait_for_handoff();
+}
+
+pub(super) fn leave_network(cluster: &mut Cluster) {
+    let [member, ..] = cluster.shuffle_members();
+    cluster.submit_departure(member);
+    cluster.wait_for_handoff();
+    cluster.run_for(Duration::from_secs(2));
+    let store = &mut cluster.get_peer(member).store;
+    let is_empty = store.list_configurations().is_empty() && store.piece_count() == 0;
+    cluster.check_expectation(is_empty, "a peer that leaves erases its store");
 }
 
 fn run_for_random_time(cluster: &mut Cluster, max_duration_ms: u64) {

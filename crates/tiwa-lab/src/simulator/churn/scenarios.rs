@@ -4,7 +4,12 @@ use std::time::Duration;
 
 use tiwa_protocol::{directory::PeerId, handoff::ShardHost, register::RecordStore};
 
-use super::{adversary::Misbehavior, byzantine_scripts, cluster::Cluster, fault_scripts};
+use super::{
+    adversary::Misbehavior,
+    byzantine_scripts,
+    cluster::{Cluster, Peer},
+    fault_scripts,
+};
 use crate::{
     history::{Action, ReadResult, WriteResult},
     simulator::client::OperationKind,
@@ -26,10 +31,14 @@ pub enum ChurnScenario {
     HiddenHolders,
     /// The whole network restarts, and 10% of the peers never return.
     NetworkRestart,
-    /// The whole network restarts, 4 disks roll back, and 3 members return late or never.
+    /// The whole network restarts, 2 or 4 disks roll back, and 3 members return late or never.
     LateSeals,
     /// One member misses writes, and another loses pieces.
     SilentDamage,
+    /// A day passes without a handoff.
+    Refresh,
+    /// A member announces its departure.
+    Departure,
     /// Two members answer probes but never seal.
     WithheldSeals,
     /// Dealers withhold or corrupt the parts of 2 members, and coordinators their proposals.
@@ -65,6 +74,8 @@ impl ChurnScenario {
             Self::NetworkRestart => fault_scripts::restart_network,
             Self::LateSeals => fault_scripts::delay_seals,
             Self::SilentDamage => fault_scripts::damage_members,
+            Self::Refresh => fault_scripts::skip_one_day,
+            Self::Departure => fault_scripts::leave_network,
             Self::FullShard => fault_scripts::remove_one_member,
             Self::WithheldSeals => byzantine_scripts::withhold_seals,
             Self::WithheldParts => byzantine_scripts::withhold_parts,
@@ -131,15 +142,24 @@ impl Cluster {
         self.check_expectation(is_repaired, "every shard has 9 complete members again");
     }
 
+    /// An unlisted peer has no links, so it cannot learn that its shares are obsolete.
+    fn iter_connected_peers(&self) -> impl Iterator<Item = &Peer> {
+        let peers = self.directory.iter_peers().map(|(peer_id, _)| &self.peers[peer_id.0 as usize]);
+        peers.filter(|peer| peer.is_reachable())
+    }
+
     fn wait_for_erasure(&mut self) {
         self.run_until(REPAIR_TIMEOUT, |cluster| {
-            let mut statuses =
-                cluster.peers.iter().flat_map(|peer| &peer.host).flat_map(ShardHost::get_status);
-            statuses.all(|status| status.unerased_count == 0) && cluster.is_repaired()
+            let hosts = cluster.iter_connected_peers().flat_map(|peer| &peer.host);
+            hosts.flat_map(ShardHost::get_status).all(|status| {
+                status.unerased_count == 0
+                    && status.configuration
+                        == cluster.directory.get_configuration(status.configuration.shard).id
+            })
         });
-        let running = self.peers.iter_mut().filter(|peer| peer.is_reachable());
-        let is_erased = running
-            .flat_map(|peer| peer.store.list_configurations())
+        let is_erased = self
+            .iter_connected_peers()
+            .flat_map(|peer| peer.store.clone().list_configurations())
             .all(|held| held >= self.directory.get_configuration(held.shard).id);
         self.check_expectation(is_erased, "every earlier configuration is erased");
     }
