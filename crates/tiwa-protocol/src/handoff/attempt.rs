@@ -14,7 +14,7 @@ use super::{
     contribution::CommitTable,
 };
 use crate::{
-    directory::{Activation, ActivationProposal, PeerId, PeerStatus},
+    directory::{Activation, ActivationProposal, PeerId},
     placement::{Configuration, QUORUM},
     time::MonotonicTime,
 };
@@ -211,7 +211,8 @@ impl Attempt {
         }
         if context.now >= self.started_at + SEAL_GRACE_PERIOD {
             for member in self.iter_missing_dealers(&base.configuration) {
-                if context.get_peer_status(member) != PeerStatus::Removed {
+                // A silent member is left to the removal timeout, which does not suspend it.
+                if context.is_active(member) {
                     context
                         .shared
                         .actions

@@ -1,5 +1,6 @@
 //! Faulty peers. Each runs the real host, and its output is then dropped or rewritten.
 
+use rand::RngExt;
 use tiwa_crypto::{
     encoding::{decode, encode},
     vss::Polynomial,
@@ -34,6 +35,8 @@ pub(super) enum Misbehavior {
     HideCommits,
     /// Gives clients commitments of its own choice.
     ForgeCommitments,
+    /// Flips one bit in each message.
+    MutateMessages,
     /// The scenario sends its messages, and receives those for it.
     Scripted,
 }
@@ -43,10 +46,15 @@ impl Cluster {
         &mut self,
         from: PeerId,
         to: PeerId,
-        encoded: Vec<u8>,
+        mut encoded: Vec<u8>,
     ) -> Option<Vec<u8>> {
         let peer = &self.peers[from.0 as usize];
         let Some(misbehavior) = peer.misbehavior else { return Some(encoded) };
+        if misbehavior == Misbehavior::MutateMessages {
+            let index = self.rng.random_range(0..encoded.len());
+            encoded[index] ^= 1 << self.rng.random_range(0..8);
+            return Some(encoded);
+        }
         let mut envelope = decode(&encoded).expect("a host's message decodes");
         let Envelope::V1 { message, .. } = &mut envelope;
         match (misbehavior, message) {

@@ -119,6 +119,14 @@ pub(super) fn forge_commitments(cluster: &mut Cluster) {
     cluster.check_expectation(is_detected, "reads succeed and name the liars");
 }
 
+pub(super) fn mutate_messages(cluster: &mut Cluster) {
+    let members = cluster.shuffle_members();
+    cluster.set_misbehavior(&members[..2], Some(Misbehavior::MutateMessages));
+    cluster.submit_departure(members[2]);
+    cluster.wait_for_handoff();
+    cluster.set_misbehavior(&members[..2], None);
+}
+
 pub(super) fn ignore_handoffs(cluster: &mut Cluster) {
     let [unresponsive, restarted, ..] = cluster.shuffle_members();
     cluster.set_misbehavior(&[unresponsive], Some(Misbehavior::WithholdMessages));

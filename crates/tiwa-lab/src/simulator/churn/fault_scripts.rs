@@ -178,6 +178,22 @@ pub(super) fn damage_members(cluster: &mut Cluster) {
     cluster.check_expectation(cluster.metrics.handoff_count == 1, "lost pieces need no handoff");
 }
 
+pub(super) fn partition_many_peers(cluster: &mut Cluster) {
+    let mut victims = cluster.shuffle_members()[..2].to_vec();
+    let mut others = cluster.list_peer_ids();
+    others.retain(|peer_id| !victims.contains(peer_id));
+    victims.extend(others.sample(&mut cluster.rng, 2));
+    cluster.clients.load_probability = 0.05;
+    cluster.set_partitioned(&victims, true);
+    cluster.run_for(Duration::from_secs(60));
+    cluster.set_partitioned(&victims, false);
+    cluster.finish_operations();
+    cluster.run_for(Duration::from_secs(180));
+    // Each shard leaves the victims in at most two steps, returns, and repairs a missed write.
+    let is_bounded = cluster.metrics.handoff_count <= 4 * cluster.directory.shard_count() as usize;
+    cluster.check_expectation(is_bounded, "a partition starts no loop of handoffs");
+}
+
 pub(super) fn skip_one_day(cluster: &mut Cluster) {
     cluster.clock_offset = Duration::from_secs(24 * 3600);
     // Genesis has no signed time, so the day counts from a first handoff.

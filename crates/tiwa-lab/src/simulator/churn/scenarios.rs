@@ -35,6 +35,8 @@ pub enum ChurnScenario {
     LateSeals,
     /// One member misses writes, and another loses pieces.
     SilentDamage,
+    /// A fifth of the peers are cut off for a minute.
+    MassPartition,
     /// A day passes without a handoff.
     Refresh,
     /// A member announces its departure.
@@ -51,6 +53,8 @@ pub enum ChurnScenario {
     ReturningLiars,
     /// Four members give readers false commitments.
     ForgedCommitments,
+    /// Two members flip a bit in each message.
+    MutatedMessages,
     /// A member stays in the directory but takes no part in handoffs.
     UnresponsiveMember,
     /// One member of a shard with 305 records departs.
@@ -74,6 +78,7 @@ impl ChurnScenario {
             Self::NetworkRestart => fault_scripts::restart_network,
             Self::LateSeals => fault_scripts::delay_seals,
             Self::SilentDamage => fault_scripts::damage_members,
+            Self::MassPartition => fault_scripts::partition_many_peers,
             Self::Refresh => fault_scripts::skip_one_day,
             Self::Departure => fault_scripts::leave_network,
             Self::FullShard => fault_scripts::remove_one_member,
@@ -83,6 +88,7 @@ impl ChurnScenario {
             Self::Accomplices => byzantine_scripts::name_accomplices,
             Self::ReturningLiars => byzantine_scripts::force_five_seals,
             Self::ForgedCommitments => byzantine_scripts::forge_commitments,
+            Self::MutatedMessages => byzantine_scripts::mutate_messages,
             Self::UnresponsiveMember => byzantine_scripts::ignore_handoffs,
         };
         script(&mut cluster);

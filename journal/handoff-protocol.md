@@ -1,0 +1,38 @@
+# The handoff protocol
+
+## Problem
+
+Clients wait from the seal until the activation, with a target of 2 s at 80 ms round trips and 305 records. One departure starts about 165 handoffs. Costs below are estimates from per-operation timings unless marked as measured.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| When to deal | After the merge, only the carried versions: 5 message delays from seal to signatures. With the seal, every held version: 3 delays, and 9 dealings instead of 5. | With the seal. |
+| How to verify | Every member checks 5 dealings and combines the commitments: 150 ms a member. The coordinator combines once (120 ms), and members check only their combined shares in one multiscalar multiplication: 15 ms. | Combined. A share on a committed polynomial with the owner's `g^s` is correct whoever computed the commitments. Wong's checks run only to name a dealer. |
+| Proof of a bad part | Reveal the member's key: gives 4 liars a fifth share. A proof of discrete-logarithm equality: an in-house primitive. One key for each dealer: 9 key derivations. | One key for each dealer. |
+| Withheld parts | Signers forward whole dealings: 5.6 MB a handoff. The coordinator forwards each member's part: 1.6 MB. | The coordinator. It can starve 2 members, who then request another handoff with the next coordinator. Nothing is erased meanwhile. |
+| Evidence for readers | Activation signatures and a Merkle proof: 700 bytes a reply and 230 µs a read. Five equal reports: free, since a read needs 5 honest shares anyway. | Five reports. |
+| A write whose commit was carried | Commit it again: a liar could then show readers owner-signed commitments that no honest share matches. Sign receipts in reply to `Store`. | Receipts in reply to `Store`. |
+| Late seals | A separate recovery protocol, or further sources in the ordinary merge. | Further sources. The manifest lists each unresolved configuration. |
+| Erasure | Always wait for every member: one liar prevents it for ever. | Seven members after 10 minutes. |
+| Who tracks a shard | Every peer computes every placement each epoch: 65,536 × 4,000 scores. | Members only. Coordinators tell newcomers. |
+| Large shards | Split messages, or cap the shard. | A cap of 1,200 records, four times the planned size. |
+
+## Mistakes
+
+- Pieces were keyed without the member index. A peer that returns at another index, or signs competing manifests, would have overwritten its own pieces.
+- The first simulator let every removed peer rejoin. That hid that a peer which leaves on request is unlisted at once, and never erased its shares. It showed when the directory began to suspend peers that withhold seals. A leaving peer now erases without asking. A peer that is removed for a fault still cannot, and the erasure check covers listed peers only.
+- The first `late-seals` scenario rolled back 4 of a write's 7 holders and expected recovery. Only 3 shares existed, so the refusal was right. It now expects recovery after 2 rollbacks, and a refusal until an overwrite after 4.
+
+## Measured, in virtual time
+
+Seeds 1 and 2, with a directory that decides every 500 ms. CPU time is not counted.
+
+| Scenario | Longest seal to activation |
+|---|---|
+| `full-replacement` | 0.65 s |
+| `hidden-holders` | 0.79 s |
+| `random-churn`, up to 5% loss | 2.1 s |
+| `withheld-parts` | 5.8 s |
+| `withheld-seals` | 7.6 s |
