@@ -128,10 +128,15 @@ impl HandoffModel {
         let is_recoverable =
             carried == state.carried || holders.count() + lying_seal_count >= THRESHOLD;
         for version in 1..=self.writer_count {
-            let refusal_count = sealed.iter().filter(|member| !member.receipts[version]).count();
-            state.late_saves[version] |= state.commits[version]
-                && (SHARE_COUNT - refusal_count >= QUORUM
-                    || self.has_defect(Defect::ServeAfterSeal));
+            let signers = state.members.iter().enumerate().filter(|(index, member)| {
+                let is_serving = (seal_mask >> index & 1 == 0
+                    || self.has_defect(Defect::ServeAfterSeal))
+                    && !member.is_rolled_back;
+                let is_preempted = version == 1 && (member.staged[2] || member.committed == 2);
+                member.receipts[version] || (is_serving && !is_preempted)
+            });
+            state.late_saves[version] |=
+                state.commits[version] && signers.count() + self.liar_count >= QUORUM;
             state.commits[version] &= self.has_defect(Defect::AcceptUncarriedCommit);
         }
         state.members.fill(Member { committed: carried, ..Member::default() });
