@@ -22,8 +22,7 @@ async fn save_and_read(vault: Vault) -> Result<(), VaultError> {
     }
 
     vault.remove("notes.txt").await?;
-    vault.close().await;
-    Ok(())
+    vault.close().await
 }
 
 #[tokio::main]

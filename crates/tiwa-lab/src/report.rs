@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 
 use serde::Serialize;
 use tiwa_protocol::{
-    directory::{LinkRate, PeerId},
+    directory::{LinkRate, PeerId, Role},
     register,
 };
 
@@ -24,7 +24,7 @@ pub struct Report {
     pub scale: f64,
     /// The number of peers.
     pub peers: usize,
-    /// The rate of the constant-rate links.
+    /// The rate of the constant-rate links at the start of the timed part.
     pub link_rate: LinkRate,
     /// What the workload asked for and the run did not do, each as `field: reason`.
     pub not_applied: Vec<String>,
@@ -48,21 +48,25 @@ pub struct Report {
     pub min_live_shares: Option<usize>,
     /// Content that successful timed operations read and wrote.
     pub useful_bytes: u64,
-    /// `null`, because the network has no handoffs.
-    pub repair_sent_bytes: (),
+    /// `None` for a cluster that runs elsewhere.
+    pub churn: Option<ChurnSummary>,
     /// Over the timed part.
     #[serde(flatten)]
     pub usage: ResourceUsage,
-    /// From creating the cluster until all its links were open.
+    /// From creating the cluster until all its peers were ready.
     pub cluster_start_s: Option<f64>,
     /// Time to write the preloaded records.
     pub preload_s: f64,
+    /// Time to read every record at the end.
+    pub final_read_s: f64,
     /// From each scheduled arrival until its task ran. Latencies include it.
     pub scheduler_lag: LatencySummary,
     /// How late the emulator's timers fired. Every hop of an operation includes it.
     pub emulator_lag: LatencySummary,
     /// The injected faults.
     pub faults: Vec<AppliedFault>,
+    /// The permanent departures.
+    pub departures: Vec<Departure>,
     /// The faults that clients attributed to members, in all parts of the run.
     pub member_faults: Vec<MemberFaultCount>,
     /// The last log line of each peer that was down after all faults were undone, by peer index.
@@ -74,6 +78,8 @@ pub struct Report {
 pub struct ResourceUsage {
     /// TCP payload that all peers sent.
     pub peer_sent_bytes: Option<u64>,
+    /// Handoff, anti-entropy and repair messages that all peers sent, without framing and TLS.
+    pub repair_sent_bytes: Option<u64>,
     /// User and system time of all peers.
     pub peer_cpu_s: Option<f64>,
     /// User and system time of the clients and the load generator.
@@ -82,6 +88,82 @@ pub struct ResourceUsage {
     pub emulator_cpu_s: Option<f64>,
     /// The highest peak resident set of any peer.
     pub peer_max_rss_bytes: Option<u64>,
+    /// The peak resident set of the lab, over the whole run.
+    pub lab_max_rss_bytes: Option<u64>,
+}
+
+/// Handoffs and membership changes, from the start of the timed part until the cluster settled.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ChurnSummary {
+    /// For each shard of each departed peer, the time until it had 9 complete live members again.
+    /// A shard that never did counts as refused.
+    pub departure_to_repair: LatencySummary,
+    /// For each handoff, the median time from a member's seal until it saw the activation.
+    pub seal_to_activation: LatencySummary,
+    /// Activated configurations.
+    pub handoff_count: u64,
+    /// Configurations that were activated before the timed part.
+    pub preload_handoff_count: u64,
+    /// Removals by the directory. A peer that returns can be removed again.
+    pub removal_count: usize,
+    /// From the end of the timed part until the cluster settled, or `None` if it did not.
+    pub recovery_s: Option<f64>,
+    /// [`ResourceUsage::repair_sent_bytes`], with those of the recovery.
+    pub total_repair_sent_bytes: Option<u64>,
+    /// The first link rate, and each change.
+    pub link_rates: Vec<LinkRateChange>,
+    /// Each change of a peer in the directory.
+    pub directory_events: Vec<DirectoryEvent>,
+}
+
+/// A link rate that the directory set.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct LinkRateChange {
+    /// Offset in the timed part.
+    pub at_s: f64,
+    /// The new rate.
+    #[serde(flatten)]
+    pub link_rate: LinkRate,
+}
+
+/// A change of one peer in the directory.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct DirectoryEvent {
+    /// Offset in the timed part.
+    pub at_s: f64,
+    /// The peer.
+    pub peer_id: PeerId,
+    /// What changed.
+    pub change: DirectoryChange,
+}
+
+/// How a peer changed. A return from removal is `Joined`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+#[allow(missing_docs, reason = "each variant names the peer's new state")]
+pub enum DirectoryChange {
+    Joined,
+    Restarted,
+    Silent,
+    Resumed,
+    Slow,
+    Promoted,
+    Removed,
+}
+
+/// A peer that left silently and permanently.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Departure {
+    /// Offset in the timed part.
+    pub at_s: f64,
+    /// Its index in the cluster.
+    pub peer_index: usize,
+    /// Its ID, unless it had not yet joined.
+    pub peer_id: Option<PeerId>,
+    /// Its role.
+    pub role: Role,
+    /// Whether it voted on epochs.
+    pub is_authority: bool,
 }
 
 /// A fault as it was injected. Times are offsets in the timed part.
@@ -148,14 +230,21 @@ impl fmt::Display for Report {
             "{name:?}: {peers} peers, {users} users, {duration_s} s, scale {scale}, seed {seed}"
         )?;
         writeln!(formatter, "                  count  refused   p50 ms   p99 ms p99.9 ms")?;
-        for (label, summary) in [
+        let churn_rows = self.churn.iter().flat_map(|churn| {
+            [
+                ("shard repair", churn.departure_to_repair),
+                ("sealed shard", churn.seal_to_activation),
+            ]
+        });
+        let rows = [
             ("read", self.read),
             ("small read", self.small_read),
             ("write", self.write),
             ("delete", self.delete),
             ("scheduler lag", self.scheduler_lag),
             ("emulator lag", self.emulator_lag),
-        ] {
+        ];
+        for (label, summary) in rows.into_iter().chain(churn_rows) {
             let LatencySummary { count, refused, p50_ms, p99_ms, p999_ms, .. } = summary;
             let [p50, p99, p999] = [p50_ms, p99_ms, p999_ms].map(|value| format_value(value, 0));
             writeln!(formatter, "{label:14}{count:9}{refused:9}{p50:>9}{p99:>9}{p999:>9}")?;
@@ -169,6 +258,18 @@ impl fmt::Display for Report {
             format_value(usage.client_cpu_s, 1),
             format_value(usage.emulator_cpu_s, 1),
         )?;
+        if let Some(churn) = &self.churn {
+            let rates = churn.link_rates.iter().map(|change| change.link_rate.cells_per_frame);
+            writeln!(
+                formatter,
+                "departures: {}, removals: {}, handoffs: {}, repair MB: {}, cells per frame: {:?}",
+                self.departures.len(),
+                churn.removal_count,
+                churn.handoff_count,
+                format_value(churn.total_repair_sent_bytes.map(|bytes| bytes as f64 / 1e6), 1),
+                rates.collect::<Vec<_>>(),
+            )?;
+        }
         for violation in self.violations.iter().take(MAX_PRINTED_VIOLATIONS) {
             writeln!(formatter, "{violation}")?;
         }

@@ -5,6 +5,7 @@ use std::{fmt::Display, fs::File, io::Read, ops::RangeInclusive, path::Path};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
+use tiwa_protocol::directory::{GroupId, LOCAL_GROUP_COUNT};
 
 const MAX_FILE_BYTES: usize = 1 << 20;
 const MAX_LIST_LENGTH: usize = 1000;
@@ -122,7 +123,9 @@ pub struct Fault {
     /// What happens to the peers.
     pub kind: FaultKind,
     /// Share of all peers, rounded, and at least one.
-    pub peer_fraction: f64,
+    pub peer_fraction: Option<f64>,
+    /// Selects every peer of this group, instead of `peer_fraction`.
+    pub group: Option<GroupId>,
     /// Time until the fault is undone.
     pub duration_s: f64,
 }
@@ -137,12 +140,19 @@ pub enum FaultKind {
     Pause,
     /// The peers reach only each other.
     Partition,
-    /// The peer returns with an empty store.
+    /// The peer returns with an empty data directory.
     Wipe,
-    /// The peer returns with an old disk.
+    /// The peer returns with its data directory from before the timed part.
     Rollback,
     /// Bytes are flipped in the files of the running peer, which restarts when the fault ends.
     Corrupt,
+}
+
+impl FaultKind {
+    /// Whether the fault destroys shares, and therefore applies only to storage peers.
+    pub fn is_disk_fault(self) -> bool {
+        matches!(self, Self::Wipe | Self::Rollback | Self::Corrupt)
+    }
 }
 
 impl Workload {
@@ -191,6 +201,13 @@ impl Workload {
         [RatePhase { start_s: 0.0, multiplier: 1.0 }].into_iter().chain(phases).zip(end_times)
     }
 
+    /// Returns the number of departures among `peer_count` peers. A positive rate gives at least one.
+    pub fn count_departures(&self, peer_count: usize) -> usize {
+        let count =
+            self.churn_percent_per_hour / 100.0 * peer_count as f64 * self.duration_s / 3600.0;
+        (count.round() as usize).max(usize::from(count > 0.0))
+    }
+
     fn check_limits(&self) -> Result<()> {
         check_range("the length of name", self.name.len(), 1..=100)?;
         check_range("duration_s", self.duration_s, DURATION_RANGE_S)?;
@@ -227,7 +244,13 @@ impl Workload {
         );
         check_list("faults", &self.faults, |fault| {
             check_range("at_s", fault.at_s, TIME_RANGE_S)?;
-            check_range("peer_fraction", fault.peer_fraction, FRACTION_RANGE)?;
+            match (fault.peer_fraction, fault.group) {
+                (Some(fraction), None) => check_range("peer_fraction", fraction, FRACTION_RANGE),
+                (None, Some(group)) => {
+                    check_range("group", group.0.into(), 0..=LOCAL_GROUP_COUNT - 1)
+                }
+                _ => Err(anyhow!("exactly one of peer_fraction and group is required")),
+            }?;
             check_range("duration_s", fault.duration_s, TIME_RANGE_S)
         })?;
         if let Some(storm) = &self.release_storm {

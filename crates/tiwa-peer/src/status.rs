@@ -18,12 +18,13 @@ use tiwa_protocol::{
 
 use crate::PeerError;
 
-const LOCK_EXTENSION: &str = "lock";
+const INSTANCE_LOCK_EXTENSION: &str = "lock";
+const STATUS_LOCK_EXTENSION: &str = "status.lock";
 const STATUS_EXTENSION: &str = "status";
-/// [`read_status`] holds the lock briefly, so a starting peer tries more than once.
+/// A reader or an exiting process holds a lock briefly, so a starting peer tries more than once.
 const LOCK_ATTEMPT_COUNT: usize = 50;
-const WRITE_INTERVAL: Duration = Duration::from_millis(200);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
+const WRITE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What a running peer reports about itself. Nothing in it depends on clients.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,21 +80,18 @@ pub(crate) struct StatusFile {
 }
 
 impl StatusFile {
+    /// The instance lock excludes a second process. The lock that [`read_status`] tests is taken
+    /// only after the first status is written, so no reader sees the process ID of an earlier run.
     pub fn acquire(config_path: &Path) -> Result<Self, PeerError> {
-        let lock_path = config_path.with_extension(LOCK_EXTENSION);
-        let lock = File::create(&lock_path).map_err(PeerError::for_file(&lock_path))?;
-        let is_locked = (0..LOCK_ATTEMPT_COUNT)
-            .any(|_| lock.try_lock().inspect_err(|_| std::thread::sleep(LOCK_RETRY_DELAY)).is_ok());
-        if !is_locked {
-            return Err(PeerError::AlreadyRunning(config_path.to_owned()));
-        }
+        let instance_lock = acquire_lock(config_path, INSTANCE_LOCK_EXTENSION)?;
         let path = config_path.with_extension(STATUS_EXTENSION);
         let mut written = PeerStatus { pid: std::process::id(), ..PeerStatus::default() };
         write_status(&path, &written);
+        let status_lock = acquire_lock(config_path, STATUS_LOCK_EXTENSION)?;
         let file = Self { status: Arc::new(Mutex::new(written.clone())) };
         let source = file.clone();
         let publish_changes = move || {
-            let _lock = lock;
+            let _locks = (instance_lock, status_lock);
             loop {
                 std::thread::sleep(WRITE_INTERVAL);
                 if let Some(status) =
@@ -117,9 +115,17 @@ impl StatusFile {
     }
 }
 
+fn acquire_lock(config_path: &Path, extension: &str) -> Result<File, PeerError> {
+    let path = config_path.with_extension(extension);
+    let lock = File::create(&path).map_err(PeerError::for_file(&path))?;
+    let is_locked = (0..LOCK_ATTEMPT_COUNT)
+        .any(|_| lock.try_lock().inspect_err(|_| std::thread::sleep(LOCK_RETRY_DELAY)).is_ok());
+    is_locked.then_some(lock).ok_or_else(|| PeerError::AlreadyRunning(config_path.to_owned()))
+}
+
 fn write_status(path: &Path, status: &PeerStatus) {
     let temporary_path = path.with_added_extension("tmp");
-    let text = toml::to_string(status).expect("every field has a TOML representation");
+    let text = serde_json::to_string(status).expect("every field has a JSON representation");
     if let Err(error) =
         fs::write(&temporary_path, text).and_then(|()| fs::rename(&temporary_path, path))
     {
@@ -131,7 +137,7 @@ fn write_status(path: &Path, status: &PeerStatus) {
 
 /// Returns the status of the peer that `config_path` configures, or `None` if it is not running.
 pub fn read_status(config_path: &Path) -> Result<Option<PeerStatus>, PeerError> {
-    let lock_path = config_path.with_extension(LOCK_EXTENSION);
+    let lock_path = config_path.with_extension(STATUS_LOCK_EXTENSION);
     match File::open(&lock_path)
         .map_err(TryLockError::Error)
         .and_then(|lock| lock.try_lock_shared())
@@ -144,7 +150,7 @@ pub fn read_status(config_path: &Path) -> Result<Option<PeerStatus>, PeerError> 
     }
     let path = config_path.with_extension(STATUS_EXTENSION);
     match fs::read_to_string(&path) {
-        Ok(text) => toml::from_str(&text).map(Some).map_err(PeerError::for_file(&path)),
+        Ok(text) => serde_json::from_str(&text).map(Some).map_err(PeerError::for_file(&path)),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         Err(error) => Err(PeerError::for_file(&path)(error)),
     }

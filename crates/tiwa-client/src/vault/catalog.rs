@@ -85,7 +85,7 @@ impl Vault {
                 && *base_version < Some(deletion_version)
                 && let Err(error) =
                     self.write_record(record_index, None, Some(record.version)).await
-                && !error.is_conflict()
+                && error.get_conflicting_version().is_none()
             {
                 return Err(error);
             }

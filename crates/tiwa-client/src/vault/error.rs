@@ -8,7 +8,7 @@ use std::{
 use tiwa_crypto::size_class::MAX_NAME_BYTES;
 use tiwa_protocol::directory::GenesisError;
 
-use crate::{ClientError, OperationError};
+use crate::{ClientError, OperationError, Version};
 
 /// Why a [`super::Vault`] method gave no result. No variant holds a record's name or content.
 #[derive(Debug, thiserror::Error)]
@@ -32,6 +32,19 @@ pub enum VaultError {
     /// A quorum returned an older version than the index holds, which exceeds the fault budget.
     #[error("the committee returned an older version than this device has already verified")]
     Rollback,
+    /// A handoff could not establish the record's latest version. [`super::Vault::get_surviving`]
+    /// and [`super::PutMode::Overwrite`] still work.
+    #[error("the record's latest version is unconfirmed, because too many members are missing")]
+    Unconfirmed,
+    /// The record is unconfirmed, and no version with content survives.
+    #[error("the record is unconfirmed, and no version with content survives")]
+    NoSurvivingVersion,
+    /// A handoff could not establish a catalog entry, so a listing could be incomplete.
+    #[error("the list of names is unconfirmed, because too many members are missing")]
+    UnconfirmedCatalog,
+    /// The network file has another genesis than the vault.
+    #[error("the network file describes another network than this device uses")]
+    OtherNetwork,
     /// The record is removed, but its catalog entry is not. Repeating the removal erases it.
     #[error("the content is removed, but its encrypted name is still stored")]
     NameNotErased(#[source] Box<VaultError>),
@@ -59,7 +72,7 @@ pub enum VaultError {
     /// This identity file does not decode.
     #[error("{0:?} is damaged, or a newer Tiwa wrote it")]
     UnreadableIdentity(PathBuf),
-    /// This index file does not decrypt or decode. Deleting it loses no record.
+    /// This index or checkpoint file does not decrypt or decode. Deleting it loses no record.
     #[error("{0:?} is damaged, or a newer Tiwa wrote it")]
     UnreadableIndex(PathBuf),
     /// A file operation failed.
@@ -81,7 +94,12 @@ impl VaultError {
                 ClientError::TooLarge(_)
                 | ClientError::Operation { error: OperationError::InvalidDealing(_), .. },
             ) => false,
-            Self::Client(_) | Self::Contention | Self::Rollback => true,
+            Self::Client(_)
+            | Self::Contention
+            | Self::Rollback
+            | Self::Unconfirmed
+            | Self::NoSurvivingVersion
+            | Self::UnconfirmedCatalog => true,
             Self::NameNotErased(cause) => cause.is_retryable(),
             _ => false,
         }
@@ -94,8 +112,11 @@ impl VaultError {
         }
     }
 
-    pub(super) fn is_conflict(&self) -> bool {
-        matches!(self.as_operation_error(), Some(OperationError::Conflict(_)))
+    pub(super) fn get_conflicting_version(&self) -> Option<Version> {
+        match self.as_operation_error()? {
+            OperationError::Conflict(version) => Some(*version),
+            _ => None,
+        }
     }
 
     pub(super) fn for_path(path: &Path) -> impl FnOnce(io::Error) -> Self {

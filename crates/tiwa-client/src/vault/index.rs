@@ -9,8 +9,8 @@ use tiwa_crypto::{
 };
 use unicode_normalization::UnicodeNormalization;
 
-use super::{RecordInfo, VaultError};
-use crate::{SaveProof, Secret, Version};
+use super::{RecordInfo, StoredProof, VaultError};
+use crate::{Secret, Version};
 
 /// Catalog entries have consecutive record indexes from 0. Named records have this bit set.
 pub const NAMED_RECORD_BIT: u64 = 1 << 63;
@@ -32,7 +32,7 @@ pub struct CachedRecord {
     pub version: Version,
     pub value: CachedValue,
     /// Present if this device saved the version.
-    pub proof: Option<SaveProof>,
+    pub proof: Option<StoredProof>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

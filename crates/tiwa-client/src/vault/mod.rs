@@ -4,6 +4,7 @@
 //! lists the names for a device that does not know them. The local index is only a cache.
 
 mod catalog;
+mod checkpoint;
 mod error;
 mod index;
 mod phrase;
@@ -26,10 +27,12 @@ pub use phrase::{
     PhraseError, RECOVERY_WORD_COUNT, format_recovery_phrase, parse_recovery_phrase,
     split_recovery_words,
 };
+use serde::{Deserialize, Serialize};
 pub use state::write_private_file;
 use state::{Identity, StateDirectory};
 use tiwa_crypto::size_class::SizeClass;
 pub use tiwa_protocol::directory::SignedGenesis;
+use tiwa_protocol::{directory::PeerId, placement::Configuration};
 
 use crate::{
     Client, ClientError, MemberFault, NetworkView, Plaintext, ReadHint, SaveProof, Secret, Version,
@@ -70,7 +73,27 @@ pub struct RecordInfo {
     /// The version.
     pub version: Version,
     /// The verified receipts, if this device saved the version.
-    pub proof: Option<SaveProof>,
+    pub proof: Option<StoredProof>,
+}
+
+/// Evidence of a saved write, which stays verifiable after its committee has been replaced.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredProof {
+    /// The commit and its receipts.
+    pub save_proof: SaveProof,
+    /// The committee that signed the receipts, for [`SaveProof::verify`].
+    pub configuration: Configuration,
+}
+
+impl RecordInfo {
+    /// Returns the peers whose receipts this device holds for the version.
+    pub fn list_receipt_signers(&self) -> Vec<PeerId> {
+        let Some(StoredProof { save_proof, configuration }) = &self.proof else {
+            return Vec::new();
+        };
+        let receipts = save_proof.receipts.iter();
+        receipts.map(|receipt| configuration.get_seat(receipt.member_index).peer_id).collect()
+    }
 }
 
 impl fmt::Debug for RecordInfo {
@@ -97,7 +120,7 @@ impl Vault {
         genesis: &SignedGenesis,
         seed: Secret,
     ) -> Result<Self, VaultError> {
-        let network = NetworkView::new(genesis.verify()?);
+        let network = NetworkView::from_genesis(genesis)?;
         let identity = Identity { seed, network_toml: genesis.to_toml() };
         let state = StateDirectory::create(directory, passphrase, &identity)?;
         Ok(Self::new(state, network, identity.seed))
@@ -110,7 +133,7 @@ impl Vault {
     /// Panics outside a Tokio runtime.
     pub fn open(directory: &Path, passphrase: &str) -> Result<Self, VaultError> {
         let (state, identity) = StateDirectory::open(directory, passphrase)?;
-        let network = NetworkView::new(SignedGenesis::from_toml(&identity.network_toml)?.verify()?);
+        let network = state.load_network(SignedGenesis::from_toml(&identity.network_toml)?)?;
         Ok(Self::new(state, network, identity.seed))
     }
 
@@ -146,15 +169,33 @@ impl Vault {
             .and_then(|summary| SizeClass::from_content_bytes(summary.size_bytes))
             .map_or(ReadHint::None, ReadHint::SizeClass);
         let latest = self.read_record(record_index, cached.as_ref(), hint).await?;
-        let (mut record, content) = latest.ok_or(VaultError::NotFound)?;
-        check_name(record.as_content(), &name)?;
+        self.accept_content(&name, latest, cached)?.ok_or(VaultError::NotFound)
+    }
+
+    /// Returns the surviving version of `name` after [`VaultError::Unconfirmed`]. It may be older
+    /// than the latest saved version, so only the owner's explicit request justifies this call.
+    pub async fn get_surviving(&self, name: &str) -> Result<(RecordInfo, Vec<u8>), VaultError> {
+        let name = normalize_name(name)?;
+        let surviving = self.read_surviving_record(derive_record_index(&self.seed, &name)).await?;
+        self.accept_content(&name, surviving, None)?.ok_or(VaultError::NoSurvivingVersion)
+    }
+
+    /// Caches the result of a `read` of `name` as seen. Returns `None` unless it has content.
+    fn accept_content(
+        &self,
+        name: &str,
+        read: Option<(CachedRecord, Vec<u8>)>,
+        cached: Option<CachedRecord>,
+    ) -> Result<Option<(RecordInfo, Vec<u8>)>, VaultError> {
+        let Some((mut record, content)) = read else { return Ok(None) };
+        check_name(record.as_content(), name)?;
         record.mark_seen();
         record.proof = cached
             .filter(|cached| cached.version == record.version)
             .and_then(|cached| cached.proof);
         let info = record.to_info();
-        self.cache_records(&[(record_index, record)])?;
-        Ok((info.ok_or(VaultError::NotFound)?, content))
+        self.cache_records(&[(derive_record_index(&self.seed, name), record)])?;
+        Ok(info.map(|info| (info, content)))
     }
 
     /// Lists every record in name order, each confirmed by a quorum. It downloads the records that
@@ -201,9 +242,11 @@ impl Vault {
         self.client.network()
     }
 
-    /// Waits for saved writes to reach their remaining members. A program calls this before it exits.
-    pub async fn close(&self) {
+    /// Waits for saved writes to reach their remaining members, and stores the latest verified
+    /// directory. A program calls this before it exits. An error affects no record.
+    pub async fn close(&self) -> Result<(), VaultError> {
         self.client.close().await;
+        self.state.save_directory(self.network().directory())
     }
 
     /// Reads the record, checks that the write is allowed, and writes over exactly that version.
@@ -217,8 +260,20 @@ impl Vault {
         plaintext: Option<&Plaintext>,
         mode: PutMode,
     ) -> Result<CachedRecord, VaultError> {
+        let mut conflicting_version = None;
         for _ in 0..MAX_WRITE_ATTEMPTS {
-            let index = self.refresh_records(vec![intent.record_index]).await?;
+            let (index, lost_version) = match self.refresh_records(vec![intent.record_index]).await
+            {
+                // The record is still unconfirmed after the conflict, so that version is unreadable.
+                Err(VaultError::Unconfirmed)
+                    if mode == PutMode::Overwrite && plaintext.is_some() =>
+                {
+                    let surviving = self.read_surviving_record(intent.record_index).await?;
+                    let surviving = surviving.map(|(record, _)| (intent.record_index, record));
+                    (self.cache_records(surviving.as_slice())?, conflicting_version)
+                }
+                result => (result?, None),
+            };
             let latest = index.records.get(&intent.record_index);
             let existing = latest.and_then(CachedRecord::as_content);
             check_name(existing, name)?;
@@ -228,9 +283,13 @@ impl Vault {
                 self.add_catalog_entry(name, base_version).await?;
             }
             self.state.update_index(|index| index.add_intent(intent))?;
-            match self.write_record(intent.record_index, plaintext.cloned(), base_version).await {
-                Err(error) if error.is_conflict() => {}
-                result => return result,
+            let replaced_version = base_version.max(lost_version);
+            match self.write_record(intent.record_index, plaintext.cloned(), replaced_version).await
+            {
+                Ok(record) => return Ok(record),
+                Err(error) => {
+                    conflicting_version = Some(error.get_conflicting_version().ok_or(error)?)
+                }
             }
         }
         Err(VaultError::Contention)

@@ -4,7 +4,7 @@ use futures_util::{StreamExt, stream};
 use rand::seq::SliceRandom;
 
 use super::{
-    Vault, VaultError,
+    StoredProof, Vault, VaultError,
     catalog::decode_catalog_entry,
     index::{
         CachedRecord, CachedValue, ContentSummary, Index, NAMED_RECORD_BIT, derive_record_index,
@@ -12,7 +12,8 @@ use super::{
     },
 };
 use crate::{
-    ClientError, MemberFault, Plaintext, Precondition, ReadHint, ReadValue, RecordKeys, Version,
+    ClientError, CompletedRead, MemberFault, OperationError, Plaintext, Precondition, ReadHint,
+    ReadValue, RecordKeys, Version,
 };
 
 /// Most reads in flight during a listing or a catalog scan.
@@ -31,10 +32,38 @@ impl Vault {
         hint: ReadHint,
     ) -> Result<Option<(CachedRecord, Vec<u8>)>, VaultError> {
         let result = self.client.read(&self.derive_keys(record_index), hint).await;
-        let read = self.collect_faults(result, |read| &read.faults)?;
+        let read =
+            self.collect_faults(result, |read| &read.faults).map_err(|error| match error {
+                ClientError::Operation { error: OperationError::Unconfirmed(_), .. } => {
+                    match record_index {
+                        NAMED_RECORD_BIT.. => VaultError::Unconfirmed,
+                        _ => VaultError::UnconfirmedCatalog,
+                    }
+                }
+                error => error.into(),
+            })?;
         if read.version < cached.map(|record| record.version) {
             return Err(VaultError::Rollback);
         }
+        self.summarize_read(record_index, cached, read)
+    }
+
+    /// Like [`Self::read_record`], but returns the surviving version of an unconfirmed record,
+    /// which may be older than the cached one.
+    pub(super) async fn read_surviving_record(
+        &self,
+        record_index: u64,
+    ) -> Result<Option<(CachedRecord, Vec<u8>)>, VaultError> {
+        let result = self.client.read_unconfirmed(&self.derive_keys(record_index)).await;
+        self.summarize_read(record_index, None, self.collect_faults(result, |read| &read.faults)?)
+    }
+
+    fn summarize_read(
+        &self,
+        record_index: u64,
+        cached: Option<&CachedRecord>,
+        read: CompletedRead,
+    ) -> Result<Option<(CachedRecord, Vec<u8>)>, VaultError> {
         let Some(version) = read.version else { return Ok(None) };
         let plaintext = match read.value {
             ReadValue::Unchanged => return Ok(cached.map(|record| (record.clone(), Vec::new()))),
@@ -90,7 +119,9 @@ impl Vault {
             (self.derive_keys(record_index), Precondition::NotNewerThan(base_version));
         let result = self.client.write(&keys, plaintext, precondition).await;
         let saved = self.collect_faults(result, |saved| &saved.faults)?;
-        let mut record = CachedRecord { version: saved.version(), value, proof: Some(saved.proof) };
+        let version = saved.version();
+        let proof = StoredProof { save_proof: saved.proof, configuration: saved.configuration };
+        let mut record = CachedRecord { version, value, proof: Some(proof) };
         record.mark_seen();
         self.cache_records(&[(record_index, record.clone())])?;
         Ok(record)

@@ -1,7 +1,8 @@
 //! The encrypted files in a vault's directory.
 //!
-//! `identity` is written once, so no later failure can damage the seed. `index` is replaced
-//! atomically, so readers take no lock, and `index.lock` is never held across a network wait.
+//! `identity` is written once, so no later failure can damage the seed. `index` and `checkpoint`
+//! are replaced atomically, so readers take no lock. `index.lock` is never held across a network
+//! wait.
 
 use std::{
     fs::{self, DirBuilder, File, Permissions},
@@ -11,7 +12,7 @@ use std::{
 };
 
 use argon2::{Algorithm, Argon2, Block, Params};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 use tiwa_crypto::{
     aead::AeadKey,
@@ -39,9 +40,10 @@ enum EncodedIdentity {
     V1 { salt: [u8; 16], ciphertext: Vec<u8> },
 }
 
-/// The index file. The plaintext is a 64-bit length, the encoded [`Index`] and zero padding.
+/// The index or checkpoint file. The plaintext is a 64-bit length, the encoded value and zero
+/// padding. The associated data is the file name.
 #[derive(Serialize, Deserialize)]
-enum EncodedIndex {
+enum EncodedCache {
     V1 { ciphertext: Vec<u8> },
 }
 
@@ -54,7 +56,7 @@ pub struct Identity {
 
 /// An unlocked state directory.
 pub struct StateDirectory {
-    path: PathBuf,
+    pub path: PathBuf,
     index_key: AeadKey,
 }
 
@@ -140,26 +142,39 @@ impl StateDirectory {
     }
 
     pub fn load_index(&self) -> Result<Index, VaultError> {
-        let path = self.path.join(INDEX_FILE_NAME);
-        match read_optional_file(&path)? {
-            Some(bytes) => self.decrypt_index(&bytes).ok_or(VaultError::UnreadableIndex(path)),
-            None => Ok(Index::default()),
-        }
+        self.load_cache(INDEX_FILE_NAME)
     }
 
-    /// Applies `update` to the latest index, and returns the result. An update that changes
-    /// nothing takes no lock and writes nothing.
     pub fn update_index(&self, update: impl Fn(&mut Index)) -> Result<Index, VaultError> {
-        let previous = self.load_index()?;
-        let mut index = previous.clone();
-        update(&mut index);
-        if index != previous {
+        self.update_cache(INDEX_FILE_NAME, update)
+    }
+
+    pub fn load_cache<T: Default + DeserializeOwned>(
+        &self,
+        file_name: &str,
+    ) -> Result<T, VaultError> {
+        let path = self.path.join(file_name);
+        let Some(bytes) = read_optional_file(&path)? else { return Ok(T::default()) };
+        self.decrypt_cache(file_name, &bytes).ok_or(VaultError::UnreadableIndex(path))
+    }
+
+    /// Applies `update` to the latest value of a file, and returns the result. An update that
+    /// changes nothing takes no lock and writes nothing.
+    pub fn update_cache<T: Clone + Default + PartialEq + Serialize + DeserializeOwned>(
+        &self,
+        file_name: &str,
+        update: impl Fn(&mut T),
+    ) -> Result<T, VaultError> {
+        let previous: T = self.load_cache(file_name)?;
+        let mut value = previous.clone();
+        update(&mut value);
+        if value != previous {
             let _lock = self.lock_index()?;
-            index = self.load_index()?;
-            update(&mut index);
-            self.write_file(INDEX_FILE_NAME, &self.encrypt_index(&index))?;
+            value = self.load_cache(file_name)?;
+            update(&mut value);
+            self.write_file(file_name, &self.encrypt_cache(file_name, &value))?;
         }
-        Ok(index)
+        Ok(value)
     }
 
     /// Opens an empty file for advisory locking, without locking it.
@@ -180,19 +195,21 @@ impl StateDirectory {
         write_private_file(&path, &encode(value)).map_err(VaultError::for_path(&path))
     }
 
-    fn encrypt_index(&self, index: &Index) -> EncodedIndex {
-        let encoded = Zeroizing::new(encode(index));
+    fn encrypt_cache(&self, file_name: &str, value: &impl Serialize) -> EncodedCache {
+        let encoded = Zeroizing::new(encode(value));
         let length = (encoded.len() as u64).to_le_bytes();
         let used_bytes = length.len() + encoded.len();
         let padding = vec![0; used_bytes.next_power_of_two().max(MIN_INDEX_BYTES) - used_bytes];
         let plaintext = Zeroizing::new([&length[..], &encoded, &padding].concat());
-        let ciphertext = self.index_key.seal_message(&[], &plaintext, &mut rand::rng());
-        EncodedIndex::V1 { ciphertext }
+        let ciphertext =
+            self.index_key.seal_message(file_name.as_bytes(), &plaintext, &mut rand::rng());
+        EncodedCache::V1 { ciphertext }
     }
 
-    fn decrypt_index(&self, bytes: &[u8]) -> Option<Index> {
-        let EncodedIndex::V1 { ciphertext } = decode(bytes).ok()?;
-        let plaintext = Zeroizing::new(self.index_key.open_message(&[], &ciphertext).ok()?);
+    fn decrypt_cache<T: DeserializeOwned>(&self, file_name: &str, bytes: &[u8]) -> Option<T> {
+        let EncodedCache::V1 { ciphertext } = decode(bytes).ok()?;
+        let plaintext =
+            Zeroizing::new(self.index_key.open_message(file_name.as_bytes(), &ciphertext).ok()?);
         let (length, padded) = plaintext.split_first_chunk()?;
         decode(padded.get(..usize::try_from(u64::from_le_bytes(*length)).ok()?)?).ok()
     }
@@ -224,7 +241,10 @@ mod tests {
         assert!(index.records[&1].value == entry);
         let record = &index.records[&derive_record_index(&identity.seed, "notes.txt")];
         assert_eq!(record.as_content().unwrap().digest, hash_content(b"notes"));
-        assert!(record.proof.as_ref().unwrap().receipts.len() >= 7);
+        let proof = record.proof.as_ref().unwrap();
+        assert_eq!(proof.save_proof.verify(&proof.configuration), Ok(()));
+        let genesis = super::super::SignedGenesis::from_toml(&identity.network_toml).unwrap();
+        assert!(state.load_network(genesis).unwrap().directory().epoch() > 0);
     }
 
     #[test]

@@ -13,6 +13,8 @@ use tiwa_protocol::register::Version;
 
 use crate::history::{Action, HistoryEntry, ReadResult, WriteResult};
 
+const MIN_RECORDS_PER_THREAD: usize = 1024;
+
 /// How a promise was broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
@@ -76,15 +78,27 @@ pub fn check_history(entries: &[HistoryEntry]) -> CheckReport {
     for (index, entry) in entries.iter().enumerate() {
         records.entry(entry.record_id).or_default().push((index, entry));
     }
+    let mut records: Vec<_> = records.into_values().collect();
+    let core_count = std::thread::available_parallelism().map_or(1, std::num::NonZero::get);
+    let chunk_length = records.len().div_ceil(core_count).max(MIN_RECORDS_PER_THREAD);
+    let violations: Vec<_> = std::thread::scope(|scope| {
+        let chunks = records.chunks_mut(chunk_length);
+        let threads: Vec<_> = chunks.map(|chunk| scope.spawn(|| check_records(chunk))).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("a check panicked")).collect()
+    });
+    let lost_record_count =
+        violations.iter().filter(|violation| violation.kind == ViolationKind::LostRecord).count();
+    CheckReport { violations, lost_record_count }
+}
+
+fn check_records(records: &mut [Vec<IndexedEntry>]) -> Vec<Violation> {
     let mut violations = Vec::new();
-    for operations in records.values_mut() {
+    for operations in records {
         operations.sort_by_key(|(_, entry)| entry.start_us);
         durability::check_record(operations, &mut violations);
         linearizability::check_record(operations, &mut violations);
     }
-    let lost_record_count =
-        violations.iter().filter(|violation| violation.kind == ViolationKind::LostRecord).count();
-    CheckReport { violations, lost_record_count }
+    violations
 }
 
 /// Returns `None` unless `entry` is a saved write or a successful read.

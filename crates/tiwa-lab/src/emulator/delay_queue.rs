@@ -109,6 +109,13 @@ impl DelayQueue {
         }
     }
 
+    /// Like [`Self::push_bytes`], but `bytes` arrive as soon as all earlier ones have.
+    pub fn push_undelayed_bytes(&mut self, bytes: Bytes, now: Duration) {
+        self.queued_bytes += bytes.len();
+        self.tail_retransmission_time = None;
+        self.chunks.push_back(Chunk { bytes, arrival_time: now });
+    }
+
     /// Returns the next bytes of the stream and their arrival time, which may be in the past.
     pub fn peek_bytes(&self) -> Option<(&[u8], Duration)> {
         self.chunks.front().map(|chunk| (&chunk.bytes[..], chunk.arrival_time))

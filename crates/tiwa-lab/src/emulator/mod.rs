@@ -10,7 +10,10 @@ use std::{
     collections::BTreeMap,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     ops::Range,
-    sync::{Arc, Mutex, MutexGuard, atomic::Ordering},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -48,6 +51,7 @@ pub struct Emulator {
 
 struct Network {
     conditions: NetworkConditions,
+    is_delay_suspended: AtomicBool,
     clients: Host,
     peers: Mutex<BTreeMap<IpAddr, Arc<Host>>>,
 }
@@ -60,6 +64,7 @@ impl Emulator {
             runtime,
             network: Arc::new(Network {
                 conditions,
+                is_delay_suspended: AtomicBool::new(false),
                 clients: Host::default(),
                 peers: Mutex::default(),
             }),
@@ -98,6 +103,11 @@ impl Emulator {
     pub fn set_partition(&self, peer_index: usize, partition_id: usize) {
         let peers = self.network.lock_peers();
         peers[&self.get_peer_ip(peer_index)].partition_id.store(partition_id, Ordering::Relaxed);
+    }
+
+    /// While `is_suspended`, bytes that are sent have no delay, loss or rate limit.
+    pub fn suspend_delay(&self, is_suspended: bool) {
+        self.network.is_delay_suspended.store(is_suspended, Ordering::Relaxed);
     }
 
     /// Returns the TCP payload bytes that peers have sent, to each other and to clients.
@@ -151,7 +161,12 @@ impl Network {
                 let [forward, backward] =
                     [(source, &*target), (&*target, source)].map(|(sender, receiver)| {
                         let queue = DelayQueue::new(network.conditions, bits_per_s, rand::random());
-                        Direction { sender, receiver, queue }
+                        Direction {
+                            sender,
+                            receiver,
+                            queue,
+                            is_delay_suspended: &network.is_delay_suspended,
+                        }
                     });
                 proxy_connection(stream, listen_address, forward, backward).await
             });

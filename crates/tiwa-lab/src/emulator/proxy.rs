@@ -6,7 +6,7 @@ use std::{
     mem::MaybeUninit,
     net::SocketAddr,
     pin::{Pin, pin},
-    sync::atomic::{AtomicU64, AtomicUsize, Ordering},
+    sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     task::{Context, Poll},
     time::Duration,
 };
@@ -28,6 +28,8 @@ const MAX_READ_BYTES: usize = 64 << 10;
 const PARTITION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Bounds the connection attempts that accumulate during a partition.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A partitioned direction fails once its oldest bytes have waited this long, as TCP's does.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(100);
 
 /// The state of one peer, or of all clients together.
 #[derive(Default)]
@@ -42,6 +44,7 @@ pub(super) struct Direction<'a> {
     pub sender: &'a Host,
     pub receiver: &'a Host,
     pub queue: DelayQueue,
+    pub is_delay_suspended: &'a AtomicBool,
 }
 
 /// Connects `accepted` to `listen_address`, and returns when both directions have ended.
@@ -57,7 +60,9 @@ pub(super) async fn proxy_connection(
         }
     })
     .await?;
-    sleep(forward.queue.draw_handshake_delay() + backward.queue.draw_handshake_delay()).await;
+    if !forward.is_delay_suspended.load(Ordering::Relaxed) {
+        sleep(forward.queue.draw_handshake_delay() + backward.queue.draw_handshake_delay()).await;
+    }
     let mut upstream = TcpStream::connect(listen_address).await?;
     accepted.set_nodelay(true)?;
     upstream.set_nodelay(true)?;
@@ -90,7 +95,12 @@ impl Direction<'_> {
             let (due_bytes, wake_time) = match self.queue.peek_bytes() {
                 None => (None, None),
                 Some((_, arrival_time)) if arrival_time > now => (None, Some(arrival_time)),
-                Some(_) if self.is_partitioned() => (None, Some(now + PARTITION_RETRY_INTERVAL)),
+                Some((_, arrival_time)) if self.is_partitioned() => {
+                    if now > arrival_time + RETRANSMISSION_TIMEOUT {
+                        return Err(io::ErrorKind::TimedOut.into());
+                    }
+                    (None, Some(now + PARTITION_RETRY_INTERVAL))
+                }
                 Some(([], _)) => return writer.shutdown().await,
                 Some((bytes, _)) => (Some(bytes), None),
             };
@@ -108,7 +118,7 @@ impl Direction<'_> {
                 bytes = poll_fn(|context| poll_bytes(&mut reader, context)), if may_read => {
                     is_reader_open = !bytes.is_empty();
                     self.sender.sent_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-                    self.queue.push_bytes(bytes, origin.elapsed());
+                    if self.is_delay_suspended.load(Ordering::Relaxed) { self.queue.push_undelayed_bytes(bytes, origin.elapsed()); } else { self.queue.push_bytes(bytes, origin.elapsed()); }
                 }
                 () = &mut timer, if wake_time.is_some() => {}
             }

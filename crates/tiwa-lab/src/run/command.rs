@@ -41,6 +41,15 @@ pub struct RunOptions {
     /// Replaces the workload's duration_s.
     #[arg(long, value_name = "SECONDS")]
     pub duration_s: Option<f64>,
+    /// Replaces the workload's users, before scaling.
+    #[arg(long, value_name = "COUNT")]
+    pub users: Option<usize>,
+    /// The number of shards [default: 16 a peer].
+    #[arg(long, value_name = "N")]
+    pub shards: Option<u32>,
+    /// Keeps the peers' logs and disks in this new or empty directory.
+    #[arg(long, value_name = "DIR")]
+    pub keep_dir: Option<PathBuf>,
     /// Where to write the report.
     #[arg(long, value_name = "REPORT.json")]
     pub report: PathBuf,
@@ -54,7 +63,7 @@ pub struct RunOptions {
     #[arg(long, value_name = "MS", default_value_t = LinkRate::default().tick_ms)]
     pub tick_ms: u16,
     /// Drives the running cluster of this network.toml, without emulation or faults.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["cells_per_frame", "tick_ms"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["cells_per_frame", "tick_ms", "shards", "keep_dir"])]
     pub network: Option<PathBuf>,
     /// Prints the report instead of the summary.
     #[arg(long)]

@@ -1,201 +1,284 @@
-//! Injects a workload's faults into a testbed, and undoes them.
+//! Injects a workload's faults and churn into a testbed, and undoes the faults.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, OpenOptions},
-    io,
-    os::unix::fs::FileExt,
-    path::Path,
+    fs,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
-use rand::{SeedableRng, seq::SliceRandom};
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use tiwa::cluster::Signal;
-use tiwa_protocol::directory::{PeerId, Role};
-use tokio::time::Instant;
+use tiwa::cluster::{ClusterPeer, Signal};
+use tiwa_protocol::directory::{GroupId, Role};
 
-use super::testbed::Testbed;
+use super::{disk_faults::corrupt_files, monitor::Monitor, testbed::Testbed};
 use crate::{
     live_shares::Outage,
-    report::AppliedFault,
+    report::{AppliedFault, Departure},
     workload::{Fault, FaultKind, Workload},
 };
 
-/// `corrupt` flips one byte in each block of this size.
-const CORRUPTION_BLOCK_BYTES: u64 = 64 << 10;
 /// Separates the choice of peers from the schedule, which has the same seed.
 const RNG_STREAM: u64 = 1;
+/// The emulator's partition for departed peers. A fault's partition is its index plus 1.
+const DEPARTED_PARTITION_ID: usize = usize::MAX;
 
 /// What the injector did.
 #[derive(Default)]
 pub struct FaultLog {
     pub applied: Vec<AppliedFault>,
+    pub departures: Vec<Departure>,
     pub not_applied: Vec<String>,
-    /// Times count from the history's origin.
-    pub outages: Vec<Outage>,
 }
 
 /// The pending and active faults of a run.
 pub struct FaultInjector {
     faults: Vec<Fault>,
-    /// The offset in the timed part, the step and the fault index.
-    events: BTreeSet<(Duration, Step, usize)>,
-    /// The injection time and the peer indexes, by fault index.
-    active: BTreeMap<usize, (Instant, Vec<usize>)>,
-    origin: Instant,
-    start: Instant,
-    duration_s: f64,
+    /// By offset in the timed part.
+    events: BTreeSet<(Duration, Event)>,
+    /// The injected faults, by fault index.
+    active: BTreeMap<usize, Targets>,
+    /// The peers whose disks were copied for a later `rollback`, by fault index.
+    snapshots: BTreeMap<usize, Targets>,
+    /// The group of the departed peer that the next join replaces.
+    vacant_group: Option<GroupId>,
     rng: ChaCha8Rng,
     pub log: FaultLog,
 }
 
+struct Targets {
+    /// The monitor's time before the first of `peers` was affected.
+    time: Duration,
+    peers: Vec<ClusterPeer>,
+}
+
 /// At equal times a fault ends before the next starts, so consecutive faults do not overlap.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Step {
-    Undo,
-    Inject,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Event {
+    Undo { fault_index: usize },
+    Inject { fault_index: usize },
+    Join,
+    Departure,
 }
 
 impl FaultInjector {
-    /// `origin` is the zero of the history's times, and `start` the start of the timed part.
-    pub fn new(workload: &Workload, origin: Instant, start: Instant) -> Self {
-        let mut injector = Self {
-            faults: workload.faults.clone(),
-            events: BTreeSet::new(),
-            active: BTreeMap::new(),
-            origin,
-            start,
-            duration_s: workload.duration_s,
-            rng: ChaCha8Rng::seed_from_u64(workload.seed),
-            log: FaultLog::default(),
+    /// Schedules the events of `workload` for a cluster of `peer_count` peers.
+    pub fn new(workload: &Workload, peer_count: usize) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(workload.seed);
+        rng.set_stream(RNG_STREAM);
+        let mut events = BTreeSet::new();
+        let mut add_event = |offset_s: f64, event| {
+            events.insert((Duration::from_secs_f64(offset_s.min(workload.duration_s)), event));
         };
-        injector.rng.set_stream(RNG_STREAM);
         for (fault_index, fault) in workload.faults.iter().enumerate() {
             if find_skip_reason(fault, workload).is_none() {
-                let offset = Duration::from_secs_f64(fault.at_s);
-                injector.events.insert((offset, Step::Inject, fault_index));
+                add_event(fault.at_s, Event::Inject { fault_index });
             }
         }
-        injector
+        // Each interval has a departure in its first half, and a join half an interval later.
+        let departure_count = workload.count_departures(peer_count);
+        let (interval_s, phase) =
+            (workload.duration_s / departure_count as f64, rng.random_range(0.0..0.5));
+        for index in 0..departure_count {
+            add_event((index as f64 + phase) * interval_s, Event::Departure);
+            add_event((index as f64 + phase + 0.5) * interval_s, Event::Join);
+        }
+        let shorten_fault = |fault: &Fault| Fault {
+            duration_s: fault.duration_s.min(workload.duration_s - fault.at_s),
+            ..*fault
+        };
+        Self {
+            faults: workload.faults.iter().map(shorten_fault).collect(),
+            events,
+            active: BTreeMap::new(),
+            snapshots: BTreeMap::new(),
+            vacant_group: None,
+            rng,
+            log: FaultLog::default(),
+        }
     }
 
-    /// Returns when the next event is due, which is never after the end of the timed part.
-    pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.events.first().map(|&(offset, ..)| self.start + offset)
-    }
-
-    /// Injects and undoes the faults that are due at `now`.
-    pub fn apply_due_events(&mut self, testbed: &mut Testbed, now: Instant) -> Result<()> {
-        while self.get_next_deadline().is_some_and(|deadline| deadline <= now)
-            && let Some((_, step, fault_index)) = self.events.pop_first()
-        {
-            match step {
-                Step::Inject => self.inject_fault(testbed, fault_index),
-                Step::Undo => self.undo_fault(testbed, fault_index),
+    /// Chooses the peers of every `rollback`, and copies their disks.
+    pub fn take_snapshots(&mut self, testbed: &mut Testbed, monitor: &Monitor) -> Result<()> {
+        for (_, event) in self.events.clone().into_iter().rev() {
+            if let Event::Inject { fault_index } = event
+                && self.faults[fault_index].kind == FaultKind::Rollback
+            {
+                let (time, peers) = (monitor.get_time(), self.choose_peers(testbed, fault_index)?);
+                for peer in &peers {
+                    testbed.take_snapshot(peer, fault_index)?;
+                }
+                self.snapshots.insert(fault_index, Targets { time, peers });
             }
-            .with_context(|| format!("cannot apply faults[{fault_index}]"))?;
         }
         Ok(())
     }
 
-    fn inject_fault(&mut self, testbed: &mut Testbed, fault_index: usize) -> Result<()> {
-        let Fault { at_s, kind, peer_fraction, duration_s } = self.faults[fault_index];
+    /// Returns the offset of the next event in the timed part.
+    pub fn get_next_offset(&self) -> Option<Duration> {
+        self.events.first().map(|&(offset, _)| offset)
+    }
+
+    /// Applies the events up to `offset` in the timed part.
+    pub fn apply_due_events(
+        &mut self,
+        testbed: &mut Testbed,
+        monitor: &mut Monitor,
+        offset: Duration,
+    ) -> Result<()> {
+        while self.get_next_offset().is_some_and(|next_offset| next_offset <= offset)
+            && let Some((_, event)) = self.events.pop_first()
+        {
+            match event {
+                Event::Inject { fault_index } => self.inject_fault(testbed, monitor, fault_index),
+                Event::Undo { fault_index } => self.undo_fault(testbed, monitor, fault_index),
+                Event::Departure => self.remove_peer(testbed, monitor),
+                Event::Join => {
+                    self.vacant_group.take().map_or(Ok(()), |group| testbed.add_peer(group))
+                }
+            }
+            .with_context(|| format!("cannot apply {event:?}"))?;
+        }
+        Ok(())
+    }
+
+    /// Returns, in random order, the peers that have no active fault and no `rollback` before
+    /// the offset `end_s`.
+    fn list_eligible_peers(&mut self, testbed: &Testbed, end_s: f64) -> Result<Vec<ClusterPeer>> {
+        let snapshots =
+            self.snapshots.iter().filter(|&(&index, _)| self.faults[index].at_s < end_s);
+        let busy_indexes: BTreeSet<_> = (self.active.iter().chain(snapshots))
+            .flat_map(|(_, targets)| targets.peers.iter().map(|peer| peer.index))
+            .collect();
         let mut peers = testbed.cluster.list_peers()?;
-        let target_count = ((peers.len() as f64 * peer_fraction).round() as usize).max(1);
-        peers.retain(|peer| {
-            (kind != FaultKind::Corrupt || peer.role == Role::Storage)
-                && self.active.values().all(|(_, indexes)| !indexes.contains(&peer.index))
-        });
+        peers.shuffle(&mut self.rng);
+        peers.retain(|peer| !busy_indexes.contains(&peer.index));
+        Ok(peers)
+    }
+
+    fn choose_peers(&mut self, testbed: &Testbed, fault_index: usize) -> Result<Vec<ClusterPeer>> {
+        let Fault { at_s, kind, peer_fraction, group, duration_s } = self.faults[fault_index];
+        let is_target = |peer: &ClusterPeer| {
+            (peer.role == Role::Storage || !kind.is_disk_fault())
+                && group.is_none_or(|group| peer.group == group)
+        };
+        let target_count = match peer_fraction {
+            Some(fraction) => (testbed.cluster.peer_count() as f64 * fraction).round() as usize,
+            None => testbed.cluster.list_peers()?.into_iter().filter(is_target).count(),
+        }
+        .max(1);
+        let mut peers = self.list_eligible_peers(testbed, at_s + duration_s)?;
+        peers.retain(is_target);
         if peers.len() < target_count {
             self.log.not_applied.push(format!(
                 "faults[{fault_index}]: only {} of {target_count} peers were eligible",
                 peers.len()
             ));
         }
-        peers.shuffle(&mut self.rng);
         peers.truncate(target_count);
-        let injection_time = Instant::now();
+        Ok(peers)
+    }
+
+    fn inject_fault(
+        &mut self,
+        testbed: &mut Testbed,
+        monitor: &Monitor,
+        fault_index: usize,
+    ) -> Result<()> {
+        let Fault { at_s, kind, duration_s, .. } = self.faults[fault_index];
+        let peers = match self.snapshots.get(&fault_index) {
+            Some(snapshot) => snapshot.peers.clone(),
+            None => self.choose_peers(testbed, fault_index)?,
+        };
+        let time = monitor.get_time();
         for peer in &peers {
             match kind {
-                FaultKind::Kill => testbed.cluster.kill_peer(peer.index)?,
+                FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback => {
+                    testbed.cluster.kill_peer(peer.index)?;
+                }
                 FaultKind::Pause => {
-                    if !testbed.pause_peer(peer.index)? {
+                    if testbed.cluster.signal_peer(peer.index, Signal::SIGSTOP)?.is_none() {
                         let reason = format!("peer {} was not running", peer.index);
                         self.log.not_applied.push(format!("faults[{fault_index}]: {reason}"));
                     }
                 }
                 FaultKind::Partition => testbed.emulator.set_partition(peer.index, fault_index + 1),
                 FaultKind::Corrupt => corrupt_files(&peer.data_dir)?,
-                FaultKind::Wipe | FaultKind::Rollback => unreachable!("{kind:?} is not scheduled"),
             }
         }
-        let peer_indexes = peers.iter().map(|peer| peer.index).collect();
-        self.active.insert(fault_index, (injection_time, peer_indexes));
-        let end_offset = Duration::from_secs_f64(self.duration_s.min(at_s + duration_s));
-        self.events.insert((end_offset, Step::Undo, fault_index));
+        self.active.insert(fault_index, Targets { time, peers });
+        let end_offset = Duration::from_secs_f64(at_s + duration_s);
+        self.events.insert((end_offset, Event::Undo { fault_index }));
         Ok(())
     }
 
-    fn undo_fault(&mut self, testbed: &mut Testbed, fault_index: usize) -> Result<()> {
+    fn undo_fault(
+        &mut self,
+        testbed: &mut Testbed,
+        monitor: &mut Monitor,
+        fault_index: usize,
+    ) -> Result<()> {
         let kind = self.faults[fault_index].kind;
-        let (injection_time, peer_indexes) =
+        let Targets { time: start_time, peers } =
             self.active.remove(&fault_index).expect("only an injected fault has an undo event");
-        for &peer_index in &peer_indexes {
+        let snapshot_time = self.snapshots.remove(&fault_index).map(|snapshot| snapshot.time);
+        testbed.cluster.refresh_bootstrap_peers()?;
+        for peer in &peers {
             match kind {
-                FaultKind::Pause => testbed.cluster.signal_peer(peer_index, Signal::SIGCONT)?,
-                FaultKind::Partition => testbed.emulator.set_partition(peer_index, 0),
-                // After `corrupt`, the restart discards the cache that hides the damage.
-                _ => {
-                    testbed.cluster.kill_peer(peer_index)?;
-                    testbed.cluster.start_peer(peer_index)?;
-                }
+                FaultKind::Pause => drop(testbed.cluster.signal_peer(peer.index, Signal::SIGCONT)?),
+                FaultKind::Partition => testbed.emulator.set_partition(peer.index, 0),
+                FaultKind::Kill => {}
+                // The restart discards the cache that hides the damage.
+                FaultKind::Corrupt => testbed.cluster.kill_peer(peer.index)?,
+                FaultKind::Wipe => fs::remove_dir_all(&peer.data_dir)?,
+                FaultKind::Rollback => Testbed::restore_snapshot(peer, fault_index)?,
             }
-            let (peer_id, start_time) = (PeerId(peer_index as u32), injection_time - self.origin);
-            self.log.outages.push(match kind {
-                FaultKind::Corrupt => Outage::Damaged(peer_id, start_time),
-                _ => Outage::Unreachable(peer_id, start_time..self.origin.elapsed()),
-            });
+            if kind == FaultKind::Kill || kind.is_disk_fault() {
+                testbed.cluster.start_peer(peer.index)?;
+            }
+            let Some(&peer_id) = monitor.peer_ids.get(&peer.index) else { continue };
+            let end_time = monitor.get_time();
+            monitor.timeline.outages.push(Outage::Unreachable(peer_id, start_time..end_time));
+            if kind.is_disk_fault() {
+                let lost_period = snapshot_time.unwrap_or_default()..end_time;
+                monitor.timeline.outages.push(Outage::Damaged(peer_id, lost_period));
+            }
         }
+        let end_s = monitor.start.elapsed().as_secs_f64();
         self.log.applied.push(AppliedFault {
             kind,
-            peer_indexes,
-            start_s: (injection_time - self.start).as_secs_f64(),
-            end_s: self.start.elapsed().as_secs_f64(),
+            peer_indexes: peers.iter().map(|peer| peer.index).collect(),
+            start_s: end_s - (monitor.get_time() - start_time).as_secs_f64(),
+            end_s,
         });
+        Ok(())
+    }
+
+    /// Cuts a random peer off before killing it, so that no other peer sees a connection close.
+    fn remove_peer(&mut self, testbed: &mut Testbed, monitor: &mut Monitor) -> Result<()> {
+        let (time, at_s) = (monitor.get_time(), monitor.start.elapsed().as_secs_f64());
+        let Some(peer) = self.list_eligible_peers(testbed, f64::INFINITY)?.pop() else {
+            let reason = format!("every peer had a fault at {at_s:.0} s");
+            self.log.not_applied.push(format!("churn_percent_per_hour: {reason}"));
+            return Ok(());
+        };
+        testbed.emulator.set_partition(peer.index, DEPARTED_PARTITION_ID);
+        testbed.remove_peer(&peer)?;
+        let peer_id = monitor.peer_ids.get(&peer.index).copied();
+        if let Some(peer_id) = peer_id {
+            monitor.timeline.outages.push(Outage::Unreachable(peer_id, time..Duration::MAX));
+            monitor.record_departure(peer_id, time);
+        }
+        self.vacant_group = Some(peer.group);
+        let is_authority = peer.status.is_some_and(|status| status.is_authority);
+        let (peer_index, role) = (peer.index, peer.role);
+        self.log.departures.push(Departure { at_s, peer_index, peer_id, role, is_authority });
         Ok(())
     }
 }
 
 /// Returns why `fault` of `workload` cannot be injected into a local cluster.
 pub fn find_skip_reason(fault: &Fault, workload: &Workload) -> Option<&'static str> {
-    match fault.kind {
-        FaultKind::Wipe => Some("wipe is not implemented"),
-        FaultKind::Rollback => Some("rollback is not implemented"),
-        _ => (fault.at_s >= workload.duration_s).then_some("at_s is not before the end of the run"),
-    }
-}
-
-/// Inverts one random byte in every 64 KiB of every regular file at or under `path`, in place.
-pub fn corrupt_files(path: &Path) -> io::Result<()> {
-    let metadata = fs::symlink_metadata(path)?;
-    if metadata.is_dir() {
-        for entry in fs::read_dir(path)? {
-            corrupt_files(&entry?.path()).or_else(|error| match error.kind() {
-                // The running peer may remove or truncate a file at any time.
-                io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => Ok(()),
-                _ => Err(error),
-            })?;
-        }
-    } else if metadata.is_file() {
-        let file = OpenOptions::new().read(true).write(true).open(path)?;
-        for block_start in (0..metadata.len()).step_by(CORRUPTION_BLOCK_BYTES as usize) {
-            let block_end = metadata.len().min(block_start + CORRUPTION_BLOCK_BYTES);
-            let (offset, mut byte) = (rand::random_range(block_start..block_end), [0]);
-            file.read_exact_at(&mut byte, offset)?;
-            file.write_all_at(&[!byte[0]], offset)?;
-        }
-    }
-    Ok(())
+    (fault.at_s >= workload.duration_s).then_some("at_s is not before the end of the run")
 }

@@ -1,37 +1,37 @@
 //! `tiwa-lab run`: drives real peers with a workload, and checks every answer.
 
+mod batch;
 mod command;
+mod disk_faults;
 mod faults;
 mod load;
+mod monitor;
+mod supervisor;
 mod testbed;
 mod usage;
 mod users;
 
-use std::{iter::repeat_n, sync::Arc, time::Duration};
+use std::{iter::repeat_n, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use batch::{BatchItem, run_batch};
 pub use command::{RunOptions, run_command};
-pub use faults::corrupt_files;
-use faults::{FaultInjector, FaultLog, find_skip_reason};
-use futures_util::{StreamExt, TryStreamExt, future::OptionFuture};
-use load::{BatchRunner, Sample, run_arrivals};
+pub use disk_faults::corrupt_files;
+use faults::find_skip_reason;
+use load::{Sample, run_arrivals};
+use supervisor::{Observations, observe_clients, supervise_testbed};
 use testbed::Testbed;
 use tiwa::cluster::PEER_COUNT_RANGE;
-use tiwa_client::NetworkView;
-use tiwa_protocol::directory::{Directory, LinkRate, PeerId};
-use tokio::{
-    runtime::Handle,
-    time::{Instant, sleep_until},
-};
-use usage::UsageMeter;
+use tiwa_client::{Client, NetworkView, Secret};
+use tokio::{runtime::Handle, task::JoinSet, time::Instant};
+use usage::read_peak_rss_bytes;
 use users::{OperationLog, Users};
 
 use crate::{
     checker::check_history,
     emulator::Emulator,
     history::HistoryEntry,
-    live_shares::{Outage, compute_min_live_shares},
-    report::{LatencySummary, MemberFaultCount, Report, ResourceUsage},
+    report::{LatencySummary, MemberFaultCount, Report},
     schedule::{OperationKind, Schedule},
     workload::Workload,
 };
@@ -39,9 +39,10 @@ use crate::{
 /// The cluster size that workload files are written for.
 const WORKLOAD_PEER_COUNT: f64 = 64.0;
 const MAX_SMALL_READ_BYTES: usize = 64 << 10;
-const USAGE_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// The listener, and two sockets for each of at most 16 links a peer on average.
+/// The listener, and two sockets for each of at most 16 overlay links a peer on average.
 const OPEN_FILES_PER_PEER: usize = 33;
+/// Two sockets for each of the 3 direct channels between two peers.
+const OPEN_FILES_PER_PEER_PAIR: usize = 6;
 const SPARE_OPEN_FILES: usize = 256;
 
 /// Runs all parts of a run. Dropping the future stops the peers and removes their files.
@@ -54,8 +55,9 @@ async fn run_workload(
     let mut workload = Workload::load(&options.workload)?;
     workload.seed = options.seed.unwrap_or(workload.seed);
     workload.duration_s = options.duration_s.unwrap_or(workload.duration_s);
-    let (peer_count, external_directory) = resolve_network(options)?;
-    let is_external = external_directory.is_some();
+    workload.users = options.users.unwrap_or(workload.users);
+    let (peer_count, external_network) = resolve_network(options).await?;
+    let is_external = external_network.is_some();
     let scale = options.scale.unwrap_or(peer_count as f64 / WORKLOAD_PEER_COUNT);
     let workload = workload.apply_scale(scale)?;
     reserve_open_files(workload.users, (!is_external).then_some(peer_count))?;
@@ -63,56 +65,56 @@ async fn run_workload(
     print_not_applied(&not_applied);
     let Schedule { record_owners, preload_sizes, arrivals } = Schedule::from_workload(&workload);
 
-    let (directory, mut testbed) = match external_directory {
-        Some(directory) => (directory, None),
+    let (network, mut testbed) = match external_network {
+        Some(network) => (network, None),
         None => {
             eprintln!("starting {peer_count} peers");
-            let RunOptions { tick_ms, cells_per_frame, .. } = *options;
             let emulator = Emulator::new(workload.network, emulator_runtime.clone());
-            let testbed =
-                Testbed::start(emulator, peer_count, LinkRate { tick_ms, cells_per_frame })?;
-            (testbed.cluster.genesis().verify()?, Some(testbed))
+            let testbed = Testbed::start(emulator, peer_count, options)?;
+            let directory = testbed.cluster.fetch_directory().await?;
+            testbed.enter_untimed_mode().await?;
+            (
+                Arc::new(NetworkView::from_checkpoint(testbed.cluster.genesis(), directory)),
+                Some(testbed),
+            )
         }
     };
-    let network = Arc::new(NetworkView::new(directory));
     let origin = Instant::now();
     let users = Arc::new(Users::new(network.clone(), workload.users, &record_owners, origin));
-    let runner = BatchRunner::new(users.clone(), network.directory());
-    let preload_duration = prepare_users(&runner, preload_sizes, workload.users).await?;
+    let preload_duration = preload_records(&users, preload_sizes).await?;
+    connect_users(&users, workload.users).await?;
 
-    eprintln!("running {} operations in {} s", arrivals.len(), workload.duration_s);
-    let start = Instant::now();
-    let duration = Duration::from_secs_f64(workload.duration_s);
-    let lag_probe = testbed.as_ref().map(|testbed| testbed.emulator.spawn_lag_probe(duration));
-    let load = tokio::spawn(run_arrivals(users.clone(), arrivals, start));
-    let (usage, mut fault_log) =
-        supervise_peers(testbed.as_mut(), &workload, origin, start).await?;
+    let mut load = JoinSet::new();
+    let start_load = |start| {
+        eprintln!("running {} operations in {} s", arrivals.len(), workload.duration_s);
+        load.spawn(run_arrivals(users.clone(), arrivals, start));
+    };
+    let Observations { mut usage, emulator_lag, mut fault_log, timeline, churn, exited_peers } =
+        if let Some(testbed) = &mut testbed {
+            testbed.enter_timed_mode().await?;
+            supervise_testbed(testbed, &workload, origin, start_load).await?
+        } else {
+            start_load(Instant::now());
+            observe_clients(Duration::from_secs_f64(workload.duration_s)).await
+        };
     print_not_applied(&fault_log.not_applied);
     not_applied.append(&mut fault_log.not_applied);
-    let samples = load.await?;
-    let emulator_lags = OptionFuture::from(lag_probe).await.transpose()?.unwrap_or_default();
+    let samples = load.join_next().await.expect("the load was started")?;
 
-    eprintln!("reading back {} records", record_owners.len());
-    if let Some(testbed) = &testbed {
-        testbed.wait_for_recovery().await?;
+    // A stopped directory must not discard the run's result.
+    if let Some(testbed) = &testbed
+        && let Err(error) = testbed.enter_untimed_mode().await
+    {
+        eprintln!("warning: {error:#}");
     }
-    let sizes = (0..record_owners.len()).map(|record_index| users.get_cached_size(record_index));
-    // The checker reports a saved record whose last read is refused as lost.
-    let reads = runner
-        .run_batch(sizes, |users, item| async move { users.read_record(item.index, true).await });
-    reads.count().await;
-    let OperationLog { history, member_fault_counts, saved_versions } = users.take_log();
-    let saved_versions = saved_versions.join_all().await;
-    let exited_peers =
-        testbed.as_ref().map(Testbed::list_exited_peers).transpose()?.unwrap_or_default();
-    fault_log.outages.extend(exited_peers.iter().map(|peer| {
-        let exit_time = origin.elapsed().saturating_sub(peer.log_age);
-        Outage::Unreachable(PeerId(peer.index as u32), exit_time..Duration::MAX)
-    }));
+    let final_read_duration = read_all_records(&users, record_owners.len()).await?;
+    let OperationLog { history, member_fault_counts, saved_versions, .. } = users.take_log();
     // Dropping the testbed here frees the cores for the checker.
     let cluster_start_s = testbed.map(|testbed| testbed.start_duration.as_secs_f64());
 
     let check = check_history(&history);
+    let min_live_shares = timeline.compute_min_live_shares(&saved_versions);
+    usage.lab_max_rss_bytes = read_peak_rss_bytes(Path::new("/proc/self"));
     let report = Report {
         workload,
         scale,
@@ -127,15 +129,17 @@ async fn run_workload(
         release: (),
         violations: check.violations,
         lost_records: check.lost_record_count,
-        min_live_shares: compute_min_live_shares(&saved_versions, &fault_log.outages),
+        min_live_shares,
         useful_bytes: samples.iter().map(|sample| sample.useful_bytes as u64).sum(),
-        repair_sent_bytes: (),
+        churn,
         usage,
         cluster_start_s,
         preload_s: preload_duration.as_secs_f64(),
+        final_read_s: final_read_duration.as_secs_f64(),
         scheduler_lag: samples.iter().map(|sample| Some(sample.scheduler_lag)).collect(),
-        emulator_lag: emulator_lags.into_iter().map(Some).collect(),
+        emulator_lag,
         faults: fault_log.applied,
+        departures: fault_log.departures,
         member_faults: member_fault_counts
             .into_iter()
             .map(|((peer_id, kind), count)| MemberFaultCount { peer_id, kind, count })
@@ -148,8 +152,8 @@ async fn run_workload(
     Ok((report, history))
 }
 
-/// Returns the peer count, and the directory of the cluster that `--network` names.
-fn resolve_network(options: &RunOptions) -> Result<(usize, Option<Directory>)> {
+/// Returns the peer count, and the current view of the cluster that `--network` names.
+async fn resolve_network(options: &RunOptions) -> Result<(usize, Option<Arc<NetworkView>>)> {
     let Some(path) = &options.network else {
         let (min, max) = PEER_COUNT_RANGE.into_inner();
         let peer_count = options.peers.filter(|count| PEER_COUNT_RANGE.contains(count));
@@ -158,26 +162,30 @@ fn resolve_network(options: &RunOptions) -> Result<(usize, Option<Directory>)> {
             None,
         ));
     };
-    let directory = tiwa_peer::read_network_file(path)?.verify()?;
-    let peer_count = directory.iter_peers().count();
+    let genesis = NetworkView::from_genesis(&tiwa_peer::read_network_file(path)?)?;
+    let client = Client::new(Arc::new(genesis), &Secret::generate(&mut rand::rng()));
+    client.connect().await.with_context(|| format!("cannot reach the cluster of {path:?}"))?;
+    let peer_count = client.network().directory().iter_unremoved_peers().count();
     ensure!(
         options.peers.is_none_or(|count| count == peer_count),
         "--peers differs from the {peer_count} peers in {path:?}; omit --peers"
     );
-    Ok((peer_count, Some(directory)))
+    Ok((peer_count, Some(client.network())))
 }
 
 /// Raises the limit on open files. The emulator adds two sockets to each client's own.
 fn reserve_open_files(user_count: usize, emulated_peer_count: Option<usize>) -> Result<()> {
-    let emulator_file_count =
-        emulated_peer_count.map_or(0, |count| 2 * user_count + count * OPEN_FILES_PER_PEER);
+    let emulator_file_count = emulated_peer_count.map_or(0, |count| {
+        let pair_count = count * (count - 1) / 2;
+        2 * user_count + count * OPEN_FILES_PER_PEER + pair_count * OPEN_FILES_PER_PEER_PAIR
+    });
     let required_count = user_count + emulator_file_count + SPARE_OPEN_FILES;
     let limit =
         tiwa_peer::raise_open_file_limit().context("cannot raise the limit on open files")?;
     ensure!(
         limit >= required_count as u64,
-        "{user_count} users need {required_count} open files, but the hard limit is {limit}; \
-         raise it (ulimit -Hn) or lower --scale"
+        "the peers and {user_count} users need {required_count} open files, but the hard limit \
+         is {limit}; raise it (ulimit -Hn), or lower --users or --peers"
     );
     Ok(())
 }
@@ -210,53 +218,41 @@ fn print_not_applied(items: &[String]) {
     }
 }
 
-/// Preloads the records and connects every user. Returns the time that the preload took.
-async fn prepare_users(
-    runner: &BatchRunner,
-    preload_sizes: Vec<usize>,
-    user_count: usize,
-) -> Result<Duration> {
-    eprintln!("preloading {} records", preload_sizes.len());
+/// Writes records of `sizes`, and returns the time that this took.
+async fn preload_records(users: &Arc<Users>, sizes: Vec<usize>) -> Result<Duration> {
+    eprintln!("preloading {} records", sizes.len());
     let start = Instant::now();
-    let writes = runner.run_batch(preload_sizes, |users, item| async move {
+    let write_record = |users: Arc<Users>, item: BatchItem| async move {
         users.write_record(item.index, Some(item.content_bytes)).await
-    });
-    writes.try_collect::<()>().await.context(
+    };
+    run_batch(users, sizes.into_iter(), write_record, Err).await.context(
         "a preloaded write failed in every attempt; check that the peers run and have spare CPU",
     )?;
-    let preload_duration = start.elapsed();
-    eprintln!("connecting {user_count} users");
-    let connections = runner.run_batch(repeat_n(0, user_count), |users, item| async move {
-        users.connect_user(item.index).await
-    });
-    connections.try_collect::<()>().await.context("a user cannot connect")?;
-    Ok(preload_duration)
+    users.wait_for_receipts().await;
+    Ok(start.elapsed())
 }
 
-/// Applies faults and samples resource use until the end of the timed part, which begins at
-/// `start`. Every fault is undone on return.
-async fn supervise_peers(
-    mut testbed: Option<&mut Testbed>,
-    workload: &Workload,
-    origin: Instant,
-    start: Instant,
-) -> Result<(ResourceUsage, FaultLog)> {
-    let end = start + Duration::from_secs_f64(workload.duration_s);
-    let mut meter = UsageMeter::start(testbed.as_deref())?;
-    let mut injector = FaultInjector::new(workload, origin, start);
-    loop {
-        let now = Instant::now();
-        let mut deadline = end.min(now + USAGE_SAMPLE_INTERVAL);
-        meter.take_sample(testbed.as_deref())?;
-        if let Some(testbed) = &mut testbed {
-            injector.apply_due_events(testbed, now)?;
-            deadline = deadline.min(injector.get_next_deadline().unwrap_or(end));
-        }
-        if now >= end {
-            return Ok((meter.get_usage(), injector.log));
-        }
-        sleep_until(deadline).await;
-    }
+async fn connect_users(users: &Arc<Users>, user_count: usize) -> Result<()> {
+    eprintln!("connecting {user_count} users");
+    let connect_user =
+        |users: Arc<Users>, item: BatchItem| async move { users.connect_user(item.index).await };
+    run_batch(users, repeat_n(0, user_count), connect_user, Err)
+        .await
+        .context("a user cannot connect")
+}
+
+/// Runs the final read of every record, and returns the time that this took.
+async fn read_all_records(users: &Arc<Users>, record_count: usize) -> Result<Duration> {
+    users.wait_for_receipts().await;
+    eprintln!("reading back {record_count} records");
+    let start = Instant::now();
+    let sizes = (0..record_count).map(|record_index| users.get_cached_size(record_index));
+    let read_record = |users: Arc<Users>, item: BatchItem| async move {
+        users.read_record(item.index, true).await
+    };
+    // The checker reports a saved record whose last read is refused as lost.
+    run_batch(users, sizes, read_record, |_| Ok(())).await?;
+    Ok(start.elapsed())
 }
 
 fn summarize_latency(samples: &[Sample], kind: OperationKind, max_bytes: usize) -> LatencySummary {

@@ -1,30 +1,32 @@
 //! A temporary cluster behind the network emulator.
 
-use std::{fs, time::Duration};
-
-use anyhow::{Context, Result};
-use nix::{
-    sys::signal::{Signal, kill},
-    unistd::Pid,
+use std::{
+    fs,
+    num::NonZero,
+    path::{Path, PathBuf},
+    time::Duration,
 };
-use tempfile::TempDir;
-use tiwa::cluster::{LocalCluster, PeerState};
-use tiwa_protocol::directory::LinkRate;
-use tokio::time::{Instant, sleep};
 
+use anyhow::{Context, Result, ensure};
+use nix::sys::wait::{Id, WaitPidFlag, waitid};
+use tempfile::TempDir;
+use tiwa::cluster::{ClusterPeer, LocalCluster, PeerState, Signal};
+use tiwa_protocol::directory::{GroupId, LinkRate};
+use tokio::time::Instant;
+
+use super::{RunOptions, disk_faults::copy_files};
 use crate::emulator::Emulator;
 
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(15);
-/// A peer that has just restarted needs time to publish its new process ID.
-const PID_TIMEOUT: Duration = Duration::from_secs(5);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The untimed `cells_per_frame`, for each core a peer. More cells would only take CPU time.
+const UNTIMED_CELLS_PER_CORE: usize = 96;
 
 /// Dropping it kills the peers and then removes their files, in the order of the fields.
 pub struct Testbed {
     pub cluster: LocalCluster,
     pub emulator: Emulator,
     pub start_duration: Duration,
-    _directory: TempDir,
+    /// `None` with `--keep-dir`.
+    _temporary_directory: Option<TempDir>,
 }
 
 /// A peer that is down although no fault is active.
@@ -37,41 +39,89 @@ pub struct ExitedPeer {
 
 impl Testbed {
     /// Starts `peer_count` peers from the current executable, and blocks until they are ready.
-    pub fn start(mut emulator: Emulator, peer_count: usize, link_rate: LinkRate) -> Result<Self> {
+    pub fn start(mut emulator: Emulator, peer_count: usize, options: &RunOptions) -> Result<Self> {
         let start = Instant::now();
-        let directory = TempDir::with_prefix("tiwa-lab-")
-            .context("cannot create a temporary directory; set TMPDIR to a writable one")?;
+        let mut temporary_directory = None;
+        let directory = match &options.keep_dir {
+            Some(path) => {
+                create_empty_directory(path)
+                    .with_context(|| format!("cannot use --keep-dir {path:?}"))?;
+                path
+            }
+            None => {
+                let directory = TempDir::with_prefix("tiwa-lab-")
+                    .context("cannot create a temporary directory; set TMPDIR to a writable one")?;
+                temporary_directory.insert(directory).path()
+            }
+        };
         let addresses = (0..peer_count).map(|_| emulator.add_peer()).collect::<Result<Vec<_>>>()?;
         let executable = std::env::current_exe().context("cannot find this executable")?;
-        let mut cluster =
-            LocalCluster::create(directory.path(), &executable, &addresses, link_rate)?;
+        let RunOptions { tick_ms, cells_per_frame, shards, .. } = *options;
+        let link_rate = LinkRate { tick_ms, cells_per_frame };
+        let mut cluster = LocalCluster::create_with_shard_count(
+            directory,
+            &executable,
+            &addresses,
+            link_rate,
+            shards,
+        )?;
         cluster.start()?;
-        Ok(Self { cluster, emulator, start_duration: start.elapsed(), _directory: directory })
+        Ok(Self {
+            cluster,
+            emulator,
+            start_duration: start.elapsed(),
+            _temporary_directory: temporary_directory,
+        })
     }
 
-    /// Sends SIGSTOP to a peer. Returns false if it has no process after [`PID_TIMEOUT`].
-    pub fn pause_peer(&self, peer_index: usize) -> Result<bool> {
-        let deadline = Instant::now() + PID_TIMEOUT;
-        while Instant::now() < deadline {
-            if let Some(pid @ 1..) = self.cluster.get_peer(peer_index)?.pid
-                && kill(Pid::from_raw(pid.try_into()?), Signal::SIGSTOP).is_ok()
-            {
-                return Ok(true);
-            }
-            std::thread::sleep(POLL_INTERVAL);
-        }
-        Ok(false)
+    /// Suspends the emulated delay, and raises the link rate as far as the cores allow.
+    pub async fn enter_untimed_mode(&self) -> Result<()> {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let cell_count = (UNTIMED_CELLS_PER_CORE * core_count / self.cluster.peer_count())
+            .min(LinkRate::MAX_CELLS_PER_FRAME.into());
+        let mut link_rate = self.cluster.genesis().genesis.link_rate;
+        link_rate.cells_per_frame = link_rate.cells_per_frame.max(cell_count as u16);
+        self.emulator.suspend_delay(true);
+        self.cluster.set_link_rate(link_rate).await
     }
 
-    /// Waits up to [`RECOVERY_TIMEOUT`] for all links to open. They never do if a peer has exited.
-    pub async fn wait_for_recovery(&self) -> Result<()> {
-        let deadline = Instant::now() + RECOVERY_TIMEOUT;
-        while Instant::now() < deadline
-            && self.cluster.list_peers()?.iter().any(|peer| peer.state != PeerState::Running)
-        {
-            sleep(POLL_INTERVAL).await;
+    /// Restores the emulated delay and the configured link rate.
+    pub async fn enter_timed_mode(&mut self) -> Result<()> {
+        self.cluster.set_link_rate(self.cluster.genesis().genesis.link_rate).await?;
+        self.emulator.suspend_delay(false);
+        self.cluster.wait_until_ready()
+    }
+
+    /// Starts a new peer of `group` at a new address.
+    pub fn add_peer(&mut self, group: GroupId) -> Result<()> {
+        self.cluster.add_peer(self.emulator.add_peer()?, group).map(drop)
+    }
+
+    /// Kills `peer`, and deletes all its files but the log.
+    pub fn remove_peer(&mut self, peer: &ClusterPeer) -> Result<()> {
+        let log_name = format!("departed-peer-{}.log", peer.index);
+        fs::rename(&peer.log_path, self.cluster.network_path().with_file_name(log_name))?;
+        self.cluster.remove_peer(peer.index)
+    }
+
+    /// Copies the data directory of `peer` while all its threads are stopped.
+    pub fn take_snapshot(&mut self, peer: &ClusterPeer, fault_index: usize) -> Result<()> {
+        if let Some(pid) = self.cluster.signal_peer(peer.index, Signal::SIGSTOP)? {
+            waitid(
+                Id::Pid(pid),
+                WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT,
+            )?;
         }
-        Ok(())
+        copy_files(&peer.data_dir, &get_snapshot_path(peer, fault_index)).with_context(|| {
+            format!("cannot copy {:?} for faults[{fault_index}]", peer.data_dir)
+        })?;
+        self.cluster.signal_peer(peer.index, Signal::SIGCONT).map(drop)
+    }
+
+    /// Replaces the data directory of `peer`, which is down, with its copy.
+    pub fn restore_snapshot(peer: &ClusterPeer, fault_index: usize) -> Result<()> {
+        fs::remove_dir_all(&peer.data_dir)?;
+        Ok(fs::rename(get_snapshot_path(peer, fault_index), &peer.data_dir)?)
     }
 
     /// Lists the peers that are down.
@@ -93,4 +143,14 @@ impl Testbed {
         });
         Ok(exited_peers.collect())
     }
+}
+
+fn get_snapshot_path(peer: &ClusterPeer, fault_index: usize) -> PathBuf {
+    peer.data_dir.with_file_name(format!("snapshot-{fault_index}"))
+}
+
+fn create_empty_directory(path: &Path) -> Result<()> {
+    fs::create_dir_all(path)?;
+    ensure!(fs::read_dir(path)?.next().is_none(), "it is not empty; name a new directory");
+    Ok(())
 }

@@ -6,11 +6,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::Result;
 use nix::unistd::{SysconfVar, sysconf};
+use tiwa::cluster::ClusterPeer;
 
-use super::testbed::Testbed;
-use crate::report::ResourceUsage;
+use crate::{emulator::Emulator, report::ResourceUsage};
 
 pub const CLIENT_THREAD_NAME: &str = "lab-client";
 pub const EMULATOR_THREAD_NAME: &str = "lab-emulator";
@@ -35,38 +34,50 @@ pub struct UsageMeter {
     cpu_ticks: BTreeMap<Task, u64>,
     initial_sent_bytes: u64,
     sent_bytes: Option<u64>,
+    initial_repair_bytes: u64,
+    /// By process ID.
+    repair_bytes: BTreeMap<u32, u64>,
     peer_max_rss_bytes: Option<u64>,
 }
 
 impl UsageMeter {
-    pub fn start(testbed: Option<&Testbed>) -> Result<Self> {
-        for (component, path) in list_tasks(testbed)? {
+    pub fn start(peers: &[ClusterPeer], emulator: Option<&Emulator>) -> Self {
+        for (component, path) in list_tasks(peers) {
             if component == Component::Peer {
                 // If this fails, the peak also covers the preload, and is still an upper bound.
                 let _ = fs::write(path.join("clear_refs"), RESET_PEAK_RSS);
             }
         }
         let mut meter = Self::default();
-        meter.take_sample(testbed)?;
+        meter.take_sample(peers, emulator);
         meter.initial_cpu_ticks = meter.cpu_ticks.clone();
         meter.initial_sent_bytes = meter.sent_bytes.unwrap_or(0);
-        Ok(meter)
+        meter.initial_repair_bytes = meter.repair_bytes.values().sum();
+        meter
     }
 
-    pub fn take_sample(&mut self, testbed: Option<&Testbed>) -> Result<()> {
-        self.sent_bytes = testbed.map(|testbed| testbed.emulator.count_peer_sent_bytes());
-        for (component, path) in list_tasks(testbed)? {
+    pub fn take_sample(&mut self, peers: &[ClusterPeer], emulator: Option<&Emulator>) {
+        self.sent_bytes = emulator.map(Emulator::count_peer_sent_bytes);
+        let statuses = peers.iter().filter_map(|peer| peer.status.as_ref());
+        self.repair_bytes.extend(statuses.map(|status| (status.pid, status.repair_sent_bytes)));
+        for (component, path) in list_tasks(peers) {
             if component == Component::Peer {
                 self.peer_max_rss_bytes = self.peer_max_rss_bytes.max(read_peak_rss_bytes(&path));
             }
             self.cpu_ticks.extend(read_cpu_ticks(&path).map(|ticks| ((component, path), ticks)));
         }
-        Ok(())
     }
 
     pub fn get_usage(&self) -> ResourceUsage {
         ResourceUsage {
             peer_sent_bytes: self.sent_bytes.map(|bytes| bytes - self.initial_sent_bytes),
+            repair_sent_bytes: self
+                .repair_bytes
+                .values()
+                .copied()
+                .reduce(u64::saturating_add)
+                .map(|bytes| bytes - self.initial_repair_bytes),
+            lab_max_rss_bytes: None,
             peer_cpu_s: self.sum_cpu_seconds(Component::Peer),
             client_cpu_s: self.sum_cpu_seconds(Component::Client),
             emulator_cpu_s: self.sum_cpu_seconds(Component::Emulator),
@@ -85,18 +96,17 @@ impl UsageMeter {
     }
 }
 
-fn list_tasks(testbed: Option<&Testbed>) -> Result<Vec<Task>> {
-    let peers = testbed.map(|testbed| testbed.cluster.list_peers()).transpose()?;
-    let pids = peers.into_iter().flatten().filter_map(|peer| peer.pid);
+fn list_tasks(peers: &[ClusterPeer]) -> Vec<Task> {
+    let pids = peers.iter().filter_map(|peer| peer.pid);
     let threads = fs::read_dir("/proc/self/task").into_iter().flatten().filter_map(|entry| {
         let path = entry.ok()?.path();
         match fs::read_to_string(path.join("comm")).ok()?.trim_end() {
             CLIENT_THREAD_NAME => Some((Component::Client, path)),
-            EMULATOR_THREAD_NAME if testbed.is_some() => Some((Component::Emulator, path)),
+            EMULATOR_THREAD_NAME if !peers.is_empty() => Some((Component::Emulator, path)),
             _ => None,
         }
     });
-    Ok(pids.map(|pid| (Component::Peer, format!("/proc/{pid}").into())).chain(threads).collect())
+    pids.map(|pid| (Component::Peer, format!("/proc/{pid}").into())).chain(threads).collect()
 }
 
 /// Returns `utime` plus `stime`, the 12th and 13th fields after the command name.
@@ -106,7 +116,7 @@ fn read_cpu_ticks(task_path: &Path) -> Option<u64> {
     fields.skip(11).take(2).map(|field| field.parse::<u64>().ok()).sum()
 }
 
-fn read_peak_rss_bytes(task_path: &Path) -> Option<u64> {
+pub fn read_peak_rss_bytes(task_path: &Path) -> Option<u64> {
     let status = fs::read_to_string(task_path.join("status")).ok()?;
     let kibibytes = status.split_once("VmHWM:")?.1.split_whitespace().next()?;
     Some(kibibytes.parse::<u64>().ok()? << 10)

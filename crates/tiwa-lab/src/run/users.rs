@@ -35,8 +35,9 @@ pub struct Users {
 pub struct OperationLog {
     pub history: Vec<HistoryEntry>,
     pub member_fault_counts: BTreeMap<(PeerId, FaultKind), usize>,
+    pub saved_versions: Vec<SavedVersion>,
     /// Each task waits for the last receipts of one saved write.
-    pub saved_versions: JoinSet<SavedVersion>,
+    receipt_tasks: JoinSet<SavedVersion>,
 }
 
 struct User {
@@ -162,15 +163,31 @@ impl Users {
         self.log_operation(record, &keys, [start_time, end_time], action, faults);
         let saved = result?;
         record.update_cache(Some(saved.version()), content_bytes);
-        self.lock_log().saved_versions.spawn(async move {
+        let mut log = self.lock_log();
+        while let Some(result) = log.receipt_tasks.try_join_next() {
+            log.saved_versions.push(result.expect("waiting for receipts does not panic"));
+        }
+        log.receipt_tasks.spawn(async move {
             let configuration = saved.configuration.clone();
             let receipts = saved.wait_for_all_receipts().await.receipts;
             let signers =
                 receipts.iter().map(|receipt| configuration.get_seat(receipt.member_index).peer_id);
             let holders = content_bytes.map(|_| signers.collect());
-            SavedVersion { record_index, save_time: end_time, holders }
+            SavedVersion {
+                record_index,
+                configuration: configuration.id,
+                save_time: end_time,
+                holders,
+            }
         });
         Ok(())
+    }
+
+    /// Waits until every saved write has reached its remaining members or timed out.
+    pub async fn wait_for_receipts(&self) {
+        let tasks = std::mem::take(&mut self.lock_log().receipt_tasks);
+        let versions = tasks.join_all().await;
+        self.lock_log().saved_versions.extend(versions);
     }
 
     pub fn take_log(&self) -> OperationLog {

@@ -1,4 +1,4 @@
-//! `tiwa cluster up`, `status` and `down`.
+//! `tiwa cluster up`, `status`, `add`, `remove` and `down`.
 
 use std::{
     env::current_exe,
@@ -6,14 +6,15 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use clap::builder::RangedU64ValueParser;
 use serde_json::json;
 use tiwa::cluster::{LocalCluster, PEER_COUNT_RANGE, PeerState, allocate_loopback_addresses};
-use tiwa_protocol::directory::LinkRate;
+use tiwa_protocol::directory::{LinkRate, PeerStatus};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{
+    input::ask_confirmation,
     output::{Report, print_progress},
     session::Session,
 };
@@ -36,6 +37,18 @@ pub enum ClusterCommand {
     },
     /// Show each peer's role, state and process ID
     Status(ClusterLocation),
+    /// Start a new peer, and wait until it has joined
+    Add(ClusterLocation),
+    /// Let a peer hand off its seats and leave, then delete its files
+    Remove {
+        #[command(flatten)]
+        location: ClusterLocation,
+        /// The peer's index, as `tiwa cluster status` shows it
+        index: usize,
+        /// Kill the peer without a handoff; the network detects that and repairs its shards
+        #[arg(long)]
+        kill: bool,
+    },
     /// Stop every peer and keep its data
     Down(ClusterLocation),
 }
@@ -71,11 +84,15 @@ pub async fn run_command(command: ClusterCommand, session: &Session) -> Result<R
             print_progress("Press Ctrl-C to stop the peers that this command started.");
             tokio::select! {
                 () = termination => {}
-                result = wait_until_down(&cluster) => result?,
+                result = wait_until_down(&location) => result?,
             }
             Ok(Report::default())
         }
         ClusterCommand::Status(location) => build_status_report(&location.open_cluster()?),
+        ClusterCommand::Add(location) => add_peer(&location),
+        ClusterCommand::Remove { location, index, kill } => {
+            remove_peer(location.open_cluster()?, index, kill, session).await
+        }
         ClusterCommand::Down(location) => {
             let mut cluster = location.open_cluster()?;
             cluster.stop()?;
@@ -128,9 +145,61 @@ fn start_cluster(
     Ok(cluster)
 }
 
+fn add_peer(location: &ClusterLocation) -> Result<Report> {
+    let mut cluster = location.open_cluster()?;
+    ensure!(
+        cluster.list_peers()?.iter().any(|peer| peer.state != PeerState::Down),
+        "the cluster is down; start it with `tiwa cluster up`"
+    );
+    let (address, group) = cluster.find_vacancy()?;
+    let index = cluster.add_peer(address, group)?;
+    let result = cluster.wait_until_ready().and_then(|()| build_change_report(&cluster, index));
+    // The peer may already hold seats, so it keeps running even after a timeout.
+    cluster.detach();
+    result.inspect(|_| print_progress(&format!("Peer {index} has joined group {}.", group.0)))
+}
+
+async fn remove_peer(
+    mut cluster: LocalCluster,
+    index: usize,
+    is_silent: bool,
+    session: &Session,
+) -> Result<Report> {
+    let peer_id = cluster.get_peer(index)?.peer_id;
+    if !is_silent {
+        let min_count = *PEER_COUNT_RANGE.start();
+        ensure!(
+            cluster.peer_count() > min_count,
+            "a cluster needs {min_count} peers; run `tiwa cluster add` first, or pass --kill"
+        );
+        let peer_id = peer_id.ok_or_else(|| {
+            anyhow!("peer {index} is not in the network; run `tiwa cluster up`, or pass --kill")
+        })?;
+        print_progress(&format!("Waiting for peer {index} to hand off its seats..."));
+        cluster.drain_peer(index)?;
+        // The process may also have ended for another reason, such as `tiwa cluster down`.
+        let directory = cluster.fetch_directory().await?;
+        ensure!(
+            directory.get_peer(peer_id).is_none_or(|peer| peer.status == PeerStatus::Removed),
+            "peer {index} stopped before it had left; run `tiwa cluster up` and repeat this command"
+        );
+    } else if !session.is_confirmed {
+        ask_confirmation(&format!("Delete the shares of peer {index} without a handoff?"))?;
+    }
+    cluster.remove_peer(index)?;
+    print_progress(&format!("Removed peer {index} and its files."));
+    build_change_report(&cluster, index)
+}
+
+fn build_change_report(cluster: &LocalCluster, index: usize) -> Result<Report> {
+    let mut report = Report::from_json(build_status_report(cluster)?.json);
+    report.json["index"] = json!(index);
+    Ok(report)
+}
+
 /// Completes when no peer runs, for example after `tiwa cluster down`.
-async fn wait_until_down(cluster: &LocalCluster) -> Result<()> {
-    while cluster.list_peers()?.iter().any(|peer| peer.state != PeerState::Down) {
+async fn wait_until_down(location: &ClusterLocation) -> Result<()> {
+    while location.open_cluster()?.list_peers()?.iter().any(|peer| peer.state != PeerState::Down) {
         tokio::time::sleep(STATUS_POLL_INTERVAL).await;
     }
     Ok(())

@@ -9,7 +9,6 @@ use tiwa_client::{Secret, Vault, vault::PutMode};
 use super::{
     cluster::{DEFAULT_PEER_COUNT, create_cluster, listen_for_termination},
     output::{Report, print_progress},
-    records::list_receipt_signers,
     session::Session,
 };
 
@@ -44,7 +43,7 @@ async fn run_steps(directory: &Path, session: &mut Session) -> Result<Report> {
     let vault = session.set_vault(vault);
     let saved_content: Vec<u8> = rand::random_iter().take(RECORD_BYTES).collect();
     let record = vault.put(RECORD_NAME, saved_content.clone(), PutMode::Create).await?;
-    let signers = list_receipt_signers(vault, &record);
+    let signers = record.list_receipt_signers();
     print_step(format!(
         "Saved {RECORD_BYTES} random bytes through onion circuits, with {} signed receipts.",
         signers.len()

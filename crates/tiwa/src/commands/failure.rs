@@ -1,6 +1,6 @@
 //! The exit code and the next step for each error.
 
-use tiwa_client::vault::VaultError;
+use tiwa_client::{ClientError, vault::VaultError};
 
 const EXIT_ERROR: u8 = 1;
 const EXIT_USAGE: u8 = 2;
@@ -22,6 +22,29 @@ pub struct Failure {
 
 pub fn classify_error(error: &anyhow::Error) -> Failure {
     let (exit_code, kind, hint) = match error.downcast_ref::<VaultError>() {
+        Some(VaultError::Unconfirmed) => (
+            EXIT_RETRYABLE,
+            "unconfirmed",
+            "retry later, in case the members return; or read the surviving version with \
+             `tiwa get --accept-unconfirmed NAME`, and replace it with `tiwa put --overwrite FILE`",
+        ),
+        Some(VaultError::NoSurvivingVersion) => (
+            EXIT_RETRYABLE,
+            "unconfirmed",
+            "retry later, in case the members return; or save it with `tiwa put --overwrite FILE`",
+        ),
+        Some(VaultError::UnconfirmedCatalog) => (
+            EXIT_RETRYABLE,
+            "unconfirmed",
+            "retry later, in case the members return; `tiwa ls --cached` and `tiwa get` still work",
+        ),
+        Some(VaultError::Client(ClientError::GuardUnreachable(_))) => (
+            EXIT_RETRYABLE,
+            "unavailable",
+            "check the network connection and run the same command again; retrying is safe. \
+             If these peers have left, get a current network.toml and run \
+             `tiwa init --network FILE --update`",
+        ),
         Some(error) if error.is_retryable() => (
             EXIT_RETRYABLE,
             "unavailable",
@@ -40,7 +63,7 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             "nothing was changed; read that version with `tiwa get NAME -o OTHER_FILE`, \
              merge what you need, and run this command again",
         ),
-        Some(VaultError::AlreadyInitialized(_)) => (
+        Some(VaultError::AlreadyInitialized(_) | VaultError::OtherNetwork) => (
             EXIT_ERROR,
             "already_initialized",
             "set TIWA_HOME to another directory for another owner or network",

@@ -23,15 +23,27 @@ pub struct InitArguments {
     /// Read an existing owner's 24-word recovery phrase from standard input
     #[arg(long)]
     recover: bool,
+    /// Replace only this device's bootstrap peers, with those in a newer FILE of the same network
+    #[arg(long, conflicts_with = "recover")]
+    update: bool,
 }
 
 pub async fn create_state(arguments: InitArguments, session: &mut Session) -> Result<Report> {
     let directory = get_state_directory()?;
-    if Vault::exists(&directory) {
+    if Vault::exists(&directory) && !arguments.update {
         return Err(VaultError::AlreadyInitialized(directory).into());
     }
     let genesis = tiwa_peer::read_network_file(&arguments.network).map_err(add_network_hint)?;
     let network_id = genesis.verify().map_err(add_network_hint)?.network_id();
+    let mut report =
+        Report::from_json(json!({ "home": directory.to_string_lossy(), "network_id": network_id }));
+    if arguments.update {
+        session.open_vault()?.update_bootstrap_peers(&genesis)?;
+        let peer_count = genesis.bootstrap_peers.len();
+        print_progress(&format!("Bootstrap peers stored: {peer_count}."));
+        report.json["bootstrap_peer_count"] = json!(peer_count);
+        return Ok(report);
+    }
     let seed = if arguments.recover {
         read_recovery_phrase()?
     } else {
@@ -41,11 +53,7 @@ pub async fn create_state(arguments: InitArguments, session: &mut Session) -> Re
     let vault =
         session.set_vault(Vault::create(&directory, &read_new_passphrase()?, &genesis, seed)?);
     print_progress(&format!("Initialized {directory:?}."));
-    let mut report = Report::from_json(json!({
-        "home": directory.to_string_lossy(),
-        "network_id": network_id,
-        "recovery_phrase": *phrase,
-    }));
+    report.json["recovery_phrase"] = json!(*phrase);
     if arguments.recover {
         report.json["record_count"] = json!(recover_records(vault).await);
     } else {

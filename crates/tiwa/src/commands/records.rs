@@ -4,11 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
-use tiwa_client::{
-    Vault,
-    vault::{PutMode, RecordInfo},
-};
-use tiwa_protocol::directory::PeerId;
+use tiwa_client::vault::{PutMode, RecordInfo, VaultError};
 
 use super::{
     destination::Destination,
@@ -37,6 +33,9 @@ pub struct GetArguments {
     /// The file to create or replace, with mode 0600, or - for standard output
     #[arg(long, short, value_name = "FILE", default_value = "-")]
     output: PathBuf,
+    /// If the record is unconfirmed, read its surviving version, which may not be the latest
+    #[arg(long)]
+    accept_unconfirmed: bool,
 }
 
 #[derive(clap::Args)]
@@ -62,7 +61,7 @@ pub async fn put_record(arguments: PutArguments, session: &mut Session) -> Resul
     let vault = session.open_vault()?;
     let record =
         vault.put(name, content, mode).await.with_context(|| format!("cannot save {name:?}"))?;
-    let signers = list_receipt_signers(vault, &record);
+    let signers = record.list_receipt_signers();
     print_progress(&format!(
         "Saved {name:?}: {} bytes, version {}, {} signed receipts.",
         record.size_bytes,
@@ -75,12 +74,21 @@ pub async fn put_record(arguments: PutArguments, session: &mut Session) -> Resul
 }
 
 pub async fn get_record(arguments: GetArguments, session: &mut Session) -> Result<Report> {
-    let GetArguments { name, output } = arguments;
+    let GetArguments { name, output, accept_unconfirmed } = arguments;
     let describe_write_error = || format!("cannot write to {output:?}");
     let destination = Destination::open(&output).with_context(describe_write_error)?;
-    let (record, content) =
-        session.open_vault()?.get(&name).await.with_context(|| format!("cannot read {name:?}"))?;
+    let vault = session.open_vault()?;
+    let mut result = vault.get(&name).await;
+    let is_unconfirmed = accept_unconfirmed && matches!(result, Err(VaultError::Unconfirmed));
+    if is_unconfirmed {
+        result = vault.get_surviving(&name).await;
+    }
+    let (record, content) = result.with_context(|| format!("cannot read {name:?}"))?;
+    if is_unconfirmed {
+        print_progress("warning: the record is unconfirmed; a later version may have been saved");
+    }
     let mut json = describe_record(&record);
+    json["unconfirmed"] = json!(is_unconfirmed);
     if session.is_json && matches!(destination, Destination::StandardOutput) {
         json["content"] = json!(str::from_utf8(&content).ok());
         json["content_hex"] = json!(hex::encode(&content));
@@ -114,14 +122,6 @@ pub async fn remove_record(arguments: RemoveArguments, session: &mut Session) ->
     session.open_vault()?.remove(&name).await.with_context(|| format!("cannot remove {name:?}"))?;
     print_progress(&format!("Removed {name:?}."));
     Ok(Report::from_json(json!({ "name": name, "removed": true })))
-}
-
-/// Returns the peers whose receipts this device holds for `record`.
-pub fn list_receipt_signers(vault: &Vault, record: &RecordInfo) -> Vec<PeerId> {
-    let Some(proof) = &record.proof else { return Vec::new() };
-    let configuration = vault.network().get_configuration(&proof.commit.proposal.record_id());
-    let receipts = proof.receipts.iter();
-    receipts.map(|receipt| configuration.get_seat(receipt.member_index).peer_id).collect()
 }
 
 fn get_default_name(path: &Path) -> Result<&str, UsageError> {

@@ -5,7 +5,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use tiwa_client::{MemberFault, Vault, vault::VaultError};
 
-use super::input::{get_path_variable, read_passphrase};
+use super::{
+    input::{get_path_variable, read_passphrase},
+    output::print_progress,
+};
 
 pub struct Session {
     /// `--json`.
@@ -42,8 +45,11 @@ impl Session {
     }
 
     pub async fn close_vault(&self) {
-        if let Some(vault) = &self.vault {
-            vault.close().await;
+        if let Some(vault) = &self.vault
+            && let Err(error) = vault.close().await
+        {
+            let error = anyhow::Error::from(error);
+            print_progress(&format!("warning: the directory checkpoint was not saved: {error:#}"));
         }
     }
 

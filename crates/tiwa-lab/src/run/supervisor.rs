@@ -1,0 +1,115 @@
+//! Applies faults and takes samples during the timed part, and waits for the cluster to recover.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tiwa::cluster::is_cluster_settled;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{
+    faults::{FaultInjector, FaultLog},
+    monitor::{Monitor, SAMPLE_INTERVAL},
+    testbed::{ExitedPeer, Testbed},
+    usage::UsageMeter,
+};
+use crate::{
+    live_shares::{Outage, ShareTimeline},
+    report::{ChurnSummary, LatencySummary, ResourceUsage},
+    workload::Workload,
+};
+
+/// Longer than the directory waits before it removes peers that fell silent together.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// What was measured outside the clients, from the start of the timed part until recovery.
+#[derive(Default)]
+pub struct Observations {
+    pub usage: ResourceUsage,
+    pub emulator_lag: LatencySummary,
+    pub fault_log: FaultLog,
+    pub timeline: ShareTimeline,
+    pub churn: Option<ChurnSummary>,
+    pub exited_peers: Vec<ExitedPeer>,
+}
+
+/// Measures only the clients, for a cluster that runs elsewhere.
+pub async fn observe_clients(duration: Duration) -> Observations {
+    let mut meter = UsageMeter::start(&[], None);
+    sleep(duration).await;
+    meter.take_sample(&[], None);
+    Observations { usage: meter.get_usage(), ..Observations::default() }
+}
+
+/// Supervises the timed part of `workload`, and passes its start time to `start_load`. `origin` is
+/// the zero of the history's times. Every fault is undone on return.
+pub async fn supervise_testbed(
+    testbed: &mut Testbed,
+    workload: &Workload,
+    origin: Instant,
+    start_load: impl FnOnce(Instant),
+) -> Result<Observations> {
+    let duration = Duration::from_secs_f64(workload.duration_s);
+    let mut monitor = Monitor::new(testbed.cluster.fetch_directory().await?, origin);
+    let peers = monitor.take_sample(&testbed.cluster).await?;
+    let mut injector = FaultInjector::new(workload, peers.len());
+    injector.take_snapshots(testbed, &monitor)?;
+
+    let mut meter = UsageMeter::start(&peers, Some(&testbed.emulator));
+    let lag_probe = testbed.emulator.spawn_lag_probe(duration);
+    monitor.start = Instant::now();
+    start_load(monitor.start);
+    loop {
+        let offset = monitor.start.elapsed();
+        meter.take_sample(&monitor.take_sample(&testbed.cluster).await?, Some(&testbed.emulator));
+        if offset >= duration {
+            break;
+        }
+        injector.apply_due_events(testbed, &mut monitor, offset)?;
+        let event_offset = injector.get_next_offset().unwrap_or(duration);
+        sleep_until(monitor.start + event_offset.min(offset + SAMPLE_INTERVAL)).await;
+    }
+    let mut usage = meter.get_usage();
+    injector.apply_due_events(testbed, &mut monitor, Duration::MAX)?;
+
+    eprintln!("waiting for the last handoffs");
+    let recovery_s = wait_for_recovery(testbed, &mut monitor, &mut meter).await?;
+    if recovery_s.is_none() {
+        eprintln!("warning: the cluster has not settled {RECOVERY_TIMEOUT:?} after the timed part");
+    }
+    let exited_peers = testbed.list_exited_peers()?;
+    for peer in &exited_peers {
+        let period = monitor.get_time().saturating_sub(peer.log_age)..Duration::MAX;
+        let peer_id = monitor.peer_ids.get(&peer.index);
+        monitor.timeline.outages.extend(peer_id.map(|&id| Outage::Unreachable(id, period)));
+    }
+    let ((churn, timeline), total_usage) = (monitor.into_summary(), meter.get_usage());
+    let total_repair_sent_bytes = total_usage.repair_sent_bytes;
+    usage.peer_max_rss_bytes = total_usage.peer_max_rss_bytes;
+    Ok(Observations {
+        usage,
+        emulator_lag: lag_probe.await?.into_iter().map(Some).collect(),
+        fault_log: injector.log,
+        timeline,
+        churn: Some(ChurnSummary { recovery_s, total_repair_sent_bytes, ..churn }),
+        exited_peers,
+    })
+}
+
+/// Returns the seconds until the peers that have not exited settled, or `None` after a timeout.
+async fn wait_for_recovery(
+    testbed: &mut Testbed,
+    monitor: &mut Monitor,
+    meter: &mut UsageMeter,
+) -> Result<Option<f64>> {
+    let start = Instant::now();
+    while start.elapsed() < RECOVERY_TIMEOUT {
+        let mut peers = monitor.take_sample(&testbed.cluster).await?;
+        meter.take_sample(&peers, Some(&testbed.emulator));
+        peers.retain(|peer| !matches!(testbed.cluster.find_pid(peer.index), Ok(None)));
+        if is_cluster_settled(&peers, monitor.get_directory()) {
+            return Ok(Some(start.elapsed().as_secs_f64()));
+        }
+        sleep(SAMPLE_INTERVAL).await;
+    }
+    Ok(None)
+}
