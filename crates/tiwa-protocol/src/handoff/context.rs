@@ -37,6 +37,8 @@ pub(super) struct SharedState {
     pub faulty_dealers: BTreeSet<PeerId>,
     /// How many more shards this peer may seal now, as a coordinator.
     pub free_seal_slots: usize,
+    /// How many more handoffs this peer may start to coordinate now.
+    pub free_coordinator_slots: usize,
     pub directory_advanced_at: MonotonicTime,
     /// Whether the directory listed this peer as departing, when it was last active.
     pub is_departing: bool,

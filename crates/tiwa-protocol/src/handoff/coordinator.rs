@@ -47,12 +47,20 @@ impl Shard {
             return;
         };
         self.coordinator.take_if(|coordinator| {
+            if coordinator.skipped == self.skipped {
+                return coordinator.target != self.target;
+            }
             coordinator.target
                 != compute_target_configuration(context.directory, shard, &coordinator.skipped)
         });
         let is_turn =
             now >= self.progressed_at + TAKEOVER_DELAY * rank && context.is_directory_advancing();
-        if is_turn && self.coordinator.is_none() && self.base.is_some() {
+        if is_turn
+            && self.coordinator.is_none()
+            && self.base.is_some()
+            && context.shared.free_coordinator_slots > 0
+        {
+            context.shared.free_coordinator_slots -= 1;
             self.coordinator =
                 Some(Box::new(Coordinator::new(self.target.clone(), self.skipped.clone(), now)));
         }
@@ -87,7 +95,7 @@ impl Shard {
 
     /// Ranks the active new members: those that stay come first, in an order that rotates with
     /// each configuration.
-    fn find_coordinator_rank(&self, context: &Context) -> Option<u32> {
+    pub fn find_coordinator_rank(&self, context: &Context) -> Option<u32> {
         let mut seats = self.target.seats;
         let rotation = u64::from(self.active.id.shard.0) + self.active.id.number;
         seats.rotate_left((rotation % SHARE_COUNT as u64) as usize);
@@ -111,6 +119,14 @@ impl Coordinator {
             offers: BTreeMap::new(),
             copying_members: BTreeSet::new(),
             attempt: None,
+        }
+    }
+
+    /// Whether the handoff counts against the limit on coordinators. A stalled one does not.
+    pub fn is_running(&self, now: MonotonicTime) -> bool {
+        match &self.attempt {
+            Some(attempt) => !attempt.is_submitted() && now < attempt.started_at + OFFER_TIMEOUT,
+            None => now < self.started_at + OFFER_TIMEOUT,
         }
     }
 

@@ -27,6 +27,9 @@ pub const DEFAULT_REPAIR_BYTES_PER_S: u64 = 6_250_000;
 
 /// Most shards that one coordinator has sealed at once. The others keep serving while they wait.
 const MAX_CONCURRENT_SEALS: usize = 1;
+/// Most handoffs that one peer coordinates at once. Without a limit, the retries and takeovers of
+/// waiting shards can take all the CPU time of a busy peer, and no handoff completes.
+const MAX_CONCURRENT_COORDINATORS: usize = 4;
 
 /// What the driver must do.
 #[derive(Clone, PartialEq, Eq)]
@@ -94,6 +97,7 @@ impl ShardHost {
             },
             repair_bucket: Default::default(),
             faulty_dealers: BTreeSet::new(),
+            free_coordinator_slots: MAX_CONCURRENT_COORDINATORS,
             free_seal_slots: MAX_CONCURRENT_SEALS,
             directory_advanced_at: MonotonicTime::default(),
             is_departing: false,
@@ -276,7 +280,7 @@ fn dispatch_envelope(
 }
 
 /// Runs each shard's timers. Sealed shards, and then those with the fewest live members, are first
-/// to take repair bandwidth and seal slots.
+/// to take repair bandwidth and slots. Among equals, takeovers come last.
 fn advance_shards(shards: &mut Shards, context: &mut Context) {
     shards.retain(|_, shard| {
         !shard.held.is_empty()
@@ -284,12 +288,17 @@ fn advance_shards(shards: &mut Shards, context: &mut Context) {
             || shard.active.find_member_index(context.peer_id).is_some()
     });
     let coordinators = shards.values().filter_map(|shard| shard.coordinator.as_ref());
+    let running_count =
+        coordinators.clone().filter(|coordinator| coordinator.is_running(context.now)).count();
+    context.shared.free_coordinator_slots =
+        MAX_CONCURRENT_COORDINATORS.saturating_sub(running_count);
     let sealing_count =
         coordinators.filter(|coordinator| coordinator.occupies_seal_slot(context.now)).count();
     context.shared.free_seal_slots = MAX_CONCURRENT_SEALS.saturating_sub(sealing_count);
     let mut ordered: Vec<_> = shards.values_mut().collect();
-    ordered.sort_by_key(|shard| {
-        (!shard.repair.is_urgent && shard.sealed_at.is_none(), shard.live_member_count)
+    ordered.sort_by_cached_key(|shard| {
+        let rank = shard.due_since.and_then(|_| shard.find_coordinator_rank(context));
+        (!shard.repair.is_urgent && shard.sealed_at.is_none(), shard.live_member_count, rank)
     });
     for shard in ordered {
         shard.advance_repair(context);

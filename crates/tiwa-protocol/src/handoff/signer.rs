@@ -39,6 +39,8 @@ pub(super) struct SignerState {
     pub skipped: Vec<PeerId>,
     /// The coordinators that wait for this peer's offer.
     waiting_coordinators: BTreeSet<PeerId>,
+    /// The offer and the incarnation that signed it. Deriving its keys is expensive.
+    offer: Option<(u32, Offer)>,
     inventory_timer: RetryTimer,
     /// The latest synced proposal of each coordinator.
     accepted: BTreeMap<PeerId, AcceptedProposal>,
@@ -59,6 +61,7 @@ impl SignerState {
             copies: BTreeMap::new(),
             skipped: Vec::new(),
             waiting_coordinators: BTreeSet::new(),
+            offer: None,
             inventory_timer: RetryTimer::default(),
             accepted: BTreeMap::new(),
             timers: BTreeMap::new(),
@@ -115,14 +118,17 @@ impl Shard {
                     OnionSecretKey::from_secret(&self.signer.derive_key_seed(dealer)).public_key(),
                 )
             };
-            let keys = base.list_dealers().into_iter().map(derive_key).collect();
-            let offer = Offer::sign(
-                keys,
-                network_id,
-                self.target.id,
-                context.incarnation,
-                &context.shared.identity_key,
-            );
+            let offer = match &self.signer.offer {
+                Some((incarnation, offer)) if *incarnation == context.incarnation => offer.clone(),
+                _ => Offer::sign(
+                    base.list_dealers().into_iter().map(derive_key).collect(),
+                    network_id,
+                    self.target.id,
+                    context.incarnation,
+                    &context.shared.identity_key,
+                ),
+            };
+            self.signer.offer = Some((context.incarnation, offer.clone()));
             for coordinator in std::mem::take(&mut self.signer.waiting_coordinators) {
                 context.send_message(
                     coordinator,
