@@ -195,10 +195,6 @@ fn list_not_applied(workload: &Workload, is_external: bool) -> Vec<String> {
     let fields = [
         ("network", external_reason),
         (
-            "churn_percent_per_hour",
-            (workload.churn_percent_per_hour > 0.0).then_some("joins are not implemented"),
-        ),
-        (
             "rate_per_s.check_in",
             (workload.rate_per_s.check_in > 0.0).then_some("check-ins are not implemented"),
         ),
