@@ -16,7 +16,16 @@ It covers one record, two writers that may stop at any step, write-backs, rollba
 
 ## Results
 
-MODEL_RESULTS
+No stale read and no lost update in these settings. The three tests took 19 s on an overloaded 2-core VM.
+
+| Faults | States |
+|---|---|
+| 4 liars | 22,818 |
+| 3 liars, 1 rollback | 138,296 |
+| 2 liars, any removals | 42,381 |
+| 4 rollbacks, any removals, one writer | 16,671 |
+
+The first run reported a lost update. The model was wrong: it let every unsealed member sign a late receipt, even one that had committed a higher version.
 
 Each of six planted defects breaks a promise: serving after the seal, 6 seals without removals, no write-back, a receipt below a staged version, accepting a commit that no manifest carried, and trusting 5 or 6 seals of restarted members.
 

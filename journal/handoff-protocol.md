@@ -36,3 +36,16 @@ Seeds 1 and 2, with a directory that decides every 500 ms. CPU time is not count
 | `random-churn`, up to 5% loss | 2.1 s |
 | `withheld-parts` | 5.8 s |
 | `withheld-seals` | 7.6 s |
+| `mass-partition`, 3 or 4 members cut off | 55 s, until the partition heals |
+
+## Planted faults
+
+Each of these temporary edits to the product code failed its scenario.
+
+| Edit | Scenario |
+|---|---|
+| Trust any 5 or 6 seals | `late-seals`, seeds 3 to 5. Seeds 1 and 2 draw only 2 rollbacks and missed it, so the tests run 5 seeds. |
+| Drop a commit that has under 5 dealers | `hidden-holders` |
+| Believe 3 equal reports | `forged-commitments` |
+| Sign without verifying shares | `withheld-parts` |
+| Accept skipped peers at once | `accomplices` |

@@ -8,7 +8,12 @@ use tiwa_lab::simulator::{ChurnScenario, run_churn_scenario};
 #[test]
 fn every_churn_scenario_keeps_the_promises() {
     for &scenario in ChurnScenario::value_variants() {
-        let seed_count = if scenario == ChurnScenario::RandomChurn { 5 } else { 1 };
+        let seed_count =
+            if matches!(scenario, ChurnScenario::RandomChurn | ChurnScenario::LateSeals) {
+                5
+            } else {
+                1
+            };
         for seed in 1..=seed_count {
             let (report, metrics) = run_churn_scenario(scenario, seed);
             assert_eq!(report.failures, [], "{scenario:?}, seed {seed}");

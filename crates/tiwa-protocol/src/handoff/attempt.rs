@@ -295,7 +295,7 @@ impl Attempt {
             peer_id,
             base.configuration.id,
             &self.skipped,
-            Message::Propose(proposal),
+            Message::Propose(Box::new(proposal)),
         );
     }
 }

@@ -54,7 +54,7 @@ pub enum Message {
     /// A seal and a dealing.
     Contribution(Box<Contribution>),
     /// From a coordinator to a new member. Answered by `Signature`, `InvalidShares` or `Complaint`.
-    Propose(ManifestProposal),
+    Propose(Box<ManifestProposal>),
     /// The new member's signature on the activation.
     Signature(Signature),
     /// The new member needs the dealers' commitments, to find the one at fault.

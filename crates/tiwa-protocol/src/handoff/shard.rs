@@ -176,7 +176,7 @@ impl Shard {
                 self.handle_seal(context, from, skipped, &target, &offers)?
             }
             Message::Propose(proposal) if is_new_member => {
-                self.handle_proposal(context, from, skipped, &target, proposal)?
+                self.handle_proposal(context, from, skipped, &target, *proposal)?
             }
             reply => {
                 let (coordinator, base) =
