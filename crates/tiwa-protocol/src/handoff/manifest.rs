@@ -99,13 +99,14 @@ impl Manifest {
         self.iter_sources().flat_map(|source| source.seats).map(|seat| seat.peer_id).collect()
     }
 
-    /// Lists the earlier members whose return justifies a handoff.
-    pub(super) fn list_awaited_dealers(&self) -> BTreeSet<PeerId> {
+    /// Lists the earlier members whose return justifies a handoff, by configuration number.
+    pub(super) fn list_awaited_dealers(&self) -> BTreeSet<(u64, PeerId)> {
         let mut dealers = BTreeSet::new();
-        for sealed in self.unresolved.values() {
+        for (&number, sealed) in &self.unresolved {
             let absent =
                 MemberIndex::ALL.into_iter().filter(|index| !sealed.contributors.contains(index));
-            dealers.extend(absent.map(|index| sealed.configuration.get_seat(index).peer_id));
+            dealers
+                .extend(absent.map(|index| (number, sealed.configuration.get_seat(index).peer_id)));
         }
         dealers
     }

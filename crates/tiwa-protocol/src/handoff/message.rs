@@ -80,7 +80,10 @@ pub enum Message {
     /// The pieces of each requested fragment, in stripe order. Empty if the sender lacks it.
     Fragments(Vec<(FragmentId, Vec<Piece>)>),
     /// From a holder of an earlier configuration to a member. Answered by `Status`.
-    GetStatus,
+    GetStatus {
+        /// The numbers of the earlier configurations that the sender can seal and deal.
+        sealable: BTreeSet<u64>,
+    },
     /// Decides whether earlier configurations can be erased.
     Status(MemberStatus),
     /// The sender, a member, knows a reason for a handoff.

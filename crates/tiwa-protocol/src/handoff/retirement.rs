@@ -8,7 +8,7 @@ use std::{
 use super::{
     Manifest, MemberStatus, Message,
     context::{Context, RetryTimer, StepResult},
-    durable::{RecordScan, load_ledger},
+    durable::{RecordScan, Row, Tenure, load_ledger},
     shard::Shard,
 };
 use crate::{
@@ -24,7 +24,7 @@ const UNANIMITY_TIMEOUT: Duration = Duration::from_secs(600);
 pub(super) struct Retirement {
     /// The unresolved configurations of the active manifest, if this peer serves it.
     unresolved: Option<BTreeSet<u64>>,
-    awaited_dealers: BTreeSet<PeerId>,
+    awaited_dealers: BTreeSet<(u64, PeerId)>,
     /// The held configurations that each complete member does not depend on.
     confirmations: BTreeMap<PeerId, BTreeSet<u64>>,
     timer: RetryTimer,
@@ -56,15 +56,32 @@ impl Shard {
         if context.now >= self.created_at + STATUS_RETRY_STEP
             && self.retirement.timer.start_attempt(STATUS_RETRY_STEP, context.now)
         {
+            let mut sealable: BTreeSet<_> =
+                self.held.range(..self.active.id.number).copied().collect();
+            sealable.retain(|&number| {
+                let tenure =
+                    Row::Tenure.load::<Tenure>(context.store, self.get_configuration_id(number));
+                matches!(tenure, Ok(Some(_)))
+            });
+            let request = Message::GetStatus { sealable };
             for seat in self.active.seats {
-                context.send_message(seat.peer_id, self.active.id, &[], Message::GetStatus);
+                context.send_message(seat.peer_id, self.active.id, &[], request.clone());
             }
         }
         Ok(())
     }
 
-    pub fn send_status(&mut self, context: &mut Context, requester: PeerId) {
-        self.is_handoff_requested |= self.retirement.awaited_dealers.contains(&requester);
+    pub fn send_status(
+        &mut self,
+        context: &mut Context,
+        requester: PeerId,
+        sealable: &BTreeSet<u64>,
+    ) {
+        // A handoff that cannot include the requester's seal would repeat indefinitely.
+        self.is_handoff_requested |= context.is_active(requester)
+            && sealable
+                .iter()
+                .any(|&number| self.retirement.awaited_dealers.contains(&(number, requester)));
         if let Some(unresolved) = self.retirement.unresolved.clone() {
             let status = MemberStatus { is_complete: self.is_complete(), unresolved };
             context.send_message(requester, self.active.id, &[], Message::Status(status));

@@ -154,7 +154,7 @@ impl Shard {
             self.progressed_at = context.now;
         }
         match message {
-            Message::GetStatus => self.send_status(context, from),
+            Message::GetStatus { sealable } => self.send_status(context, from, &sealable),
             Message::Fragments(fragments) => self.handle_fragments(context, from, fragments)?,
             Message::GetFragments(ids) if is_old_member || is_new_member => {
                 self.send_fragments(context, from, &ids)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tiwa_crypto::encoding::encode;
 use tiwa_protocol::{
-    directory::Finding,
+    directory::{Finding, PeerInfo},
     handoff::{Envelope, Message},
     placement::{ShardId, compute_target_configuration},
 };
@@ -106,6 +106,15 @@ pub(super) fn force_five_seals(cluster: &mut Cluster) {
         "one honest holder's seal prevents stale reads",
     );
     cluster.set_partitioned(hidden, false);
+    // The verdict suspends a peer for 300 s.
+    let have_rejoined = cluster.run_until(Duration::from_secs(330), |cluster| {
+        hidden.iter().all(|&id| cluster.directory.get_peer(id).is_some_and(PeerInfo::is_reachable))
+    });
+    cluster.check_expectation(have_rejoined, "the hidden holders rejoin");
+    cluster.check_expectation(
+        cluster.metrics.handoff_count == 1,
+        "no handoff repeats while they are away",
+    );
     cluster.wait_for_handoff();
     cluster.set_misbehavior(liars, None);
 }
