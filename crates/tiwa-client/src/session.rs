@@ -134,12 +134,12 @@ impl Session {
                 // Lets the link send this circuit while the next one is built.
                 tokio::task::yield_now().await;
             }
-            deliver_events(originator.poll_events());
+            deliver_events(originator.poll_events(self.clock.now()));
             tokio::select! {
                 biased;
                 message = messages.recv() => match message.as_deref().map(decode) {
                     Some(Ok(AccessMessage::Event { circuit_id, event })) => {
-                        originator.handle_event(circuit_id, event, self.clock.now());
+                        originator.handle_event(circuit_id, event, self.clock.now(), &mut rand::rng());
                     }
                     _ => break,
                 },
@@ -147,7 +147,8 @@ impl Session {
                     Some(command) => self.handle_command(&mut originator, command),
                     None => break,
                 },
-                () = self.clock.sleep_until(originator.poll_timeout()) => break,
+                () = self.clock.sleep_until(originator.poll_timeout()) => {}
+                () = self.clock.sleep_until(originator.get_guard_deadline()) => break,
             }
         }
         let events = originator.close();

@@ -69,7 +69,7 @@ impl LinkRate {
 
 impl Default for LinkRate {
     fn default() -> Self {
-        Self { tick_ms: 50, cells_per_frame: 9 }
+        Self { tick_ms: 50, cells_per_frame: 14 }
     }
 }
 

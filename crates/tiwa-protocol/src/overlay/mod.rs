@@ -8,6 +8,7 @@
 //! cells every tick, whether or not any circuit uses them.
 
 mod access;
+mod backoff;
 mod cell;
 mod client_circuit;
 mod fair_queue;

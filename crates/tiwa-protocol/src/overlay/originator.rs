@@ -13,6 +13,7 @@ use tiwa_crypto::{
 
 use super::{
     access::{AccessEvent, AccessMessage},
+    backoff::Backoff,
     cell::{CircuitId, FailureReason},
     client_circuit::{CircuitError, ClientCircuit},
     guard::MAX_CIRCUITS_PER_CLIENT,
@@ -56,6 +57,7 @@ pub struct Originator<Token, Request> {
     /// Only the guard's own reports, so that the choice of entry relays tells it nothing new.
     avoided_entry_relays: AvoidedPeers,
     avoided_relays: AvoidedPeers,
+    backoff: Backoff<Token>,
     queue: VecDeque<QueuedRequest<Token, Request>>,
     circuits: BTreeMap<CircuitId, OpenCircuit<Token>>,
     awaited_count: usize,
@@ -83,6 +85,7 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
             relay_count: 0,
             avoided_entry_relays: AvoidedPeers::default(),
             avoided_relays: AvoidedPeers::default(),
+            backoff: Backoff::new(),
             queue: VecDeque::new(),
             circuits: BTreeMap::new(),
             awaited_count: 0,
@@ -159,7 +162,13 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
     }
 
     /// Handles the guard's report on a circuit.
-    pub fn handle_event(&mut self, circuit_id: CircuitId, event: AccessEvent, now: MonotonicTime) {
+    pub fn handle_event(
+        &mut self,
+        circuit_id: CircuitId,
+        event: AccessEvent,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) {
         let Some(mut open) = self.circuits.remove(&circuit_id) else { return };
         let was_awaited = std::mem::take(&mut open.is_awaited);
         self.awaited_count -= usize::from(was_awaited);
@@ -170,44 +179,57 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
                 if !was_awaited {
                     return;
                 }
-                RequestEvent::Overdue
+                Some(RequestEvent::Overdue)
             }
-            AccessEvent::Failed(reason) => {
-                if reason == FailureReason::NextHopUnreachable {
-                    self.avoided_entry_relays.add_peer(
-                        open.circuit.entry_relay(),
-                        self.entry_relays.len(),
-                        now,
-                    );
-                }
-                RequestEvent::Failed
+            AccessEvent::Failed(FailureReason::NextHopUnreachable) => {
+                self.avoided_entry_relays.add_peer(
+                    open.circuit.entry_relay(),
+                    self.entry_relays.len(),
+                    now,
+                );
+                Some(RequestEvent::Failed)
             }
+            AccessEvent::Failed(FailureReason::Overloaded) => None,
             AccessEvent::Reply(bodies) => match open.circuit.open_reply(bodies) {
-                Ok(message) => RequestEvent::Reply(message),
+                Ok(message) => {
+                    self.backoff.record_reply();
+                    Some(RequestEvent::Reply(message))
+                }
                 Err(CircuitError::Unreachable(peer_id)) => {
                     self.avoided_relays.add_peer(peer_id, self.relay_count, now);
-                    RequestEvent::Failed
+                    Some(RequestEvent::Failed)
                 }
-                Err(CircuitError::Broken) => RequestEvent::Failed,
+                Err(CircuitError::Broken) => None,
             },
         };
         self.silent_since = now;
-        self.events.push((token, event));
+        match event {
+            Some(event) => self.events.push((token, event)),
+            None => self.backoff.delay_failure(token, now, rng),
+        }
     }
 
     /// Returns the events for the callers of [`Self::queue_requests`].
-    pub fn poll_events(&mut self) -> Vec<(Token, RequestEvent)> {
-        std::mem::take(&mut self.events)
+    pub fn poll_events(&mut self, now: MonotonicTime) -> Vec<(Token, RequestEvent)> {
+        let failures =
+            self.backoff.take_due_failures(now).map(|token| (token, RequestEvent::Failed));
+        self.events.drain(..).chain(failures).collect()
+    }
+
+    /// Returns when to call [`Self::poll_events`] next.
+    pub fn poll_timeout(&self) -> Option<MonotonicTime> {
+        self.backoff.get_next_time()
     }
 
     /// Returns the time at which the driver gives up on the guard, unless it reports first.
-    pub fn poll_timeout(&self) -> Option<MonotonicTime> {
+    pub fn get_guard_deadline(&self) -> Option<MonotonicTime> {
         (self.awaited_count > 0 || !self.queue.is_empty())
             .then(|| self.silent_since + GUARD_SILENCE_TIMEOUT)
     }
 
     /// Ends the connection, and returns the last event of every unfinished request.
     pub fn close(mut self) -> Vec<(Token, RequestEvent)> {
+        self.events = self.poll_events(MonotonicTime(Duration::MAX));
         let open_tokens = self.circuits.into_values().map(|open| open.token);
         let tokens = open_tokens.chain(self.queue.into_iter().map(|queued| queued.token));
         self.events.extend(tokens.map(|token| (token, RequestEvent::Failed)));

@@ -30,7 +30,7 @@ pub(super) const CIRCUIT_LIFETIME: Duration = Duration::from_secs(10);
 /// Most open circuits that arrive on one link.
 const MAX_CIRCUITS_PER_LINK: usize = 2048;
 /// A link admits no new circuit while its queue takes longer than this to send.
-const MAX_ADMISSION_DELAY_MS: usize = 1000;
+const MAX_ADMISSION_DELAY_MS: usize = 400;
 /// A link drops the cells of admitted circuits beyond this many.
 const MAX_QUEUED_CELLS: usize = 2048;
 

@@ -3,6 +3,7 @@
 //! [`WriteOperation`] and [`ReadOperation`] run on the client, and [`Member`] on storage peers.
 
 mod header;
+mod hedge_budget;
 mod member;
 mod message;
 mod operation;

@@ -243,6 +243,7 @@ impl ReadOperation {
         let mut members = self.member_order;
         members.rotate_left(usize::from(stripe_index) * PIECES_PER_STRIPE % SHARE_COUNT);
         let (mut received_count, mut expected_count, mut candidates) = (0, 0, Vec::new());
+        let mut overdue_count = 0;
         for member_index in members {
             let status = self.tracker.get_status(&get_task(member_index, version));
             let is_received = version.map_or(status == TaskStatus::Completed, |version| {
@@ -256,15 +257,29 @@ impl ReadOperation {
                 received_count += 1;
             } else if status == TaskStatus::InFlight || is_query_useful {
                 expected_count += 1;
-            } else if status == TaskStatus::Ready {
-                candidates.push(member_index);
+            } else if matches!(status, TaskStatus::Ready | TaskStatus::Overdue) {
+                overdue_count += usize::from(status == TaskStatus::Overdue);
+                candidates.push((member_index, status));
             }
         }
         if received_count < THRESHOLD {
-            candidates.sort_by_key(|&member_index| self.tracker.get_suspicion_rank(member_index));
-            candidates.truncate(PIECES_PER_STRIPE.saturating_sub(received_count + expected_count));
-            for member_index in candidates {
-                self.send_read(get_task(member_index, version));
+            candidates.sort_by_key(|&(member_index, status)| {
+                (status == TaskStatus::Overdue, self.tracker.get_suspicion_rank(member_index))
+            });
+            for (member_index, status) in candidates {
+                let timely_count = received_count + expected_count;
+                if timely_count >= PIECES_PER_STRIPE {
+                    break;
+                }
+                // Replacing an overdue request is a hedge too, although it goes to another member.
+                let is_replacement = status == TaskStatus::Ready
+                    && timely_count + overdue_count >= PIECES_PER_STRIPE;
+                if !is_replacement || self.tracker.try_spend_hedge(member_index) {
+                    let task = get_task(member_index, version);
+                    self.send_read(task);
+                    expected_count +=
+                        usize::from(self.tracker.get_status(&task) == TaskStatus::InFlight);
+                }
             }
         }
     }

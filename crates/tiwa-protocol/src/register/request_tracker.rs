@@ -13,7 +13,7 @@ use tiwa_crypto::{
 
 use super::{
     Commit, FaultKind, MemberFault, OutgoingRequest, Refusal, Reply, ReplyBody, RequestEvent,
-    RequestId, VerifiedCommit, Version, operation::RequestTemplate,
+    RequestId, VerifiedCommit, Version, hedge_budget::HedgeBudget, operation::RequestTemplate,
 };
 use crate::{placement::Configuration, time::MonotonicTime};
 
@@ -44,10 +44,12 @@ pub(super) enum TaskKind {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum TaskStatus {
-    /// Never sent, or its latest request is overdue or may be retried.
+    /// Never sent, or all its requests have failed and it may be retried.
     Ready,
     /// Its latest request is in flight and not overdue.
     InFlight,
+    /// A request is overdue, and none is on time.
+    Overdue,
     /// Its latest request failed, and the retry delay has not passed.
     Delayed,
     Completed,
@@ -56,6 +58,8 @@ pub(super) enum TaskStatus {
 #[derive(Default)]
 struct TaskState {
     in_flight: Option<RequestId>,
+    /// Requests that have neither failed nor been answered, overdue ones included.
+    open_requests: BTreeSet<RequestId>,
     is_completed: bool,
     failure_count: u32,
     retry_at: MonotonicTime,
@@ -71,6 +75,7 @@ pub(super) struct RequestTracker {
     outgoing: Vec<OutgoingRequest>,
     /// Failed and overdue requests to each member since its last reply.
     failure_counts: [u32; SHARE_COUNT],
+    hedge_budgets: [HedgeBudget; SHARE_COUNT],
     verified_commits: Vec<VerifiedCommit>,
     progressed_at: MonotonicTime,
     now: MonotonicTime,
@@ -87,6 +92,7 @@ impl RequestTracker {
             next_request_id: RequestId::default(),
             outgoing: Vec::new(),
             failure_counts: [0; SHARE_COUNT],
+            hedge_budgets: Default::default(),
             verified_commits: Vec::new(),
             progressed_at: now,
             now,
@@ -102,8 +108,12 @@ impl RequestTracker {
     }
 
     pub fn get_next_timeout(&self) -> MonotonicTime {
-        let retry_times =
-            self.tasks.values().map(|task| task.retry_at).filter(|&time| time > self.now);
+        let retry_times = self
+            .tasks
+            .values()
+            .map(|task| task.retry_at)
+            .chain(self.hedge_budgets.map(|budget| budget.available_at))
+            .filter(|&time| time > self.now);
         retry_times.fold(self.progressed_at + STALL_TIMEOUT, MonotonicTime::min)
     }
 
@@ -112,6 +122,7 @@ impl RequestTracker {
             Some(state) if state.is_completed => TaskStatus::Completed,
             Some(state) if state.in_flight.is_some() => TaskStatus::InFlight,
             Some(state) if state.retry_at > self.now => TaskStatus::Delayed,
+            Some(state) if !state.open_requests.is_empty() => TaskStatus::Overdue,
             _ => TaskStatus::Ready,
         }
     }
@@ -122,14 +133,23 @@ impl RequestTracker {
         (is_faulty, self.failure_counts[member_index.to_usize()])
     }
 
-    /// Queues a request for `task` if its status is [`TaskStatus::Ready`].
+    /// Takes one hedge from the budget for `member_index`, if it has one.
+    pub fn try_spend_hedge(&mut self, member_index: MemberIndex) -> bool {
+        self.hedge_budgets[member_index.to_usize()].try_spend(self.now)
+    }
+
+    /// Queues a request for `task` if it is ready, or overdue and within the hedge budget.
     pub fn send_if_ready(&mut self, task: Task, build_request: impl FnOnce() -> RequestTemplate) {
-        if self.get_status(&task) != TaskStatus::Ready {
-            return;
+        match self.get_status(&task) {
+            TaskStatus::Ready => {}
+            TaskStatus::Overdue if self.try_spend_hedge(task.member_index) => {}
+            _ => return,
         }
         let request_id = self.next_request_id;
         self.next_request_id.0 += 1;
-        self.tasks.entry(task).or_default().in_flight = Some(request_id);
+        let state = self.tasks.entry(task).or_default();
+        state.in_flight = Some(request_id);
+        state.open_requests.insert(request_id);
         self.requests.insert(request_id, task);
         let peer_id = self.configuration.get_seat(task.member_index).peer_id;
         self.outgoing.push(OutgoingRequest { request_id, peer_id, template: build_request() });
@@ -152,6 +172,9 @@ impl RequestTracker {
             _ => self.requests.remove(&request_id),
         }?;
         let state = self.tasks.get_mut(&task).filter(|state| !state.is_completed)?;
+        if event != RequestEvent::Overdue {
+            state.open_requests.remove(&request_id);
+        }
         let failure_count = &mut self.failure_counts[task.member_index.to_usize()];
         let reply = match &event {
             RequestEvent::Reply(message) => Some(decode::<Reply>(message)),
@@ -178,6 +201,9 @@ impl RequestTracker {
             Some(_) => Err(FaultKind::MalformedReply),
         };
         state.is_completed = true;
+        if state.open_requests.first().is_some_and(|&earliest| earliest < request_id) {
+            self.hedge_budgets[task.member_index.to_usize()].record_won_hedge();
+        }
         *failure_count = 0;
         self.progressed_at = now;
         Some((task, self.record_fault(task.member_index, result)?))

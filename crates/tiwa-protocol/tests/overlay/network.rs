@@ -182,7 +182,7 @@ impl TestNetwork {
         for (link_id, bytes) in self.guard.poll_messages() {
             match decode(&bytes).unwrap() {
                 AccessMessage::Event { circuit_id, event } => {
-                    self.originator.handle_event(circuit_id, event, self.now)
+                    self.originator.handle_event(circuit_id, event, self.now, &mut self.rng)
                 }
                 AccessMessage::Request { entry_relay, .. } => {
                     self.relays.get_mut(&entry_relay).unwrap().handle_message(
@@ -194,7 +194,7 @@ impl TestNetwork {
                 }
             }
         }
-        for (token, event) in self.originator.poll_events() {
+        for (token, event) in self.originator.poll_events(self.now) {
             self.events[token].push(event);
         }
     }
