@@ -72,12 +72,13 @@ impl Session {
                 // Lets the link send this circuit while the next one is built.
                 tokio::task::yield_now().await;
             }
-            deliver_events(originator.poll_events());
+            deliver_events(originator.poll_events(self.clock.now()));
             tokio::select! {
                 biased;
                 message = link.messages.recv() => self.handle_message(originator, guard_id, &message?)?,
                 command = self.commands.recv() => self.handle_command(originator, &link, command?),
-                () = self.clock.sleep_until(originator.poll_timeout()) => return None,
+                () = self.clock.sleep_until(originator.poll_timeout()) => {}
+                () = self.clock.sleep_until(originator.get_guard_deadline()) => return None,
             }
         }
     }
@@ -90,7 +91,7 @@ impl Session {
     ) -> Option<()> {
         match decode(message).ok()? {
             AccessMessage::Event { circuit_id, event } => {
-                originator.handle_event(circuit_id, event, self.clock.now())
+                originator.handle_event(circuit_id, event, self.clock.now(), &mut rand::rng())
             }
             AccessMessage::DirectoryUpdate(response) => {
                 let peers_hash = self.finder.get_network().directory().get_peers_hash();

@@ -4,6 +4,7 @@
 
 mod carried_tally;
 mod header;
+mod hedge_budget;
 mod member;
 mod message;
 mod operation;
