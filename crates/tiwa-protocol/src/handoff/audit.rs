@@ -97,6 +97,8 @@ impl Shard {
         self.request_inventory(context, false, compute_digests(&scan.list_new_commits()));
         self.scrub_fragments(context, &mut scan);
         context.store.sync()?;
+        // A handoff carries only committed versions, so it clears abandoned ones.
+        self.has_gap |= scan.states.values().any(RecordState::is_staging_full);
         let error = scan.error.or(Row::Tenure.load::<Tenure>(context.store, configuration).err());
         self.has_gap |= error.is_some() || self.load_stored_manifest(context).is_none();
         error.map_or(Ok(()), |error| Err(error.into()))

@@ -58,7 +58,7 @@ pub(super) struct Shard {
     pub base: Option<Arc<Manifest>>,
     /// Whether this process has served `active`.
     pub has_served: bool,
-    /// Whether this member lacks a share or a commit.
+    /// Whether this member lacks a share or a commit, or cannot stage a write.
     pub has_gap: bool,
     pub is_handoff_requested: bool,
     pub due_since: Option<MonotonicTime>,

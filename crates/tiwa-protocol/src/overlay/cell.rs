@@ -97,8 +97,10 @@ impl fmt::Debug for CellBody {
 pub enum FailureReason {
     /// It has no working link to the next hop.
     NextHopUnreachable = 1,
-    /// A queue, a rate limit or the circuit's lifetime is exceeded.
+    /// A queue or a rate limit is exceeded.
     Overloaded = 2,
+    /// No reply arrived within the circuit's lifetime.
+    Expired = 3,
 }
 
 /// Kind 0 is a dummy.

@@ -17,7 +17,9 @@ pub(super) struct ClientCircuit {
 pub(super) enum CircuitError {
     /// The hop before this peer reported that it has no link to it.
     Unreachable(PeerId),
-    /// A hop is overloaded, or cells were modified or lost.
+    /// A hop has no capacity.
+    Overloaded,
+    /// Cells were modified or lost.
     Broken,
 }
 
@@ -76,6 +78,9 @@ impl ClientCircuit {
                         if status == FailureReason::NextHopUnreachable as u8 =>
                     {
                         return Err(CircuitError::Unreachable(next_hop));
+                    }
+                    (status, _) if status == FailureReason::Overloaded as u8 => {
+                        return Err(CircuitError::Overloaded);
                     }
                     _ => return Err(CircuitError::Broken),
                 }

@@ -137,7 +137,7 @@ impl Guard {
             .iter()
             .filter_map(|(&key, circuit)| match now.duration_since(circuit.opened_at) {
                 age if age >= CIRCUIT_LIFETIME => {
-                    Some((key, AccessEvent::Failed(FailureReason::Overloaded)))
+                    Some((key, AccessEvent::Failed(FailureReason::Expired)))
                 }
                 age if age >= OVERDUE_AFTER && !circuit.is_overdue => {
                     Some((key, AccessEvent::Overdue))

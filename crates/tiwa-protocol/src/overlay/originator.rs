@@ -204,6 +204,7 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
                 self.avoided_entry_relays.add_peer(open.path[0].0, self.entry_relays.len(), now);
                 Some(RequestEvent::Failed)
             }
+            AccessEvent::Failed(FailureReason::Expired) => Some(RequestEvent::Failed),
             AccessEvent::Failed(FailureReason::Overloaded) => None,
             AccessEvent::Reply(bodies) => match open.circuit.open_reply(bodies) {
                 Ok(message) => {
@@ -214,7 +215,8 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
                     self.avoided_relays.add_peer(peer_id, self.relay_count, now);
                     Some(RequestEvent::Failed)
                 }
-                Err(CircuitError::Broken) => None,
+                Err(CircuitError::Broken) => Some(RequestEvent::Failed),
+                Err(CircuitError::Overloaded) => None,
             },
         };
         self.silent_since = now;
@@ -227,7 +229,7 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
     /// Returns the events for the callers of [`Self::queue_requests`].
     pub fn poll_events(&mut self, now: MonotonicTime) -> Vec<(Token, RequestEvent)> {
         let failures =
-            self.backoff.take_due_failures(now).map(|token| (token, RequestEvent::Failed));
+            self.backoff.take_due_failures(now).map(|token| (token, RequestEvent::Overloaded));
         self.events.drain(..).chain(failures).collect()
     }
 

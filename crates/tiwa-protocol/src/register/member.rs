@@ -261,6 +261,10 @@ impl Member {
         if let Some(higher) = record.state.find_proposal_above(proposal.version()) {
             return Ok(ReplyBody::Preempted(higher));
         }
+        if record.state.is_staging_full() && record.state.find_version(proposal.version()).is_none()
+        {
+            return Err(Refusal::StagingFull);
+        }
         self.apply_rate_limit(&record, part.as_ref(), now)?;
         record.verify_capacity(store)?;
         let held = record.state.get_or_insert_version(store, proposal, record.member_index);

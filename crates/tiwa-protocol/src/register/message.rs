@@ -140,6 +140,9 @@ pub enum Refusal {
     /// The shard has [`super::MAX_RECORDS_PER_SHARD`] records, and this one is new.
     #[error("the record's shard is full")]
     ShardFull,
+    /// Abandoned writes fill the record's staging area, until the next audit starts a handoff.
+    #[error("the record has 8 abandoned writes; retry in 3 minutes")]
+    StagingFull,
 }
 
 impl ReadRequest {

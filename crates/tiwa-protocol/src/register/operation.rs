@@ -48,7 +48,7 @@ impl OutgoingRequest {
     }
 }
 
-/// What happened to a request. Events after `Reply` or `Failed` are ignored.
+/// What happened to a request. Events after any but `Overdue` are ignored.
 #[derive(Clone, PartialEq, Eq)]
 pub enum RequestEvent {
     /// The member sent this encoded [`super::Reply`].
@@ -57,6 +57,8 @@ pub enum RequestEvent {
     Overdue,
     /// The circuit broke. The member may or may not have received the request.
     Failed,
+    /// As `Failed`, but a guard or a relay had no capacity, so a retry adds to an overload.
+    Overloaded,
 }
 
 impl fmt::Debug for RequestEvent {
@@ -64,6 +66,7 @@ impl fmt::Debug for RequestEvent {
         match self {
             Self::Reply(message) => write!(formatter, "Reply({} bytes)", message.len()),
             Self::Overdue => formatter.write_str("Overdue"),
+            Self::Overloaded => formatter.write_str("Overloaded"),
             Self::Failed => formatter.write_str("Failed"),
         }
     }

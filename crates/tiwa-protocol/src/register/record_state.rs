@@ -13,7 +13,7 @@ use super::{
     SignedProposal, StoreError, Version,
 };
 
-/// Most versions above the highest commit. A further one evicts the lowest.
+/// Most complete versions, and most incomplete ones, above the highest commit.
 const MAX_STAGED_VERSIONS: usize = 8;
 /// Most versions below the highest commit. Beyond it the lowest is dropped.
 const MAX_SUPERSEDED_VERSIONS: usize = 8;
@@ -143,19 +143,28 @@ impl RecordState {
         self.versions.iter().find(|held| held.proposal.version() == version)
     }
 
-    /// Evicts before it inserts, so that a write-back below every staged version does not evict
-    /// itself. The caller must then call [`Self::save`].
+    /// Whether a further version must wait for a commit or a handoff. A complete version is never
+    /// evicted, because another member may hold its commit.
+    pub fn is_staging_full(&self) -> bool {
+        self.iter_staged_indexes().filter(|&index| self.versions[index].is_complete()).count()
+            >= MAX_STAGED_VERSIONS
+    }
+
+    /// Evicts the lowest incomplete version first if necessary. The caller must then call [`Self::save`].
     pub fn get_or_insert_version(
         &mut self,
         store: &mut dyn RecordStore,
         proposal: &Proposal,
         member_index: MemberIndex,
     ) -> &mut HeldVersion {
-        let first_staged_index = self.find_committed_index().map_or(0, |index| index + 1);
-        if self.versions.len() - first_staged_index >= MAX_STAGED_VERSIONS
+        let incomplete: Vec<_> = self
+            .iter_staged_indexes()
+            .filter(|&index| !self.versions[index].is_complete())
+            .collect();
+        if incomplete.len() >= MAX_STAGED_VERSIONS
             && self.find_version(proposal.version()).is_none()
         {
-            self.remove_versions(store, first_staged_index..first_staged_index + 1);
+            self.remove_versions(store, incomplete[0]..incomplete[0] + 1);
         }
         let search =
             self.versions.binary_search_by_key(&proposal.version(), |held| held.proposal.version());
@@ -221,6 +230,10 @@ impl RecordState {
         let version_count = self.versions.partition_point(|held| held.proposal.version() < version);
         self.remove_versions(store, 0..version_count);
         version_count > 0
+    }
+
+    fn iter_staged_indexes(&self) -> std::ops::Range<usize> {
+        self.find_committed_index().map_or(0, |index| index + 1)..self.versions.len()
     }
 
     fn find_committed_index(&self) -> Option<usize> {

@@ -15,7 +15,10 @@ use super::{
     Commit, FaultKind, MemberFault, OutgoingRequest, Refusal, Reply, ReplyBody, RequestEvent,
     RequestId, VerifiedCommit, Version, hedge_budget::HedgeBudget, operation::RequestTemplate,
 };
-use crate::{placement::Configuration, time::MonotonicTime};
+use crate::{
+    placement::{Configuration, QUORUM},
+    time::MonotonicTime,
+};
 
 /// An operation ends when no task has completed for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -26,6 +29,11 @@ const RETRY_DELAY_STEP: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The fixed delay after a member has answered that it is sealed or not yet serving.
 const HANDOFF_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// A member counts as overloaded after this many refused circuits, plus
+/// [`OVERLOAD_BUDGET_PER_TASK`] for each of its tasks.
+const BASE_OVERLOAD_BUDGET: i32 = 6;
+const OVERLOAD_BUDGET_PER_TASK: i32 = 2;
 
 /// A request that is repeated until its member answers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,6 +88,7 @@ pub(super) struct RequestTracker {
     /// Failed and overdue requests to each member since its last reply.
     failure_counts: [u32; SHARE_COUNT],
     hedge_budgets: [HedgeBudget; SHARE_COUNT],
+    overload_budgets: [i32; SHARE_COUNT],
     verified_commits: Vec<VerifiedCommit>,
     progressed_at: MonotonicTime,
     now: MonotonicTime,
@@ -98,6 +107,7 @@ impl RequestTracker {
             outgoing: Vec::new(),
             failure_counts: [0; SHARE_COUNT],
             hedge_budgets: Default::default(),
+            overload_budgets: [BASE_OVERLOAD_BUDGET; SHARE_COUNT],
             verified_commits: Vec::new(),
             progressed_at: now,
             now,
@@ -121,8 +131,10 @@ impl RequestTracker {
         self.now = now;
     }
 
+    /// Whether the operation should end. Under overload it ends early, so no backlog builds up.
     pub fn is_stalled(&self) -> bool {
         self.now >= self.progressed_at + STALL_TIMEOUT
+            || self.overload_budgets.iter().filter(|&&budget| budget >= 0).count() < QUORUM
     }
 
     pub fn get_next_timeout(&self) -> MonotonicTime {
@@ -165,7 +177,10 @@ impl RequestTracker {
         }
         let request_id = self.next_request_id;
         self.next_request_id.0 += 1;
-        let state = self.tasks.entry(task).or_default();
+        let state = self.tasks.entry(task).or_insert_with(|| {
+            self.overload_budgets[task.member_index.to_usize()] += OVERLOAD_BUDGET_PER_TASK;
+            TaskState::default()
+        });
         state.in_flight = Some(request_id);
         state.open_requests.insert(request_id);
         self.requests.insert(request_id, task);
@@ -193,10 +208,12 @@ impl RequestTracker {
         if event != RequestEvent::Overdue {
             state.open_requests.remove(&request_id);
         }
+        self.overload_budgets[task.member_index.to_usize()] -=
+            i32::from(event == RequestEvent::Overloaded);
         let failure_count = &mut self.failure_counts[task.member_index.to_usize()];
         let reply = match &event {
             RequestEvent::Reply(message) => Some(decode::<Reply>(message)),
-            RequestEvent::Overdue | RequestEvent::Failed => None,
+            RequestEvent::Overdue | RequestEvent::Failed | RequestEvent::Overloaded => None,
         };
         let is_handing_off = match &reply {
             Some(Ok(Reply::Refused(refusal))) => *refusal == Refusal::NotServing,

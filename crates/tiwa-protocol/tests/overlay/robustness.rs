@@ -77,7 +77,7 @@ fn overloaded_member_refuses_circuits_and_recovers() {
         network.run_ticks(1, |_| {});
     }
     network.run_ticks(200, |_| {});
-    assert!(network.events.iter().any(|events| *events == [RequestEvent::Failed]));
+    assert!(network.events.iter().any(|events| *events == [RequestEvent::Overloaded]));
     let token = network.send_requests(&[member], b"request").start;
     network.run_ticks(10, |_| {});
     assert_eq!(network.events[token], [RequestEvent::Reply(b"request".to_vec())]);

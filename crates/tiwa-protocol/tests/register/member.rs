@@ -50,9 +50,12 @@ fn commit_whose_sync_failed_supersedes_nothing() {
 fn staged_and_superseded_versions_are_bounded() {
     let mut committee = Committee::new();
     (1..=20).for_each(|counter| committee.save_version(counter, 1, 0..1));
-    committee.abandon_versions(21..41, 0..1);
+    committee.abandon_versions(21..29, 0..1);
+    let excess = committee.deal_version(29, 1);
+    let store = committee.build_store(&excess.proposal, excess.get_part(0, MemberIndex::ALL[0]));
+    assert_eq!(committee.send_request(0, &store).unwrap_err(), Refusal::StagingFull);
     let held: Vec<_> = (1..=40).filter(|&counter| committee.has_part(0, counter)).collect();
-    assert_eq!(held, Vec::from_iter((12..=20).chain(33..=40)));
+    assert_eq!(held, Vec::from_iter(12..=28));
     assert_eq!(committee.stores[0].piece_count(), held.len());
 }
 

@@ -1,7 +1,12 @@
 //! Reads and writes from states that random schedules rarely reach.
 
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
 use tiwa_protocol::register::*;
+use tiwa_protocol::time::MonotonicTime;
 
 use crate::committee::*;
 
@@ -53,13 +58,46 @@ fn write_back_completes_on_members_at_the_staging_limit() {
 }
 
 #[test]
-fn evicted_half_committed_version_refuses_reads_until_an_overwrite() {
+fn half_committed_version_survives_abandoned_writes() {
     let mut committee = Committee::new();
     committee.save_version(1, 1, 0..9);
     let version = committee.deal_version(2, 1);
     committee.stage_version(&version, 0..9);
     committee.commit_version(&version.proposal, 0..3);
-    committee.abandon_versions(3..11, 0..9);
-    assert_eq!(committee.read_value(0..9), Err(OperationError::Refused));
+    committee.abandon_versions(3..10, 0..9);
+    let mut write =
+        committee.start_write(build_plaintext(10, 1), Precondition::Overwrite(build_version(9)));
+    assert_eq!(committee.run_operation(&mut write, 3..9, |_, _| {}), Err(OperationError::Refused));
+    assert_eq!(committee.read_value(0..9), Ok(ReadValue::Found(build_plaintext(2, 1))));
     overwrite_and_read(&mut committee, 1);
+}
+
+#[test]
+fn overload_of_three_members_ends_a_read_and_of_two_does_not() {
+    for (overloaded_count, expected) in [(2, None), (3, Some(Err(OperationError::Refused)))] {
+        let mut read = Committee::new().start_read();
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let overloaded = read.configuration().seats[..overloaded_count].to_vec();
+        for now in (0..15).map(|second| MonotonicTime(Duration::from_secs(second))) {
+            for request in read.poll_requests(now) {
+                if overloaded.iter().any(|seat| seat.peer_id == request.peer_id) {
+                    read.handle_event(request.request_id, RequestEvent::Overloaded, now, &mut rng);
+                }
+            }
+        }
+        assert_eq!(read.poll_result(), expected);
+    }
+}
+
+#[test]
+fn overdue_write_sends_one_hedge_to_each_member() {
+    let plaintext = build_plaintext(1, MAX_CONTENT_BYTES);
+    let mut write = Committee::new().start_write(plaintext, Precondition::Overwrite(None));
+    let (now, mut rng) = (MonotonicTime(Duration::from_secs(2)), ChaCha8Rng::seed_from_u64(1));
+    let requests = write.poll_requests(now);
+    assert_eq!(requests.len(), 252);
+    for request in requests {
+        write.handle_event(request.request_id, RequestEvent::Overdue, now, &mut rng);
+    }
+    assert_eq!(write.poll_requests(now).len(), 9);
 }
