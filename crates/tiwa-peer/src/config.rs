@@ -85,6 +85,11 @@ impl PeerConfig {
         )
     }
 
+    /// Returns the directory of the peer's shares and pieces.
+    pub fn get_store_path(&self) -> PathBuf {
+        self.data_dir.join("store")
+    }
+
     /// Reads the peer's seed.
     pub fn read_seed(&self) -> Result<Secret, PeerError> {
         let bytes = fs::read(&self.seed_file).map_err(PeerError::for_file(&self.seed_file))?;

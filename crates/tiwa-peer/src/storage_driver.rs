@@ -25,7 +25,6 @@ use crate::{
     peer_view::PeerView,
 };
 
-const STORE_DIRECTORY_NAME: &str = "store";
 /// Most requests that share one sync.
 const MAX_BATCH_REQUESTS: usize = 128;
 const TIMER_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,7 +41,7 @@ pub struct StorageChannels {
 
 pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError> {
     let context = channels.context.clone();
-    let path = context.config.data_dir.join(STORE_DIRECTORY_NAME);
+    let path = context.config.get_store_path();
     let (mut store, damage) =
         DiskStore::open_or_recover(&path).map_err(PeerError::for_file(&path))?;
     if let Some(error) = damage {

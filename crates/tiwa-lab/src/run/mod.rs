@@ -6,6 +6,7 @@ mod disk_faults;
 mod faults;
 mod load;
 mod monitor;
+mod preload;
 mod supervisor;
 mod testbed;
 mod usage;
@@ -19,6 +20,7 @@ pub use command::{RunOptions, run_command};
 pub use disk_faults::corrupt_files;
 use faults::find_skip_reason;
 use load::{Sample, run_arrivals};
+use preload::preload_stores;
 use supervisor::{Observations, observe_clients, supervise_testbed};
 use testbed::Testbed;
 use tiwa::cluster::PEER_COUNT_RANGE;
@@ -68,20 +70,15 @@ async fn run_workload(
     let (network, mut testbed) = match external_network {
         Some(network) => (network, None),
         None => {
-            eprintln!("starting {peer_count} peers");
             let emulator = Emulator::new(workload.network, emulator_runtime.clone());
-            let testbed = Testbed::start(emulator, peer_count, options)?;
-            let directory = testbed.cluster.fetch_directory().await?;
-            testbed.enter_untimed_mode().await?;
-            (
-                Arc::new(NetworkView::from_checkpoint(testbed.cluster.genesis(), directory)),
-                Some(testbed),
-            )
+            let testbed = Testbed::create(emulator, peer_count, options)?;
+            (Arc::new(NetworkView::from_genesis(testbed.cluster.genesis())?), Some(testbed))
         }
     };
     let origin = Instant::now();
     let users = Arc::new(Users::new(network.clone(), workload.users, &record_owners, origin));
-    let preload_duration = preload_records(&users, preload_sizes).await?;
+    let preload_duration = preload_records(testbed.as_ref(), &users, preload_sizes).await?;
+    let cluster_start_s = testbed.as_mut().map(start_peers).transpose()?;
     connect_users(&users, workload.users).await?;
 
     let mut load = JoinSet::new();
@@ -91,7 +88,7 @@ async fn run_workload(
     };
     let Observations { mut usage, emulator_lag, mut fault_log, timeline, churn, exited_peers } =
         if let Some(testbed) = &mut testbed {
-            testbed.enter_timed_mode().await?;
+            testbed.emulator.suspend_delay(false);
             supervise_testbed(testbed, &workload, origin, start_load).await?
         } else {
             start_load(Instant::now());
@@ -110,7 +107,7 @@ async fn run_workload(
     let final_read_duration = read_all_records(&users, record_owners.len()).await?;
     let OperationLog { history, member_fault_counts, saved_versions, .. } = users.take_log();
     // Dropping the testbed here frees the cores for the checker.
-    let cluster_start_s = testbed.map(|testbed| testbed.start_duration.as_secs_f64());
+    drop(testbed);
 
     let check = check_history(&history);
     let min_live_shares = timeline.compute_min_live_shares(&saved_versions);
@@ -195,6 +192,10 @@ fn list_not_applied(workload: &Workload, is_external: bool) -> Vec<String> {
     let fields = [
         ("network", external_reason),
         (
+            "churn_percent_per_hour",
+            external_reason.filter(|_| workload.churn_percent_per_hour > 0.0),
+        ),
+        (
             "rate_per_s.check_in",
             (workload.rate_per_s.check_in > 0.0).then_some("check-ins are not implemented"),
         ),
@@ -215,9 +216,17 @@ fn print_not_applied(items: &[String]) {
 }
 
 /// Writes records of `sizes`, and returns the time that this took.
-async fn preload_records(users: &Arc<Users>, sizes: Vec<usize>) -> Result<Duration> {
+async fn preload_records(
+    testbed: Option<&Testbed>,
+    users: &Arc<Users>,
+    sizes: Vec<usize>,
+) -> Result<Duration> {
     eprintln!("preloading {} records", sizes.len());
     let start = Instant::now();
+    if let Some(testbed) = testbed {
+        preload_stores(&testbed.cluster, users, sizes).await?;
+        return Ok(start.elapsed());
+    }
     let write_record = |users: Arc<Users>, item: BatchItem| async move {
         users.write_record(item.index, Some(item.content_bytes)).await
     };
@@ -226,6 +235,15 @@ async fn preload_records(users: &Arc<Users>, sizes: Vec<usize>) -> Result<Durati
     )?;
     users.wait_for_receipts().await;
     Ok(start.elapsed())
+}
+
+/// Returns the seconds until all peers were ready.
+fn start_peers(testbed: &mut Testbed) -> Result<f64> {
+    eprintln!("starting {} peers", testbed.cluster.peer_count());
+    let start = Instant::now();
+    testbed.emulator.suspend_delay(true);
+    testbed.cluster.start()?;
+    Ok(start.elapsed().as_secs_f64())
 }
 
 async fn connect_users(users: &Arc<Users>, user_count: usize) -> Result<()> {

@@ -12,7 +12,6 @@ use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use tempfile::TempDir;
 use tiwa::cluster::{ClusterPeer, LocalCluster, PeerState, Signal};
 use tiwa_protocol::directory::{GroupId, LinkRate};
-use tokio::time::Instant;
 
 use super::{RunOptions, disk_faults::copy_files};
 use crate::emulator::Emulator;
@@ -24,7 +23,6 @@ const UNTIMED_CELLS_PER_CORE: usize = 96;
 pub struct Testbed {
     pub cluster: LocalCluster,
     pub emulator: Emulator,
-    pub start_duration: Duration,
     /// `None` with `--keep-dir`.
     _temporary_directory: Option<TempDir>,
 }
@@ -38,9 +36,8 @@ pub struct ExitedPeer {
 }
 
 impl Testbed {
-    /// Starts `peer_count` peers from the current executable, and blocks until they are ready.
-    pub fn start(mut emulator: Emulator, peer_count: usize, options: &RunOptions) -> Result<Self> {
-        let start = Instant::now();
+    /// Creates `peer_count` peers that run the current executable, without starting them.
+    pub fn create(mut emulator: Emulator, peer_count: usize, options: &RunOptions) -> Result<Self> {
         let mut temporary_directory = None;
         let directory = match &options.keep_dir {
             Some(path) => {
@@ -58,20 +55,14 @@ impl Testbed {
         let executable = std::env::current_exe().context("cannot find this executable")?;
         let RunOptions { tick_ms, cells_per_frame, shards, .. } = *options;
         let link_rate = LinkRate { tick_ms, cells_per_frame };
-        let mut cluster = LocalCluster::create_with_shard_count(
+        let cluster = LocalCluster::create_with_shard_count(
             directory,
             &executable,
             &addresses,
             link_rate,
             shards,
         )?;
-        cluster.start()?;
-        Ok(Self {
-            cluster,
-            emulator,
-            start_duration: start.elapsed(),
-            _temporary_directory: temporary_directory,
-        })
+        Ok(Self { cluster, emulator, _temporary_directory: temporary_directory })
     }
 
     /// Suspends the emulated delay, and raises the link rate as far as the cores allow.
@@ -83,13 +74,6 @@ impl Testbed {
         link_rate.cells_per_frame = link_rate.cells_per_frame.max(cell_count as u16);
         self.emulator.suspend_delay(true);
         self.cluster.set_link_rate(link_rate).await
-    }
-
-    /// Restores the emulated delay and the configured link rate.
-    pub async fn enter_timed_mode(&mut self) -> Result<()> {
-        self.cluster.set_link_rate(self.cluster.genesis().genesis.link_rate).await?;
-        self.emulator.suspend_delay(false);
-        self.cluster.wait_until_ready()
     }
 
     /// Starts a new peer of `group` at a new address.

@@ -9,10 +9,10 @@ use std::{
 use rand::Rng;
 use tiwa_client::{
     Client, ClientError, CompletedRead, MemberFault, NetworkView, Plaintext, Precondition,
-    ReadHint, ReadValue, RecordKeys, Secret, Version,
+    ReadHint, ReadValue, RecordKeys, SaveProof, Secret, Version,
 };
-use tiwa_crypto::size_class::SizeClass;
-use tiwa_protocol::{directory::PeerId, register::FaultKind};
+use tiwa_crypto::{hash::Digest, size_class::SizeClass};
+use tiwa_protocol::{directory::PeerId, placement::Configuration, register::FaultKind};
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
@@ -141,11 +141,7 @@ impl Users {
     ) -> Result<(), ClientError> {
         let _queue_head = self.records[record_index].write_queue.lock().await;
         let (record, client, keys) = self.open_record(record_index);
-        let plaintext = content_bytes.map(|content_bytes| {
-            let mut content = vec![0; content_bytes];
-            rand::rng().fill_bytes(&mut content);
-            Plaintext { name: format!("record-{record_index}"), content }
-        });
+        let plaintext = content_bytes.map(|bytes| generate_plaintext(record_index, bytes));
         let content_hash = plaintext.as_ref().map(|plaintext| hash_content(&plaintext.content));
         let precondition = Precondition::Overwrite(record.lock_cache().version);
         let start_time = self.origin.elapsed();
@@ -169,10 +165,8 @@ impl Users {
         }
         log.receipt_tasks.spawn(async move {
             let configuration = saved.configuration.clone();
-            let receipts = saved.wait_for_all_receipts().await.receipts;
-            let signers =
-                receipts.iter().map(|receipt| configuration.get_seat(receipt.member_index).peer_id);
-            let holders = content_bytes.map(|_| signers.collect());
+            let proof = saved.wait_for_all_receipts().await;
+            let holders = content_bytes.map(|_| list_signers(&proof, &configuration));
             SavedVersion {
                 record_index,
                 configuration: configuration.id,
@@ -181,6 +175,31 @@ impl Users {
             }
         });
         Ok(())
+    }
+
+    /// Records a write that bypassed the clients, and that started after the origin.
+    pub fn add_preloaded_write(
+        &self,
+        record_index: usize,
+        content_bytes: usize,
+        content_hash: Digest,
+        proof: SaveProof,
+        configuration: Configuration,
+    ) {
+        let ((record, _, keys), save_time) =
+            (self.open_record(record_index), self.origin.elapsed());
+        record.update_cache(Some(proof.commit.proposal.version()), Some(content_bytes));
+        let holders = Some(list_signers(&proof, &configuration));
+        let version =
+            SavedVersion { record_index, configuration: configuration.id, save_time, holders };
+        self.lock_log().saved_versions.push(version);
+        let outcome = WriteResult::from_proof(proof, configuration);
+        let action = Action::Write { content_hash: Some(content_hash), outcome };
+        self.log_operation(record, &keys, [Duration::ZERO, save_time], action, &[]);
+    }
+
+    pub fn derive_keys(&self, record_index: usize) -> RecordKeys {
+        self.open_record(record_index).2
     }
 
     /// Waits until every saved write has reached its remaining members or timed out.
@@ -226,6 +245,20 @@ impl Users {
             *log.member_fault_counts.entry((fault.peer_id, fault.kind)).or_default() += 1;
         }
     }
+}
+
+pub fn generate_plaintext(record_index: usize, content_bytes: usize) -> Plaintext {
+    let mut content = vec![0; content_bytes];
+    rand::rng().fill_bytes(&mut content);
+    Plaintext { name: format!("record-{record_index}"), content }
+}
+
+fn list_signers(proof: &SaveProof, configuration: &Configuration) -> Vec<PeerId> {
+    proof
+        .receipts
+        .iter()
+        .map(|receipt| configuration.get_seat(receipt.member_index).peer_id)
+        .collect()
 }
 
 fn get_error_faults(error: &ClientError) -> &[MemberFault] {

@@ -90,20 +90,22 @@ fn list_not_applied_fields(report: &Value) -> Vec<&str> {
 }
 
 #[test]
-fn run_with_four_faults_keeps_every_promise() {
-    let faults = [
+fn run_with_churn_and_every_fault_keeps_every_promise() {
+    let mut faults = [
         (0, "kill"),
-        (2, "pause"),
-        (4, "partition"),
-        (6, "corrupt"),
-        (1, "wipe"),
-        (9, "kill"),
+        (3, "pause"),
+        (6, "partition"),
+        (9, "corrupt"),
+        (14, "rollback"),
+        (19, "wipe"),
+        (30, "kill"),
     ]
     .map(|(at_s, kind)| json!({"at_s": at_s, "kind": kind, "peer_fraction": 0, "duration_s": 2}));
+    faults[2] = json!({"at_s": 6, "kind": "partition", "group": 1, "duration_s": 2});
     let fixture = Fixture::new(json!({"preload_records": 500, "faults": faults}));
     let lab = fixture.spawn_lab(
-        "run workload.json --peers 16 --scale 0.02 --duration-s 8 --cells-per-frame 6 \
-         --report report.json --history history.jsonl --json",
+        "run workload.json --peers 16 --shards 8 --scale 0.02 --duration-s 22 --cells-per-frame 6 \
+         --report report.json --history history.jsonl --keep-dir kept --json",
     );
     let output = fixture.wait_for_exit(lab, 0);
 
@@ -112,12 +114,13 @@ fn run_with_four_faults_keeps_every_promise() {
     assert_eq!((&report["violations"], &report["lost_records"]), (&json!([]), &json!(0)));
     let kinds: Vec<_> =
         report["faults"].as_array().unwrap().iter().map(|fault| &fault["kind"]).collect();
-    assert_eq!(kinds, ["kill", "pause", "partition", "corrupt"]);
-    assert_eq!(
-        list_not_applied_fields(&report),
-        ["churn_percent_per_hour", "rate_per_s.check_in", "faults[4]", "faults[5]"]
-    );
-    assert!(String::from_utf8_lossy(&output.stderr).contains("not applied: churn"));
+    assert_eq!(kinds, ["kill", "pause", "partition", "corrupt", "rollback", "wipe"]);
+    assert_eq!(report["faults"][2]["peer_indexes"], json!([1, 9]));
+    assert_eq!(report["departures"].as_array().unwrap().len(), 1);
+    assert_eq!(report["exited_peers"], json!({}));
+    assert!(fixture.directory.path().join("kept/peer-16/peer.log").exists());
+    assert_eq!(list_not_applied_fields(&report), ["rate_per_s.check_in", "faults[6]"]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("not applied: faults[6]"));
     assert_eq!(report["link_rate"]["cells_per_frame"], 6);
     for field in [
         "/read/count",
@@ -125,12 +128,18 @@ fn run_with_four_faults_keeps_every_promise() {
         "/useful_bytes",
         "/min_live_shares",
         "/peer_sent_bytes",
+        "/repair_sent_bytes",
+        "/churn/departure_to_repair/max_ms",
+        "/churn/seal_to_activation/p50_ms",
+        "/churn/handoff_count",
+        "/churn/removal_count",
+        "/churn/recovery_s",
         "/peer_cpu_s",
         "/peer_max_rss_bytes",
     ] {
         assert!(report.pointer(field).and_then(Value::as_f64) > Some(0.0), "{field}: {report:#}");
     }
-    for field in ["/release", "/repair_sent_bytes", "/check_in/p50_ms"] {
+    for field in ["/release", "/check_in/p50_ms"] {
         assert_eq!(report.pointer(field), Some(&Value::Null), "{field}");
     }
     fixture.wait_for_exit(fixture.spawn_lab("check history.jsonl"), 0);
@@ -193,6 +202,8 @@ fn errors_name_the_invalid_option() {
         ("--peers 3 --report report.json", "--peers must be from 12"),
         ("--peers 12 --duration-s 0 --report report.json", "duration_s is 0"),
         ("--peers 12 --scale 0.01 --tick-ms 0 --report report.json", "tick_ms must be"),
+        ("--peers 12 --scale 0.01 --shards 0 --report report.json", "shard_count must be"),
+        ("--peers 12 --scale 0.01 --keep-dir . --report report.json", "is not empty"),
         ("--peers 12 --report missing/report.json", "cannot write \"missing/report.json\""),
         ("--peers 12 --report ./workload.json", "names the same file"),
     ] {

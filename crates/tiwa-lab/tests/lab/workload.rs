@@ -49,10 +49,23 @@ fn errors_name_the_invalid_field() {
         (build_buckets(1, 2_097_153, 1), "size_buckets[0]: max_bytes is 2097153"),
         (build_buckets(1, 2, 0), "positive weight"),
         (build_faults("kill", 2), "faults[0]: peer_fraction is 2"),
+        (json!({"faults": [{"at_s": 1, "kind": "kill", "duration_s": 1}]}), "exactly one of"),
+        (
+            json!({"faults": [{"at_s": 1, "kind": "kill", "group": 8, "duration_s": 1}]}),
+            "group is 8",
+        ),
         (build_faults("reboot", 1), "unknown variant `reboot`"),
     ] {
         let error = Workload::from_json(&build_workload_json(overrides)).unwrap_err();
         assert!(format!("{error:#}").contains(expected), "{error:#} lacks {expected}");
+    }
+}
+
+#[test]
+fn positive_churn_gives_at_least_one_departure() {
+    for (percent, expected) in [(0, 0), (1, 1), (100, 3)] {
+        let text = build_workload_json(json!({"churn_percent_per_hour": percent}));
+        assert_eq!(Workload::from_json(&text).unwrap().count_departures(64), expected);
     }
 }
 

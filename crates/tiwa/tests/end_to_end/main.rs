@@ -1,3 +1,4 @@
 //! Tests against real peer processes.
 
+mod churn;
 mod command_line;

@@ -79,27 +79,21 @@ fn put_that_took_effect_without_a_local_record_succeeds_on_retry() {
 }
 
 #[test]
-fn members_with_damaged_stores_are_named() {
+fn members_with_damaged_stores_are_repaired() {
     let mut network = TestNetwork::start();
     let (device, _) = network.create_owner();
     let saved = device.build_put("notes", "content").expect_json(0);
-    let damaged_receipts = &saved["receipts"].as_array().unwrap()[..3];
-    for receipt in damaged_receipts {
-        let peer_index = receipt["peer_id"].as_u64().unwrap() as usize;
-        network.cluster.kill_peer(peer_index).unwrap();
-        let data_directory = network.cluster.get_peer(peer_index).unwrap().data_dir;
-        fs::write(data_directory.join("configuration-keys"), "").unwrap();
+    // Without repair between the pairs, only 3 shares would remain.
+    for receipts in saved["receipts"].as_array().unwrap()[..6].chunks(2) {
+        for receipt in receipts {
+            let peer_index = receipt["peer_id"].as_u64().unwrap() as usize;
+            network.cluster.kill_peer(peer_index).unwrap();
+            let data_directory = network.cluster.get_peer(peer_index).unwrap().data_dir;
+            fs::write(data_directory.join("store/configuration-keys"), "").unwrap();
+        }
+        network.cluster.start().unwrap();
     }
-    network.cluster.start().unwrap();
-
-    let output = device.build_command("get notes --json").expect_exit(4);
-    let result: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
-    let error_text = String::from_utf8(output.stderr).unwrap();
-    assert_eq!(result["faults"].as_array().unwrap().len(), damaged_receipts.len());
-    for (fault_index, receipt) in damaged_receipts.iter().enumerate() {
-        assert_eq!(result["faults"][fault_index]["peer_id"], receipt["peer_id"]);
-        assert!(error_text.contains(&format!("warning: peer {} (", receipt["peer_id"])));
-    }
+    assert_eq!(device.get_content("notes"), b"content");
 }
 
 #[test]

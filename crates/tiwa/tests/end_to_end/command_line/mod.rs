@@ -4,5 +4,6 @@ mod cluster;
 mod devices;
 mod faults;
 mod local_state;
+mod membership;
 mod records;
-mod support;
+pub mod support;

@@ -6,16 +6,20 @@ use std::{
     path::{Path, PathBuf},
     process::{Command, Output, Stdio},
     sync::{Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant},
 };
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 use tempfile::TempDir;
-use tiwa::cluster::{LocalCluster, allocate_loopback_addresses};
+use tiwa::cluster::{LocalCluster, allocate_loopback_addresses, is_cluster_settled};
 use tiwa_protocol::directory::LinkRate;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_tiwa");
+
+/// Every restart, join and departure hands off most shards, so the tests use few.
+const SHARD_COUNT: u32 = 12;
 
 /// Idle clusters use CPU for cover traffic, so one runs at a time.
 pub fn lock_clusters() -> MutexGuard<'static, ()> {
@@ -29,28 +33,63 @@ pub fn generate_content(byte_count: usize) -> Vec<u8> {
     content
 }
 
+/// Waits until no handoff is pending, and every old configuration is erased.
+pub async fn wait_until_settled(cluster: &LocalCluster) {
+    let deadline = Instant::now() + Duration::from_secs(180);
+    loop {
+        let (directory, peers) =
+            (cluster.fetch_directory().await.unwrap(), cluster.list_peers().unwrap());
+        let mut reports =
+            peers.iter().flat_map(|peer| &peer.status).flat_map(|status| &status.shards);
+        if is_cluster_settled(&peers, &directory)
+            && reports.all(|report| report.unerased_count == 0)
+        {
+            return;
+        }
+        assert!(Instant::now() < deadline, "the cluster did not settle: {peers:?}");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
 /// A 16-peer network. Dropping it stops the peers and deletes their data.
 pub struct TestNetwork {
     pub cluster: LocalCluster,
-    _directory: TempDir,
+    directory: TempDir,
     _lock: Option<MutexGuard<'static, ()>>,
 }
 
 impl TestNetwork {
     /// Generates a network whose peers are down.
     pub fn create() -> Self {
-        let directory = TempDir::new().unwrap();
-        let addresses = allocate_loopback_addresses(16).unwrap();
-        let (executable, link_rate) = (Path::new(EXECUTABLE), LinkRate::default());
-        let cluster = LocalCluster::create(directory.path(), executable, &addresses, link_rate);
-        Self { cluster: cluster.unwrap(), _directory: directory, _lock: None }
+        Self::new(SHARD_COUNT, None)
     }
 
     pub fn start() -> Self {
-        let lock = lock_clusters();
-        let mut network = Self { _lock: Some(lock), ..Self::create() };
+        Self::start_with_shard_count(SHARD_COUNT)
+    }
+
+    pub fn start_with_shard_count(shard_count: u32) -> Self {
+        let mut network = Self::new(shard_count, Some(lock_clusters()));
         network.cluster.start().unwrap();
         network
+    }
+
+    fn new(shard_count: u32, lock: Option<MutexGuard<'static, ()>>) -> Self {
+        let directory = TempDir::new().unwrap();
+        let addresses = allocate_loopback_addresses(16).unwrap();
+        let cluster = LocalCluster::create_with_shard_count(
+            directory.path(),
+            Path::new(EXECUTABLE),
+            &addresses,
+            LinkRate::default(),
+            Some(shard_count),
+        );
+        Self { cluster: cluster.unwrap(), directory, _lock: lock }
+    }
+
+    /// Returns the cluster with the peers that other processes have added and removed.
+    pub fn reopen_cluster(&self) -> LocalCluster {
+        LocalCluster::open(self.directory.path(), Path::new(EXECUTABLE)).unwrap()
     }
 
     /// Returns a device that has `network.toml` and a passphrase file, and is not initialized.
@@ -73,6 +112,12 @@ impl TestNetwork {
         let mut command = device.build_command("init --network network.toml --recover");
         command.set_input(phrase).expect_exit(0);
         device
+    }
+}
+
+impl Drop for TestNetwork {
+    fn drop(&mut self) {
+        let _ = self.cluster.stop();
     }
 }
 
