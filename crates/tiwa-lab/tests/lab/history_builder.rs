@@ -54,6 +54,7 @@ pub fn build_replacing_write(
         id: ConfigurationId { shard: ShardId(0), number: 0 },
         seats: MemberIndex::ALL.map(|index| Seat {
             peer_id: PeerId(index.to_usize() as u32),
+            incarnation: 1,
             identity_key: derive_identity_key(index).verifying_key(),
         }),
     };
