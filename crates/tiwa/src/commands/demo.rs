@@ -21,9 +21,11 @@ pub async fn run_demo(session: &mut Session) -> Result<Report> {
     let termination = listen_for_termination()?;
     let directory = tempfile::TempDir::with_prefix("tiwa-demo-")
         .context("cannot create a temporary directory; set TMPDIR to a writable directory")?;
+    // The session closes the vault in this directory, so it must outlive this function.
+    let directory = session.temporary_directory.insert(directory).path().to_owned();
     tokio::select! {
         () = termination => bail!("interrupted; the temporary cluster was removed"),
-        result = run_steps(directory.path(), session) => result,
+        result = run_steps(&directory, session) => result,
     }
 }
 

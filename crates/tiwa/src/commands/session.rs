@@ -16,6 +16,8 @@ pub struct Session {
     /// `--yes`.
     pub is_confirmed: bool,
     vault: Option<Vault>,
+    /// Removed when the command ends.
+    pub temporary_directory: Option<tempfile::TempDir>,
 }
 
 /// Returns `TIWA_HOME`, or `~/.tiwa`.
@@ -27,7 +29,7 @@ pub fn get_state_directory() -> Result<PathBuf> {
 
 impl Session {
     pub fn new(is_json: bool, is_confirmed: bool) -> Self {
-        Self { is_json, is_confirmed, vault: None }
+        Self { is_json, is_confirmed, vault: None, temporary_directory: None }
     }
 
     /// Reads the passphrase and unlocks the user's vault.
