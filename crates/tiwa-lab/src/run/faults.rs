@@ -177,6 +177,7 @@ impl FaultInjector {
             ));
         }
         peers.truncate(target_count);
+        peers.sort_by_key(|peer| peer.index);
         Ok(peers)
     }
 
