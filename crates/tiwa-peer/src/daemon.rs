@@ -1,7 +1,9 @@
 //! Start-up and shutdown of a peer process.
 
 use std::{
+    os::unix::process::CommandExt,
     path::Path,
+    process::Command,
     sync::{Arc, atomic::AtomicBool},
 };
 
@@ -53,7 +55,21 @@ pub(crate) struct PeerContext {
 /// it hands off its seats, leaves the network and returns.
 ///
 /// Every acknowledged write is already on disk, so the process may also be killed at any time.
+/// If damage makes the store unwritable, the process executes itself again to recover it.
 pub fn run_peer(config_path: &Path) -> Result<(), PeerError> {
+    match run_incarnation(config_path) {
+        Err(error @ PeerError::StoreDamaged(_)) => {
+            tracing::warn!(%error, "restarting");
+            let executable = std::env::current_exe().map_err(PeerError::Runtime)?;
+            Err(PeerError::Runtime(
+                Command::new(executable).args(std::env::args_os().skip(1)).exec(),
+            ))
+        }
+        result => result,
+    }
+}
+
+fn run_incarnation(config_path: &Path) -> Result<(), PeerError> {
     build_runtime()?.block_on(async {
         let listen_for = |kind| signal(kind).map_err(PeerError::Runtime);
         let mut terminate = listen_for(SignalKind::terminate())?;

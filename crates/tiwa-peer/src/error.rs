@@ -29,6 +29,9 @@ pub enum PeerError {
     /// The operating system refused a thread, a signal handler or the async runtime.
     #[error("cannot start the runtime: {0}")]
     Runtime(io::Error),
+    /// Damage to the store lost a handoff's writes. A restart recovers the store.
+    #[error(transparent)]
+    StoreDamaged(tiwa_protocol::register::StoreError),
     /// A thread of the peer panicked.
     #[error("a thread of the peer stopped unexpectedly; this is a bug")]
     ThreadStopped,

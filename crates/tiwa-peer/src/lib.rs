@@ -3,6 +3,7 @@
 //! The sockets, the directory and the store each have a thread, so that neither
 //! a disk wait nor a handoff delays a frame or a vote.
 
+mod batched_store;
 mod config;
 mod daemon;
 mod direct_links;

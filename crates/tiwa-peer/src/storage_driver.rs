@@ -19,6 +19,7 @@ use tokio::{sync::mpsc, time::MissedTickBehavior};
 
 use crate::{
     PeerError, ShardReport,
+    batched_store::BatchedStore,
     daemon::PeerContext,
     direct_links::{DirectLinks, DirectMessage},
     directory_driver::DirectoryCommand,
@@ -27,6 +28,8 @@ use crate::{
 
 /// Most requests that share one sync.
 const MAX_BATCH_REQUESTS: usize = 128;
+/// Peer messages share one sync for this long. Client requests wait meanwhile.
+const MAX_BATCH_DURATION: Duration = Duration::from_millis(20);
 const TIMER_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct StorageChannels {
@@ -42,11 +45,11 @@ pub struct StorageChannels {
 pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError> {
     let context = channels.context.clone();
     let path = context.config.get_store_path();
-    let (mut store, damage) =
-        DiskStore::open_or_recover(&path).map_err(PeerError::for_file(&path))?;
+    let (store, damage) = DiskStore::open_or_recover(&path).map_err(PeerError::for_file(&path))?;
     if let Some(error) = damage {
         tracing::warn!(%error, "kept the store's readable rows; handoffs restore the rest");
     }
+    let mut store = BatchedStore::new(store);
     let mut host = ShardHost::new(context.identity_key.clone(), context.config.repair_bytes_per_s);
     let (clock, mut views, mut rng) = (context.clock, context.view.clone(), rand::rng());
     let mut view = views.borrow().clone();
@@ -55,6 +58,7 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
     let mut has_logged_error = false;
     loop {
         let (mut requests, mut peer_message) = (Vec::new(), None);
+        store.defer_syncs(true);
         tokio::select! {
             _ = views.changed() => views.mark_changed(),
             1.. = channels.requests.recv_many(&mut requests, MAX_BATCH_REQUESTS) => {}
@@ -87,17 +91,28 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
             // The directory thread has ended, and its result ends the process.
             Err(_) => std::future::pending().await,
         }
-        if let Some((sender_key, message)) = peer_message
-            && let Some((sender_id, _)) = view.directory.find_peer(&sender_key)
+        let deadline = clock.now() + MAX_BATCH_DURATION;
+        while let Some((sender_key, message)) =
+            peer_message.take().or_else(|| channels.poll_peer_message())
         {
-            host.handle_peer_message(&mut store, sender_id, &message, clock.now(), &mut rng);
-        }
-        if !requests.is_empty() {
-            let (handles, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
-            let replies = host.handle_requests(&mut store, &requests, clock.now());
-            for reply in handles.into_iter().zip(replies.iter().map(encode)) {
-                channels.replies.send(reply).await.map_err(|_| PeerError::ThreadStopped)?;
+            if let Some((sender_id, _)) = view.directory.find_peer(&sender_key) {
+                host.handle_peer_message(&mut store, sender_id, &message, clock.now(), &mut rng);
             }
+            if clock.now() >= deadline {
+                break;
+            }
+        }
+        store.defer_syncs(false);
+        let waiting = std::iter::from_fn(|| channels.requests.try_recv().ok());
+        let (handles, requests): (Vec<_>, Vec<_>) =
+            requests.into_iter().chain(waiting).take(MAX_BATCH_REQUESTS).unzip();
+        let replies = host.handle_requests(&mut store, &requests, clock.now());
+        store.finish_batch().map_err(|error| match error {
+            StoreError::Damaged(_) => PeerError::StoreDamaged(error),
+            StoreError::Unavailable(_) => PeerError::for_file(&path)(error),
+        })?;
+        for reply in handles.into_iter().zip(replies.iter().map(encode)) {
+            channels.replies.send(reply).await.map_err(|_| PeerError::ThreadStopped)?;
         }
         while let Some(action) = host.poll_action() {
             channels.perform_action(action, &view).await;
@@ -109,6 +124,10 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
 }
 
 impl StorageChannels {
+    fn poll_peer_message(&mut self) -> Option<DirectMessage> {
+        self.handoff_messages.try_recv().or_else(|_| self.repair_messages.try_recv()).ok()
+    }
+
     async fn perform_action(&self, action: HostAction, view: &PeerView) {
         match action {
             HostAction::Send { to, message, is_bulk } => {
@@ -141,7 +160,12 @@ fn log_store_error(error: &StoreError, has_logged_error: &mut bool) {
     }
 }
 
-fn publish_status(context: &PeerContext, view: &PeerView, host: &ShardHost, store: &mut DiskStore) {
+fn publish_status(
+    context: &PeerContext,
+    view: &PeerView,
+    host: &ShardHost,
+    store: &mut impl RecordStore,
+) {
     let shards = host.get_status();
     let is_guard = view.get_role() == Some(Role::Guard);
     let is_serving = if is_guard {

@@ -37,6 +37,8 @@ pub(super) struct SharedState {
     pub faulty_dealers: BTreeSet<PeerId>,
     /// How many more shards this peer may seal now, as a coordinator.
     pub free_seal_slots: usize,
+    /// Fragment bytes that all shards have requested and still expect.
+    pub requested_repair_bytes: usize,
     /// How many more handoffs this peer may start to coordinate now.
     pub free_coordinator_slots: usize,
     pub directory_advanced_at: MonotonicTime,

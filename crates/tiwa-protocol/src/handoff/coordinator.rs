@@ -58,9 +58,11 @@ impl Shard {
         if is_turn
             && self.coordinator.is_none()
             && self.base.is_some()
-            && context.shared.free_coordinator_slots > 0
+            && (context.shared.free_coordinator_slots > 0
+                || (self.sealed_at.is_some() && rank == 0))
         {
-            context.shared.free_coordinator_slots -= 1;
+            context.shared.free_coordinator_slots =
+                context.shared.free_coordinator_slots.saturating_sub(1);
             self.coordinator =
                 Some(Box::new(Coordinator::new(self.target.clone(), self.skipped.clone(), now)));
         }
@@ -71,7 +73,7 @@ impl Shard {
             if coordinator.is_waiting_for_copies(context) {
                 self.progressed_at = now;
             }
-            if !coordinator.collect_offers(context, base)
+            if !coordinator.collect_offers(context, base, self.sealed_at.is_some())
                 || !is_turn
                 || context.shared.free_seal_slots == 0
             {
@@ -177,7 +179,7 @@ impl Coordinator {
     }
 
     /// Requests the missing offers, and returns whether the shard can be sealed.
-    fn collect_offers(&mut self, context: &mut Context, base: &Manifest) -> bool {
+    fn collect_offers(&mut self, context: &mut Context, base: &Manifest, is_sealed: bool) -> bool {
         if self.prepare_timer.start_attempt(PREPARE_RETRY_STEP, context.now) {
             for index in
                 MemberIndex::ALL.into_iter().filter(|index| !self.offers.contains_key(index))
@@ -187,7 +189,7 @@ impl Coordinator {
                     peer_id,
                     base.configuration.id,
                     &self.skipped,
-                    Message::Prepare,
+                    if is_sealed { Message::PrepareSealed } else { Message::Prepare },
                 );
             }
         }

@@ -99,6 +99,7 @@ impl ShardHost {
             faulty_dealers: BTreeSet::new(),
             free_coordinator_slots: MAX_CONCURRENT_COORDINATORS,
             free_seal_slots: MAX_CONCURRENT_SEALS,
+            requested_repair_bytes: 0,
             directory_advanced_at: MonotonicTime::default(),
             is_departing: false,
             store_error: None,
@@ -268,7 +269,10 @@ fn dispatch_envelope(
             entry.into_mut().handle_message(context, from, active, &skipped, message)
         }
         Entry::Vacant(entry) => {
-            ignore_unless(matches!(message, Message::Prepare | Message::RequestHandoff))?;
+            ignore_unless(matches!(
+                message,
+                Message::Prepare | Message::PrepareSealed | Message::RequestHandoff
+            ))?;
             let mut shard = Shard::new(context, active.shard, BTreeSet::new());
             shard.handle_message(context, from, active, &skipped, message)?;
             shard.handle_timeout(context)?;
@@ -295,6 +299,8 @@ fn advance_shards(shards: &mut Shards, context: &mut Context) {
     let sealing_count =
         coordinators.filter(|coordinator| coordinator.occupies_seal_slot(context.now)).count();
     context.shared.free_seal_slots = MAX_CONCURRENT_SEALS.saturating_sub(sealing_count);
+    context.shared.requested_repair_bytes =
+        shards.values().map(|shard| shard.repair.count_requested_bytes(context.now)).sum();
     let mut ordered: Vec<_> = shards.values_mut().collect();
     ordered.sort_by_cached_key(|shard| {
         let rank = shard.due_since.and_then(|_| shard.find_coordinator_rank(context));

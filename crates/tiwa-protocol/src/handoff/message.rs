@@ -45,6 +45,8 @@ pub enum Envelope {
 pub enum Message {
     /// From a coordinator to a new member. Answered by `Copying` or `Offer`.
     Prepare,
+    /// As `Prepare`, but the shard is sealed, so the offer must not wait for copies.
+    PrepareSealed,
     /// The new member is still fetching the manifest or its fragments.
     Copying,
     /// The new member is ready for the seal.

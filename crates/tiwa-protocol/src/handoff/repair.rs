@@ -26,9 +26,11 @@ use crate::{
 
 /// A shard fetches further fragments only while those in progress are smaller than this.
 const WINDOW_BYTES: usize = 512 << 10;
+/// All shards together expect at most this much, so requests follow the rate of the replies.
+const MAX_REQUESTED_BYTES: usize = 4 << 20;
 const MAX_REPLY_BYTES: usize = 2 << 20;
 /// Each request to one source waits this much longer than the one before, up to 8 steps.
-const TIMEOUT_STEP: Duration = Duration::from_secs(1);
+const TIMEOUT_STEP: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct RepairQueue {
@@ -72,6 +74,17 @@ impl RepairQueue {
                 sources: BTreeMap::new(),
             });
         }
+    }
+
+    pub fn count_requested_bytes(&self, now: MonotonicTime) -> usize {
+        let is_expected = |source: &&Source| matches!(source, Source::Requested { timeout_at, .. } if now < *timeout_at);
+        self.tasks
+            .values()
+            .map(|task| {
+                task.sources.values().filter(is_expected).count()
+                    * get_fragment_bytes(&task.commitment)
+            })
+            .sum()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -208,9 +221,12 @@ impl Shard {
         let (now, limit) = (context.now, context.shared.repair_limit);
         let mut requests = BTreeMap::<_, Vec<_>>::new();
         let mut window_bytes = 0;
-        let RepairQueue { tasks, unavailable, .. } = &mut self.repair;
+        let RepairQueue { tasks, unavailable, is_urgent, .. } = &mut self.repair;
         for (&id, task) in tasks.iter_mut() {
-            if window_bytes >= WINDOW_BYTES || context.shared.repair_bucket.is_empty(limit, now) {
+            if window_bytes >= WINDOW_BYTES
+                || (context.shared.requested_repair_bytes >= MAX_REQUESTED_BYTES && !*is_urgent)
+                || context.shared.repair_bucket.is_empty(limit, now)
+            {
                 break;
             }
             let Some(sources) = task.select_sources(context, id.member_index) else {
@@ -230,6 +246,7 @@ impl Shard {
                     .entry(task.holders[member_index.to_usize()])
                     .or_default()
                     .push(FragmentId { member_index, ..id });
+                context.shared.requested_repair_bytes += fragment_bytes;
                 context.shared.repair_bucket.consume_bytes(fragment_bytes, limit, now);
             }
         }

@@ -169,7 +169,8 @@ impl Shard {
                 self.handle_status(context, from, status)?
             }
             Message::RequestHandoff if is_old_member => self.is_handoff_requested = true,
-            Message::Prepare if is_new_member => {
+            Message::Prepare | Message::PrepareSealed if is_new_member => {
+                self.repair.is_urgent |= matches!(message, Message::PrepareSealed);
                 self.handle_prepare(context, from, skipped, &target)?
             }
             Message::Seal(offers) if is_new_member => {

@@ -105,7 +105,7 @@ impl Shard {
             }
             return Ok(());
         }
-        if !self.repair.is_idle() {
+        if !self.repair.is_idle() && !self.repair.is_urgent {
             return Ok(());
         }
         let network_id = context.directory.network_id();
@@ -139,7 +139,7 @@ impl Shard {
             }
         }
         for (&coordinator, accepted) in &mut self.signer.accepted {
-            if !std::mem::replace(&mut accepted.is_answered, true) {
+            if self.repair.is_idle() && !std::mem::replace(&mut accepted.is_answered, true) {
                 let signature = accepted.activation.sign(network_id, &context.shared.identity_key);
                 context.send_message(
                     coordinator,

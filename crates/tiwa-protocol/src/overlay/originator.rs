@@ -110,6 +110,13 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         entry_relays.retain(|&peer_id| {
             topology.is_routable(peer_id) && !avoided_entry_relays.contains(&peer_id)
         });
+        // A search for a member that has no links would try every path.
+        let (requests, unreachable): (Vec<_>, Vec<_>) =
+            requests.into_iter().partition(|(_, request)| {
+                get_onion_key(directory, request.destination()).is_some()
+                    && !topology.get_neighbors(request.destination()).is_empty()
+            });
+        self.events.extend(unreachable.into_iter().map(|(token, _)| (token, RequestEvent::Failed)));
         let members: Vec<_> = requests.iter().map(|(_, request)| request.destination()).collect();
         let paths = PathSelector::new(topology, &self.avoided_relays.list_peers(now)).select_paths(
             &entry_relays,

@@ -118,14 +118,16 @@ impl<'a> PathSelector<'a> {
         };
         let extra_hops =
             if has_extra_hop { list_relays(entry_relay).map(Some).collect() } else { vec![None] };
-        let member_neighbors = self.topology.get_neighbors(member);
+        let last_relays: Vec<_> = list_relays(member).collect();
         // Parallel links repeat a candidate, which weights it by capacity.
         let mut candidates = Vec::new();
         for extra_hop in extra_hops {
             for first in list_relays(extra_hop.unwrap_or(entry_relay)) {
-                for second in list_relays(first).filter(|&second| Some(second) != extra_hop) {
-                    let link_count = count_links(member_neighbors, second);
-                    candidates.extend(std::iter::repeat_n((extra_hop, first, second), link_count));
+                let neighbors = self.topology.get_neighbors(first);
+                for &second in last_relays.iter().filter(|&&second| Some(second) != extra_hop) {
+                    for _ in 0..count_links(neighbors, second) {
+                        candidates.push((extra_hop, first, second));
+                    }
                 }
             }
         }

@@ -30,6 +30,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The fixed delay after a member has answered that it is sealed or not yet serving.
 const HANDOFF_RETRY_DELAY: Duration = Duration::from_millis(250);
 
+/// Later requests to that member are this far apart, until it serves one.
+const HANDOFF_PROBE_INTERVAL: Duration = Duration::from_millis(750);
+
 /// A member counts as overloaded after this many refused circuits, plus
 /// [`OVERLOAD_BUDGET_PER_TASK`] for each of its tasks.
 const BASE_OVERLOAD_BUDGET: i32 = 6;
@@ -88,6 +91,8 @@ pub(super) struct RequestTracker {
     /// Failed and overdue requests to each member since its last reply.
     failure_counts: [u32; SHARE_COUNT],
     hedge_budgets: [HedgeBudget; SHARE_COUNT],
+    /// While a member is in a handoff, the time of the next single request to it.
+    probe_times: [Option<MonotonicTime>; SHARE_COUNT],
     overload_budgets: [i32; SHARE_COUNT],
     verified_commits: Vec<VerifiedCommit>,
     progressed_at: MonotonicTime,
@@ -107,6 +112,7 @@ impl RequestTracker {
             outgoing: Vec::new(),
             failure_counts: [0; SHARE_COUNT],
             hedge_budgets: Default::default(),
+            probe_times: Default::default(),
             overload_budgets: [BASE_OVERLOAD_BUDGET; SHARE_COUNT],
             verified_commits: Vec::new(),
             progressed_at: now,
@@ -143,6 +149,7 @@ impl RequestTracker {
             .values()
             .map(|task| task.retry_at)
             .chain(self.hedge_budgets.map(|budget| budget.available_at))
+            .chain(self.probe_times.into_iter().flatten())
             .filter(|&time| time > self.now);
         retry_times.fold(self.progressed_at + STALL_TIMEOUT, MonotonicTime::min)
     }
@@ -151,6 +158,9 @@ impl RequestTracker {
         match self.tasks.get(task) {
             Some(state) if state.is_completed => TaskStatus::Completed,
             Some(state) if state.in_flight.is_some() => TaskStatus::InFlight,
+            _ if self.probe_times[task.member_index.to_usize()] > Some(self.now) => {
+                TaskStatus::Delayed
+            }
             Some(state) if state.retry_at > self.now => TaskStatus::Delayed,
             Some(state) if !state.open_requests.is_empty() => TaskStatus::Overdue,
             _ => TaskStatus::Ready,
@@ -174,6 +184,9 @@ impl RequestTracker {
             TaskStatus::Ready => {}
             TaskStatus::Overdue if self.try_spend_hedge(task.member_index) => {}
             _ => return,
+        }
+        if let Some(probe_time) = &mut self.probe_times[task.member_index.to_usize()] {
+            *probe_time = self.now + HANDOFF_PROBE_INTERVAL;
         }
         let request_id = self.next_request_id;
         self.next_request_id.0 += 1;
@@ -227,7 +240,8 @@ impl RequestTracker {
             _ if is_handing_off => {
                 state.in_flight.take_if(|latest| *latest == request_id)?;
                 *failure_count += 1;
-                state.retry_at = now + HANDOFF_RETRY_DELAY;
+                self.probe_times[task.member_index.to_usize()]
+                    .get_or_insert(now + HANDOFF_RETRY_DELAY);
                 return None;
             }
             None | Some(Ok(Reply::Refused(Refusal::RateLimited))) => {
@@ -250,6 +264,7 @@ impl RequestTracker {
             Some(_) => Err(FaultKind::MalformedReply),
         };
         state.is_completed = true;
+        self.probe_times[task.member_index.to_usize()] = None;
         if state.open_requests.first().is_some_and(|&earliest| earliest < request_id) {
             self.hedge_budgets[task.member_index.to_usize()].record_won_hedge();
         }

@@ -1,0 +1,119 @@
+//! Merges the syncs of many handoff steps into one.
+
+use std::collections::BTreeSet;
+
+use tiwa_protocol::{
+    placement::ConfigurationId,
+    register::{PieceKey, RecordKey, RecordStore, StoreError},
+};
+
+/// A store whose `sync` can be deferred. The driver sends nothing between [`Self::defer_syncs`]
+/// and a successful [`Self::finish_batch`], so no message depends on an unsynced write.
+pub struct BatchedStore<S> {
+    store: S,
+    is_deferring: bool,
+    has_deferred_sync: bool,
+    /// The failure of a sync whose caller was told that it had succeeded.
+    lost_writes: Option<StoreError>,
+}
+
+impl<S: RecordStore> BatchedStore<S> {
+    pub fn new(store: S) -> Self {
+        Self { store, is_deferring: false, has_deferred_sync: false, lost_writes: None }
+    }
+
+    pub fn defer_syncs(&mut self, is_deferring: bool) {
+        self.is_deferring = is_deferring;
+    }
+
+    /// After an error the shard host's memory is ahead of the disk, so it must not continue.
+    pub fn finish_batch(&mut self) -> Result<(), StoreError> {
+        let result = self.sync_now();
+        self.lost_writes.take().map_or(result, Err)
+    }
+
+    fn sync_now(&mut self) -> Result<(), StoreError> {
+        let result = self.store.sync();
+        if std::mem::take(&mut self.has_deferred_sync)
+            && let Err(error) = &result
+        {
+            self.lost_writes = Some(error.clone());
+        }
+        result
+    }
+}
+
+impl<S: RecordStore> RecordStore for BatchedStore<S> {
+    fn get_record(&mut self, key: &RecordKey) -> Result<Option<Vec<u8>>, StoreError> {
+        self.store.get_record(key)
+    }
+
+    fn put_record(&mut self, key: &RecordKey, value: &[u8]) {
+        self.has_deferred_sync |= self.is_deferring;
+        self.store.put_record(key, value);
+    }
+
+    fn list_records(&mut self) -> Result<Vec<RecordKey>, StoreError> {
+        self.store.list_records()
+    }
+
+    fn list_configuration(
+        &mut self,
+        configuration: ConfigurationId,
+    ) -> (Vec<RecordKey>, Result<(), StoreError>) {
+        self.store.list_configuration(configuration)
+    }
+
+    fn list_configurations(&mut self) -> BTreeSet<ConfigurationId> {
+        self.store.list_configurations()
+    }
+
+    fn erase_configuration(&mut self, configuration: ConfigurationId) -> Result<(), StoreError> {
+        self.sync_now()?;
+        self.lost_writes.clone().map_or_else(|| self.store.erase_configuration(configuration), Err)
+    }
+
+    fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {
+        self.store.get_piece(key)
+    }
+
+    fn put_piece(&mut self, key: &PieceKey, value: &[u8]) {
+        self.has_deferred_sync |= self.is_deferring;
+        self.store.put_piece(key, value);
+    }
+
+    fn delete_piece(&mut self, key: &PieceKey) {
+        self.has_deferred_sync |= self.is_deferring;
+        self.store.delete_piece(key);
+    }
+
+    fn sync(&mut self) -> Result<(), StoreError> {
+        if self.is_deferring { Ok(()) } else { self.sync_now() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiwa_crypto::keys::RecordId;
+    use tiwa_protocol::{placement::ShardId, register::MemoryStore};
+
+    use super::*;
+
+    #[test]
+    fn batch_fails_only_if_a_deferred_sync_is_lost() {
+        let configuration = ConfigurationId { shard: ShardId(0), number: 0 };
+        let key = RecordKey { configuration, record_id: RecordId::from_bytes([1; 32]) };
+        for is_deferring in [false, true] {
+            let mut store = BatchedStore::new(MemoryStore::default());
+            store.store.is_sync_failing = true;
+            store.defer_syncs(is_deferring);
+            store.put_record(&key, b"value");
+            assert_eq!(store.sync().is_ok(), is_deferring);
+            store.defer_syncs(false);
+            assert!(store.sync().is_err());
+            store.store.is_sync_failing = false;
+            assert_eq!(store.erase_configuration(configuration).is_err(), is_deferring);
+            assert_eq!(store.finish_batch().is_err(), is_deferring);
+        }
+    }
+}
