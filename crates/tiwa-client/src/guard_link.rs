@@ -26,6 +26,8 @@ use crate::{ClientError, NetworkView};
 const STANDBY_DELAY: Duration = Duration::from_secs(2);
 /// Most bootstrap addresses, and most other guards, that one attempt to connect asks.
 const MAX_BOOTSTRAP_CANDIDATES: usize = 16;
+/// Covers the whole first update, because heartbeats or single bytes reset the silence timeout.
+const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_QUEUED_MESSAGES: usize = 64;
 /// An idle connection closes before the guard's own timeout closes it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(840);
@@ -89,7 +91,7 @@ impl GuardFinder {
     }
 
     /// Verifies and publishes an encoded sync response.
-    pub fn apply_update(&self, response: &[u8]) -> Result<(), String> {
+    fn apply_update(&self, response: &[u8]) -> Result<(), String> {
         if let Some(network) = self.get_network().apply_update(response)? {
             self.network.send_replace(Arc::new(network));
         }
@@ -186,7 +188,8 @@ impl GuardFinder {
     async fn subscribe(&self, connection: Connection) -> Result<GuardLink, String> {
         let mut link = GuardLink::start(connection);
         link.request_update(&self.get_network());
-        match link.messages.recv().await.as_deref().map(decode) {
+        let message = tokio::time::timeout(SUBSCRIPTION_TIMEOUT, link.messages.recv()).await;
+        match message.ok().flatten().as_deref().map(decode) {
             Some(Ok(AccessMessage::DirectoryUpdate(response))) => {
                 self.apply_update(&response).map(|()| link)
             }

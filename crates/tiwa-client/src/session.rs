@@ -1,9 +1,11 @@
 //! The task that keeps a client's guard connection and carries its circuits.
 
+use std::{sync::Arc, time::Duration};
+
 use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{
     directory::PeerId,
-    overlay::{AccessMessage, Originator, select_entry_relays},
+    overlay::{AccessMessage, Originator, UpdatePacer, select_entry_relays},
     register::{OutgoingRequest, RequestEvent, RequestId},
 };
 use tiwa_transport::Clock;
@@ -13,6 +15,10 @@ use crate::{
     ClientError, NetworkView,
     guard_link::{GuardFinder, GuardLink},
 };
+
+/// A guard that ends a connection sooner has failed. Otherwise it could bypass the [`UpdatePacer`]
+/// with the first updates of many connections.
+const MIN_CONNECTION_DURATION: Duration = Duration::from_secs(60);
 
 /// Delivers an operation's events. It holds at most two for each request of the operation.
 pub type EventSender = mpsc::UnboundedSender<(RequestId, RequestEvent)>;
@@ -41,9 +47,11 @@ impl Session {
                     let mut originator =
                         Originator::new(list_entry_relays(&self.finder.get_network(), guard_id));
                     self.handle_command(&mut originator, &link, command);
+                    let stable_at = self.clock.now() + MIN_CONNECTION_DURATION;
                     self.serve_connection(&mut originator, guard_id, link).await;
                     let events = originator.close();
-                    failed_guard = (!events.is_empty()).then_some(guard_id);
+                    let has_failed = !events.is_empty() || self.clock.now() < stable_at;
+                    failed_guard = has_failed.then_some(guard_id);
                     deliver_events(events);
                 }
                 Err(error) => {
@@ -64,6 +72,8 @@ impl Session {
         guard_id: PeerId,
         mut link: GuardLink,
     ) -> Option<()> {
+        let log_time_ms = self.finder.get_network().directory().log_time_ms();
+        let mut pacer = UpdatePacer::new(log_time_ms, self.clock.now());
         loop {
             while let Some(message) =
                 { originator.poll_message(self.clock.now(), &mut rand::rng()) }
@@ -75,7 +85,9 @@ impl Session {
             deliver_events(originator.poll_events(self.clock.now()));
             tokio::select! {
                 biased;
-                message = link.messages.recv() => self.handle_message(originator, guard_id, &message?)?,
+                message = link.messages.recv() => {
+                    self.handle_message(originator, &mut pacer, guard_id, &message?)?;
+                }
                 command = self.commands.recv() => self.handle_command(originator, &link, command?),
                 () = self.clock.sleep_until(originator.poll_timeout()) => {}
                 () = self.clock.sleep_until(originator.get_guard_deadline()) => return None,
@@ -86,6 +98,7 @@ impl Session {
     fn handle_message(
         &self,
         originator: &mut Originator<Token, OutgoingRequest>,
+        pacer: &mut UpdatePacer,
         guard_id: PeerId,
         message: &[u8],
     ) -> Option<()> {
@@ -94,10 +107,15 @@ impl Session {
                 originator.handle_event(circuit_id, event, self.clock.now(), &mut rand::rng())
             }
             AccessMessage::DirectoryUpdate(response) => {
-                let peers_hash = self.finder.get_network().directory().get_peers_hash();
-                self.finder.apply_update(&response).ok()?;
-                let network = self.finder.get_network();
-                if network.directory().get_peers_hash() != peers_hash {
+                let previous = self.finder.get_network();
+                let Some(network) = previous.apply_update(&response).ok()?.map(Arc::new) else {
+                    return Some(());
+                };
+                if !pacer.admit_update(network.directory().log_time_ms(), self.clock.now()) {
+                    return None;
+                }
+                self.finder.network.send_replace(network.clone());
+                if network.directory().get_peers_hash() != previous.directory().get_peers_hash() {
                     originator.handle_membership(
                         network.directory(),
                         list_entry_relays(&network, guard_id),

@@ -86,6 +86,11 @@ impl Directory {
         self.header.time_ms
     }
 
+    /// The time since genesis, in which an outage of the directory counts as 4 s.
+    pub fn log_time_ms(&self) -> u64 {
+        self.header.log_time_ms
+    }
+
     /// The number of shards, which genesis fixes.
     pub fn shard_count(&self) -> u32 {
         self.get_parameters().shard_count

@@ -20,6 +20,7 @@ mod originator;
 mod path;
 mod relay;
 mod topology;
+mod update_pacer;
 
 pub use access::{AccessEvent, AccessMessage, MAX_ACCESS_MESSAGE_BYTES};
 pub use cell::{
@@ -32,3 +33,4 @@ pub use relay::{CircuitHandle, Relay};
 pub use topology::{
     AssignedLink, RING_COUNT, Topology, compute_assigned_links, select_entry_relays, select_guards,
 };
+pub use update_pacer::UpdatePacer;

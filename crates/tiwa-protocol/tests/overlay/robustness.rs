@@ -1,11 +1,16 @@
 //! Dead links, modified cells, replays, overload and malformed input.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{
     link::LinkId,
-    overlay::{AccessEvent, AccessMessage, CELL_BYTES, FailureReason, MAX_MESSAGE_BYTES},
+    overlay::{
+        AccessEvent, AccessMessage, CELL_BYTES, FailureReason, MAX_MESSAGE_BYTES, UpdatePacer,
+    },
     register::RequestEvent,
+    time::MonotonicTime,
 };
 
 use crate::network::{CLIENT_LINK, TestNetwork};
@@ -125,4 +130,20 @@ fn mutated_frames_never_produce_a_wrong_reply() {
     };
     let counts = [count_ending_with(&expected), count_ending_with(&RequestEvent::Failed)];
     assert!(counts[0] > 0 && counts[1] > 0 && counts[0] + counts[1] == 270, "{counts:?}");
+}
+
+#[test]
+fn client_accepts_withheld_epochs_in_one_update_but_not_one_by_one() {
+    const IDLE_MS: u64 = 600_000;
+    // Each update has a log time and an arrival time.
+    let count_admitted = |get_update: fn(u64) -> (u64, u64)| {
+        let mut pacer = UpdatePacer::new(0, MonotonicTime::default());
+        let admitted = (1..=600).map(get_update).take_while(|&(log_time_ms, arrival_ms)| {
+            pacer.admit_update(log_time_ms, MonotonicTime(Duration::from_millis(arrival_ms)))
+        });
+        admitted.count()
+    };
+    assert_eq!(count_admitted(|index| (IDLE_MS + 1000 * index, IDLE_MS + 1000 * index)), 600);
+    assert_eq!(count_admitted(|index| (1000 * index, 1000 * index.next_multiple_of(8))), 600);
+    assert_eq!(count_admitted(|index| (1000 * index, IDLE_MS + index)), 11);
 }
