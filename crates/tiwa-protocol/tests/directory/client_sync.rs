@@ -1,5 +1,7 @@
 //! Verified sync of clients, and the catch-up of peers over many epochs.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{directory::*, placement::ShardId};
 
@@ -110,4 +112,43 @@ fn joiner_downloads_an_update_of_several_chunks_despite_loss() {
     network.loss_probability = 0.2;
     network.start_joiner(GroupId(0));
     network.wait_until(20_000, Network::is_healthy);
+}
+
+#[test]
+fn forged_download_does_not_block_the_catch_up_of_an_authority() {
+    const CHUNK_BYTES: usize = MAX_MESSAGE_BYTES - 4096;
+    const CHUNK_COUNT: usize = 14;
+    static FETCHED_OFFSET: AtomicUsize = AtomicUsize::new(0);
+    let mut network = Network::start_peers(16, 6);
+    network.message_filter = |_, message| {
+        if let Message::Fetch { offset, .. } = message {
+            FETCHED_OFFSET.fetch_max(*offset, Ordering::Relaxed);
+        }
+        true
+    };
+    let liar_key = network.hosts[15].key;
+    let send_forgery = |network: &mut Network, message| {
+        let bytes = Envelope { epoch: u64::MAX, message }.to_bytes();
+        network.call_node(5, |node, now| node.handle_message(liar_key, &bytes, now));
+        network.run_for_ms(1_000);
+    };
+    send_forgery(&mut network, Message::Status);
+    let mut missed_epoch = 0;
+    for chunk_index in 0..CHUNK_COUNT {
+        network.hosts[5].partition = u8::from(chunk_index < 4);
+        if chunk_index == 4 {
+            missed_epoch = network.get_latest_epoch().epoch();
+            assert!(network.get_node(5).get_directory().epoch() < missed_epoch);
+        }
+        let chunk = UpdateChunk {
+            base_epoch: 0,
+            epoch: u64::MAX,
+            offset: chunk_index * CHUNK_BYTES,
+            total_bytes: MAX_SYNC_RESPONSE_BYTES,
+            bytes: vec![0; CHUNK_BYTES],
+        };
+        send_forgery(&mut network, Message::Chunk(chunk));
+    }
+    assert_eq!(FETCHED_OFFSET.load(Ordering::Relaxed), CHUNK_COUNT * CHUNK_BYTES);
+    assert!(network.get_node(5).get_directory().epoch() > missed_epoch);
 }

@@ -37,6 +37,7 @@ struct Download {
     source: VerifyingKey,
     /// All the chunks so far, concatenated.
     prefix: UpdateChunk,
+    started_at: MonotonicTime,
     requested_at: MonotonicTime,
     retry_count: u32,
 }
@@ -113,7 +114,9 @@ impl Follower {
             download.retry_count += 1;
             download.request_chunk(context);
         }
-        self.download.take_if(|download| download.retry_count > MAX_CHUNK_RETRIES);
+        self.download.take_if(|download| {
+            download.retry_count > MAX_CHUNK_RETRIES || now >= download.started_at + UPLOAD_LIFETIME
+        });
         if self.next_fetch_at.take_if(|fetch_at| *fetch_at <= now).is_some()
             && let Some(source) = self.take_random_source(context)
         {
@@ -122,13 +125,14 @@ impl Follower {
         }
     }
 
+    /// A download is unverified until it ends, so it must not block updates of a single chunk.
     pub fn request_update(&mut self, context: &mut Context, source: VerifyingKey) {
         if self.download.is_none() {
             self.asked_peers.push_front(source);
             self.asked_peers.truncate(MAX_TRACKED_SOURCES);
-            let base_epoch = context.directory.epoch();
-            context.send_message([source], Message::Fetch { base_epoch, offset: 0 });
         }
+        let base_epoch = context.directory.epoch();
+        context.send_message([source], Message::Fetch { base_epoch, offset: 0 });
     }
 
     /// Answers a fetch, and returns the number of bytes that it encoded or copied.
@@ -176,7 +180,8 @@ impl Follower {
         }
         let is_first_chunk = chunk.offset == 0;
         let mut download = if is_first_chunk {
-            Download { source, prefix: chunk, requested_at: context.now, retry_count: 0 }
+            let now = context.now;
+            Download { source, prefix: chunk, started_at: now, requested_at: now, retry_count: 0 }
         } else {
             let mut download =
                 self.download.take_if(|Download { source: expected, prefix, .. }| {
