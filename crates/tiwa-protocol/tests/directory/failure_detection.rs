@@ -119,11 +119,13 @@ fn only_the_member_that_ignores_a_seal_demand_is_removed() {
     }
     network.run_for_ms(5_000);
     for (member, seal_hash) in [(members[0], Some(Digest([7; 32]))), (members[1], None)] {
-        assert_eq!(network.hosts[member].seal_demands, [configuration.id]);
+        // These members have not answered, like a restarting one, so the demand repeats every 2 s.
+        assert_eq!(network.hosts[member].seal_demands, [configuration.id; 3]);
         let summary = SealSummary { configuration: configuration.id, seal_hash };
         network.call_node(member, |node, _| node.supply_seal_summary(summary));
     }
     network.run_for_ms(25_000);
+    assert_eq!(network.hosts[members[0]].seal_demands.len(), 3);
     assert_eq!(network.hosts[members[3]].seal_summaries.len(), 2);
     assert_status_histories(&network, &[members[2]], &[Active, Removed]);
     assert_eq!(
@@ -143,10 +145,11 @@ fn link_rate_follows_median_utilization() {
         network.run_for_ms(duration_ms);
         network.get_latest_epoch().link_rate().cells_per_frame
     };
-    assert_eq!(measure_rate(6, 90, 5_000), 9);
-    assert_eq!(measure_rate(7, 90, 5_000), 18);
-    assert_eq!(measure_rate(13, 5, 100_000), 18);
-    assert_eq!(measure_rate(13, 5, 30_000), 9);
+    let base_cell_count = LinkRate::default().cells_per_frame;
+    assert_eq!(measure_rate(6, 90, 5_000), base_cell_count);
+    assert_eq!(measure_rate(7, 90, 5_000), 2 * base_cell_count);
+    assert_eq!(measure_rate(13, 5, 100_000), 2 * base_cell_count);
+    assert_eq!(measure_rate(13, 5, 30_000), base_cell_count);
 }
 
 #[test]

@@ -41,7 +41,7 @@ pub enum DirectoryAction {
     /// The node reached a later epoch, possibly skipping some.
     DirectoryUpdated(Arc<Directory>),
     /// Seal this configuration and call [`super::DirectoryNode::supply_seal_summary`] within 10 s,
-    /// or the peer is removed.
+    /// or the peer is removed. It repeats every 2 s until then.
     SealDemanded(ConfigurationId),
     /// A member that this peer reported has answered the authorities' demand.
     SealSupplied(SignedSealSummary),

@@ -20,6 +20,8 @@ use crate::{
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Probes are counted, not timed, so that a pause of this peer accuses no neighbour.
 const MAX_UNANSWERED_PROBES: u32 = 4;
+/// The driver cannot answer a demand before its peer is announced, or while its queue is full.
+const SEAL_DEMAND_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const HIGH_UTILIZATION_PERCENT: u32 = 70;
 const LOW_UTILIZATION_PERCENT: u32 = 25;
 
@@ -32,6 +34,7 @@ struct Neighbour {
 struct SealDemand {
     authorities: BTreeSet<PeerId>,
     answer: Option<SignedSealSummary>,
+    retry_at: MonotonicTime,
 }
 
 #[derive(Default)]
@@ -122,11 +125,13 @@ impl Reporter {
             return;
         }
         let demand = self.seal_demands.entry(configuration).or_default();
+        demand.authorities.insert(sender);
         if let Some(answer) = demand.answer {
             context.send_to_peers([sender], Message::SealSummary(answer));
-        } else if demand.authorities.insert(sender)
-            && demand.authorities.len() == directory.get_authorities().get_honest_threshold()
+        } else if context.now >= demand.retry_at
+            && demand.authorities.len() >= directory.get_authorities().get_honest_threshold()
         {
+            demand.retry_at = context.now + SEAL_DEMAND_RETRY_INTERVAL;
             context.actions.push_back(DirectoryAction::SealDemanded(configuration));
         }
     }
