@@ -1,4 +1,4 @@
-//! Key-value tables whose row ID is the checksum of the row.
+//! Key-value tables whose row ID holds the checksum of the row.
 //!
 //! Such an ID carries no insertion order. It also makes the key index a compact list of
 //! `(key, checksum)` pairs, so a digest of the index covers the values without reading them.
@@ -12,6 +12,12 @@ use crate::{error::convert_database_error, summary::TableDigest};
 pub type RowId = i64;
 /// Random for each row, so that a client cannot construct two rows with one ID.
 type Salt = [u8; 8];
+
+/// Rows whose keys differ only in this many last bytes, an encoded record ID, get adjacent IDs. A
+/// handoff then writes a configuration's rows to a few pages instead of one page each.
+const KEY_SUFFIX_BYTES: usize = 33;
+/// The high bits of a row ID that such rows share. The others are the checksum.
+const CLUSTER_BITS: u32 = 16;
 
 pub const RECORDS: Table = Table { name: "records" };
 pub const PIECES: Table = Table { name: "pieces" };
@@ -148,5 +154,8 @@ pub fn execute_statement(
 
 fn compute_row_id(key: &[u8], salt: &Salt, value: &[u8]) -> RowId {
     let hash_key = hash_value("tiwa/1/store-row", &(key, salt));
-    Digest(blake3::keyed_hash(&hash_key.0, value).into()).to_u64().cast_signed()
+    let checksum = Digest(blake3::keyed_hash(&hash_key.0, value).into()).to_u64();
+    let prefix = &key[..key.len().saturating_sub(KEY_SUFFIX_BYTES)];
+    let cluster = hash_value("tiwa/1/store-cluster", prefix).to_u64();
+    (cluster << (u64::BITS - CLUSTER_BITS) | checksum >> CLUSTER_BITS).cast_signed()
 }
