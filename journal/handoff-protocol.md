@@ -49,4 +49,4 @@ Each of these temporary edits to the product code failed its scenario.
 | Drop a commit that has under 5 dealers | `hidden-holders` |
 | Believe 3 equal reports | `forged-commitments` |
 | Sign without verifying shares | `withheld-parts` |
-| Accept skipped peers at once | `accomplices` |
+| Accept skipped peers at once (before [probes](handoff-review.md) replaced the delay) | `accomplices` |

@@ -37,13 +37,17 @@ A commit scheduled the removal of all lower versions before its sync. If the syn
 
 On a member with 8 higher staged versions, each part of a multi-stripe write-back was evicted as soon as it was stored. With 2 other members down, a saved record was unreadable. Eviction now precedes insertion. Review found this, and a written-out schedule reproduces it; no seed did.
 
+### Eviction lost a half-committed version
+
+If a commit reached under 5 members, 8 higher abandoned versions evicted it from the others, and reads refused until an overwrite. A member cannot tell which staged version has a commit, so it now evicts only incomplete ones, and refuses a ninth complete one with `StagingFull`. A handoff carries only commits, which clears the record (`half_committed_version_survives_abandoned_writes`, and the `staging-full` scenario).
+
 ### Wrong guesses about the simulator
 
 The first 400 seeds found none of these bugs, although review had already predicted all three. Clients were never idle for more than 10 s, so a cleanup rarely ran between two commits, and one persistent lie was rare. Longer idle times and scenarios with a single fault exposed the first two. The only 2 failures among those seeds were the simulator's own: it expected a client to verify a reply that arrived after its circuit had failed. That run took 49 ms of CPU a seed (measured, development profile).
 
 ## Open problems
 
-- **Eviction of a half-committed version.** If a commit reaches under 5 members, and 8 higher versions are then staged and abandoned before a read writes it back, the other members evict it. Reads that see the commit refuse until an overwrite. A member cannot tell which staged version has a commit, and refusing a ninth would block writes for good. `evicted_half_committed_version_refuses_reads_until_an_overwrite` pins this.
+- **Eight abandoned writes block a record's writes** until the next audit starts a handoff, up to about 2 minutes later.
 - **A conflict is not linearizable.** Its version is owner-signed and newer than the precondition, but a liar can pick one that is not the newest, or one that it hides from readers.
 - **A replayed commit needs no read proof.** Whoever holds an old commit can send it to a member and learn the newest header from the conflict.
 - **After a restart**, a member's first cleanup can drop a version that was superseded under 30 s ago. A read in flight then moves to the newer version.

@@ -26,6 +26,7 @@ use crate::{
     error::{convert_database_error, convert_io_error},
     key_file::KeyFile,
     record_index::{RecordIndex, encode_record_key},
+    recovery::DAMAGE_MARKER_FILE_NAME,
     summary::Summary,
     table::{PIECES, RECORDS, ScanSource},
 };
@@ -269,7 +270,12 @@ impl RecordStore for DiskStore {
         })?;
         // Reseeding makes past keys underivable from the generator's state.
         self.rng = StdRng::from_rng(&mut self.rng);
-        self.commit_batch(batch)
+        let result = self.commit_batch(batch);
+        if matches!(result, Err(StoreError::Damaged(_))) {
+            // If this fails, the next write to a damaged page repeats it.
+            let _ = File::create(self.directory.path().join(DAMAGE_MARKER_FILE_NAME));
+        }
+        result
     }
 }
 

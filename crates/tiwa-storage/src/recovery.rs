@@ -19,11 +19,13 @@ use crate::{
     error::convert_io_error,
 };
 
+/// Marks a store in which a write hit a damaged page. Opening reads only the key indexes.
+pub(crate) const DAMAGE_MARKER_FILE_NAME: &str = "needs-recovery";
 const ROWS_PER_BATCH: usize = 512;
 
 impl DiskStore {
-    /// Like [`Self::open`], but first replaces a store that cannot list its rows. Also returns
-    /// that damage, for the operator's log. Handoffs then restore what was lost.
+    /// Like [`Self::open`], but first replaces a store that cannot list or write its rows.
+    /// Also returns that damage, for the operator's log. Handoffs then restore what was lost.
     ///
     /// The copy needs as much free space as the store, and never vouches for an absent record.
     pub fn open_or_recover(directory: &Path) -> Result<(Self, Option<StoreError>), StoreError> {
@@ -32,7 +34,10 @@ impl DiskStore {
         let convert_error = |error| convert_io_error("recover", directory, error);
         finish_replacement(directory, &recovered, &damaged).map_err(convert_error)?;
         let (source, damage) = match Self::open(directory) {
-            Ok(mut store) => match store.list_records().and(store.list_pieces().1) {
+            Ok(mut store) => match verify_no_marker(directory)
+                .and(store.list_records())
+                .and(store.list_pieces().1)
+            {
                 Ok(()) => return Ok((store, None)),
                 Err(error) => (Ok(store), error),
             },
@@ -58,6 +63,13 @@ impl DiskStore {
         finish_replacement(directory, &recovered, &damaged).map_err(convert_error)?;
         Ok((Self::open(directory)?, Some(damage)))
     }
+}
+
+fn verify_no_marker(directory: &Path) -> Result<(), StoreError> {
+    if directory.join(DAMAGE_MARKER_FILE_NAME).exists() {
+        return Err(StoreError::Damaged("a write failed on a damaged page".to_owned()));
+    }
+    Ok(())
 }
 
 fn copy_readable_rows(source: &mut DiskStore, copy: &mut DiskStore) -> Result<(), StoreError> {

@@ -8,7 +8,7 @@ use tiwa_crypto::{keys::RecordId, vss::SHARE_COUNT};
 use super::{
     FragmentId, Message, Seal,
     context::{Context, StepError, StepResult},
-    durable::{RecordScan, Row, Tenure},
+    durable::{RECORD_READ_COST_BYTES, RecordScan, Row, Tenure},
     repair::{get_fragment_bytes, load_fragment, verify_fragment},
     shard::Shard,
 };
@@ -137,7 +137,9 @@ impl Shard {
                 .or_else(|| Some(self.load_stored_manifest(context)?.manifest));
             manifest = Some(Box::new(loaded.ok_or(StepError::Ignored)?));
         }
-        let mut commits = RecordScan::load(context.store, self.active.id).list_new_commits();
+        let scan = RecordScan::load(context.store, self.active.id);
+        context.charge_requester(requester, (scan.states.len() + 1) * RECORD_READ_COST_BYTES);
+        let mut commits = scan.list_new_commits();
         let own_digests = compute_digests(&commits);
         commits.retain(|commit| {
             let bucket_index = get_bucket_index(commit);

@@ -1,7 +1,7 @@
 //! What every step of a handoff reads and writes.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -12,7 +12,7 @@ use tiwa_crypto::{
     vss::MemberIndex,
 };
 
-use super::{Envelope, HostAction, MAX_PEER_MESSAGE_BYTES, Message};
+use super::{DEFAULT_REPAIR_BYTES_PER_S, Envelope, HostAction, MAX_PEER_MESSAGE_BYTES, Message};
 use crate::{
     directory::{Directory, PeerId, PeerStatus},
     placement::{Configuration, ConfigurationId},
@@ -23,6 +23,9 @@ use crate::{
 
 /// No shard is sealed after this long without a new epoch, since it could not be activated.
 const DIRECTORY_STALL_TIMEOUT: Duration = Duration::from_secs(8);
+/// The bytes that one peer can make this one read for inventories and fragments.
+const REQUESTER_RATE_LIMIT: RateLimit =
+    RateLimit { bytes_per_s: 2 * DEFAULT_REPAIR_BYTES_PER_S, burst: Duration::from_secs(1) };
 
 /// The state that a peer's shards have in common.
 pub(super) struct SharedState {
@@ -33,6 +36,8 @@ pub(super) struct SharedState {
     pub loopback: VecDeque<Envelope>,
     pub repair_limit: RateLimit,
     pub repair_bucket: TokenBucket,
+    /// Only the buckets that were not full at the latest request.
+    pub requester_buckets: BTreeMap<PeerId, TokenBucket>,
     /// Peers that signed an invalid dealing. They deal only when no other holder can.
     pub faulty_dealers: BTreeSet<PeerId>,
     /// How many more shards this peer may seal now, as a coordinator.
@@ -119,6 +124,21 @@ impl Context<'_> {
                 self.shared.actions.push_back(HostAction::Send { to, message, is_bulk });
             }
         }
+    }
+
+    pub fn verify_request_rate(&mut self, requester: PeerId) -> StepResult {
+        let buckets = &mut self.shared.requester_buckets;
+        buckets.retain(|_, bucket| !bucket.is_full(self.now));
+        ignore_unless(
+            buckets
+                .get(&requester)
+                .is_none_or(|bucket| !bucket.is_empty(REQUESTER_RATE_LIMIT, self.now)),
+        )
+    }
+
+    pub fn charge_requester(&mut self, requester: PeerId, byte_count: usize) {
+        let bucket = self.shared.requester_buckets.entry(requester).or_default();
+        bucket.consume_bytes(byte_count, REQUESTER_RATE_LIMIT, self.now);
     }
 
     pub fn record_error(&mut self, result: StepResult) {

@@ -25,9 +25,11 @@ use crate::{
 };
 
 /// Most versions in one dealing: each record's highest commit, and some staged or superseded ones.
+/// A shard that carries more records with content deals all their highest commits instead.
 pub(super) const MAX_DEALT_SHARINGS: usize = MAX_RECORDS_PER_SHARD * 5 / 4;
 
-const MAX_CIPHERTEXT_BYTES: usize = 32 * MAX_DEALT_SHARINGS + 64;
+const SHARE_BYTES: usize = 32;
+const MAX_PART_OVERHEAD_BYTES: usize = 128;
 const SEAL_DOMAIN: &str = "tiwa/1/seal";
 
 /// What a member states once it has stopped serving a configuration.
@@ -138,7 +140,7 @@ impl Seal {
         key: OnionPublicKey,
         ciphertext: &serde_bytes::ByteBuf,
     ) -> bool {
-        ciphertext.len() <= MAX_CIPHERTEXT_BYTES
+        ciphertext.len() <= SHARE_BYTES * self.sharing_hashes.len() + MAX_PART_OVERHEAD_BYTES
             && self.recipients.get(&recipient) == Some(&(key, Self::hash_item(ciphertext)))
     }
 }
@@ -149,8 +151,10 @@ impl SignedSeal {
         let seal = &self.seal;
         let source = base.iter_sources().find(|source| source.id == seal.source);
         let seat = source.ok_or(StepError::Ignored)?.get_seat(seal.dealer);
-        ignore_unless(seal.commit_hashes.len() <= MAX_RECORDS_PER_SHARD)?;
-        ignore_unless(seal.sharing_hashes.len() <= MAX_DEALT_SHARINGS)?;
+        // Members apply the cap separately, so a merge of their seals can exceed it.
+        let content_count = base.count_content_records();
+        ignore_unless(seal.commit_hashes.len() <= MAX_RECORDS_PER_SHARD.max(content_count))?;
+        ignore_unless(seal.sharing_hashes.len() <= MAX_DEALT_SHARINGS.max(content_count))?;
         let value = (network_id, Seal::hash_item(seal));
         seat.identity_key.verify_value(SEAL_DOMAIN, &value, &self.signature)?;
         Ok(seat.peer_id)

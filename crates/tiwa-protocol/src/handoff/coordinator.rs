@@ -31,6 +31,9 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) struct Coordinator {
     target: Configuration,
     skipped: Vec<PeerId>,
+    /// False once this coordinator has skipped peers, which may answer their probes.
+    may_skip: bool,
+    is_shard_sealed: bool,
     started_at: MonotonicTime,
     prepare_timer: RetryTimer,
     offers: BTreeMap<MemberIndex, Offer>,
@@ -68,13 +71,19 @@ impl Shard {
             return;
         };
         if coordinator.attempt.is_none() {
+            coordinator.is_shard_sealed = self.sealed_at.is_some();
             if coordinator.is_waiting_for_copies(context) {
                 self.progressed_at = now;
             }
-            if !coordinator.collect_offers(context, base)
-                || !is_turn
-                || context.shared.free_seal_slots == 0
-            {
+            if !coordinator.collect_offers(context, base) {
+                if now >= coordinator.started_at + OFFER_TIMEOUT
+                    && !coordinator.is_waiting_for_copies(context)
+                {
+                    coordinator.toggle_skipping(&self.target, &self.skipped, now);
+                }
+                return;
+            }
+            if !is_turn || context.shared.free_seal_slots == 0 {
                 return;
             }
             context.shared.free_seal_slots -= 1;
@@ -86,7 +95,9 @@ impl Shard {
             attempt.advance(context, base);
             if now >= attempt.started_at + ATTEMPT_TIMEOUT {
                 let non_signers = attempt.list_non_signers();
-                if !coordinator.skip_members(context, &non_signers) {
+                if !coordinator.skip_members(context, &non_signers)
+                    && !coordinator.toggle_skipping(&self.target, &self.skipped, now)
+                {
                     self.coordinator = None;
                 }
             }
@@ -114,6 +125,8 @@ impl Coordinator {
         Self {
             target,
             skipped,
+            may_skip: true,
+            is_shard_sealed: false,
             started_at: now,
             prepare_timer: RetryTimer::default(),
             offers: BTreeMap::new(),
@@ -169,7 +182,9 @@ impl Coordinator {
     }
 
     fn is_waiting_for_copies(&self, context: &Context) -> bool {
-        context.now < self.started_at + COPY_TIMEOUT
+        // Clients wait for a sealed shard, and a liar can claim to be copying.
+        !(self.is_shard_sealed && self.offers.len() >= QUORUM)
+            && context.now < self.started_at + COPY_TIMEOUT
             && self
                 .list_awaited_members(context)
                 .iter()
@@ -200,6 +215,24 @@ impl Coordinator {
         !is_waiting && self.offers.len() >= QUORUM
     }
 
+    /// After a failure with newly skipped peers, starts again with the shard's `target` and skips
+    /// no further peer. If that fails too, allows skipping again. Returns whether it restarted.
+    fn toggle_skipping(
+        &mut self,
+        target: &Configuration,
+        skipped: &[PeerId],
+        now: MonotonicTime,
+    ) -> bool {
+        let must_restart = self.skipped != skipped || !self.may_skip;
+        if must_restart {
+            *self = Self {
+                may_skip: self.skipped == skipped,
+                ..Self::new(target.clone(), skipped.to_vec(), now)
+            };
+        }
+        must_restart
+    }
+
     /// Starts again without as many of `members` as placement allows, if that changes the seats.
     fn skip_members(&mut self, context: &Context, members: &[MemberIndex]) -> bool {
         let peer_ids = members.iter().map(|&index| self.target.get_seat(index).peer_id);
@@ -208,10 +241,11 @@ impl Coordinator {
         skipped.truncate(MAX_SKIPPED_PEERS);
         let target =
             compute_target_configuration(context.directory, self.target.id.shard, &skipped);
-        let is_changed = target != self.target
+        let is_changed = self.may_skip
+            && target != self.target
             && target.seats.iter().all(|seat| context.is_active(seat.peer_id));
         if is_changed {
-            *self = Self::new(target, skipped, context.now);
+            *self = Self { may_skip: false, ..Self::new(target, skipped, context.now) };
         }
         is_changed
     }

@@ -20,17 +20,12 @@ use super::{
 use crate::{
     directory::{PeerId, SealSummary},
     placement::{Configuration, QUORUM},
-    time::MonotonicTime,
 };
 
-/// How long a handoff must have been due before a dealer accepts newly skipped peers. Two
-/// coordinators can finish first, so one alone cannot choose among committees.
-const MIN_SKIP_DELAY: Duration = Duration::from_secs(6);
 const DEALING_INTERVAL_STEP: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct DealerState {
-    first_requested_at: Option<MonotonicTime>,
     /// The hash of the latest offers, and the contributions for them.
     cache: Option<(Digest, Vec<Contribution>)>,
     /// Limits the rate of new dealings for each coordinator.
@@ -79,9 +74,7 @@ impl Shard {
         let now = context.now;
         ignore_unless(offers.len() >= QUORUM && self.is_handoff_allowed(now))?;
         ignore_unless(self.sealed_at.is_some() || context.is_directory_advancing())?;
-        let requested_at =
-            *self.dealer.first_requested_at.get_or_insert(self.due_since.unwrap_or(now));
-        ignore_unless(skipped == self.skipped || now >= requested_at + MIN_SKIP_DELAY)?;
+        self.verify_skipped_peers(context, skipped)?;
         let offers_hash = Seal::hash_item(offers);
         if self.dealer.cache.as_ref().is_none_or(|(hash, _)| *hash != offers_hash) {
             for (&member_index, offer) in offers {
@@ -178,5 +171,6 @@ fn list_shares(scan: &RecordScan) -> Vec<(Commitments, &Share)> {
         }
     }
     shares.sort_by_key(|&(priority, _)| priority);
-    shares.into_iter().take(MAX_DEALT_SHARINGS).map(|(_, share)| share).collect()
+    let highest_count = shares.partition_point(|&((is_other, _), _)| !is_other);
+    shares.into_iter().take(MAX_DEALT_SHARINGS.max(highest_count)).map(|(_, share)| share).collect()
 }

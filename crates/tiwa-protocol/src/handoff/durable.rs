@@ -17,6 +17,9 @@ use crate::{
     register::{Commit, RecordKey, RecordState, RecordStore, StoreError},
 };
 
+/// What reading one record state counts against a requester's rate limit.
+pub(super) const RECORD_READ_COST_BYTES: usize = 1024;
+
 /// Names a row. A new format of a row gets a new variant, at the end.
 #[derive(Clone, Copy, Serialize)]
 pub(super) enum Row {

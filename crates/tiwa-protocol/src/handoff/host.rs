@@ -96,6 +96,7 @@ impl ShardHost {
                 burst: Duration::from_millis(500),
             },
             repair_bucket: Default::default(),
+            requester_buckets: BTreeMap::new(),
             faulty_dealers: BTreeSet::new(),
             free_coordinator_slots: MAX_CONCURRENT_COORDINATORS,
             free_seal_slots: MAX_CONCURRENT_SEALS,
@@ -268,7 +269,10 @@ fn dispatch_envelope(
             entry.into_mut().handle_message(context, from, active, &skipped, message)
         }
         Entry::Vacant(entry) => {
-            ignore_unless(matches!(message, Message::Prepare | Message::RequestHandoff))?;
+            ignore_unless(matches!(
+                message,
+                Message::Prepare | Message::RequestHandoff | Message::Probe
+            ))?;
             let mut shard = Shard::new(context, active.shard, BTreeSet::new());
             shard.handle_message(context, from, active, &skipped, message)?;
             shard.handle_timeout(context)?;

@@ -17,7 +17,7 @@ use super::{Complaint, Seal, context::Context, contribution::CommitTable};
 use crate::{
     directory::{PeerId, PeerStatus},
     placement::{Configuration, QUORUM},
-    register::CarriedVersion,
+    register::{CarriedVersion, MAX_RECORDS_PER_SHARD},
 };
 
 /// Any 3 members include one of a saved version's 7 holders.
@@ -93,6 +93,11 @@ impl Manifest {
     /// Iterates over the configurations whose members seal and deal in the next handoff.
     pub(super) fn iter_sources(&self) -> impl Iterator<Item = &Configuration> {
         self.unresolved.values().map(|sealed| &sealed.configuration).chain([&self.configuration])
+    }
+
+    pub(super) fn count_content_records(&self) -> usize {
+        let surviving = self.records.values().filter_map(|entry| entry.surviving.as_ref());
+        surviving.filter(|version| version.commit.proposal.stripe_count() > 0).count()
     }
 
     pub(super) fn list_dealers(&self) -> BTreeSet<PeerId> {
@@ -213,6 +218,22 @@ impl Manifest {
         self.iter_sources().map(tally_source).collect()
     }
 
+    /// Omits the new records of a seal that has more of them than an honest member accepts. A liar
+    /// can sign commits with owner keys of its own, and would enlarge every manifest with them.
+    fn list_admissible_commits(&self, seal: &Seal, commits: &CommitTable) -> Vec<Digest> {
+        let is_known =
+            |hash: &Digest| self.records.contains_key(&commits.0[hash].proposal.record_id());
+        let (mut hashes, new_hashes): (Vec<_>, Vec<_>) =
+            seal.commit_hashes.iter().copied().partition(is_known);
+        // An earlier configuration's capacity is unknown.
+        if seal.source != self.configuration.id
+            || self.records.len() + new_hashes.len() <= MAX_RECORDS_PER_SHARD
+        {
+            hashes.extend(new_hashes);
+        }
+        hashes
+    }
+
     /// Lists each record's versions that count, newest first.
     fn list_candidates(
         &self,
@@ -233,10 +254,10 @@ impl Manifest {
         let hashes: BTreeSet<_> = seals
             .iter()
             .filter(|seal| !is_decided(seal))
-            .flat_map(|seal| &seal.commit_hashes)
+            .flat_map(|seal| self.list_admissible_commits(seal, commits))
             .collect();
         for hash in hashes {
-            let commit = commits.0[hash].clone();
+            let commit = commits.0[&hash].clone();
             let sharings = candidates.entry(commit.proposal.record_id()).or_default();
             sharings.push(Sharing {
                 source: commit.proposal.configuration.number,

@@ -88,6 +88,10 @@ pub enum Message {
     Status(MemberStatus),
     /// The sender, a member, knows a reason for a handoff.
     RequestHandoff,
+    /// To a peer that a coordinator proposes to skip. Answered by `ProbeReply`.
+    Probe,
+    /// The sender can take its seat.
+    ProbeReply,
 }
 
 /// A new member's ephemeral keys for one handoff.

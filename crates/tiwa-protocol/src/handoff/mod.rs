@@ -16,6 +16,7 @@ mod repair;
 mod retirement;
 mod shard;
 mod signer;
+mod skip;
 
 pub use contribution::{Complaint, Contribution, Seal, SealedPart, SignedSeal};
 pub use durable::is_completeness_proof;

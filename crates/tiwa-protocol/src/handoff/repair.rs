@@ -14,7 +14,7 @@ use tiwa_crypto::{
 use super::{
     FragmentId, Message,
     context::{Context, StepResult},
-    durable::{Row, load_ledger},
+    durable::{RECORD_READ_COST_BYTES, Row, load_ledger},
     shard::Shard,
 };
 use crate::{
@@ -256,6 +256,7 @@ impl Shard {
                 commitment.and_then(|commitment| load_fragment(context.store, id, &commitment));
             fragments.push((id, pieces.unwrap_or_default()));
         }
+        context.charge_requester(requester, reply_bytes + fragments.len() * RECORD_READ_COST_BYTES);
         context.send_message(requester, self.active.id, &[], Message::Fragments(fragments));
     }
 

@@ -24,6 +24,7 @@ use super::{
     repair::RepairQueue,
     retirement::Retirement,
     signer::SignerState,
+    skip::Probe,
 };
 use crate::{
     directory::PeerId,
@@ -68,6 +69,8 @@ pub(super) struct Shard {
     seen_coordinators: BTreeSet<(PeerId, bool)>,
     request_timer: RetryTimer,
     pub coordinator: Option<Box<Coordinator>>,
+    /// At most one for each listed peer.
+    pub probes: BTreeMap<PeerId, Probe>,
     pub dealer: DealerState,
     pub signer: SignerState,
     pub repair: RepairQueue,
@@ -98,6 +101,7 @@ impl Shard {
             seen_coordinators: BTreeSet::new(),
             request_timer: RetryTimer::default(),
             coordinator: None,
+            probes: BTreeMap::new(),
             dealer: DealerState::default(),
             signer: SignerState::new(context),
             repair: RepairQueue::default(),
@@ -126,6 +130,7 @@ impl Shard {
 
     pub fn handle_timeout(&mut self, context: &mut Context) -> StepResult {
         self.update_due_time(context);
+        self.advance_probes(context);
         self.advance_signer(context)?;
         self.advance_coordinator(context);
         self.advance_retirement(context)?;
@@ -141,8 +146,10 @@ impl Shard {
         message: Message,
     ) -> StepResult {
         let is_repair = matches!(message, Message::GetFragments(_) | Message::Fragments(_));
+        let is_probe = matches!(message, Message::Probe | Message::ProbeReply);
         ignore_unless(
-            (is_repair || active == self.active.id) && skipped.len() <= MAX_SKIPPED_PEERS,
+            (is_repair || is_probe || active == self.active.id)
+                && skipped.len() <= MAX_SKIPPED_PEERS,
         )?;
         let target = compute_target_configuration(context.directory, active.shard, skipped);
         let is_old_member = self.active.find_member_index(from).is_some();
@@ -154,12 +161,16 @@ impl Shard {
             self.progressed_at = context.now;
         }
         match message {
+            Message::Probe => self.handle_probe(context, from),
+            Message::ProbeReply => self.handle_probe_reply(from, context.now),
             Message::GetStatus { sealable } => self.send_status(context, from, &sealable),
             Message::Fragments(fragments) => self.handle_fragments(context, from, fragments)?,
             Message::GetFragments(ids) if is_old_member || is_new_member => {
+                context.verify_request_rate(from)?;
                 self.send_fragments(context, from, &ids)
             }
             Message::GetInventory { needs_manifest, digests } if is_old_member || is_new_member => {
+                context.verify_request_rate(from)?;
                 self.send_inventory(context, from, needs_manifest, &digests)?
             }
             Message::Inventory { manifest, commits } if is_old_member => {

@@ -41,6 +41,8 @@ pub(super) struct SignerState {
     waiting_coordinators: BTreeSet<PeerId>,
     /// The offer and the incarnation that signed it. Deriving its keys is expensive.
     offer: Option<(u32, Offer)>,
+    /// Whether the latest proposal ended with a store error.
+    pub is_store_failing: bool,
     inventory_timer: RetryTimer,
     /// The latest synced proposal of each coordinator.
     accepted: BTreeMap<PeerId, AcceptedProposal>,
@@ -62,6 +64,7 @@ impl SignerState {
             skipped: Vec::new(),
             waiting_coordinators: BTreeSet::new(),
             offer: None,
+            is_store_failing: false,
             inventory_timer: RetryTimer::default(),
             accepted: BTreeMap::new(),
             timers: BTreeMap::new(),
@@ -161,6 +164,7 @@ impl Shard {
     ) -> StepResult {
         let member_index = context.find_seat(target).ok_or(StepError::Ignored)?;
         self.start_copy(member_index, skipped.to_vec());
+        self.verify_skipped_peers(context, skipped)?;
         self.signer.waiting_coordinators.insert(coordinator);
         self.advance_signer(context)?;
         if self.signer.waiting_coordinators.contains(&coordinator) {
@@ -208,6 +212,8 @@ impl Shard {
         target: &Configuration,
         proposal: ManifestProposal,
     ) -> StepResult {
+        // A seal does not name its target, so the dealers' check does not cover `skipped`.
+        self.verify_skipped_peers(context, skipped)?;
         let message_hash = Seal::hash_item(&(&proposal, skipped, target));
         match self.signer.accepted.get_mut(&coordinator) {
             Some(accepted) if accepted.message_hash == message_hash => accepted.is_answered = false,
@@ -215,7 +221,9 @@ impl Shard {
                 let timer = self.signer.timers.entry(coordinator).or_default();
                 ignore_unless(timer.start_attempt(PROPOSAL_INTERVAL_STEP, context.now))?;
                 let epoch = proposal.epoch;
-                match self.store_proposal(context, target, proposal)? {
+                let result = self.store_proposal(context, target, proposal);
+                self.signer.is_store_failing = matches!(result, Err(StepError::Store(_)));
+                match result? {
                     Ok(manifest_hash) => {
                         let activation =
                             ActivationProposal::new(target, skipped.to_vec(), manifest_hash, epoch);

@@ -150,9 +150,13 @@ impl Member {
                 Err(error) => self.store_error = Some(error),
             }
         }
-        match store.sync() {
-            Ok(()) => drop(self.cleanups.drain(..due_count)),
-            Err(error) => self.store_error = Some(error),
+        let result = store.sync();
+        // A retry would fail on the same damaged page, and block all later cleanups.
+        if !matches!(result, Err(StoreError::Unavailable(_))) {
+            self.cleanups.drain(..due_count);
+        }
+        if let Err(error) = result {
+            self.store_error = Some(error);
         }
     }
 
@@ -358,14 +362,27 @@ impl Member {
 }
 
 impl OpenRecord {
+    /// Bounds the shard's records, and the commits and shares in this member's seal. The second
+    /// bound matters after a merge has put more than [`MAX_RECORDS_PER_SHARD`] in the manifest.
     fn verify_capacity(&self, store: &mut impl RecordStore) -> Result<(), Refusal> {
-        let is_new = self.state.versions().is_empty() && self.state.pending.is_none();
-        if is_new
-            && store.list_configuration(self.key.configuration).0.len() >= MAX_RECORDS_PER_SHARD
-        {
-            return Err(Refusal::ShardFull);
+        let configuration = self.key.configuration;
+        let is_in_seal = |state: &RecordState| {
+            state.versions().iter().any(|held| {
+                held.proposal.configuration == configuration || held.proposal.stripe_count() > 0
+            })
+        };
+        if is_in_seal(&self.state) {
+            return Ok(());
         }
-        Ok(())
+        let (mut keys, _) = store.list_configuration(configuration);
+        let is_new = self.state.versions().is_empty() && self.state.pending.is_none();
+        if !is_new && keys.len() >= MAX_RECORDS_PER_SHARD {
+            keys.retain(|key| {
+                !key.is_metadata()
+                    && RecordState::load(store, key).ok().is_none_or(|state| is_in_seal(&state))
+            });
+        }
+        (keys.len() < MAX_RECORDS_PER_SHARD).then_some(()).ok_or(Refusal::ShardFull)
     }
 
     /// A record with no versions has no read key, and its reply is empty.

@@ -7,6 +7,7 @@ use tiwa_crypto::{
     signature::Signature,
     vss::{CoefficientCommitments, Commitments, MemberIndex, Share},
 };
+use zeroize::Zeroizing;
 
 use super::{
     CarriedRecord, CarriedVersion, Commit, Part, PieceKey, Proposal, RecordKey, RecordStore,
@@ -120,7 +121,7 @@ impl HeldVersion {
 impl RecordState {
     pub fn load(store: &mut dyn RecordStore, key: &RecordKey) -> Result<Self, StoreError> {
         let Some(bytes) = store.get_record(key)? else { return Ok(Self::default()) };
-        let EncodedRecordState::V1(state) = decode(&bytes)
+        let EncodedRecordState::V1(state) = decode(&Zeroizing::new(bytes))
             .map_err(|error| StoreError::Damaged(format!("record state: {error}")))?;
         Ok(state)
     }
@@ -132,7 +133,7 @@ impl RecordState {
             store,
             0..committed_index.unwrap_or(0).saturating_sub(MAX_SUPERSEDED_VERSIONS),
         );
-        store.put_record(key, &encode(&EncodedRecordState::V1(&*self)));
+        store.put_record(key, &Zeroizing::new(encode(&EncodedRecordState::V1(&*self))));
     }
 
     pub fn versions(&self) -> &[HeldVersion] {

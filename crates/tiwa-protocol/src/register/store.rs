@@ -109,6 +109,8 @@ pub struct MemoryStore {
     pieces: MemoryTable<PieceKey>,
     /// While set, [`RecordStore::sync`] fails, as it does when a crash interrupts it.
     pub is_sync_failing: bool,
+    /// Whether that failure is [`StoreError::Damaged`].
+    pub is_damaged: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -202,7 +204,9 @@ impl RecordStore for MemoryStore {
     fn sync(&mut self) -> Result<(), StoreError> {
         if self.is_sync_failing {
             self.discard_unsynced_writes();
-            return Err(StoreError::Unavailable("injected sync failure".to_owned()));
+            let build_error =
+                if self.is_damaged { StoreError::Damaged } else { StoreError::Unavailable };
+            return Err(build_error("injected sync failure".to_owned()));
         }
         self.records.apply_writes();
         self.pieces.apply_writes();

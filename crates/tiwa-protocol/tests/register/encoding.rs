@@ -3,9 +3,14 @@
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiwa_crypto::{
-    encoding::encode, erasure::Piece, secret::Secret, signature::SigningKey, vss::MemberIndex,
+    encoding::encode, erasure::Piece, hash::Digest, onion::OnionPublicKey, secret::Secret,
+    signature::SigningKey, vss::MemberIndex,
 };
-use tiwa_protocol::register::*;
+use tiwa_protocol::{
+    directory::PeerId,
+    handoff::{Contribution, Envelope, ManifestProposal, MemberStatus, Message, Offer, Seal},
+    register::*,
+};
 
 use crate::committee::*;
 
@@ -65,6 +70,7 @@ fn build_snapshot() -> String {
         Refusal::RateLimited,
         Refusal::StoreFailure,
         Refusal::ShardFull,
+        Refusal::StagingFull,
     ] {
         add_line(&format!("reply.refused.{refusal:?}"), &encode(&Reply::Refused(refusal)));
     }
@@ -81,7 +87,66 @@ fn build_snapshot() -> String {
         stripe_index: 0,
     });
     add_line("disk.piece_hash", blake3::hash(&piece.unwrap().unwrap()).as_bytes());
+    for (name, message) in
+        build_handoff_messages(proposal.clone().sign_commit(&keys.owner_key), &identity_key)
+    {
+        let envelope = Envelope::V1 { active: configuration, skipped: vec![PeerId(9)], message };
+        add_line(&format!("handoff.{name}"), &encode(&envelope));
+    }
     snapshot
+}
+
+fn build_handoff_messages(
+    commit: Commit,
+    identity_key: &SigningKey,
+) -> Vec<(&'static str, Message)> {
+    let (network_id, source) = (Digest([1; 32]), commit.proposal.configuration);
+    let (index, key, commitments) =
+        (MemberIndex::ALL[2], OnionPublicKey([3; 32]), vec![[[4; 32]; 4]]);
+    let offer = Offer::sign([(PeerId(5), key)].into(), network_id, source, 6, identity_key);
+    let seal = Seal {
+        source,
+        dealer: MemberIndex::ALL[7],
+        is_complete: true,
+        is_continuous: false,
+        commit_hashes: vec![Seal::hash_item(&commit)],
+        sharing_hashes: vec![Digest([8; 32])],
+        commitments_hash: Digest([9; 32]),
+        recipients: [(index, (key, Digest([10; 32])))].into(),
+    };
+    let contribution = Contribution {
+        signed: seal.sign(network_id, identity_key),
+        commits: vec![commit.clone()],
+        commitments: commitments.clone(),
+        ciphertexts: [(index, vec![11].into())].into(),
+    };
+    let proposal = ManifestProposal {
+        epoch: 12,
+        parts: Vec::new(),
+        commits: vec![commit.clone()],
+        complaints: Vec::new(),
+        commitments,
+        dealt_commitments: vec![Vec::new()],
+    };
+    vec![
+        ("prepare", Message::Prepare),
+        ("copying", Message::Copying),
+        ("offer", Message::Offer(offer.clone())),
+        ("seal", Message::Seal([(index, offer)].into())),
+        ("contribution", Message::Contribution(Box::new(contribution))),
+        ("propose", Message::Propose(Box::new(proposal))),
+        ("signature", Message::Signature(commit.signature)),
+        ("invalid_shares", Message::InvalidShares),
+        ("get_inventory", Message::GetInventory { needs_manifest: true, digests: vec![13, 14] }),
+        ("inventory", Message::Inventory { manifest: None, commits: vec![commit] }),
+        ("get_fragments", Message::GetFragments(Vec::new())),
+        ("fragments", Message::Fragments(Vec::new())),
+        ("get_status", Message::GetStatus { sealable: [15].into() }),
+        ("status", Message::Status(MemberStatus { is_complete: false, unresolved: [16].into() })),
+        ("request_handoff", Message::RequestHandoff),
+        ("probe", Message::Probe),
+        ("probe_reply", Message::ProbeReply),
+    ]
 }
 
 #[test]

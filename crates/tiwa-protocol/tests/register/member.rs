@@ -93,3 +93,43 @@ fn record_is_limited_to_a_4_mib_burst_and_2_mib_a_second() {
         assert_eq!(committee.send_request(0, &read).unwrap_err(), Refusal::RateLimited);
     }
 }
+
+#[test]
+fn overfull_shard_accepts_only_writes_that_fit_in_a_seal() {
+    let mut committee = Committee::new();
+    let version = committee.deal_version(1, 1);
+    let key = RecordKey {
+        configuration: committee.configuration.id,
+        record_id: committee.keys.record_id(),
+    };
+    committee.stage_version(&version, 8..9);
+    let with_content = committee.stores[8].get_record(&key).unwrap().unwrap();
+    // Format 1, no versions, unconfirmed, and a pending commit.
+    let commit = version.proposal.clone().sign_commit(&committee.keys.owner_key);
+    let pending = tiwa_crypto::encoding::encode(&(0u8, 0u8, true, Some(commit)));
+    for (index, other_state, expected) in
+        [(0, &pending, None), (1, &with_content, Some(Refusal::ShardFull))]
+    {
+        committee.stores[index].put_record(&key, &pending);
+        for number in 0..MAX_RECORDS_PER_SHARD {
+            let record_id =
+                tiwa_crypto::keys::RecordId::from_bytes(blake3::hash(&number.to_le_bytes()).into());
+            committee.stores[index].put_record(&RecordKey { record_id, ..key }, other_state);
+        }
+        let store =
+            committee.build_store(&version.proposal, version.get_part(0, MemberIndex::ALL[index]));
+        assert_eq!(committee.send_request(index, &store).err(), expected);
+    }
+}
+
+#[test]
+fn failed_cleanup_is_retried_unless_the_store_is_damaged() {
+    let mut committee = Committee::new();
+    (1..=2).for_each(|counter| committee.save_version(counter, 1, 0..2));
+    committee.stores[1].is_damaged = true;
+    for is_sync_failing in [true, false] {
+        committee.stores.iter_mut().for_each(|store| store.is_sync_failing = is_sync_failing);
+        committee.advance_time(Duration::from_secs(31));
+    }
+    assert_eq!([0, 1].map(|index| committee.has_part(index, 1)), [false, true]);
+}

@@ -1,6 +1,7 @@
 //! Tests of `DiskStore` through its public interface and its files.
 
 mod corruption;
+mod damaged_page;
 mod format;
 mod lifecycle;
 mod operations;

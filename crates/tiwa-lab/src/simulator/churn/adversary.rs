@@ -3,12 +3,14 @@
 use rand::RngExt;
 use tiwa_crypto::{
     encoding::{decode, encode},
+    secret::Secret,
+    signature::SigningKey,
     vss::Polynomial,
 };
 use tiwa_protocol::{
     directory::PeerId,
     handoff::{Contribution, Envelope, Message, Seal},
-    register::{Reply, ReplyBody},
+    register::{Body, Header, MAX_RECORDS_PER_SHARD, Proposal, Reply, ReplyBody, Version},
 };
 
 use super::cluster::Cluster;
@@ -27,6 +29,14 @@ pub(super) enum Misbehavior {
     WithholdProposals([PeerId; VICTIM_COUNT]),
     /// Sends nothing to other peers.
     WithholdMessages,
+    /// Answers probes, so that it cannot be skipped, and sends nothing else to other peers.
+    AnswerOnlyProbes,
+    /// Claims to be copying instead of offering keys, and coordinates nothing.
+    ClaimCopying,
+    /// Collects seals for the target committee, and then proposes one without these peers.
+    SkipInProposals([PeerId; VICTIM_COUNT]),
+    /// Fills its seals with commits of records that no client wrote.
+    ForgeRecords,
     /// Deals parts that are empty.
     WithholdParts,
     /// Deals parts that decrypt to wrong subshares.
@@ -56,9 +66,20 @@ impl Cluster {
             return Some(encoded);
         }
         let mut envelope = decode(&encoded).expect("a host's message decodes");
-        let Envelope::V1 { message, .. } = &mut envelope;
+        let Envelope::V1 { message, skipped, .. } = &mut envelope;
         match (misbehavior, message) {
-            (Misbehavior::WithholdMessages | Misbehavior::Scripted, _)
+            (Misbehavior::ClaimCopying, message @ Message::Offer(_)) => *message = Message::Copying,
+            (Misbehavior::ClaimCopying, Message::Prepare) => return None,
+            (Misbehavior::AnswerOnlyProbes, Message::ProbeReply) => {}
+            (Misbehavior::SkipInProposals(victims), Message::Propose(_)) => {
+                *skipped = victims.to_vec()
+            }
+            (
+                Misbehavior::WithholdMessages
+                | Misbehavior::AnswerOnlyProbes
+                | Misbehavior::Scripted,
+                _,
+            )
             | (Misbehavior::WithholdSeals, Message::Contribution(_) | Message::Seal(_)) => {
                 return None;
             }
@@ -105,6 +126,26 @@ fn tamper_contribution(
         seal.sharing_hashes.clear();
         seal.commitments_hash = Seal::hash_item(&contribution.commitments);
         (seal.is_complete, seal.is_continuous) = (true, true);
+    }
+    if misbehavior == Misbehavior::ForgeRecords {
+        contribution.commits.clear();
+        contribution.commits.resize_with(MAX_RECORDS_PER_SHARD, || {
+            let key = SigningKey::from_secret(&Secret::generate(rng));
+            let header = Header {
+                owner_key: key.verifying_key(),
+                read_key: key.verifying_key(),
+                version: Version { counter: 1, random: 0 },
+                replaces: None,
+                body: Body::Deleted,
+            };
+            Proposal {
+                header,
+                configuration: seal.source,
+                coefficient_commitments: Default::default(),
+            }
+            .sign_commit(&key)
+        });
+        seal.commit_hashes = contribution.commits.iter().map(Seal::hash_item).collect();
     }
     for (&member_index, (key, hash)) in seal.recipients.iter_mut().take(VICTIM_COUNT) {
         let ciphertext = match misbehavior {

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use tiwa_crypto::encoding::encode;
 use tiwa_protocol::{
-    directory::{Finding, PeerInfo},
+    directory::{Finding, PeerId, PeerInfo},
     handoff::{Envelope, Message},
     placement::{ShardId, compute_target_configuration},
+    register::{MAX_RECORDS_PER_SHARD, RecordStore},
 };
 
 use super::{adversary::Misbehavior, cluster::Cluster, scenarios::RECORD_COUNT};
@@ -65,26 +66,102 @@ pub(super) fn name_accomplices(cluster: &mut Cluster) {
     // The last round skips nobody, and shows that the script can obtain seals.
     for skipped in [&members[1..5], &members[1..3], &[]] {
         let target = compute_target_configuration(&cluster.directory, SHARD, skipped);
-        let broadcast = |cluster: &mut Cluster, message| {
+        let broadcast = |cluster: &mut Cluster, skipped: &[PeerId], message| {
             let encoded = encode(&Envelope::V1 { active, skipped: skipped.to_vec(), message });
             for peer_id in cluster.list_peer_ids() {
                 cluster.send_message(coordinator, peer_id, encoded.clone());
             }
             cluster.run_for(Duration::from_secs(2));
         };
-        broadcast(cluster, Message::Prepare);
+        // The offer of a member that stays is valid for every target.
+        broadcast(cluster, &[], Message::Prepare);
+        broadcast(cluster, skipped, Message::Prepare);
         let offers = cluster.intercepted.drain(..).filter_map(|(from, message)| match message {
             Message::Offer(offer) => Some((target.find_member_index(from)?, offer)),
             _ => None,
         });
         let request = Message::Seal(offers.collect());
-        broadcast(cluster, request);
+        for _ in 0..6 {
+            broadcast(cluster, skipped, request.clone());
+        }
         cluster.check_expectation(
             cluster.seals.contains_key(&active) == skipped.is_empty(),
             "dealers deal only to the target committee",
         );
     }
     cluster.set_misbehavior(&[coordinator], None);
+}
+
+pub(super) fn skip_after_seals(cluster: &mut Cluster) {
+    let (members, active) =
+        (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
+    cluster.set_misbehavior(&members, Some(Misbehavior::SkipInProposals([members[1], members[2]])));
+    cluster.get_peer(members[0]).restart_process();
+    cluster.run_for(Duration::from_secs(12));
+    cluster.check_expectation(
+        cluster.seals.contains_key(&active) && cluster.signature_count == 0,
+        "no member signs a proposal that skips responsive peers",
+    );
+    cluster.set_misbehavior(&members, None);
+}
+
+pub(super) fn answer_only_probes(cluster: &mut Cluster) {
+    let [liar, restarted, ..] = cluster.shuffle_members();
+    cluster.set_misbehavior(&[liar], Some(Misbehavior::AnswerOnlyProbes));
+    cluster.get_peer(restarted).restart_process();
+    let is_activated =
+        cluster.run_until(Duration::from_secs(60), |cluster| cluster.metrics.handoff_count > 0);
+    cluster.check_expectation(is_activated, "a member that cannot be skipped blocks no handoff");
+    cluster.set_misbehavior(&[liar], None);
+}
+
+pub(super) fn forge_records(cluster: &mut Cluster) {
+    let members = cluster.shuffle_members();
+    // The first handoff puts the saved records in the manifest. Any 7 seals then include a forged one.
+    for misbehavior in [None, Some(Misbehavior::ForgeRecords)] {
+        cluster.set_misbehavior(&members[..4], misbehavior);
+        cluster.get_peer(members[8]).restart_process();
+        cluster.wait_for_repair();
+    }
+    let active = cluster.directory.get_configuration(SHARD).id;
+    let row_count = cluster.get_peer(members[8]).store.list_configuration(active).0.len();
+    cluster.check_expectation(
+        row_count < MAX_RECORDS_PER_SHARD,
+        "a seal beyond the shard's capacity adds no record",
+    );
+    cluster.set_misbehavior(&members[..4], None);
+}
+
+pub(super) fn stall_sealed_shard(cluster: &mut Cluster) {
+    let (members, active) =
+        (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
+    cluster.set_misbehavior(&members[..1], Some(Misbehavior::ClaimCopying));
+    for &member in &members[1..4] {
+        cluster.call_host(member, |host, store, now, rng| {
+            host.handle_seal_demand(store, active, now, rng)
+        });
+    }
+    let is_activated =
+        cluster.run_until(Duration::from_secs(60), |cluster| cluster.metrics.handoff_count > 0);
+    cluster.check_expectation(is_activated, "a sealed shard does not wait for a ninth copy");
+    cluster.set_misbehavior(&members[..1], None);
+}
+
+pub(super) fn flood_with_requests(cluster: &mut Cluster) {
+    const REQUEST_COUNT: usize = 4000;
+    let ([liar, victim, ..], active) =
+        (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
+    cluster.set_misbehavior(&[liar], Some(Misbehavior::Scripted));
+    let message = Message::GetInventory { needs_manifest: false, digests: Vec::new() };
+    let request = encode(&Envelope::V1 { active, skipped: Vec::new(), message });
+    (0..REQUEST_COUNT).for_each(|_| cluster.send_message(liar, victim, request.clone()));
+    cluster.run_for(Duration::from_secs(1));
+    let is_limited =
+        (REQUEST_COUNT / 2..REQUEST_COUNT * 3 / 4).contains(&cluster.intercepted.len());
+    cluster
+        .check_expectation(is_limited, "a member answers one burst of 12.5 MB, at 5 KiB a request");
+    cluster.set_misbehavior(&[liar], None);
+    cluster.get_peer(liar).restart_process();
 }
 
 pub(super) fn force_five_seals(cluster: &mut Cluster) {

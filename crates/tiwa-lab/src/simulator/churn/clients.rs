@@ -35,7 +35,7 @@ pub(super) struct Clients {
     pub scenario: Scenario,
     /// That a random operation starts in one tick.
     pub load_probability: f64,
-    records: Vec<SimulatedRecord>,
+    pub records: Vec<SimulatedRecord>,
     /// Each operation with its record's index and its start time.
     operations: BTreeMap<usize, (ClientOperation, usize, MonotonicTime)>,
     started_count: usize,

@@ -69,6 +69,7 @@ pub(super) struct Cluster {
     /// The recipients of each configuration's seals, and the time of the first seal.
     pub seals: BTreeMap<ConfigurationId, (BTreeSet<PeerId>, MonotonicTime)>,
     pub complaint_count: usize,
+    pub signature_count: usize,
     /// What peers with [`Misbehavior::Scripted`] have received.
     pub intercepted: Vec<(PeerId, Message)>,
     pub report: SimulationReport,
@@ -131,6 +132,7 @@ impl Cluster {
             clock_offset: Duration::ZERO,
             seals: BTreeMap::new(),
             complaint_count: 0,
+            signature_count: 0,
             intercepted: Vec::new(),
             report: SimulationReport::default(),
             metrics: HandoffMetrics::default(),
@@ -253,6 +255,7 @@ impl Cluster {
                     .insert(to);
             }
             Ok(Envelope::V1 { message: Message::Complaint(_), .. }) => self.complaint_count += 1,
+            Ok(Envelope::V1 { message: Message::Signature(_), .. }) => self.signature_count += 1,
             _ => {}
         }
         self.metrics.sent_bytes += message.len();

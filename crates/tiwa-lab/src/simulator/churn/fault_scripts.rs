@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use rand::{RngExt, seq::IndexedRandom};
-use tiwa_crypto::vss::MemberIndex;
-use tiwa_protocol::register::{MemoryStore, PieceKey, RecordStore};
+use tiwa_crypto::{encoding::encode, onion::CircuitBinding, secret::Secret, vss::MemberIndex};
+use tiwa_protocol::register::{
+    EncodedVersion, IncomingRequest, MemoryStore, PieceKey, RecordStore, Refusal, Reply, Request,
+    StoreRequest, Version,
+};
 
 use super::{
     HandoffMetrics,
@@ -142,6 +145,7 @@ pub(super) fn delay_seals(cluster: &mut Cluster) {
     if is_recoverable {
         cluster.set_partitioned(&members[6..], false);
         cluster.wait_for_handoff();
+        cluster.wait_for_erasure();
     } else {
         cluster.save_records();
         cluster.get_peer(members[0]).restart_process();
@@ -176,6 +180,39 @@ pub(super) fn damage_members(cluster: &mut Cluster) {
     });
     cluster.check_expectation(is_damaged && is_restored, "scrubbing restores lost pieces");
     cluster.check_expectation(cluster.metrics.handoff_count == 1, "lost pieces need no handoff");
+}
+
+pub(super) fn fill_staging_area(cluster: &mut Cluster) {
+    let record = &cluster.clients.records[0];
+    let requests = Vec::from_iter((101..=109).map(|counter| {
+        let [version, replaces] = [counter, 100].map(|counter| Version { counter, random: 0 });
+        let deletion = EncodedVersion::deal(
+            &record.keys,
+            None,
+            version,
+            Some(replaces),
+            record.configuration.id,
+            &mut cluster.rng,
+        );
+        let proposal = deletion.expect("a deletion has no size").proposal;
+        let authorization = proposal.sign_proposal(&record.keys.owner_key);
+        IncomingRequest {
+            message: encode(&Request::Store(StoreRequest { authorization, part: None })),
+            binding: CircuitBinding(Secret::generate(&mut cluster.rng)),
+        }
+    }));
+    for member in cluster.shuffle_members() {
+        let replies = cluster
+            .call_host(member, |host, store, now, _| host.handle_requests(store, &requests, now));
+        let is_full = matches!(
+            replies.as_deref(),
+            Some([.., Reply::Served { .. }, Reply::Refused(Refusal::StagingFull)])
+        );
+        cluster.check_expectation(is_full, "a member refuses the ninth staged version");
+    }
+    cluster.wait_for_handoff();
+    cluster.wait_for_repair();
+    cluster.save_records();
 }
 
 pub(super) fn partition_many_peers(cluster: &mut Cluster) {

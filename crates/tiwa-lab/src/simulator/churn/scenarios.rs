@@ -53,6 +53,18 @@ pub enum ChurnScenario {
     ReturningLiars,
     /// Four members give readers false commitments.
     ForgedCommitments,
+    /// Coordinators skip responsive members after they have the seals.
+    LateSkips,
+    /// A member answers probes and ignores handoffs.
+    ProbesOnly,
+    /// Four members fill their seals with records of their own.
+    ForgedRecords,
+    /// A member of a sealed shard claims that it is still copying.
+    StalledCopy,
+    /// A member requests inventories without limit.
+    RequestFlood,
+    /// Abandoned writes fill one record's staging area.
+    StagingFull,
     /// Two members flip a bit in each message.
     MutatedMessages,
     /// A member stays in the directory but takes no part in handoffs.
@@ -88,6 +100,12 @@ impl ChurnScenario {
             Self::Accomplices => byzantine_scripts::name_accomplices,
             Self::ReturningLiars => byzantine_scripts::force_five_seals,
             Self::ForgedCommitments => byzantine_scripts::forge_commitments,
+            Self::LateSkips => byzantine_scripts::skip_after_seals,
+            Self::ProbesOnly => byzantine_scripts::answer_only_probes,
+            Self::StalledCopy => byzantine_scripts::stall_sealed_shard,
+            Self::RequestFlood => byzantine_scripts::flood_with_requests,
+            Self::StagingFull => fault_scripts::fill_staging_area,
+            Self::ForgedRecords => byzantine_scripts::forge_records,
             Self::MutatedMessages => byzantine_scripts::mutate_messages,
             Self::UnresponsiveMember => byzantine_scripts::ignore_handoffs,
         };
@@ -154,7 +172,7 @@ impl Cluster {
         peers.filter(|peer| peer.is_reachable())
     }
 
-    fn wait_for_erasure(&mut self) {
+    pub fn wait_for_erasure(&mut self) {
         self.run_until(REPAIR_TIMEOUT, |cluster| {
             let hosts = cluster.iter_connected_peers().flat_map(|peer| &peer.host);
             hosts.flat_map(ShardHost::get_status).all(|status| {

@@ -1,0 +1,56 @@
+# Review of the register, the handoff and the store
+
+Model-reviewed, by a model that wrote none of this code. Every finding comes from reading, and sizes are computed from field widths. The new tests were not run against the old code. The review found no stale read, no panic from a message, and no subshare leak through complaints or repeated dealings within the fault budget.
+
+## One liar could choose 2 seats
+
+Dealers accepted any 2 skipped peers after 6 s, so that honest coordinators could finish first. With 3 liars seated and 2 next in rank, that gave the liars 5 shares. The delay failed in three ways:
+
+- A `Seal` request started the delay but no handoff, so no honest coordinator ran.
+- A `Copying` reply stalled honest coordinators for 120 s.
+- Signers never checked the skipped peers, and a seal does not name its target. Seals for the right committee could be proposed, to the 7 members that stay, for another.
+
+| Option | Assessment |
+|---|---|
+| A longer delay, and a handoff request with it | Three liars can stall past any delay. |
+| Name the target in the seal | Closes only the third way. |
+| No skipping | An unresponsive member that stays in the directory keeps its seat. |
+| Each dealer and signer probes the skipped peers | Chosen. A skip takes 4 s longer. A liar that answers probes keeps its seat, so the coordinator falls back to 7 or 8 members. |
+
+`accomplices` missed this because it waited only 2 s after its request. It now repeats the request for 12 s. `late-skips` and `probes-only` are new.
+
+## Other fixed faults
+
+| Fault | Fix | Test |
+|---|---|---|
+| A liar signs commits with its own owner keys. Each handoff added 1,200 to the manifest, until no newcomer could fetch it. | The merge omits the new records of a seal beyond the shard's capacity. | `forged-records` |
+| With over 1,200 records in a manifest, overwriting them made every honest seal invalid. Over 1,500, dealers omitted saved records. | Members bound the records in their seal, and the limits follow the carried records with content. | `overfull_shard_accepts_only_writes_that_fit_in_a_seal`; none for the raised limits |
+| One liar kept a sealed shard waiting for its copy for 120 s. | With 7 offers, a sealed coordinator waits 8 s. | `stalled-copy` |
+| A damaged table page survived restarts, since opening reads only the key indexes. | A failed write marks the store for recovery. | `restart_replaces_a_store_whose_write_hit_a_damaged_page` |
+| A cleanup on a damaged page blocked all later ones. | It is dropped. The next commit or handoff removes the version. | `failed_cleanup_is_retried_unless_the_store_is_damaged` |
+| Inventory and fragment requests had no limit. | A token bucket for each requester. | `request-flood` |
+| Encoded record states, with shares, were not zeroized. | They are, apart from buffers that the encoder outgrew. | None |
+
+## Open problems
+
+- **A message over 4 MiB is dropped silently, which can block a shard for good.** A full seal adds about 0.55 MB to a proposal, its dealt commitments 0.19 MB and a complaint 0.33 MB. Two liars reach the limit only near the cap. A client reaches it alone, by committing different records to each member. Late seals of an untrusted configuration are also exempt from the capacity rule. The fix needs storage tokens that the merge verifies, and split messages.
+- **Two liars and one departure can lose a record.** They can leave it with 5 honest holders, or unconfirmed, until the next handoff 5 s or more later. A holder that leaves meanwhile erases its share without asking.
+- **One liar can cause repeated outages.** It can seal a shard every 5 s, and answering only probes delays each handoff by about 24 s.
+- **A member that never signs, or gives the authorities a summary but withholds its seal, keeps its seat.** Two such members are within the budget. With a third member gone, two that withhold seals block the shard until it returns. The authorities would have to relay the contribution itself.
+- **An owner can delay erasure** with a commit that few members hold, while enough old members are absent. Any 4 peers still learn nothing, but the old shares are not refreshed.
+- **Shares of a manifest that was not activated** stay until the next configuration is erased, since they have its storage key.
+- **A damaged store is replaced only at a restart.**
+- **Untested:** the repair cap and order, and the encodings of manifests, complaints, sealed parts, fragment IDs and the handoff's disk rows.
+
+## Test changes that followed a failure
+
+| Change | Verdict |
+|---|---|
+| `late-seals` | Right: 3 shares cannot be recovered. As strict on staleness. It skipped the erasure check in both branches, and now runs it in the recoverable one. |
+| The erasure check skips unlisted peers | Weaker. It exempts a documented limit that the product still has. `departure` covers peers that leave on request. |
+| `returning-liars` waits for the holders | Right, and as strict: the refusal and the final reads are still required. |
+| `returning-liars` allows 2 handoffs instead of 1 | Slightly weaker. It catches a loop, but does not check that the second handoff changed a seat. |
+| The model's late receipts | Right: it matches `sign_receipt`, and liars still sign everything. |
+| Planted deferred sync | Right, and stricter for 2 peers, which now never flush. The assertion is unchanged. |
+| Planted stale read | The history has no earlier form to compare. The present tests are sound. |
+| Staging tests | Right and stricter: the bound is still 17 versions, and a refused read became a required value. Eviction of incomplete versions has no test. |
