@@ -164,7 +164,10 @@ impl Shard {
     ) -> StepResult {
         let member_index = context.find_seat(target).ok_or(StepError::Ignored)?;
         self.start_copy(member_index, skipped.to_vec());
-        self.verify_skipped_peers(context, skipped)?;
+        if self.verify_skipped_peers(context, skipped).is_err() {
+            // After an error, a newcomer would discard the shard and its probes.
+            return Ok(());
+        }
         self.signer.waiting_coordinators.insert(coordinator);
         self.advance_signer(context)?;
         if self.signer.waiting_coordinators.contains(&coordinator) {
