@@ -1,6 +1,6 @@
 # Review of the register, the handoff and the store
 
-Model-reviewed, by a model that wrote none of this code. Every finding comes from reading, and sizes are computed from field widths. The new tests were not run against the old code. The review found no stale read, no panic from a message, and no subshare leak through complaints or repeated dealings within the fault budget.
+Model-reviewed, by a model that wrote none of this code. All findings but one come from reading, and sizes are computed from field widths. The new tests were not run against the old code. The review found no stale read, no panic from a message, and no subshare leak through complaints or repeated dealings within the fault budget.
 
 ## One liar could choose 2 seats
 
@@ -23,6 +23,7 @@ Dealers accepted any 2 skipped peers after 6 s, so that honest coordinators coul
 
 | Fault | Fix | Test |
 |---|---|---|
+| The limit on an encrypted part counted 32 bytes a share, but the encoding has 33. From about 1,456 held versions, which one client can stage, every honest seal was rejected and the shard stayed sealed. Reading missed this: `full-shard` failed once the limit followed the share count. | 33 bytes. | `staging-full` |
 | A liar signs commits with its own owner keys. Each handoff added 1,200 to the manifest, until no newcomer could fetch it. | The merge omits the new records of a seal beyond the shard's capacity. | `forged-records` |
 | With over 1,200 records in a manifest, overwriting them made every honest seal invalid. Over 1,500, dealers omitted saved records. | Members bound the records in their seal, and the limits follow the carried records with content. | `overfull_shard_accepts_only_writes_that_fit_in_a_seal`; none for the raised limits |
 | One liar kept a sealed shard waiting for its copy for 120 s. | With 7 offers, a sealed coordinator waits 8 s. | `stalled-copy` |

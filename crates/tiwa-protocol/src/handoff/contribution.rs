@@ -28,7 +28,8 @@ use crate::{
 /// A shard that carries more records with content deals all their highest commits instead.
 pub(super) const MAX_DEALT_SHARINGS: usize = MAX_RECORDS_PER_SHARD * 5 / 4;
 
-const SHARE_BYTES: usize = 32;
+/// A scalar and its length prefix.
+const ENCODED_SHARE_BYTES: usize = 33;
 const MAX_PART_OVERHEAD_BYTES: usize = 128;
 const SEAL_DOMAIN: &str = "tiwa/1/seal";
 
@@ -140,7 +141,8 @@ impl Seal {
         key: OnionPublicKey,
         ciphertext: &serde_bytes::ByteBuf,
     ) -> bool {
-        ciphertext.len() <= SHARE_BYTES * self.sharing_hashes.len() + MAX_PART_OVERHEAD_BYTES
+        ciphertext.len()
+            <= ENCODED_SHARE_BYTES * self.sharing_hashes.len() + MAX_PART_OVERHEAD_BYTES
             && self.recipients.get(&recipient) == Some(&(key, Self::hash_item(ciphertext)))
     }
 }

@@ -83,7 +83,7 @@ impl TestNetwork {
             ))
         };
         let entries: Vec<_> = network.peer_seeds.iter().map(announce).collect();
-        let directory = Arc::new(genesis.apply_entries(1, &entries).unwrap());
+        let directory = Arc::new(genesis.apply_entries(&entries, 1).unwrap());
         let topology = Topology::new(&directory);
         let mut relays = BTreeMap::new();
         let mut links = Vec::new();

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use rand::{RngExt, seq::IndexedRandom};
-use tiwa_crypto::{encoding::encode, onion::CircuitBinding, secret::Secret, vss::MemberIndex};
+use tiwa_crypto::{
+    encoding::encode, onion::CircuitBinding, record::Plaintext, secret::Secret, vss::MemberIndex,
+};
 use tiwa_protocol::register::{
     EncodedVersion, IncomingRequest, MemoryStore, PieceKey, RecordStore, Refusal, Reply, Request,
     StoreRequest, Version,
@@ -183,32 +185,36 @@ pub(super) fn damage_members(cluster: &mut Cluster) {
 }
 
 pub(super) fn fill_staging_area(cluster: &mut Cluster) {
-    let record = &cluster.clients.records[0];
-    let requests = Vec::from_iter((101..=109).map(|counter| {
-        let [version, replaces] = [counter, 100].map(|counter| Version { counter, random: 0 });
-        let deletion = EncodedVersion::deal(
-            &record.keys,
-            None,
-            version,
-            Some(replaces),
-            record.configuration.id,
-            &mut cluster.rng,
-        );
-        let proposal = deletion.expect("a deletion has no size").proposal;
-        let authorization = proposal.sign_proposal(&record.keys.owner_key);
-        IncomingRequest {
-            message: encode(&Request::Store(StoreRequest { authorization, part: None })),
-            binding: CircuitBinding(Secret::generate(&mut cluster.rng)),
+    let plaintext = Plaintext { name: "name".to_owned(), content: vec![1] };
+    for record_index in 0..cluster.clients.records.len() {
+        let record = &cluster.clients.records[record_index];
+        let requests = Vec::from_iter((101..=109).map(|counter| {
+            let [version, replaces] = [counter, 100].map(|counter| Version { counter, random: 0 });
+            let encoded = EncodedVersion::deal(
+                &record.keys,
+                Some(&plaintext),
+                version,
+                Some(replaces),
+                record.configuration.id,
+                &mut cluster.rng,
+            );
+            let proposal = encoded.expect("one byte fits a size class").proposal;
+            let authorization = proposal.sign_proposal(&record.keys.owner_key);
+            IncomingRequest {
+                message: encode(&Request::Store(StoreRequest { authorization, part: None })),
+                binding: CircuitBinding(Secret::generate(&mut cluster.rng)),
+            }
+        }));
+        for member in cluster.shuffle_members() {
+            let replies = cluster.call_host(member, |host, store, now, _| {
+                host.handle_requests(store, &requests, now)
+            });
+            let is_full = matches!(
+                replies.as_deref(),
+                Some([.., Reply::Served { .. }, Reply::Refused(Refusal::StagingFull)])
+            );
+            cluster.check_expectation(is_full, "a member refuses the ninth staged version");
         }
-    }));
-    for member in cluster.shuffle_members() {
-        let replies = cluster
-            .call_host(member, |host, store, now, _| host.handle_requests(store, &requests, now));
-        let is_full = matches!(
-            replies.as_deref(),
-            Some([.., Reply::Served { .. }, Reply::Refused(Refusal::StagingFull)])
-        );
-        cluster.check_expectation(is_full, "a member refuses the ninth staged version");
     }
     cluster.wait_for_handoff();
     cluster.wait_for_repair();

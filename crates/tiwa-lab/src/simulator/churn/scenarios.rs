@@ -63,7 +63,7 @@ pub enum ChurnScenario {
     StalledCopy,
     /// A member requests inventories without limit.
     RequestFlood,
-    /// Abandoned writes fill one record's staging area.
+    /// Abandoned writes fill every record's staging area, so each dealing has its maximum size.
     StagingFull,
     /// Two members flip a bit in each message.
     MutatedMessages,
@@ -78,6 +78,7 @@ impl ChurnScenario {
         let (shard_count, record_count) = match self {
             Self::RandomChurn | Self::FullReplacement | Self::NetworkRestart => (2, RECORD_COUNT),
             Self::FullShard => (1, 305),
+            Self::StagingFull => (1, 170),
             _ => (1, RECORD_COUNT),
         };
         let mut cluster = Cluster::start(seed, shard_count, record_count);
