@@ -186,34 +186,42 @@ pub(super) fn damage_members(cluster: &mut Cluster) {
 
 pub(super) fn fill_staging_area(cluster: &mut Cluster) {
     let plaintext = Plaintext { name: "name".to_owned(), content: vec![1] };
+    let binding = CircuitBinding(Secret::generate(&mut cluster.rng));
     for record_index in 0..cluster.clients.records.len() {
         let record = &cluster.clients.records[record_index];
-        let requests = Vec::from_iter((101..=109).map(|counter| {
+        let (keys, configuration) = (record.keys.clone(), record.configuration.clone());
+        for counter in 101..=109 {
             let [version, replaces] = [counter, 100].map(|counter| Version { counter, random: 0 });
             let encoded = EncodedVersion::deal(
-                &record.keys,
+                &keys,
                 Some(&plaintext),
                 version,
                 Some(replaces),
-                record.configuration.id,
+                configuration.id,
                 &mut cluster.rng,
-            );
-            let proposal = encoded.expect("one byte fits a size class").proposal;
-            let authorization = proposal.sign_proposal(&record.keys.owner_key);
-            IncomingRequest {
-                message: encode(&Request::Store(StoreRequest { authorization, part: None })),
-                binding: CircuitBinding(Secret::generate(&mut cluster.rng)),
+            )
+            .expect("one byte fits a size class");
+            let signed = encoded.proposal.clone().sign_proposal(&keys.owner_key);
+            for index in MemberIndex::ALL {
+                let request = StoreRequest {
+                    authorization: signed.clone(),
+                    part: encoded.get_part(0, index),
+                };
+                let requests = [IncomingRequest {
+                    message: encode(&Request::Store(request)),
+                    binding: binding.clone(),
+                }];
+                let member = configuration.get_seat(index).peer_id;
+                let replies = cluster.call_host(member, |host, store, now, _| {
+                    host.handle_requests(store, &requests, now)
+                });
+                let is_full =
+                    matches!(replies.as_deref(), Some([Reply::Refused(Refusal::StagingFull)]));
+                cluster.check_expectation(
+                    is_full == (counter == 109),
+                    "a member refuses only the ninth staged version",
+                );
             }
-        }));
-        for member in cluster.shuffle_members() {
-            let replies = cluster.call_host(member, |host, store, now, _| {
-                host.handle_requests(store, &requests, now)
-            });
-            let is_full = matches!(
-                replies.as_deref(),
-                Some([.., Reply::Served { .. }, Reply::Refused(Refusal::StagingFull)])
-            );
-            cluster.check_expectation(is_full, "a member refuses the ninth staged version");
         }
     }
     cluster.wait_for_handoff();
