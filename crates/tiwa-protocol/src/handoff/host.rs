@@ -96,6 +96,7 @@ impl ShardHost {
                 burst: Duration::from_millis(500),
             },
             repair_bucket: Default::default(),
+            requester_buckets: BTreeMap::new(),
             faulty_dealers: BTreeSet::new(),
             free_coordinator_slots: MAX_CONCURRENT_COORDINATORS,
             free_seal_slots: MAX_CONCURRENT_SEALS,
@@ -271,7 +272,10 @@ fn dispatch_envelope(
         Entry::Vacant(entry) => {
             ignore_unless(matches!(
                 message,
-                Message::Prepare | Message::PrepareSealed | Message::RequestHandoff
+                Message::Prepare
+                    | Message::PrepareSealed
+                    | Message::RequestHandoff
+                    | Message::Probe
             ))?;
             let mut shard = Shard::new(context, active.shard, BTreeSet::new());
             shard.handle_message(context, from, active, &skipped, message)?;

@@ -45,8 +45,6 @@ pub enum Envelope {
 pub enum Message {
     /// From a coordinator to a new member. Answered by `Copying` or `Offer`.
     Prepare,
-    /// As `Prepare`, but the shard is sealed, so the offer must not wait for copies.
-    PrepareSealed,
     /// The new member is still fetching the manifest or its fragments.
     Copying,
     /// The new member is ready for the seal.
@@ -90,6 +88,12 @@ pub enum Message {
     Status(MemberStatus),
     /// The sender, a member, knows a reason for a handoff.
     RequestHandoff,
+    /// To a peer that a coordinator proposes to skip. Answered by `ProbeReply`.
+    Probe,
+    /// The sender can take its seat.
+    ProbeReply,
+    /// As `Prepare`, but the shard is sealed, so the offer must not wait for copies.
+    PrepareSealed,
 }
 
 /// A new member's ephemeral keys for one handoff.

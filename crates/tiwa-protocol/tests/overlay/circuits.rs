@@ -137,6 +137,6 @@ fn wire_format_matches_snapshot() {
     let hash = hash_value("snapshot", &(cells, &network.client_messages));
     assert_eq!(
         format!("{hash:?}"),
-        "05e70da2a15178933ff5fb30c53b9c0abcb15ae1de4dd80928dac5c160de87bd"
+        "01728985076e7f6508be3c05b1a522175455ddce6115dbbcf4cc50ffef97fc76"
     );
 }

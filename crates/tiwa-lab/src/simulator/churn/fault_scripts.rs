@@ -3,8 +3,13 @@
 use std::time::Duration;
 
 use rand::{RngExt, seq::IndexedRandom};
-use tiwa_crypto::vss::MemberIndex;
-use tiwa_protocol::register::{MemoryStore, PieceKey, RecordStore};
+use tiwa_crypto::{
+    encoding::encode, onion::CircuitBinding, record::Plaintext, secret::Secret, vss::MemberIndex,
+};
+use tiwa_protocol::register::{
+    EncodedVersion, IncomingRequest, MemoryStore, PieceKey, RecordStore, Refusal, Reply, Request,
+    StoreRequest, Version,
+};
 
 use super::{
     HandoffMetrics,
@@ -142,6 +147,7 @@ pub(super) fn delay_seals(cluster: &mut Cluster) {
     if is_recoverable {
         cluster.set_partitioned(&members[6..], false);
         cluster.wait_for_handoff();
+        cluster.wait_for_erasure();
     } else {
         cluster.save_records();
         cluster.get_peer(members[0]).restart_process();
@@ -176,6 +182,51 @@ pub(super) fn damage_members(cluster: &mut Cluster) {
     });
     cluster.check_expectation(is_damaged && is_restored, "scrubbing restores lost pieces");
     cluster.check_expectation(cluster.metrics.handoff_count == 1, "lost pieces need no handoff");
+}
+
+pub(super) fn fill_staging_area(cluster: &mut Cluster) {
+    let plaintext = Plaintext { name: "name".to_owned(), content: vec![1] };
+    let binding = CircuitBinding(Secret::generate(&mut cluster.rng));
+    for record_index in 0..cluster.clients.records.len() {
+        let record = &cluster.clients.records[record_index];
+        let (keys, configuration) = (record.keys.clone(), record.configuration.clone());
+        for counter in 101..=109 {
+            let [version, replaces] = [counter, 100].map(|counter| Version { counter, random: 0 });
+            let encoded = EncodedVersion::deal(
+                &keys,
+                Some(&plaintext),
+                version,
+                Some(replaces),
+                configuration.id,
+                &mut cluster.rng,
+            )
+            .expect("one byte fits a size class");
+            let signed = encoded.proposal.clone().sign_proposal(&keys.owner_key);
+            for index in MemberIndex::ALL {
+                let request = StoreRequest {
+                    authorization: signed.clone(),
+                    part: encoded.get_part(0, index),
+                };
+                let requests = [IncomingRequest {
+                    message: encode(&Request::Store(request)),
+                    binding: binding.clone(),
+                }];
+                let member = configuration.get_seat(index).peer_id;
+                let replies = cluster.call_host(member, |host, store, now, _| {
+                    host.handle_requests(store, &requests, now)
+                });
+                let is_full =
+                    matches!(replies.as_deref(), Some([Reply::Refused(Refusal::StagingFull)]));
+                cluster.check_expectation(
+                    is_full == (counter == 109),
+                    "a member refuses only the ninth staged version",
+                );
+            }
+        }
+    }
+    cluster.wait_for_handoff();
+    cluster.wait_for_repair();
+    cluster.save_records();
 }
 
 pub(super) fn partition_many_peers(cluster: &mut Cluster) {
