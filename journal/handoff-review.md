@@ -1,6 +1,6 @@
 # Review of the register, the handoff and the store
 
-Model-reviewed, by a model that wrote none of this code. All findings but one come from reading, and sizes are computed from field widths. The new tests were not run against the old code. The review found no stale read, no panic from a message, and no subshare leak through complaints or repeated dealings within the fault budget.
+Model-reviewed, by a model that wrote none of this code. All findings but one come from reading, and sizes are computed from field widths. Disabling the fixes failed `accomplices`, `late-skips`, `forged-records`, `stalled-copy` and `request-flood`. The review found no stale read, no panic from a message, and no subshare leak through complaints or repeated dealings within the fault budget.
 
 ## One liar could choose 2 seats
 
