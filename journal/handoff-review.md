@@ -1,6 +1,6 @@
 # Review of the register, the handoff and the store
 
-Model-reviewed, by a model that wrote none of this code. All findings but one come from reading, and sizes are computed from field widths. Disabling the fixes failed `accomplices`, `late-skips`, `forged-records`, `stalled-copy` and `request-flood`. The review found no stale read, no panic from a message, and no subshare leak through complaints or repeated dealings within the fault budget.
+Model-reviewed, by a model that wrote none of this code. All findings but one come from reading, and sizes are computed from field widths. Disabling the fixes failed `accomplices`, `late-skips`, `forged-records`, `stalled-copy`, `request-flood` and `staging-full`. The review found no stale read, no panic from a message, and no subshare leak through complaints or repeated dealings within the fault budget.
 
 ## One liar could choose 2 seats
 
@@ -40,6 +40,7 @@ Dealers accepted any 2 skipped peers after 6 s, so that honest coordinators coul
 - **A member that never signs, or gives the authorities a summary but withholds its seal, keeps its seat.** Two such members are within the budget. With a third member gone, two that withhold seals block the shard until it returns. The authorities would have to relay the contribution itself.
 - **An owner can delay erasure** with a commit that few members hold, while enough old members are absent. Any 4 peers still learn nothing, but the old shares are not refreshed.
 - **Shares of a manifest that was not activated** stay until the next configuration is erased, since they have its storage key.
+- **A client lists `StagingFull` and `ShardFull` as faults of the member**, although honest members send them.
 - **A damaged store is replaced only at a restart.**
 - **Untested:** the repair cap and order, and the encodings of manifests, complaints, sealed parts, fragment IDs and the handoff's disk rows.
 
