@@ -119,6 +119,7 @@ impl WriteResult {
             OperationError::OutcomeUnknown(version) => Self::Unknown { version: Some(version) },
             OperationError::Refused
             | OperationError::Unconfirmed(_)
+            | OperationError::NoCapacity(_)
             | OperationError::InvalidDealing(_) => Self::Refused,
         }
     }

@@ -131,6 +131,9 @@ pub enum OperationError {
         "the record's latest version is unconfirmed, because too many of its members are missing; retry later, read the surviving version or overwrite it"
     )]
     Unconfirmed(Option<Version>),
+    /// Three or more members have no room for the write, for this reason. It did not take effect.
+    #[error("{0}; nothing was changed")]
+    NoCapacity(Refusal),
 }
 
 /// A client's state machine for one read or write.

@@ -84,6 +84,8 @@ pub(super) struct RequestTracker {
     pub faults: BTreeSet<MemberFault>,
     /// The members with a fault in this configuration.
     faulty_members: BTreeSet<MemberIndex>,
+    /// Honest members send these too, so they are not listed in `faults`.
+    pub capacity_refusals: BTreeMap<MemberIndex, Refusal>,
     tasks: BTreeMap<Task, TaskState>,
     requests: BTreeMap<RequestId, Task>,
     next_request_id: RequestId,
@@ -106,6 +108,7 @@ impl RequestTracker {
             configuration,
             faults: BTreeSet::new(),
             faulty_members: BTreeSet::new(),
+            capacity_refusals: BTreeMap::new(),
             tasks: BTreeMap::new(),
             requests: BTreeMap::new(),
             next_request_id: RequestId::default(),
@@ -281,6 +284,12 @@ impl RequestTracker {
     ) -> Option<T> {
         let peer_id = self.configuration.get_seat(member_index).peer_id;
         self.faulty_members.extend(result.is_err().then_some(member_index));
+        if let Err(FaultKind::Refused(refusal @ (Refusal::ShardFull | Refusal::StagingFull))) =
+            result
+        {
+            self.capacity_refusals.insert(member_index, refusal);
+            return None;
+        }
         result.map_err(|kind| self.faults.insert(MemberFault { member_index, peer_id, kind })).ok()
     }
 

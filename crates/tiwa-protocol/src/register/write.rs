@@ -329,7 +329,12 @@ impl WriteOperation {
                 self.end_with_error(if self.has_committed {
                     OperationError::OutcomeUnknown(self.version())
                 } else {
-                    OperationError::Refused
+                    let refusal = self
+                        .tracker
+                        .capacity_refusals
+                        .values()
+                        .nth(MemberIndex::ALL.len() - QUORUM);
+                    refusal.copied().map_or(OperationError::Refused, OperationError::NoCapacity)
                 });
             }
         }
