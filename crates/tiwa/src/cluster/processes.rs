@@ -32,7 +32,8 @@ pub fn is_cluster_settled(peers: &[ClusterPeer], directory: &Directory) -> bool 
         })
     };
     let has_target = |shard| {
-        compute_target_configuration(directory, shard, &[]).seats
+        let skipped = directory.get_activation(shard).map_or(&[][..], |record| &record.skipped);
+        compute_target_configuration(directory, shard, skipped).seats
             == directory.get_configuration(shard).seats
     };
     peers.iter().all(is_complete)
