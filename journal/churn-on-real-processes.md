@@ -21,3 +21,20 @@ The final reads stay on the overlay, because they test the promise.
 ## Counting live shares
 
 Shares of different configurations do not combine, so counting the peers that hold any share would overstate durability. Opening the stores would need the peers stopped. The lab combines receipts, the peers' own reports and the injected faults instead. It trusts a peer's claim to be complete, and only the final reads check that claim.
+
+## Handoffs collapsed at 64 peers
+
+These are single runs of `peak-faults.json`, release builds on one 32-core virtual machine with one disk. A 16-peer cluster ran beside the first three.
+
+| Version | Result |
+|---|---|
+| One fsync for each peer message | Stopped after 4 minutes. Shards stayed sealed for up to 159 s, an fsync took 17 ms, and clients used 15 cores on retries |
+| Group commit, a 4 MiB repair window, no wait for copies while sealed, one probe at a time to a sealed member | Stopped. Seal to activation had a median of 5 to 7 s. Storage threads were blocked in the kernel's write throttling, at 7,800 writes and 120 MB a second |
+| The same with the stores in memory, as a diagnosis (140 s) | Seal to activation p50 0.72 s and p99 1.8 s, read p99 2.6 s |
+| On disk, with a configuration's rows adjacent and a 16 MiB WAL | Seal to activation p50 0.71 s and p99 2.0 s, read p99 2.5 s |
+
+The changes within a row were not measured separately, and the last run also had the disk to itself.
+
+Many seals lasted about 120 s, which is the timeout for copies: a shard sealed for one target committee then waited for the next target's newcomer. A wrong guess was that `fsync` instead of `fdatasync` caused the slow disk: 56 processes reached 22,000 and 24,000 a second with them. The cost was in scattered page writes. A row's ID was its checksum, so installing or erasing a configuration touched one page for each record.
+
+Group commit lets the shard host believe that a sync succeeded before it has. The daemon therefore sends nothing until the real sync, and ends the incarnation if that fails.
