@@ -8,10 +8,11 @@ use std::{
 use tiwa_crypto::vss::{CoefficientCommitments, MemberIndex};
 
 use super::{
-    Complaint, Contribution, HostAction, Manifest, ManifestProposal, Message, Offer, Seal,
-    SealedPart,
+    Complaint, Contribution, HostAction, MAX_PEER_MESSAGE_BYTES, Manifest, ManifestProposal,
+    Message, Offer, Seal, SealedPart,
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     contribution::CommitTable,
+    message_size::compute_max_proposal_bytes,
 };
 use crate::{
     directory::{Activation, ActivationProposal, PeerId},
@@ -20,6 +21,8 @@ use crate::{
 };
 
 const RETRY_STEP: Duration = Duration::from_secs(1);
+/// Each multiple of this in a proposal's size bound adds one [`RETRY_STEP`] to its retry interval.
+const BYTES_PER_RETRY_STEP: usize = 2 << 20;
 /// How long to wait for further seals that may confirm a record.
 const SEAL_GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// How long to wait for the eighth and ninth signatures.
@@ -50,6 +53,7 @@ struct Ballot {
     objectors: BTreeSet<MemberIndex>,
     quorum_at: Option<MonotonicTime>,
     propose_timer: RetryTimer,
+    propose_step: Duration,
     submit_timer: RetryTimer,
 }
 
@@ -146,7 +150,7 @@ impl Attempt {
                     .push_back(HostAction::SubmitActivation(Box::new(ballot.activation.clone())));
             }
         }
-        if ballot.propose_timer.start_attempt(RETRY_STEP, now) {
+        if ballot.propose_timer.start_attempt(ballot.propose_step, now) {
             for member_index in non_signers {
                 self.send_proposal(context, base, member_index);
             }
@@ -222,7 +226,26 @@ impl Attempt {
         }
     }
 
+    fn compute_size_bound(&self) -> usize {
+        let seals = self.contributions.iter().map(|(_, contribution)| &contribution.signed.seal);
+        let accused = self.complaints.iter().map(|complaint| &complaint.part.signed.seal);
+        compute_max_proposal_bytes(seals.chain(accused))
+    }
+
+    /// Drops the seals of earlier configurations, oldest first, until a proposal fits in a message.
+    /// Those configurations stay unresolved, so their holders keep their shares.
+    fn drop_excess_seals(&mut self, base: &Manifest) {
+        for &number in base.unresolved.keys() {
+            if self.compute_size_bound() <= MAX_PEER_MESSAGE_BYTES {
+                break;
+            }
+            self.contributions.retain(|(_, dealt)| dealt.signed.seal.source.number != number);
+            self.complaints.retain(|complaint| complaint.part.signed.seal.source.number != number);
+        }
+    }
+
     fn build_ballot(&mut self, context: &mut Context, base: &Manifest) -> Option<Ballot> {
+        self.drop_excess_seals(base);
         let may_wait = context.now < self.started_at + SEAL_GRACE_PERIOD
             && base
                 .iter_sources()
@@ -263,6 +286,8 @@ impl Attempt {
             objectors: BTreeSet::new(),
             quorum_at: None,
             propose_timer: RetryTimer::default(),
+            propose_step: RETRY_STEP
+                * (1 + self.compute_size_bound() / BYTES_PER_RETRY_STEP) as u32,
             submit_timer: RetryTimer::default(),
         })
     }

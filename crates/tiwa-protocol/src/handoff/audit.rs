@@ -24,6 +24,11 @@ const GAP_CONFIRMATION_DELAY: Duration = Duration::from_secs(25);
 /// Fragment bytes that one audit reads and verifies.
 const SCRUB_BYTES: usize = 256 << 10;
 const BUCKET_COUNT: usize = 64;
+/// More than a member holds, so a full set of reports includes a gap.
+const MAX_REPORTED_RECORDS: usize = SHARE_COUNT * MAX_RECORDS_PER_SHARD + 1;
+const MAX_RESUME_AUDIT_DELAY: Duration = Duration::from_secs(10);
+/// Of 4 other members, 2 may be faulty and 1 may have missed the same write.
+const RESUME_SOURCE_COUNT: usize = 4;
 
 pub(super) struct Audit {
     due_at: MonotonicTime,
@@ -34,6 +39,8 @@ pub(super) struct Audit {
     reported_at: MonotonicTime,
     /// Rotates the member that is asked for its inventory.
     request_count: usize,
+    /// The number of members that the next audit asks.
+    source_count: usize,
 }
 
 impl Audit {
@@ -45,6 +52,7 @@ impl Audit {
             reported: BTreeMap::new(),
             reported_at: context.now,
             request_count: context.rng.random_range(0..SHARE_COUNT),
+            source_count: 1,
         }
     }
 
@@ -54,11 +62,20 @@ impl Audit {
         now: MonotonicTime,
     ) {
         if self.reported.is_empty() {
-            let versions =
-                commits.map(|commit| (commit.proposal.record_id(), commit.proposal.version()));
-            (self.reported, self.reported_at) =
-                (versions.take(MAX_RECORDS_PER_SHARD).collect(), now);
+            self.reported_at = now;
         }
+        // Reports are merged, so that a faulty member's report cannot exclude a later one.
+        for commit in commits.take(MAX_REPORTED_RECORDS - self.reported.len()) {
+            let version = commit.proposal.version();
+            let highest = self.reported.entry(commit.proposal.record_id()).or_insert(version);
+            *highest = version.max(*highest);
+        }
+    }
+
+    /// Schedules an early audit for a peer that was silent, and has probably missed writes.
+    pub fn handle_resume(&mut self, context: &mut Context) {
+        self.due_at = context.now + MAX_RESUME_AUDIT_DELAY.mul_f64(context.rng.random());
+        self.source_count = RESUME_SOURCE_COUNT;
     }
 }
 
@@ -94,7 +111,10 @@ impl Shard {
         }
         self.audit.due_at = context.now + AUDIT_INTERVAL;
         let mut scan = RecordScan::load(context.store, configuration);
-        self.request_inventory(context, false, compute_digests(&scan.list_new_commits()));
+        let digests = compute_digests(&scan.list_new_commits());
+        for _ in 0..std::mem::replace(&mut self.audit.source_count, 1) {
+            self.request_inventory(context, false, digests.clone());
+        }
         self.scrub_fragments(context, &mut scan);
         context.store.sync()?;
         // A handoff carries only committed versions, so it clears abandoned ones.

@@ -14,7 +14,7 @@ use tiwa_crypto::{
 
 use super::{DEFAULT_REPAIR_BYTES_PER_S, Envelope, HostAction, MAX_PEER_MESSAGE_BYTES, Message};
 use crate::{
-    directory::{Directory, PeerId, PeerStatus},
+    directory::{Directory, DrainReason, PeerId, PeerStatus},
     placement::{Configuration, ConfigurationId},
     rate_limit::{RateLimit, TokenBucket},
     register::{Member, RecordStore, StoreError},
@@ -47,8 +47,6 @@ pub(super) struct SharedState {
     /// How many more handoffs this peer may start to coordinate now.
     pub free_coordinator_slots: usize,
     pub directory_advanced_at: MonotonicTime,
-    /// Whether the directory listed this peer as departing, when it was last active.
-    pub is_departing: bool,
     pub store_error: Option<StoreError>,
 }
 
@@ -162,6 +160,11 @@ impl Context<'_> {
 
     pub fn get_peer_status(&self, peer_id: PeerId) -> PeerStatus {
         self.directory.get_peer(peer_id).map_or(PeerStatus::Removed, |peer| peer.status)
+    }
+
+    pub fn is_departing(&self, peer_id: PeerId) -> bool {
+        let peer = self.directory.get_peer(peer_id);
+        peer.is_some_and(|peer| peer.drain == Some(DrainReason::Departure))
     }
 
     pub fn is_active(&self, peer_id: PeerId) -> bool {

@@ -29,7 +29,7 @@ use crate::{
 pub(super) const MAX_DEALT_SHARINGS: usize = MAX_RECORDS_PER_SHARD * 5 / 4;
 
 /// A scalar and its length prefix.
-const ENCODED_SHARE_BYTES: usize = 33;
+pub(super) const ENCODED_SHARE_BYTES: usize = 33;
 const MAX_PART_OVERHEAD_BYTES: usize = 128;
 const SEAL_DOMAIN: &str = "tiwa/1/seal";
 
@@ -187,6 +187,9 @@ impl Complaint {
     pub(super) fn verify(&self, base: &Manifest, network_id: Digest) -> StepResult<PeerId> {
         let dealer = self.part.signed.verify(base, network_id)?;
         let seal = &self.part.signed.seal;
+        // Proposals forward the complaint, so padding in `evidence` could exceed their size limit.
+        let dealt_count = self.evidence.as_ref().map_or(0, |(_, dealt)| dealt.len());
+        ignore_unless(dealt_count <= seal.sharing_hashes.len())?;
         let Some(subshares) = self.part.open_subshares(self.recipient, &self.key_seed)? else {
             return Ok(dealer);
         };

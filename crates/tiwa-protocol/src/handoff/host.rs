@@ -15,7 +15,7 @@ use super::{
     shard::Shard,
 };
 use crate::{
-    directory::{Activation, Directory, DrainReason, PeerId, PeerStatus, SignedSealSummary},
+    directory::{Activation, Directory, PeerId, PeerStatus, SignedSealSummary},
     placement::{ConfigurationId, ShardId},
     rate_limit::RateLimit,
     register::{IncomingRequest, Member, RecordStore, Reply, StoreError},
@@ -102,7 +102,6 @@ impl ShardHost {
             free_seal_slots: MAX_CONCURRENT_SEALS,
             requested_repair_bytes: 0,
             directory_advanced_at: MonotonicTime::default(),
-            is_departing: false,
             store_error: None,
         };
         Self { shared, membership: None, shards: BTreeMap::new() }
@@ -143,9 +142,9 @@ impl ShardHost {
         if previous_epoch < Some(directory.epoch()) {
             self.shared.directory_advanced_at = now;
         }
-        if let Some((_, peer)) = listed.filter(|(_, peer)| peer.status == PeerStatus::Active) {
-            self.shared.is_departing = peer.drain == Some(DrainReason::Departure);
-        }
+        let was_silent = self.membership.as_ref().is_some_and(|(directory, ..)| {
+            directory.get_peer(peer_id).is_some_and(|peer| peer.status == PeerStatus::Silent)
+        });
         self.membership = Some((directory, peer_id, incarnation));
         self.run_step(store, now, rng, |shards, context| {
             let mut tracked: BTreeMap<_, BTreeSet<_>> = context
@@ -163,6 +162,9 @@ impl ShardHost {
                 shards.entry(shard).or_insert_with(|| Shard::new(context, shard, held));
             }
             for shard in shards.values_mut() {
+                if was_silent && context.is_active(peer_id) {
+                    shard.audit.handle_resume(context);
+                }
                 let result = shard.handle_directory(context);
                 context.record_error(result);
             }

@@ -21,8 +21,8 @@ use crate::{
     register::{Commit, PieceKey, Proposal, Version},
 };
 
-/// Largest encoded [`Envelope`].
-pub const MAX_PEER_MESSAGE_BYTES: usize = 4 << 20;
+/// Largest encoded [`Envelope`]. The `message_size` module checks it against the worst case.
+pub const MAX_PEER_MESSAGE_BYTES: usize = 15 << 20;
 
 const OFFER_DOMAIN: &str = "tiwa/1/handoff-offer";
 
@@ -94,6 +94,13 @@ pub enum Message {
     ProbeReply,
     /// As `Prepare`, but the shard is sealed, so the offer must not wait for copies.
     PrepareSealed,
+    /// From a signer to a departing holder, which the activation may unlist before it can ask.
+    SignerStatus {
+        /// The manifest that the sender has synced.
+        manifest_hash: Digest,
+        /// The sender's status if that manifest is activated.
+        status: MemberStatus,
+    },
 }
 
 /// A new member's ephemeral keys for one handoff.

@@ -12,6 +12,7 @@ mod durable;
 mod host;
 mod manifest;
 mod message;
+mod message_size;
 mod repair;
 mod retirement;
 mod shard;

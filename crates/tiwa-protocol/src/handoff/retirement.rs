@@ -5,6 +5,8 @@ use std::{
     time::Duration,
 };
 
+use tiwa_crypto::hash::Digest;
+
 use super::{
     Manifest, MemberStatus, Message,
     context::{Context, RetryTimer, StepResult},
@@ -27,6 +29,8 @@ pub(super) struct Retirement {
     awaited_dealers: BTreeSet<(u64, PeerId)>,
     /// The held configurations that each complete member does not depend on.
     confirmations: BTreeMap<PeerId, BTreeSet<u64>>,
+    /// The latest manifest hash and status that each signer of the next configuration has sent.
+    pub signer_statuses: BTreeMap<PeerId, (Digest, MemberStatus)>,
     timer: RetryTimer,
 }
 
@@ -43,15 +47,8 @@ impl Retirement {
 
 impl Shard {
     pub fn advance_retirement(&mut self, context: &mut Context) -> StepResult {
-        let Some(&oldest_number) = self.held.range(..self.active.id.number).next() else {
+        if self.held.range(..self.active.id.number).next().is_none() {
             return Ok(());
-        };
-        // A peer that has handed off its seats and left has no links on which to ask.
-        if context.shared.is_departing
-            && self.last_seal_duration.is_some()
-            && context.get_peer_status(context.peer_id) == PeerStatus::Removed
-        {
-            return self.erase_configuration(context, oldest_number);
         }
         if context.now >= self.created_at + STATUS_RETRY_STEP
             && self.retirement.timer.start_attempt(STATUS_RETRY_STEP, context.now)
@@ -86,6 +83,20 @@ impl Shard {
             let status = MemberStatus { is_complete: self.is_complete(), unresolved };
             context.send_message(requester, self.active.id, &[], Message::Status(status));
         }
+    }
+
+    /// Counts the statuses that members sent for the active manifest before its activation.
+    pub fn apply_signer_statuses(
+        &mut self,
+        context: &mut Context,
+        previous: Retirement,
+    ) -> StepResult {
+        for (signer, (hash, status)) in previous.signer_statuses {
+            if Some(hash) == self.manifest_hash && self.active.find_member_index(signer).is_some() {
+                self.handle_status(context, signer, status)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn handle_status(

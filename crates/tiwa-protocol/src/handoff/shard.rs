@@ -35,7 +35,8 @@ use crate::{
     time::MonotonicTime,
 };
 
-/// How long a configuration serves before anything but placement can end it.
+/// How long a configuration with its predecessor's seats serves before anything but placement can
+/// end it. Otherwise one faulty member's requests could keep the shard sealed.
 const MIN_SERVING_PERIOD: Duration = Duration::from_secs(5);
 const REFRESH_INTERVAL_MS: u64 = 24 * 3_600_000;
 /// How long a skipped peer stays out of the shard.
@@ -53,6 +54,8 @@ pub(super) struct Shard {
     pub skipped: Vec<PeerId>,
     pub target: Configuration,
     pub created_at: MonotonicTime,
+    /// False for configuration 0, and if the previous configuration had the same seats.
+    has_new_seats: bool,
     pub live_member_count: usize,
     pub last_seal_duration: Option<Duration>,
     /// The active manifest, in memory only during a handoff.
@@ -89,6 +92,7 @@ impl Shard {
             manifest_hash: activation.map(|activation| activation.manifest_hash),
             skipped: Vec::new(),
             created_at: context.now,
+            has_new_seats: activation.is_some(),
             live_member_count: 0,
             last_seal_duration: None,
             base: None,
@@ -120,8 +124,11 @@ impl Shard {
             self.has_served && (is_superseded || context.find_seat(&self.active).is_none());
         let seal_result = if must_seal { self.seal_configuration(context) } else { Ok(()) };
         if is_superseded {
-            *self = Self::new(context, shard, std::mem::take(&mut self.held));
+            let next = Self::new(context, shard, std::mem::take(&mut self.held));
+            let previous = std::mem::replace(self, next);
             self.last_seal_duration = seal_duration;
+            self.has_new_seats = self.active.seats != previous.active.seats;
+            self.apply_signer_statuses(context, previous.retirement)?;
         } else {
             self.update_target(context);
         }
@@ -179,6 +186,9 @@ impl Shard {
             Message::Status(status) if is_old_member => {
                 self.handle_status(context, from, status)?
             }
+            Message::SignerStatus { manifest_hash, status } if is_new_member => {
+                self.retirement.signer_statuses.insert(from, (manifest_hash, status));
+            }
             Message::RequestHandoff if is_old_member => self.is_handoff_requested = true,
             Message::Prepare | Message::PrepareSealed if is_new_member => {
                 self.repair.is_urgent |= matches!(message, Message::PrepareSealed);
@@ -220,7 +230,9 @@ impl Shard {
     }
 
     pub fn is_handoff_allowed(&self, now: MonotonicTime) -> bool {
-        self.target.seats != self.active.seats || now >= self.created_at + MIN_SERVING_PERIOD
+        self.has_new_seats
+            || self.target.seats != self.active.seats
+            || now >= self.created_at + MIN_SERVING_PERIOD
     }
 
     pub fn load_stored_manifest(&self, context: &mut Context) -> Option<StoredManifest> {

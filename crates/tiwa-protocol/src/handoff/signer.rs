@@ -14,7 +14,7 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Complaint, Manifest, ManifestProposal, Message, Offer, Seal,
+    Complaint, Manifest, ManifestProposal, MemberStatus, Message, Offer, Seal,
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     contribution::CommitTable,
     durable::{Row, StoredManifest},
@@ -28,6 +28,8 @@ use crate::{
 
 const INVENTORY_RETRY_STEP: Duration = Duration::from_millis(400);
 const PROPOSAL_INTERVAL_STEP: Duration = Duration::from_millis(250);
+/// Time without progress in which the coordinators of ranks 1 to 3 take over.
+const OMITTED_SEAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct SignerState {
     /// Exists only in memory, and only until the next activation.
@@ -53,6 +55,8 @@ pub(super) struct SignerState {
 struct AcceptedProposal {
     message_hash: Digest,
     activation: ActivationProposal,
+    /// The numbers of the earlier configurations that the manifest depends on.
+    unresolved: BTreeSet<u64>,
     is_answered: bool,
 }
 
@@ -150,6 +154,17 @@ impl Shard {
                     &[],
                     Message::Signature(signature),
                 );
+                let ActivationProposal { manifest_hash, ref skipped, .. } = accepted.activation;
+                for holder in self.base.iter().flat_map(|base| base.list_dealers()) {
+                    if context.is_departing(holder) {
+                        let status = MemberStatus {
+                            is_complete: self.repair.is_complete(),
+                            unresolved: accepted.unresolved.clone(),
+                        };
+                        let message = Message::SignerStatus { manifest_hash, status };
+                        context.send_message(holder, self.active.id, skipped, message);
+                    }
+                }
             }
         }
         Ok(())
@@ -227,11 +242,15 @@ impl Shard {
                 let result = self.store_proposal(context, target, proposal);
                 self.signer.is_store_failing = matches!(result, Err(StepError::Store(_)));
                 match result? {
-                    Ok(manifest_hash) => {
+                    Ok((manifest_hash, unresolved)) => {
                         let activation =
                             ActivationProposal::new(target, skipped.to_vec(), manifest_hash, epoch);
-                        let accepted =
-                            AcceptedProposal { message_hash, activation, is_answered: false };
+                        let accepted = AcceptedProposal {
+                            message_hash,
+                            activation,
+                            unresolved,
+                            is_answered: false,
+                        };
                         self.signer.accepted.insert(coordinator, accepted);
                     }
                     Err(objection) => {
@@ -245,13 +264,14 @@ impl Shard {
     }
 
     /// Recomputes the manifest, syncs it with this member's shares, and queues the missing
-    /// fragments. Returns the manifest's hash, or the reply to a proposal with invalid shares.
+    /// fragments. Returns the manifest's hash and unresolved configurations, or the reply to a
+    /// proposal with invalid shares.
     fn store_proposal(
         &mut self,
         context: &mut Context,
         target: &Configuration,
         proposal: ManifestProposal,
-    ) -> StepResult<Result<Digest, Message>> {
+    ) -> StepResult<Result<(Digest, BTreeSet<u64>), Message>> {
         let ManifestProposal { parts, commits, complaints, commitments, dealt_commitments, .. } =
             proposal;
         let (recipient, base) =
@@ -271,6 +291,7 @@ impl Shard {
             .merge_seals(context, target, &seals, &table, &complaints)
             .ok_or(StepError::Ignored)?;
         ignore_unless(commitments.len() == plan.reshares.len())?;
+        ignore_unless(!self.must_await_takeover(context, &plan.manifest))?;
         plan.set_commitments(&commitments);
 
         // The key is revealed only in a valid complaint, or a coordinator could collect subshares.
@@ -339,7 +360,18 @@ impl Shard {
         });
         self.queue_missing_fragments(context, recipient, fragments);
         self.repair.is_urgent = true;
-        Ok(Ok(manifest_hash))
+        Ok(Ok((manifest_hash, stored.manifest.unresolved.keys().copied().collect())))
+    }
+
+    /// Whether `manifest` leaves a record unconfirmed for lack of an active member's seal, while
+    /// another member departs. That member cannot deal in a later handoff, so other coordinators
+    /// first get time to include the seal.
+    fn must_await_takeover(&self, context: &Context, manifest: &Manifest) -> bool {
+        context.now < self.progressed_at + OMITTED_SEAL_TIMEOUT
+            && self.active.seats.iter().any(|seat| context.is_departing(seat.peer_id))
+            && manifest.list_awaited_dealers().into_iter().any(|(number, dealer)| {
+                number == self.active.id.number && context.is_active(dealer)
+            })
     }
 
     /// A member that has served the active configuration already has its fragments.

@@ -24,7 +24,7 @@ use crate::{
     time::MonotonicTime,
 };
 
-/// Most records in one shard, so that each message of a handoff fits in 4 MiB.
+/// Most records that a member accepts in one shard. It bounds the messages of a handoff.
 pub const MAX_RECORDS_PER_SHARD: usize = 1200;
 /// How long a superseded version stays readable.
 const SUPERSEDED_RETENTION: Duration = Duration::from_secs(30);

@@ -27,6 +27,8 @@ pub(super) enum Misbehavior {
     WithholdActivations,
     /// Sends no proposal to these peers as a coordinator.
     WithholdProposals([PeerId; VICTIM_COUNT]),
+    /// Requests no seal from these peers as a coordinator, and deals nothing to other coordinators.
+    OmitSeals([PeerId; VICTIM_COUNT]),
     /// Sends nothing to other peers.
     WithholdMessages,
     /// Answers probes, so that it cannot be skipped, and sends nothing else to other peers.
@@ -84,6 +86,7 @@ impl Cluster {
                 return None;
             }
             (Misbehavior::WithholdProposals(victims), Message::Propose(_))
+            | (Misbehavior::OmitSeals(victims), Message::Seal(_))
                 if victims.contains(&to) =>
             {
                 return None;
@@ -119,7 +122,7 @@ fn tamper_contribution(
     rng: &mut SeededRng,
 ) {
     let seal = &mut contribution.signed.seal;
-    if misbehavior == Misbehavior::HideCommits {
+    if matches!(misbehavior, Misbehavior::HideCommits | Misbehavior::OmitSeals(_)) {
         contribution.commits.clear();
         contribution.commitments.clear();
         seal.commit_hashes.clear();

@@ -4,13 +4,17 @@ use std::time::Duration;
 
 use tiwa_crypto::encoding::encode;
 use tiwa_protocol::{
-    directory::{Finding, PeerId, PeerInfo},
+    directory::{Finding, PeerId, PeerInfo, PeerStatus},
     handoff::{Envelope, Message},
     placement::{ShardId, compute_target_configuration},
-    register::{MAX_RECORDS_PER_SHARD, RecordStore},
+    register::{MAX_RECORDS_PER_SHARD, MemoryStore, RecordStore},
 };
 
-use super::{adversary::Misbehavior, cluster::Cluster, scenarios::RECORD_COUNT};
+use super::{
+    adversary::Misbehavior,
+    cluster::{Cluster, Event},
+    scenarios::RECORD_COUNT,
+};
 
 const SHARD: ShardId = ShardId(0);
 
@@ -43,6 +47,78 @@ pub(super) fn withhold_parts(cluster: &mut Cluster) {
         });
         cluster.check_expectation(had_effect, "the victims complain, or request another handoff");
     }
+}
+
+/// Returns a random member of configuration 0, and the others in their order as coordinators.
+fn select_departing_member(cluster: &mut Cluster) -> (PeerId, Vec<PeerId>) {
+    let members = cluster.shuffle_members();
+    let target = compute_target_configuration(&cluster.directory, SHARD, &members[..1]);
+    let peer_ids = target.seats.iter().map(|seat| seat.peer_id);
+    (members[0], peer_ids.filter(|peer_id| members.contains(peer_id)).collect())
+}
+
+pub(super) fn omit_seals_at_departure(cluster: &mut Cluster) {
+    let (departing, staying) = select_departing_member(cluster);
+    let (liars, lagging) = (&staying[..2], &staying[4..6]);
+    cluster.set_partitioned(lagging, true);
+    cluster.save_records();
+    cluster.set_partitioned(lagging, false);
+    cluster.set_misbehavior(liars, Some(Misbehavior::OmitSeals([staying[6], staying[7]])));
+    cluster.submit_departure(departing);
+    cluster.wait_for_handoff();
+    cluster.set_misbehavior(liars, None);
+    for &liar in liars {
+        cluster.get_peer(liar).store = MemoryStore::default();
+        cluster.get_peer(liar).restart_process();
+    }
+}
+
+pub(super) fn withhold_shares_at_departure(cluster: &mut Cluster) {
+    let (departing, staying) = select_departing_member(cluster);
+    let misbehavior = Misbehavior::WithholdProposals([staying[6], staying[7]]);
+    cluster.set_misbehavior(&staying[..1], Some(misbehavior));
+    cluster.submit_departure(departing);
+    cluster.wait_for_handoff();
+    cluster.set_misbehavior(&staying[..1], None);
+    let is_repaired = cluster.run_until(Duration::from_secs(4), Cluster::is_repaired);
+    cluster.check_expectation(
+        is_repaired && cluster.metrics.handoff_count == 2,
+        "a second handoff supplies the shares before the minimum serving period ends",
+    );
+    let has_shares = !cluster.get_peer(departing).store.list_configurations().is_empty();
+    cluster.check_expectation(has_shares, "a departed peer erases nothing with 7 confirmations");
+}
+
+pub(super) fn replay_inventory(cluster: &mut Cluster) {
+    let ([liar, lagging, ..], active) =
+        (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
+    let encode_message = |message| encode(&Envelope::V1 { active, skipped: Vec::new(), message });
+    cluster.set_misbehavior(&[liar], Some(Misbehavior::Scripted));
+    let request = Message::GetInventory { needs_manifest: false, digests: Vec::new() };
+    cluster.send_message(liar, lagging, encode_message(request));
+    cluster.run_for(Duration::from_secs(1));
+    let inventory = cluster.intercepted.drain(..).find_map(|(_, message)| {
+        matches!(message, Message::Inventory { .. }).then(|| encode_message(message))
+    });
+    let inventory = inventory.expect("a member answers an inventory request");
+    cluster.set_misbehavior(&[liar], None);
+    cluster.set_partitioned(&[lagging], true);
+    cluster.save_records();
+    cluster.run_until(Duration::from_secs(10), |cluster| {
+        cluster.directory.get_peer(lagging).is_some_and(|peer| peer.status == PeerStatus::Silent)
+    });
+    cluster.run_for(Duration::from_millis(600));
+    cluster.set_partitioned(&[lagging], false);
+    // A peer resumes only after it has seen the epoch that lists it as silent.
+    cluster.transmit_event(Event::Directory(lagging));
+    for _ in 0..450 {
+        cluster.send_message(liar, lagging, inventory.clone());
+        cluster.run_for(Duration::from_millis(100));
+    }
+    cluster.check_expectation(
+        cluster.metrics.handoff_count == 1,
+        "a member that resumes gets its missed writes within 45 s",
+    );
 }
 
 pub(super) fn race_coordinators(cluster: &mut Cluster) {

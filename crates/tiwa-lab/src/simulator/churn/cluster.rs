@@ -259,6 +259,7 @@ impl Cluster {
             _ => {}
         }
         self.metrics.sent_bytes += message.len();
+        self.metrics.max_message_bytes = self.metrics.max_message_bytes.max(message.len());
         self.transmit_event(Event::Message { from, to, message });
     }
 

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     history::{Action, WriteResult},
-    simulator::client::OperationKind,
+    simulator::{client::OperationKind, workload::SimulatedRecord},
 };
 
 pub(super) fn apply_random_churn(cluster: &mut Cluster) {
@@ -227,6 +227,41 @@ pub(super) fn fill_staging_area(cluster: &mut Cluster) {
     cluster.wait_for_handoff();
     cluster.wait_for_repair();
     cluster.save_records();
+}
+
+pub(super) fn commit_disjoint_records(cluster: &mut Cluster) {
+    const RECORDS_PER_MEMBER: usize = 1100;
+    let plaintext = Plaintext { name: "name".to_owned(), content: vec![1] };
+    let binding = CircuitBinding(Secret::generate(&mut cluster.rng));
+    // These versions have the longest encoding.
+    let [version, replaces] =
+        [u64::MAX, u64::MAX - 1].map(|counter| Version { counter, random: counter });
+    for index in MemberIndex::ALL.repeat(RECORDS_PER_MEMBER) {
+        let SimulatedRecord { keys, configuration, .. } =
+            SimulatedRecord::generate(&cluster.directory, &mut cluster.rng);
+        let (content, rng) = (Some(&plaintext), &mut cluster.rng);
+        let encoded =
+            EncodedVersion::deal(&keys, content, version, Some(replaces), configuration.id, rng)
+                .expect("one byte fits a size class");
+        let request = Request::Commit(StoreRequest {
+            part: encoded.get_part(0, index),
+            authorization: encoded.proposal.sign_commit(&keys.owner_key),
+        });
+        let requests = [IncomingRequest { message: encode(&request), binding: binding.clone() }];
+        cluster.call_host(configuration.get_seat(index).peer_id, |host, store, now, _| {
+            host.handle_requests(store, &requests, now)
+        });
+    }
+    // The first handoff has the largest proposal. In the second, a newcomer fetches its manifest.
+    let [restarted, departing, ..] = cluster.shuffle_members();
+    cluster.get_peer(restarted).restart_process();
+    cluster.wait_for_repair();
+    cluster.check_expectation(
+        cluster.metrics.max_message_bytes > 4 << 20,
+        "the proposal contains every member's commits",
+    );
+    cluster.submit_departure(departing);
+    cluster.wait_for_handoff();
 }
 
 pub(super) fn partition_many_peers(cluster: &mut Cluster) {

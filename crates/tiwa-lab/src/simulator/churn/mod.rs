@@ -24,6 +24,8 @@ pub struct HandoffMetrics {
     pub max_seal_duration: Duration,
     /// The bytes of all messages between peers.
     pub sent_bytes: usize,
+    /// The size of the largest message between peers.
+    pub max_message_bytes: usize,
 }
 
 /// Runs `scenario` with the randomness of `seed`, and checks its history.

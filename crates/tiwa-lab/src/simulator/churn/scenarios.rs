@@ -71,6 +71,14 @@ pub enum ChurnScenario {
     UnresponsiveMember,
     /// One member of a shard with 305 records departs.
     FullShard,
+    /// One of a write's 5 honest holders departs, and 2 coordinators omit the seals of 2 others.
+    OmittedSeals,
+    /// A member departs, and the coordinator leaves 2 new members without shares.
+    WithheldShares,
+    /// A client commits 1,100 different records to each member.
+    DisjointRecords,
+    /// A silent member misses writes, and a faulty one keeps sending it an old inventory.
+    ReplayedInventory,
 }
 
 impl ChurnScenario {
@@ -95,6 +103,10 @@ impl ChurnScenario {
             Self::Refresh => fault_scripts::skip_one_day,
             Self::Departure => fault_scripts::leave_network,
             Self::FullShard => fault_scripts::remove_one_member,
+            Self::DisjointRecords => fault_scripts::commit_disjoint_records,
+            Self::OmittedSeals => byzantine_scripts::omit_seals_at_departure,
+            Self::WithheldShares => byzantine_scripts::withhold_shares_at_departure,
+            Self::ReplayedInventory => byzantine_scripts::replay_inventory,
             Self::WithheldSeals => byzantine_scripts::withhold_seals,
             Self::WithheldParts => byzantine_scripts::withhold_parts,
             Self::CompetingCoordinators => byzantine_scripts::race_coordinators,

@@ -1,0 +1,52 @@
+//! Upper bounds on the two largest messages: a proposal, and an inventory with a manifest.
+
+use std::collections::BTreeSet;
+
+use tiwa_crypto::vss::{SHARE_COUNT, THRESHOLD};
+
+use super::{
+    MAX_PEER_MESSAGE_BYTES, Seal,
+    contribution::{ENCODED_SHARE_BYTES, MAX_DEALT_SHARINGS},
+};
+use crate::register::MAX_RECORDS_PER_SHARD;
+
+const HASH_BYTES: usize = 32;
+const COMMITMENTS_BYTES: usize = 32 * (THRESHOLD - 1);
+const MAX_COMMIT_BYTES: usize = 384;
+/// Covers a seal's recipients and signature, the encryption overhead and the envelope.
+const SEAL_OVERHEAD_BYTES: usize = 2048;
+/// A dealt version's hash, subshare and commitments, and a fifth of its combined commitments.
+const SHARING_BYTES: usize =
+    HASH_BYTES + ENCODED_SHARE_BYTES + COMMITMENTS_BYTES + COMMITMENTS_BYTES.div_ceil(THRESHOLD);
+/// A record ID, and a surviving and a pending version.
+const MAX_MANIFEST_ENTRY_BYTES: usize = 2 * (HASH_BYTES + MAX_COMMIT_BYTES + COMMITMENTS_BYTES);
+
+const MAX_FAULTY_MEMBERS: usize = THRESHOLD - 1;
+/// Each needs 5 dealers. Honest members add none to a shard that carries over 1,200.
+const MAX_CONTENT_RECORDS: usize = SHARE_COUNT * MAX_DEALT_SHARINGS / THRESHOLD;
+/// No two seals have a commit in common.
+const MAX_PROPOSAL_COMMITS: usize =
+    THRESHOLD * MAX_RECORDS_PER_SHARD + MAX_FAULTY_MEMBERS * MAX_CONTENT_RECORDS;
+/// Nine full seals of the active configuration, and a complaint about each faulty member.
+const MAX_PROPOSAL_BYTES: usize = MAX_PROPOSAL_COMMITS * MAX_COMMIT_BYTES
+    + (SHARE_COUNT + MAX_FAULTY_MEMBERS)
+        * compute_max_seal_bytes(MAX_CONTENT_RECORDS, MAX_CONTENT_RECORDS);
+const MAX_INVENTORY_BYTES: usize =
+    MAX_RECORDS_PER_SHARD * (SHARE_COUNT * MAX_MANIFEST_ENTRY_BYTES + MAX_COMMIT_BYTES);
+
+const _: () = assert!(MAX_PROPOSAL_BYTES <= MAX_PEER_MESSAGE_BYTES);
+const _: () = assert!(MAX_INVENTORY_BYTES <= MAX_PEER_MESSAGE_BYTES);
+
+const fn compute_max_seal_bytes(commit_count: usize, sharing_count: usize) -> usize {
+    SEAL_OVERHEAD_BYTES + commit_count * HASH_BYTES + sharing_count * SHARING_BYTES
+}
+
+/// Bounds a proposal whose parts and complaints contain `seals`, with its dealt commitments.
+pub(super) fn compute_max_proposal_bytes<'a>(seals: impl Iterator<Item = &'a Seal>) -> usize {
+    let (mut seal_bytes, mut commit_hashes) = (0, BTreeSet::new());
+    for seal in seals {
+        seal_bytes += compute_max_seal_bytes(seal.commit_hashes.len(), seal.sharing_hashes.len());
+        commit_hashes.extend(seal.commit_hashes.iter().copied());
+    }
+    seal_bytes + commit_hashes.len() * MAX_COMMIT_BYTES
+}
