@@ -22,7 +22,7 @@ Clients wait from the seal until the activation, with a target of 2 s at 80 ms r
 ## Mistakes
 
 - Pieces were keyed without the member index. A peer that returns at another index, or signs competing manifests, would have overwritten its own pieces.
-- The first simulator let every removed peer rejoin. That hid that a peer which leaves on request is unlisted at once, and never erased its shares. It showed when the directory began to suspend peers that withhold seals. A leaving peer now erases without asking. A peer that is removed for a fault still cannot, and the erasure check covers listed peers only.
+- The first simulator let every removed peer rejoin. That hid that a peer which leaves on request is unlisted at once, and never erased its shares. It showed when the directory began to suspend peers that withhold seals. A leaving peer then erased without asking, until the [review](handoff-review.md) added confirmations. A peer that is removed for a fault still cannot, and the erasure check covers listed peers only.
 - The first `late-seals` scenario rolled back 4 of a write's 7 holders and expected recovery. Only 3 shares existed, so the refusal was right. It now expects recovery after 2 rollbacks, and a refusal until an overwrite after 4.
 - `returning-liars` seed 10 ended with refused reads. Its final reads ran while the holder of the fifth share was still suspended. It now waits until they have rejoined. The longer run exposed a real loop of 54 handoffs: an awaited peer triggered them, but its seal was never merged. Only an active peer that can seal now triggers one, and that seed has 3 handoffs, each for a change of seats.
 

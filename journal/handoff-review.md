@@ -32,16 +32,30 @@ Dealers accepted any 2 skipped peers after 6 s, so that honest coordinators coul
 | Inventory and fragment requests had no limit. | A token bucket for each requester. | `request-flood` |
 | Encoded record states, with shares, were not zeroized. | They are, apart from buffers that the encoder outgrew. | None |
 
+## Two liars and one departure
+
+| Fault | Fix | Test |
+|---|---|---|
+| A coordinator omitted 2 of 5 honest holders' seals, so the record stayed unconfirmed while a third holder left. | Signers wait for a takeover. | `omitted-seals` |
+| A leaving peer erased without confirmations. | Signers send it their status with their signature. | `withheld-shares`, `departure` |
+| Members without shares waited 5 s. | No wait after a change of seats. Without any wait, one liar could keep a shard sealed. | `withheld-shares` |
+| An audit ignored inventories while it confirmed an earlier one, so a liar's replays hid a missed write indefinitely. | Reports are merged, and a peer that resumes audits early. | `replayed-inventory` |
+
+Announcing each commit to other members would find missed writes sooner. It was rejected because the timing of those messages on direct links would date writes.
+
+## Message size
+
+A client that committed different records to each member pushed a proposal over 4 MiB, which blocked the shard. The merge cannot omit a commit that only one seal names, since with 4 liars it may be saved. Splitting needs reassembly buffers as large as the message. The limit is therefore 15 MiB, and `message_size.rs` asserts the computed worst cases: 15.3 MB for a proposal and 12.2 MB for an inventory. `disjoint-records` tests the client's case. Three related changes have no test: a complaint's evidence cannot be padded, late seals that do not fit are omitted, and large proposals are repeated less often.
+
 ## Open problems
 
-- **A message over 4 MiB is dropped silently, which can block a shard for good.** A full seal adds about 0.55 MB to a proposal, its dealt commitments 0.19 MB and a complaint 0.33 MB. Two liars reach the limit only near the cap. A client reaches it alone, by committing different records to each member. Late seals of an untrusted configuration are also exempt from the capacity rule. The fix needs storage tokens that the merge verifies, and split messages.
-- **Two liars and one departure can lose a record.** They can leave it with 5 honest holders, or unconfirmed, until the next handoff 5 s or more later. A holder that leaves meanwhile erases its share without asking.
+- **A faulty coordinator can withhold 2 members' shares repeatedly**, since dealers answer a coordinator of any rank. The old holders keep their shares for 10 minutes, but no merge uses them. The manifest would have to keep the previous sharing as a further source.
+- **A leaving peer exits at its last activation**, with its shares if confirmations are missing. The directory would have to list it until it has erased them.
+- **Late seals of an untrusted configuration are exempt from the capacity rule**, so a liar can enlarge its manifests without limit. Late seals that are omitted for size cause a handoff every 5 s.
 - **One liar can cause repeated outages.** It can seal a shard every 5 s, and answering only probes delays each handoff by about 24 s.
 - **A member that never signs, or gives the authorities a summary but withholds its seal, keeps its seat.** Two such members are within the budget. With a third member gone, two that withhold seals block the shard until it returns. The authorities would have to relay the contribution itself.
 - **An owner can delay erasure** with a commit that few members hold, while enough old members are absent. Any 4 peers still learn nothing, but the old shares are not refreshed.
 - **Shares of a manifest that was not activated** stay until the next configuration is erased, since they have its storage key.
-- **A client lists `StagingFull` and `ShardFull` as faults of the member**, although honest members send them.
-- **A damaged store is replaced only at a restart.**
 - **Untested:** the repair cap and order, and the encodings of manifests, complaints, sealed parts, fragment IDs and the handoff's disk rows.
 
 ## Test changes that followed a failure
