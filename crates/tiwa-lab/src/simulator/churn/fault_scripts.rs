@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use rand::{RngExt, seq::IndexedRandom};
 use tiwa_crypto::{
-    encoding::encode, onion::CircuitBinding, record::Plaintext, secret::Secret, vss::MemberIndex,
+    encoding::encode,
+    onion::CircuitBinding,
+    record::Plaintext,
+    secret::Secret,
+    vss::{MemberIndex, SHARE_COUNT},
 };
 use tiwa_protocol::register::{
     EncodedVersion, IncomingRequest, MemoryStore, PieceKey, RecordStore, Refusal, Reply, Request,
@@ -236,21 +240,27 @@ pub(super) fn commit_disjoint_records(cluster: &mut Cluster) {
     // These versions have the longest encoding.
     let [version, replaces] =
         [u64::MAX, u64::MAX - 1].map(|counter| Version { counter, random: counter });
-    for index in MemberIndex::ALL.repeat(RECORDS_PER_MEMBER) {
+    for record_index in 0..SHARE_COUNT * RECORDS_PER_MEMBER {
         let SimulatedRecord { keys, configuration, .. } =
             SimulatedRecord::generate(&cluster.directory, &mut cluster.rng);
         let (content, rng) = (Some(&plaintext), &mut cluster.rng);
         let encoded =
             EncodedVersion::deal(&keys, content, version, Some(replaces), configuration.id, rng)
                 .expect("one byte fits a size class");
-        let request = Request::Commit(StoreRequest {
-            part: encoded.get_part(0, index),
-            authorization: encoded.proposal.sign_commit(&keys.owner_key),
-        });
-        let requests = [IncomingRequest { message: encode(&request), binding: binding.clone() }];
-        cluster.call_host(configuration.get_seat(index).peer_id, |host, store, now, _| {
-            host.handle_requests(store, &requests, now)
-        });
+        // Records with 4 holders make the coordinator wait for all 9 seals.
+        let holder_count = if record_index < SHARE_COUNT { 4 } else { 1 };
+        for offset in 0..holder_count {
+            let index = MemberIndex::ALL[(record_index + offset) % SHARE_COUNT];
+            let request = Request::Commit(StoreRequest {
+                part: encoded.get_part(0, index),
+                authorization: encoded.proposal.clone().sign_commit(&keys.owner_key),
+            });
+            let requests =
+                [IncomingRequest { message: encode(&request), binding: binding.clone() }];
+            cluster.call_host(configuration.get_seat(index).peer_id, |host, store, now, _| {
+                host.handle_requests(store, &requests, now)
+            });
+        }
     }
     // The first handoff has the largest proposal. In the second, a newcomer fetches its manifest.
     let [restarted, departing, ..] = cluster.shuffle_members();
