@@ -28,7 +28,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
 /// After a failed attempt, messages wait this long for the next one.
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// Most messages of one channel that wait for their thread. Links then stop reading.
-const MAX_INBOX_MESSAGES: usize = 64;
+const MAX_INBOX_MESSAGES: usize = 16;
 const DIRECTORY_LINK: LinkOptions = LinkOptions {
     max_message_bytes: directory::MAX_MESSAGE_BYTES,
     max_queued_bytes: 4 << 20,
@@ -37,7 +37,7 @@ const DIRECTORY_LINK: LinkOptions = LinkOptions {
 };
 const HANDOFF_LINK: LinkOptions = LinkOptions {
     max_message_bytes: handoff::MAX_PEER_MESSAGE_BYTES,
-    max_queued_bytes: 16 << 20,
+    max_queued_bytes: 2 * handoff::MAX_PEER_MESSAGE_BYTES,
     ..DIRECTORY_LINK
 };
 

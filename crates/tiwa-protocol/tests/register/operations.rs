@@ -67,7 +67,10 @@ fn half_committed_version_survives_abandoned_writes() {
     committee.abandon_versions(3..10, 0..9);
     let mut write =
         committee.start_write(build_plaintext(10, 1), Precondition::Overwrite(build_version(9)));
-    assert_eq!(committee.run_operation(&mut write, 3..9, |_, _| {}), Err(OperationError::Refused));
+    assert_eq!(
+        committee.run_operation(&mut write, 3..9, |_, _| {}),
+        Err(OperationError::NoCapacity(Refusal::StagingFull))
+    );
     assert_eq!(committee.read_value(0..9), Ok(ReadValue::Found(build_plaintext(2, 1))));
     overwrite_and_read(&mut committee, 1);
 }
