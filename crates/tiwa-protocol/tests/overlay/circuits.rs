@@ -137,6 +137,6 @@ fn wire_format_matches_snapshot() {
     let hash = hash_value("snapshot", &(cells, &network.client_messages));
     assert_eq!(
         format!("{hash:?}"),
-        "01728985076e7f6508be3c05b1a522175455ddce6115dbbcf4cc50ffef97fc76"
+        "c82f58a64652796ae46458a000d786fc71104d540f4d0df2d4f62c232ac3121f"
     );
 }

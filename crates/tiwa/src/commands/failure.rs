@@ -42,8 +42,8 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             EXIT_RETRYABLE,
             "unavailable",
             "check the network connection and run the same command again; retrying is safe. \
-             If these peers have left, get a current network.toml and run \
-             `tiwa init --network FILE --update`",
+             Start a local cluster with `tiwa cluster up`. If these peers have left, get a current \
+             network.toml and run `tiwa init --network FILE --update`",
         ),
         Some(error) if error.is_retryable() => (
             EXIT_RETRYABLE,
