@@ -20,6 +20,10 @@ use crate::{
 /// with the first updates of many connections.
 const MIN_CONNECTION_DURATION: Duration = Duration::from_secs(60);
 
+/// A guard must acknowledge the first request on an idle link within this time, or within twice the
+/// time that connecting took.
+const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// Delivers an operation's events. It holds at most two for each request of the operation.
 pub type EventSender = mpsc::UnboundedSender<(RequestId, RequestEvent)>;
 
@@ -42,13 +46,17 @@ impl Session {
     pub async fn run(mut self) {
         let mut failed_guard = None;
         while let Some(command) = self.commands.recv().await {
+            let started_at = self.clock.now();
             match self.finder.connect_to_guard(failed_guard).await {
                 Ok((guard_id, link)) => {
                     let mut originator =
                         Originator::new(list_entry_relays(&self.finder.get_network(), guard_id));
                     self.handle_command(&mut originator, &link, command);
+                    let acknowledgement_timeout = MIN_ACKNOWLEDGEMENT_TIMEOUT
+                        .max(2 * self.clock.now().duration_since(started_at));
                     let stable_at = self.clock.now() + MIN_CONNECTION_DURATION;
-                    self.serve_connection(&mut originator, guard_id, link).await;
+                    self.serve_connection(&mut originator, guard_id, link, acknowledgement_timeout)
+                        .await;
                     let events = originator.close();
                     let has_failed = !events.is_empty() || self.clock.now() < stable_at;
                     failed_guard = has_failed.then_some(guard_id);
@@ -71,8 +79,10 @@ impl Session {
         originator: &mut Originator<Token, OutgoingRequest>,
         guard_id: PeerId,
         mut link: GuardLink,
+        acknowledgement_timeout: Duration,
     ) -> Option<()> {
         let log_time_ms = self.finder.get_network().directory().log_time_ms();
+        let mut acknowledgement_deadline = None;
         let mut pacer = UpdatePacer::new(log_time_ms, self.clock.now());
         loop {
             while let Some(message) =
@@ -83,14 +93,23 @@ impl Session {
                 tokio::task::yield_now().await;
             }
             deliver_events(originator.poll_events(self.clock.now()));
+            let guard_deadline =
+                acknowledgement_deadline.into_iter().chain(originator.get_guard_deadline()).min();
             tokio::select! {
                 biased;
                 message = link.messages.recv() => {
+                    acknowledgement_deadline = None;
                     self.handle_message(originator, &mut pacer, guard_id, &message?)?;
                 }
-                command = self.commands.recv() => self.handle_command(originator, &link, command?),
+                command = self.commands.recv() => {
+                    // On a busy link, the request may wait behind a slow upload.
+                    if guard_deadline.is_none() {
+                        acknowledgement_deadline = Some(self.clock.now() + acknowledgement_timeout);
+                    }
+                    self.handle_command(originator, &link, command?);
+                }
                 () = self.clock.sleep_until(originator.poll_timeout()) => {}
-                () = self.clock.sleep_until(originator.get_guard_deadline()) => return None,
+                () = self.clock.sleep_until(guard_deadline) => return None,
             }
         }
     }
@@ -122,6 +141,7 @@ impl Session {
                     );
                 }
             }
+            AccessMessage::Acknowledgement => {}
             AccessMessage::Request { .. } | AccessMessage::Subscribe(_) => return None,
         }
         Some(())

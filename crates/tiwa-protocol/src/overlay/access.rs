@@ -32,6 +32,8 @@ pub enum AccessMessage {
     /// An encoded [`crate::directory::SyncResponse`]. The guard sends one for the first `Subscribe`,
     /// and then whenever a client that subscribes or has open circuits is behind.
     DirectoryUpdate(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// The immediate answer to each later `Subscribe`, which shows that the guard still runs.
+    Acknowledgement,
 }
 
 /// What happened to a circuit.

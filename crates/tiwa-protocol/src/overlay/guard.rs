@@ -126,7 +126,7 @@ impl Guard {
             Ok(AccessMessage::Event { circuit_id, event }) => {
                 self.forward_event((link_id, circuit_id), event)
             }
-            Ok(AccessMessage::DirectoryUpdate(_)) | Err(_) => {}
+            Ok(AccessMessage::DirectoryUpdate(_) | AccessMessage::Acknowledgement) | Err(_) => {}
         }
     }
 
@@ -159,7 +159,11 @@ impl Guard {
     fn handle_subscription(&mut self, link_id: LinkId, request: SyncRequest) {
         match self.clients.get(&link_id) {
             Some(Client { epoch: None, .. }) => self.send_update(link_id, request),
-            _ => self.update_client(link_id),
+            Some(_) => {
+                self.messages.push((link_id, encode(&AccessMessage::Acknowledgement)));
+                self.update_client(link_id);
+            }
+            None => {}
         }
     }
 

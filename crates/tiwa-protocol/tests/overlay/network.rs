@@ -199,7 +199,9 @@ impl TestNetwork {
         self.guard.handle_tick(self.now);
         for (link_id, bytes) in self.guard.poll_messages() {
             match decode(&bytes).unwrap() {
-                AccessMessage::Subscribe(_) | AccessMessage::DirectoryUpdate(_) => {
+                AccessMessage::Subscribe(_)
+                | AccessMessage::Acknowledgement
+                | AccessMessage::DirectoryUpdate(_) => {
                     panic!("the client has not subscribed")
                 }
                 AccessMessage::Event { circuit_id, event } => {
