@@ -20,3 +20,5 @@ three runs, one commit earlier. There is no valid 64-peer figure for this commit
 `two-faults.json` kills, pauses, cuts off and corrupts 2 of the 16 peers in turn. Its p99 fits the 4 s
 for which a client waits on a silent guard, but that cause was not isolated. Its fewest live shares
 were 5, because the baseline repairs nothing.
+
+One test fails at this commit: `each_lie_is_tolerated_and_each_invalid_value_is_named` expects no fault report from a rolled-back liar, and gets `Refused(StoreFailure)`. Its history check passes. The commit's hedge budget changed the simulator's schedule, which is the likely cause. The test passes in later commits.

@@ -38,3 +38,13 @@ The changes within a row were not measured separately, and the last run also had
 Many seals lasted about 120 s, which is the timeout for copies: a shard sealed for one target committee then waited for the next target's newcomer. A wrong guess was that `fsync` instead of `fdatasync` caused the slow disk: 56 processes reached 22,000 and 24,000 a second with them. The cost was in scattered page writes. A row's ID was its checksum, so installing or erasing a configuration touched one page for each record.
 
 Group commit lets the shard host believe that a sync succeeded before it has. The daemon therefore sends nothing until the real sync, and ends the incarnation if that fails.
+
+## Full shards miss the targets
+
+`full-shards.json` kept every record, but repair took 52 s at p99 (target 30 s), seal to activation 14 s (target 2 s) and reads 5.1 s (target 3 s). It was run once, because its preload takes 10 minutes. The machine's cores and disk were nearly saturated during handoffs, which averaged 7.4 MB each. The fixed 3 s takeover and 1 s retry timers probably repeat work once a handoff takes 2 s, but that was not isolated.
+
+The `peak-faults` and `full-shards` figures precede the fixes for omitted seals and message size, and all 64-peer figures precede the guard acknowledgement.
+
+## Independent promise check
+
+A model that had not read the source drove the command line with 16 clients through kills, pauses, damaged disks, membership changes and a restart of every peer, and checked the record with its own checker. Two runs, of 2,277 and 2,180 commands, had no stale read, wrong content, false not-found, lost record or plaintext at a peer. Each run failed its availability rule once: two devices wrote one name at the same time, and one got an unknown outcome. That follows from the rule that two such writers are never both told that they saved.

@@ -48,3 +48,10 @@ to removed members have no path, and under churn the search took about 60% of th
 `vsss-rs` and `frost-core` offer Feldman sharing. Tiwa also needs the whole polynomial for a write-back,
 and batched checks for resharing, so it evaluates polynomials on `curve25519-dalek` scalars itself.
 Neither crate was benchmarked.
+
+## Leaving a silent guard
+
+A client first left its guard only after 4 s without a report. In `reference.json` on 16 peers with seed 2,
+one of the three guards departs silently, and the measured read p99 was 5.2 s. A shorter timeout for every
+request would fail slow uploads. The guard now acknowledges each subscription, and the client requires that
+within 1 s only when its link was idle. With that change alone the same run measured 2.4 s.
