@@ -70,3 +70,10 @@ A client that committed different records to each member pushed a proposal over 
 | Planted deferred sync | Right, and stricter for 2 peers, which now never flush. The assertion is unchanged. |
 | Planted stale read | The history has no earlier form to compare. The present tests are sound. |
 | Staging tests | Right and stricter: the bound is still 17 versions, and a refused read became a required value. Eviction of incomplete versions has no test. |
+
+## Seeds that fail
+
+Seeds 1 to 10,000 of the fixed-committee simulator pass. Seeds 1 to 1,150 of `withheld-seals`, `withheld-parts`, `competing-coordinators`, `accomplices`, `spanning-writes`, `returning-liars`, `hidden-holders`, `network-restart` and `random-churn` make 10,350 runs, of which 6 fail, all in `withheld-parts`. None is fixed.
+
+- Seeds 438, 500, 530, 844 and 890 keep every promise, but the liars had no visible effect in 20 handoffs, which the scenario requires.
+- In seed 1075 the final reads of all 4 saved records are also refused. The scenario has 4 liars and a restarted member, which is beyond the 2 faults that durability tolerates, and no answer was wrong. The other seeds recover from the same faults, so this may be a defect. Its cause is unknown. Replay it with `tiwa-lab simulate --seeds 1075..1075 --churn withheld-parts --verbose`.
