@@ -10,7 +10,7 @@ use tiwa_crypto::{
     vss::{MemberIndex, SHARE_COUNT},
 };
 
-use super::{Directory, Group, GroupId, LinkRate, PROTOCOL_VERSION, PeerId};
+use super::{Directory, Group, GroupId, LinkRate, PROTOCOL_VERSION, PeerId, Revocation};
 use crate::placement::{Configuration, ConfigurationId};
 
 pub(super) const ACTIVATION_DOMAIN: &str = "tiwa/1/activation";
@@ -31,6 +31,8 @@ pub enum Entry {
     Verdict(Verdict),
     /// Signed by over two thirds of the groups.
     GroupDecision(GroupDecision),
+    /// Signed by the group that admitted the peer.
+    Revocation(Revocation),
 }
 
 /// A partner group's permission for one identity key to join.

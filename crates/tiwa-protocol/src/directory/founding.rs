@@ -14,8 +14,8 @@ use super::{
 pub const LOCAL_GROUP_COUNT: usize = 8;
 /// Smallest local network: 3 guards and one committee.
 pub const MIN_LOCAL_PEER_COUNT: usize = 12;
-
-const SHARDS_PER_PEER: u32 = 16;
+/// Shards for each planned peer.
+pub const SHARDS_PER_PEER: u32 = 16;
 
 /// A peer's long-lived private keys. Its onion key is not one: each start draws a fresh one.
 #[derive(Clone, Debug)]

@@ -98,9 +98,27 @@ pub enum GenesisError {
 impl Genesis {
     /// Signs with every group's key, in group order.
     pub fn sign(self, group_keys: &[SigningKey]) -> SignedGenesis {
-        let network_id = hash_value(GENESIS_DOMAIN, &self);
-        let signatures =
-            group_keys.iter().map(|key| key.sign_value(GENESIS_DOMAIN, &network_id)).collect();
+        let signatures = group_keys.iter().map(|key| self.sign_as_group(key)).collect();
+        self.attach_signatures(signatures)
+    }
+
+    /// Computes the hash that names the network.
+    pub fn compute_network_id(&self) -> Digest {
+        hash_value(GENESIS_DOMAIN, self)
+    }
+
+    /// Returns one group's signature.
+    pub fn sign_as_group(&self, group_key: &SigningKey) -> Signature {
+        group_key.sign_value(GENESIS_DOMAIN, &self.compute_network_id())
+    }
+
+    /// Checks the requirements on the membership and the parameters.
+    pub fn check_requirements(&self) -> Result<(), GenesisError> {
+        self.find_unmet_requirement().map_or(Ok(()), |text| Err(GenesisError::InvalidNetwork(text)))
+    }
+
+    /// Adds the unverified `signatures`, which are in group order.
+    pub fn attach_signatures(self, signatures: Vec<Signature>) -> SignedGenesis {
         SignedGenesis {
             format_version: FORMAT_VERSION,
             signatures,
@@ -178,7 +196,7 @@ impl SignedGenesis {
     /// Checks every group's signature and the requirements on the membership.
     pub fn verify(&self) -> Result<Directory, GenesisError> {
         let genesis = &self.genesis;
-        let network_id = hash_value(GENESIS_DOMAIN, genesis);
+        let network_id = genesis.compute_network_id();
         for (index, group) in genesis.groups.iter().enumerate() {
             self.signatures
                 .get(index)
@@ -187,9 +205,7 @@ impl SignedGenesis {
                 })
                 .ok_or_else(|| GenesisError::InvalidSignature(group.name.clone()))?;
         }
-        if let Some(requirement) = genesis.find_unmet_requirement() {
-            return Err(GenesisError::InvalidNetwork(requirement));
-        }
+        genesis.check_requirements()?;
         Ok(Directory::from_genesis(network_id, genesis))
     }
 }

@@ -78,6 +78,7 @@ impl Directory {
                 self.activations.insert(shard.0, record, epoch);
             }
             Change::Parameters(parameters) => self.parameters.insert(0, parameters, epoch),
+            Change::Revocation(group, identity_key) => self.insert_revocation(group, identity_key),
         }
         Ok(())
     }

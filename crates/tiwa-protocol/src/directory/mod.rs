@@ -3,6 +3,7 @@
 //! A [`Directory`] is the state after one epoch, and an [`Entry`] is a request to change it.
 //! Every peer runs a [`DirectoryNode`]. Clients follow the log with a [`SyncRequest`].
 
+mod assembly;
 mod authority;
 mod entry;
 mod epoch;
@@ -12,12 +13,14 @@ mod maintenance;
 mod node;
 mod parameters;
 mod peer;
+mod revocation;
 mod signature_cache;
 mod state;
 mod sync;
 mod table;
 mod validation;
 
+pub use assembly::GroupProfile;
 pub use authority::{AUTHORITY_COUNT, AuthoritySet};
 pub use entry::{
     Activation, ActivationProposal, Attestation, Credential, Entry, Finding, GroupDecision,
@@ -25,7 +28,8 @@ pub use entry::{
 };
 pub use epoch::{Ballot, Certificate, VoteKind};
 pub use founding::{
-    LOCAL_GROUP_COUNT, LocalNetwork, MIN_LOCAL_PEER_COUNT, PeerKeys, generate_local_network,
+    LOCAL_GROUP_COUNT, LocalNetwork, MIN_LOCAL_PEER_COUNT, PeerKeys, SHARDS_PER_PEER,
+    generate_local_network,
 };
 pub use genesis::{
     BootstrapPeer, Genesis, GenesisError, GenesisPeer, MAX_NETWORK_FILE_BYTES, SignedGenesis,
@@ -36,6 +40,7 @@ pub use node::{
 };
 pub use parameters::{Group, GroupId, LinkRate, PROTOCOL_VERSION};
 pub use peer::{DrainReason, PeerId, PeerInfo, PeerStatus, Role};
+pub use revocation::Revocation;
 pub use state::{ActivationRecord, Directory};
 pub use sync::{
     DirectoryFormatError, MAX_SYNC_RESPONSE_BYTES, SyncError, SyncRequest, SyncResponse,

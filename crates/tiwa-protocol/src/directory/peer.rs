@@ -65,6 +65,8 @@ pub struct PeerInfo {
     pub placement_seed: Digest,
     /// The number of the peer's announcements so far.
     pub incarnation: u32,
+    /// The protocol version of the peer's last statement, or 0 before its first.
+    pub protocol_version: u32,
     /// Active, silent or removed.
     pub status: PeerStatus,
     /// Set while the peer is excluded from placement.
@@ -116,6 +118,7 @@ impl From<&GenesisPeer> for PeerInfo {
             address: peer.address,
             placement_seed: peer.placement_seed,
             incarnation: 0,
+            protocol_version: 0,
             status: PeerStatus::Active,
             drain: None,
             slow_until_ms: None,

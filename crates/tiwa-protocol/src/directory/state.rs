@@ -13,8 +13,8 @@ use tiwa_crypto::{
 };
 
 use super::{
-    AUTHORITY_COUNT, AuthoritySet, Certificate, Genesis, Group, LinkRate, PeerId, PeerInfo,
-    PeerStatus, Role, epoch::EpochHeader, parameters::Parameters, sync::AuthorityProof,
+    AUTHORITY_COUNT, AuthoritySet, Certificate, Genesis, Group, GroupId, LinkRate, PeerId,
+    PeerInfo, PeerStatus, Role, epoch::EpochHeader, parameters::Parameters, sync::AuthorityProof,
     table::Table,
 };
 use crate::placement::{
@@ -59,6 +59,8 @@ pub struct Directory {
     pub(super) parameters: Table<Parameters>,
     pub(super) peers: Table<PeerInfo>,
     pub(super) shards: Table<ShardRow>,
+    /// In order of inclusion. No row is ever removed.
+    pub(super) revocations: Table<(GroupId, VerifyingKey)>,
     /// Empty at a client.
     pub(super) activations: Table<ActivationRecord>,
     /// Removed peers that are no longer listed. Empty at a client.
@@ -99,6 +101,17 @@ impl Directory {
     /// The rate of links between storage peers.
     pub fn link_rate(&self) -> LinkRate {
         self.get_parameters().link_rate
+    }
+
+    /// Returns the lowest and the highest rate that the log can select without a group decision.
+    pub fn get_link_rate_range(&self) -> [LinkRate; 2] {
+        [self.get_parameters().min_cells_per_frame, LinkRate::MAX_CELLS_PER_FRAME]
+            .map(|cells_per_frame| LinkRate { cells_per_frame, ..self.link_rate() })
+    }
+
+    /// Returns the number of signatures that a group decision needs.
+    pub fn get_group_quorum(&self) -> usize {
+        self.groups().iter().filter(|group| group.quota > 0).count() * 2 / 3 + 1
     }
 
     /// The lowest [`super::PROTOCOL_VERSION`] that the network accepts.
@@ -221,6 +234,7 @@ impl Directory {
             parameters: Table::default(),
             peers: Table::default(),
             shards: Table::default(),
+            revocations: Table::default(),
             activations: Table::default(),
             former_peers: Table::default(),
             seat_counts: Arc::default(),
@@ -294,6 +308,7 @@ impl Directory {
             self.parameters.compute_hash(),
             self.peers.compute_hash(),
             self.shards.compute_hash(),
+            self.revocations.compute_hash(),
         ];
         hash_value("tiwa/1/public-tables", &hashes)
     }

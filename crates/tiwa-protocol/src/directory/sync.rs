@@ -9,10 +9,11 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
     encoding::{decode, encode},
     hash::{Digest, hash_value},
+    signature::VerifyingKey,
 };
 
 use super::{
-    ActivationRecord, AuthoritySet, Certificate, Directory, PeerInfo, VoteKind,
+    ActivationRecord, AuthoritySet, Certificate, Directory, GroupId, PeerInfo, VoteKind,
     epoch::EpochHeader,
     parameters::Parameters,
     state::ShardRow,
@@ -103,6 +104,7 @@ pub(super) struct Update {
     parameters: TableDelta<Parameters>,
     peers: TableDelta<PeerInfo>,
     shards: BTreeMap<u32, ShardRow>,
+    revocations: TableDelta<(GroupId, VerifyingKey)>,
     peer_tables: Option<(TableDelta<ActivationRecord>, TableDelta<PeerInfo>)>,
 }
 
@@ -171,6 +173,7 @@ impl Directory {
             parameters: self.parameters.compute_delta(base_epoch),
             peers: self.peers.compute_delta(base_epoch),
             shards: self.shards.compute_delta(base_epoch).rows,
+            revocations: self.revocations.compute_delta(base_epoch),
             peer_tables: (scope == Scope::Peer).then(|| {
                 (
                     self.activations.compute_delta(base_epoch),
@@ -205,6 +208,7 @@ impl Directory {
         next.signers = signers.clone();
         next.authorities.apply_delta(&update.authorities, old_epoch, new_epoch);
         next.parameters.apply_delta(&update.parameters, old_epoch, new_epoch);
+        next.revocations.apply_delta(&update.revocations, old_epoch, new_epoch);
         next.peers.apply_delta(&update.peers, old_epoch, new_epoch);
         if next.peers.compute_hash() != self.peers.compute_hash() {
             next.reset_peer_indexes();

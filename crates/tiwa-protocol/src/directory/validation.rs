@@ -54,6 +54,9 @@ pub enum EntryError {
     /// The peer is not listed and has no valid credential.
     #[error("the peer is not in the directory; ask a partner group for a credential for its key")]
     UnknownPeer,
+    /// The peer's group has revoked its credential.
+    #[error("the peer's group has revoked its credential; joining again needs a new identity key")]
+    Revoked,
     /// No group with a positive quota has this ID.
     #[error("group {} does not exist or was expelled", .0.0)]
     UnknownGroup(GroupId),
@@ -82,9 +85,10 @@ pub(super) enum Change {
     Peer(PeerId, PeerInfo),
     Shard(ShardId, ShardRow, ActivationRecord),
     Parameters(Parameters),
+    Revocation(GroupId, VerifyingKey),
 }
 
-fn require(condition: bool, error: EntryError) -> Result<(), EntryError> {
+pub(super) fn require(condition: bool, error: EntryError) -> Result<(), EntryError> {
     if condition { Ok(()) } else { Err(error) }
 }
 
@@ -104,11 +108,12 @@ impl Directory {
             Entry::Activation(activation) => self.validate_activation(activation, cache),
             Entry::Verdict(verdict) => self.validate_verdict(verdict, cache),
             Entry::GroupDecision(decision) => self.validate_decision(decision, cache),
+            Entry::Revocation(revocation) => self.validate_revocation(revocation, cache),
         }
     }
 
-    /// Looks up a listed or former peer.
-    pub(super) fn find_known_peer(&self, key: &VerifyingKey) -> Option<(PeerId, &PeerInfo)> {
+    /// Looks up a listed or former peer. A client knows no former peers.
+    pub fn find_known_peer(&self, key: &VerifyingKey) -> Option<(PeerId, &PeerInfo)> {
         self.find_peer(key).or_else(|| {
             let (id, peer) =
                 self.former_peers.iter().find(|(_, peer)| peer.identity_key == *key)?;
@@ -128,7 +133,7 @@ impl Directory {
         require(self.epoch() - epoch <= MAX_ENTRY_AGE_EPOCHS, EntryError::Obsolete)
     }
 
-    fn get_group(&self, group_id: GroupId) -> Result<&Group, EntryError> {
+    pub(super) fn get_group(&self, group_id: GroupId) -> Result<&Group, EntryError> {
         let group = self.groups().get(usize::from(group_id.0));
         group.filter(|group| group.quota > 0).ok_or(EntryError::UnknownGroup(group_id))
     }
@@ -151,17 +156,21 @@ impl Directory {
         };
         require(epoch >= peer.statement_epoch, EntryError::Obsolete)?;
         peer.statement_epoch = self.epoch();
+        peer.protocol_version = protocol_version;
         let log_time_ms = self.header.log_time_ms;
         match kind {
             StatementKind::Announce { onion_key, address, .. } => {
                 if peer.status == PeerStatus::Removed {
+                    // A revoked peer may return only to hand off the shares that it still holds.
+                    let is_revoked = self.is_revoked(peer.group, identity_key);
+                    require(!is_revoked || self.get_seat_count(peer_id) > 0, EntryError::Revoked)?;
                     require(log_time_ms >= peer.suspended_until_ms, EntryError::Suspended)?;
                     let peers = self.iter_unremoved_peers();
                     let peer_count = peers.filter(|(_, other)| other.group == peer.group).count();
                     let quota = self.get_group(peer.group)?.quota as usize;
                     require(peer_count < quota, EntryError::QuotaExceeded(peer.group))?;
                     peer.admitted_ms = log_time_ms;
-                    peer.drain = None;
+                    peer.drain = is_revoked.then_some(DrainReason::Departure);
                 }
                 peer.incarnation = peer.incarnation.checked_add(1).ok_or(EntryError::Obsolete)?;
                 peer.onion_key = Some(onion_key);
@@ -323,15 +332,24 @@ impl Directory {
         GroupDecision { sequence, change, signatures }: &GroupDecision,
         cache: &mut SignatureCache,
     ) -> Result<Change, EntryError> {
-        let mut parameters = self.get_parameters().clone();
+        let parameters = self.get_parameters();
         require(*sequence >= parameters.decision_count, EntryError::Obsolete)?;
         require(*sequence == parameters.decision_count, EntryError::Premature)?;
-        let group_count = parameters.groups.iter().filter(|group| group.quota > 0).count();
-        require_signatures(signatures.len(), group_count * 2 / 3 + 1)?;
+        require_signatures(signatures.len(), self.get_group_quorum())?;
         for (&group, signature) in signatures {
             let value = (self.network_id, sequence, change);
             cache.verify_value(&self.get_group(group)?.key, DECISION_DOMAIN, &value, signature)?;
         }
+        self.compute_parameters(change).map(Change::Parameters)
+    }
+
+    /// Checks whether a decision with enough signatures could make `change`.
+    pub fn validate_parameter_change(&self, change: &ParameterChange) -> Result<(), EntryError> {
+        self.compute_parameters(change).map(drop)
+    }
+
+    fn compute_parameters(&self, change: &ParameterChange) -> Result<Parameters, EntryError> {
+        let mut parameters = self.get_parameters().clone();
         parameters.decision_count += 1;
         match change.clone() {
             ParameterChange::SetGroup(group_id, group) => {
@@ -353,7 +371,7 @@ impl Directory {
         }
         match find_invalid_parameter(&parameters.groups, parameters.link_rate) {
             Some(requirement) => Err(EntryError::InvalidChange(requirement)),
-            None => Ok(Change::Parameters(parameters)),
+            None => Ok(parameters),
         }
     }
 }

@@ -5,6 +5,7 @@ mod client_sync;
 mod consensus;
 mod failure_detection;
 mod fixture;
+mod governance;
 mod liar;
 mod measurements;
 mod network;

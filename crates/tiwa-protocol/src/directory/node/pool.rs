@@ -6,7 +6,7 @@ use tiwa_crypto::signature::VerifyingKey;
 
 use super::{Block, ClockReading, Message, context::Context, message::PayloadBudget};
 use crate::{
-    directory::{Entry, EntryError, Finding, PeerId},
+    directory::{Entry, EntryError, Finding, GroupId, PeerId},
     placement::ShardId,
     rate_limit::{RateLimit, TokenBucket},
     time::MonotonicTime,
@@ -23,6 +23,8 @@ enum Subject {
     Finding(Finding),
     Parameters,
     Peer(VerifyingKey),
+    /// A group's revocations enter one at a time, so that it cannot fill the pool.
+    Revocation(GroupId),
     Shard(ShardId),
 }
 
@@ -48,6 +50,7 @@ impl EntryPool {
             }
             Entry::Verdict(verdict) => Subject::Finding(verdict.finding),
             Entry::GroupDecision(_) => Subject::Parameters,
+            Entry::Revocation(revocation) => Subject::Revocation(revocation.group),
         };
         // Activations may fill only half the pool, so a mass repair blocks no announcement.
         let capacity =

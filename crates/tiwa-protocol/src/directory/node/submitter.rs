@@ -140,6 +140,8 @@ impl Submitter {
         {
             self.onion_keys.drain(..index);
             self.was_announced = true;
+            // A revocation, an expulsion or an earlier process may have started the departure.
+            self.is_leaving |= peer.drain == Some(DrainReason::Departure);
             self.membership = Membership::Announced { peer_id, incarnation: peer.incarnation };
             return if peer.status == PeerStatus::Silent {
                 Some(StatementKind::Resume)
