@@ -4,6 +4,7 @@
 //! [`Client`] reads and writes single records by their keys, through onion circuits.
 
 mod client;
+mod cover;
 mod error;
 mod guard_link;
 mod network_view;

@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     ClientError, NetworkView,
+    cover::{SessionRequest, draw_cover_interval, generate_cover_read},
     guard_link::{GuardFinder, GuardLink},
 };
 
@@ -27,7 +28,8 @@ const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Delivers an operation's events. It holds at most two for each request of the operation.
 pub type EventSender = mpsc::UnboundedSender<(RequestId, RequestEvent)>;
 
-type Token = (EventSender, RequestId);
+/// `None` for a cover request.
+type Token = Option<(EventSender, RequestId)>;
 
 pub enum Command {
     /// Reports once a guard connection is open, or none can be opened.
@@ -76,13 +78,14 @@ impl Session {
     /// Returns when the guard fails or misbehaves, or the client is dropped.
     async fn serve_connection(
         &mut self,
-        originator: &mut Originator<Token, OutgoingRequest>,
+        originator: &mut Originator<Token, SessionRequest>,
         guard_id: PeerId,
         mut link: GuardLink,
         acknowledgement_timeout: Duration,
     ) -> Option<()> {
         let log_time_ms = self.finder.get_network().directory().log_time_ms();
         let mut acknowledgement_deadline = None;
+        let mut cover_at = self.clock.now() + draw_cover_interval();
         let mut pacer = UpdatePacer::new(log_time_ms, self.clock.now());
         loop {
             while let Some(message) =
@@ -108,6 +111,13 @@ impl Session {
                     }
                     self.handle_command(originator, &link, command?);
                 }
+                () = self.clock.sleep_until(Some(cover_at)) => {
+                    cover_at = self.clock.now() + draw_cover_interval();
+                    let requests = generate_cover_read(&self.finder.get_network());
+                    // An operation subscribes once to connect, and once with its requests.
+                    link.request_update(&self.finder.get_network());
+                    self.queue_requests(originator, &link, requests.map(|request| (None, request)));
+                }
                 () = self.clock.sleep_until(originator.poll_timeout()) => {}
                 () = self.clock.sleep_until(guard_deadline) => return None,
             }
@@ -116,7 +126,7 @@ impl Session {
 
     fn handle_message(
         &self,
-        originator: &mut Originator<Token, OutgoingRequest>,
+        originator: &mut Originator<Token, SessionRequest>,
         pacer: &mut UpdatePacer,
         guard_id: PeerId,
         message: &[u8],
@@ -149,29 +159,43 @@ impl Session {
 
     fn handle_command(
         &self,
-        originator: &mut Originator<Token, OutgoingRequest>,
+        originator: &mut Originator<Token, SessionRequest>,
         link: &GuardLink,
         command: Command,
     ) {
-        let network = self.finder.get_network();
-        // Every command asks, so the request says nothing about which shard has changed.
-        link.request_update(&network);
         match command {
-            Command::Connect(result) => drop(result.send(Ok(()))),
+            Command::Connect(result) => {
+                link.request_update(&self.finder.get_network());
+                let _ = result.send(Ok(()));
+            }
             Command::Send(events, requests) => {
-                originator.retain_queued(|(events, _)| !events.is_closed());
-                let requests = requests
-                    .into_iter()
-                    .map(|request| ((events.clone(), request.request_id), request));
-                originator.queue_requests(
-                    requests.collect(),
-                    network.directory(),
-                    &network.topology,
-                    self.clock.now(),
-                    &mut rand::rng(),
-                );
+                originator
+                    .retain_queued(|token| token.iter().all(|(events, _)| !events.is_closed()));
+                let requests = requests.into_iter().map(|request| {
+                    (Some((events.clone(), request.request_id)), SessionRequest::Operation(request))
+                });
+                self.queue_requests(originator, link, requests);
             }
         }
+    }
+
+    fn queue_requests(
+        &self,
+        originator: &mut Originator<Token, SessionRequest>,
+        link: &GuardLink,
+        requests: impl Iterator<Item = (Token, SessionRequest)>,
+    ) {
+        let network = self.finder.get_network();
+        // Every batch asks, so the request says nothing about which shard has changed.
+        link.request_update(&network);
+        let (now, mut rng) = (self.clock.now(), rand::rng());
+        originator.queue_requests(
+            requests.collect(),
+            network.directory(),
+            &network.topology,
+            now,
+            &mut rng,
+        );
     }
 }
 
@@ -185,9 +209,9 @@ fn fail_command(command: Command, error: &ClientError) {
         Command::Connect(result) => drop(result.send(Err(error.clone()))),
         Command::Send(events, requests) => {
             deliver_events(
-                requests
-                    .iter()
-                    .map(|request| ((events.clone(), request.request_id), RequestEvent::Failed)),
+                requests.iter().map(|request| {
+                    (Some((events.clone(), request.request_id)), RequestEvent::Failed)
+                }),
             );
         }
     }
@@ -195,7 +219,9 @@ fn fail_command(command: Command, error: &ClientError) {
 
 /// Events for operations that have ended are dropped.
 fn deliver_events(events: impl IntoIterator<Item = (Token, RequestEvent)>) {
-    for ((sender, request_id), event) in events {
-        let _ = sender.send((request_id, event));
+    for (token, event) in events {
+        if let Some((sender, request_id)) = token {
+            let _ = sender.send((request_id, event));
+        }
     }
 }

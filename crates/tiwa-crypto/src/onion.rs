@@ -26,7 +26,7 @@ const EXPORT_CONTEXT: &[u8] = b"hop-secret";
 
 /// A relay's private X25519 key.
 #[derive(Clone)]
-pub struct OnionSecretKey(<X25519HkdfSha256 as Kem>::PrivateKey);
+pub struct OnionSecretKey(<X25519HkdfSha256 as Kem>::PrivateKey, OnionPublicKey);
 
 /// A relay's public X25519 key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,12 +67,13 @@ pub struct LayerCipher {
 impl OnionSecretKey {
     /// Expands `seed` into a key.
     pub fn from_secret(seed: &Secret) -> Self {
-        Self(X25519HkdfSha256::derive_keypair(seed.expose_bytes()).0)
+        let (private_key, public_key) = X25519HkdfSha256::derive_keypair(seed.expose_bytes());
+        Self(private_key, OnionPublicKey(public_key.to_bytes().into()))
     }
 
     /// Returns the public key.
     pub fn public_key(&self) -> OnionPublicKey {
-        OnionPublicKey(X25519HkdfSha256::sk_to_pk(&self.0).to_bytes().into())
+        self.1
     }
 
     /// Decrypts the output of [`PendingLayer::seal_layer`], and returns the plaintext and keys.

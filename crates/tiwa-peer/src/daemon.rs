@@ -30,6 +30,7 @@ use crate::{
     read_network_file,
     status::StatusFile,
     storage_driver::{StorageChannels, run_storage},
+    ticker::suspend_idle_thread,
 };
 
 /// Most client requests that wait for the storage thread. Further circuits are refused.
@@ -169,7 +170,11 @@ async fn run_thread<F: Future<Output = Result<(), PeerError>>>(
 }
 
 fn build_runtime() -> Result<Runtime, PeerError> {
-    Builder::new_current_thread().enable_all().build().map_err(PeerError::Runtime)
+    Builder::new_current_thread()
+        .enable_all()
+        .on_thread_park(suspend_idle_thread)
+        .build()
+        .map_err(PeerError::Runtime)
 }
 
 fn start_logging(log_level: LogLevel) {

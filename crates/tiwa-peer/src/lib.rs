@@ -16,6 +16,7 @@ mod overlay_links;
 mod peer_view;
 mod status;
 mod storage_driver;
+mod ticker;
 
 pub use config::{LogLevel, PeerConfig, read_network_file};
 pub use daemon::{raise_open_file_limit, run_peer};

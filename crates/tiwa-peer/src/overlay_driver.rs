@@ -3,21 +3,18 @@
 use std::time::Duration;
 
 use tiwa_protocol::{
-    directory::LinkRate,
     link::{LinkId, LinkPurpose},
     overlay::{AssignedLink, CircuitHandle, FailureReason, Guard, Relay},
     register::IncomingRequest,
     time::MonotonicTime,
 };
-use tokio::{
-    sync::mpsc,
-    time::{Instant, Interval, MissedTickBehavior},
-};
+use tokio::sync::mpsc;
 
 use crate::{
     daemon::PeerContext,
     directory_driver::DirectoryCommand,
     overlay_links::{LinkEvent, OverlayLinks},
+    ticker::Ticker,
 };
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(400);
@@ -32,14 +29,15 @@ pub async fn run_overlay(
     let mut link_rate = view.borrow().directory.link_rate();
     let mut guard = Guard::new(view.borrow().directory.clone());
     let mut relay = Relay::new(link_rate);
-    let mut ticks = start_ticks(link_rate);
+    let mut ticker = Ticker::start(link_rate);
     let mut maintenance_at = clock.now();
     loop {
         tokio::select! {
             biased;
-            _ = ticks.tick() => {
+            () = ticker.wait_for_tick(!guard.has_entry_link()) => {
                 links.send_messages(relay.handle_tick(clock.now(), &mut rand::rng()));
                 guard.handle_tick(clock.now());
+                guard.send_cover_circuits(clock.now(), &mut rand::rng());
                 // Lets the writers send the frames before more input is processed.
                 tokio::task::yield_now().await;
             }
@@ -48,7 +46,7 @@ pub async fn run_overlay(
                 if view.directory.link_rate() != link_rate {
                     link_rate = view.directory.link_rate();
                     relay.set_link_rate(link_rate);
-                    ticks = start_ticks(link_rate);
+                    ticker = Ticker::start(link_rate);
                 }
                 relay.set_onion_keys(&view.onion_keys);
                 guard.handle_directory(view.directory);
@@ -113,13 +111,4 @@ fn handle_link_event(
             guard.remove_link(link_id);
         }
     }
-}
-
-/// Starts a timer with a random phase, which a late tick does not shift.
-fn start_ticks(link_rate: LinkRate) -> Interval {
-    let period = Duration::from_millis(link_rate.tick_ms.into());
-    let mut ticks =
-        tokio::time::interval_at(Instant::now() + period.mul_f64(rand::random()), period);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    ticks
 }

@@ -21,7 +21,10 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::tls;
+use crate::{
+    tls,
+    traffic::{HANDSHAKE_BYTES, count_transferred_bytes},
+};
 
 /// Time allowed for TCP, TLS and the hello together.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -148,6 +151,7 @@ async fn run_handshake(
     timeout(HANDSHAKE_TIMEOUT, handshake)
         .await
         .map_err(|_| TransportError::Timeout(HANDSHAKE_TIMEOUT))?
+        .inspect(|_| count_transferred_bytes(HANDSHAKE_BYTES))
 }
 
 fn configure_socket(stream: TcpStream) -> io::Result<TcpStream> {

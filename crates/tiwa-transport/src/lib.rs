@@ -7,7 +7,9 @@ mod clock;
 mod endpoint;
 mod link;
 mod tls;
+mod traffic;
 
 pub use clock::Clock;
 pub use endpoint::{Acceptor, Connection, Connector, TransportError};
 pub use link::{Link, LinkOptions, LinkSender, LinkWriter};
+pub use traffic::get_transferred_bytes;

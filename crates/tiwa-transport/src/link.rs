@@ -17,7 +17,7 @@ use tokio::{
 };
 use tokio_rustls::TlsStream;
 
-use crate::{Connection, TransportError};
+use crate::{Connection, TransportError, traffic::count_transferred_bytes};
 
 /// Queued messages are coalesced into one write up to this length.
 const WRITE_BATCH_BYTES: usize = 64 << 10;
@@ -106,7 +106,10 @@ impl Link {
             let result = timeout(silence_timeout, self.reader.read(buffer)).await;
             match result.map_err(|_| TransportError::Timeout(silence_timeout))?? {
                 0 => return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()),
-                byte_count => buffer = &mut buffer[byte_count..],
+                byte_count => {
+                    count_transferred_bytes(byte_count);
+                    buffer = &mut buffer[byte_count..];
+                }
             }
         }
         Ok(())
@@ -161,6 +164,7 @@ impl LinkWriter {
             next_message =
                 if batch.len() < WRITE_BATCH_BYTES { self.messages.try_recv().ok() } else { None };
         }
+        count_transferred_bytes(batch.len());
         self.writer.write_all(&batch).await?;
         Ok(self.writer.flush().await?)
     }

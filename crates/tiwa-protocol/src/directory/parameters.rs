@@ -39,6 +39,11 @@ pub struct LinkRate {
 impl LinkRate {
     /// Largest `cells_per_frame`.
     pub const MAX_CELLS_PER_FRAME: u16 = 48;
+
+    /// Cells a second on one link, in each direction.
+    pub fn cells_per_s(self) -> u32 {
+        1000 * u32::from(self.cells_per_frame) / u32::from(self.tick_ms)
+    }
 }
 
 impl Default for LinkRate {

@@ -37,9 +37,9 @@ const HEADER_BYTES: usize = 1 + size_of::<u32>();
 const LENGTH_PREFIX_BYTES: usize = size_of::<u16>();
 
 /// Length of the HPKE layer of hop `hop_index`. In the body it follows one byte with `hop_index`.
-/// Its plaintext is the next hop's peer ID, then the next layer.
+/// Its plaintext is the next hop's peer ID, the request's cell count and the next layer.
 pub(super) const fn get_create_layer_bytes(hop_index: usize) -> usize {
-    BODY_BYTES - 1 - hop_index * (HPKE_OVERHEAD_BYTES + size_of::<u32>())
+    BODY_BYTES - 1 - hop_index * (HPKE_OVERHEAD_BYTES + size_of::<u32>() + 1)
 }
 
 /// Length of the AEAD layer of hop `hop_index`: the next layer, a status byte and a tag. The status
@@ -103,13 +103,35 @@ pub enum FailureReason {
     Expired = 3,
 }
 
-/// Kind 0 is a dummy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum CellKind {
-    Create = 1,
-    Forward = 2,
-    Backward = 3,
-    LastBackward = 4,
+    Create,
+    Forward,
+    LastBackward,
+    /// Any but the last cell of a reply that has this many.
+    Backward(usize),
+}
+
+impl CellKind {
+    /// Byte 0 is a dummy.
+    fn from_byte(byte: u8) -> Option<Self> {
+        match byte {
+            1 => Some(Self::Create),
+            2 => Some(Self::Forward),
+            0x11 => Some(Self::LastBackward),
+            0x12..=0x1f => Some(Self::Backward(usize::from(byte - 0x10))),
+            _ => None,
+        }
+    }
+
+    fn to_byte(self) -> u8 {
+        match self {
+            Self::Create => 1,
+            Self::Forward => 2,
+            Self::LastBackward => 0x11,
+            Self::Backward(cell_count) => 0x10 + cell_count as u8,
+        }
+    }
 }
 
 pub(super) struct Cell {
@@ -122,7 +144,7 @@ pub(super) struct Cell {
 pub(super) fn encode_frame(cells: impl Iterator<Item = Cell>, cells_per_frame: usize) -> Vec<u8> {
     let mut frame = Vec::with_capacity(cells_per_frame * CELL_BYTES);
     for cell in cells {
-        frame.push(cell.kind as u8);
+        frame.push(cell.kind.to_byte());
         frame.extend_from_slice(&cell.circuit_id.0);
         frame.extend_from_slice(&cell.body.0[..]);
     }
@@ -132,11 +154,8 @@ pub(super) fn encode_frame(cells: impl Iterator<Item = Cell>, cells_per_frame: u
 
 /// Iterates over the cells of `frame`, skipping dummies, unknown kinds and a truncated cell.
 pub(super) fn decode_frame(frame: &[u8]) -> impl Iterator<Item = Cell> {
-    use CellKind::{Backward, Create, Forward, LastBackward};
     frame.chunks_exact(CELL_BYTES).filter_map(|cell| {
-        let kind = [Create, Forward, Backward, LastBackward]
-            .into_iter()
-            .find(|&kind| kind as u8 == cell[0])?;
+        let kind = CellKind::from_byte(cell[0])?;
         let (circuit_id, body) = cell[1..].split_first_chunk()?;
         Some(Cell { kind, circuit_id: CircuitId(*circuit_id), body: CellBody::from_prefix(body) })
     })

@@ -44,9 +44,11 @@ impl ClientCircuit {
 
         let mut layer = first_payload.to_vec();
         layer.resize(get_create_layer_bytes(path.len()), 0);
+        let cell_count = 1 + later_payloads.len().div_ceil(DATA_PAYLOAD_BYTES) as u8;
         let mut next_hop = NO_NEXT_HOP;
         for (peer_id, pending_layer) in pending_layers.into_iter().rev() {
-            layer = pending_layer.seal_layer(&[&next_hop.to_le_bytes(), &layer[..]].concat());
+            layer = pending_layer
+                .seal_layer(&[&next_hop.to_le_bytes()[..], &[cell_count], &layer].concat());
             next_hop = peer_id.0;
         }
         let mut bodies = vec![CellBody::from_prefix(&[&[0], &layer[..]].concat())];

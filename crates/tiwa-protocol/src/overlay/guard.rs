@@ -8,10 +8,11 @@ use tiwa_crypto::encoding::{decode, encode};
 use super::{
     access::{AccessEvent, AccessMessage, MAX_ACCESS_MESSAGE_BYTES},
     cell::{CellBody, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE},
+    cover::CoverSource,
     relay::CIRCUIT_LIFETIME,
 };
 use crate::{
-    directory::{Directory, PeerId, SyncRequest},
+    directory::{Directory, PeerId, Role, SyncRequest},
     link::LinkId,
     rate_limit::{RateLimit, TokenBucket},
     time::MonotonicTime,
@@ -38,6 +39,10 @@ pub struct Guard {
     /// Keyed by the entry link and the circuit's ID on it.
     circuits: BTreeMap<(LinkId, CircuitId), Circuit>,
     messages: Vec<(LinkId, Vec<u8>)>,
+    /// Built when it is first needed after a change of the peers or the entry links.
+    cover: Option<CoverSource>,
+    /// What happened to cover circuits since the last tick.
+    cover_events: Vec<(CircuitId, AccessEvent)>,
 }
 
 #[derive(Default)]
@@ -48,8 +53,11 @@ struct Client {
     token_bucket: TokenBucket,
 }
 
+/// The link of a circuit's client, or `None` for a cover circuit, and the originator's ID for it.
+type Origin = (Option<LinkId>, CircuitId);
+
 struct Circuit {
-    client: (LinkId, CircuitId),
+    origin: Origin,
     opened_at: MonotonicTime,
     is_overdue: bool,
 }
@@ -64,12 +72,17 @@ impl Guard {
             entry_links: BTreeMap::new(),
             circuits: BTreeMap::new(),
             messages: Vec::new(),
+            cover: None,
+            cover_events: Vec::new(),
         }
     }
 
     /// Applies a later epoch, and sends its changes to the clients that have open circuits.
     pub fn handle_directory(&mut self, directory: Arc<Directory>) {
         let previous = std::mem::replace(&mut self.directory, directory);
+        if previous.get_peers_hash() != self.directory.get_peers_hash() {
+            self.cover = None;
+        }
         if previous.get_public_hash() != self.directory.get_public_hash() {
             self.changed_epoch = self.directory.epoch();
             let active = self.clients.iter().filter(|(_, client)| client.circuit_count > 0);
@@ -92,6 +105,7 @@ impl Guard {
     /// Starts forwarding circuits on an authenticated link to `entry_relay`.
     pub fn add_entry_link(&mut self, link_id: LinkId, entry_relay: PeerId) {
         self.entry_links.insert(entry_relay, link_id);
+        self.cover = None;
     }
 
     /// Forgets a closed link. The circuits on an entry link fail at once.
@@ -117,11 +131,7 @@ impl Guard {
         match decode(message) {
             Ok(AccessMessage::Subscribe(request)) => self.handle_subscription(link_id, request),
             Ok(AccessMessage::Request { circuit_id, entry_relay, bodies }) => {
-                if let Err(reason) =
-                    self.open_circuit((link_id, circuit_id), entry_relay, bodies, now, rng)
-                {
-                    self.send_event((link_id, circuit_id), AccessEvent::Failed(reason));
-                }
+                self.handle_request((Some(link_id), circuit_id), entry_relay, bodies, now, rng)
             }
             Ok(AccessMessage::Event { circuit_id, event }) => {
                 self.forward_event((link_id, circuit_id), event)
@@ -147,6 +157,31 @@ impl Guard {
             .collect();
         for (key, event) in events {
             self.forward_event(key, event);
+        }
+    }
+
+    /// Opens the cover circuits that are due. The driver calls this every tick.
+    pub fn send_cover_circuits(&mut self, now: MonotonicTime, rng: &mut impl CryptoRng) {
+        if !self.has_entry_link() {
+            return;
+        }
+        let cover = self.cover.get_or_insert_with(|| {
+            let guards = self.directory.iter_peers_with_role(Role::Guard);
+            let guard_count = guards.filter(|(_, guard)| guard.is_reachable()).count();
+            CoverSource::new(
+                &self.directory,
+                guard_count,
+                self.entry_links.keys().copied().collect(),
+                now,
+            )
+        });
+        for (circuit_id, event) in self.cover_events.drain(..) {
+            cover.handle_event(circuit_id, event, now, rng);
+        }
+        for message in cover.poll_messages(&self.directory, now, rng) {
+            if let AccessMessage::Request { circuit_id, entry_relay, bodies } = message {
+                self.handle_request((None, circuit_id), entry_relay, bodies, now, rng);
+            }
         }
     }
 
@@ -181,49 +216,67 @@ impl Guard {
         self.messages.push((link_id, encode(&AccessMessage::DirectoryUpdate(response))));
     }
 
-    fn open_circuit(
+    fn handle_request(
         &mut self,
-        client: (LinkId, CircuitId),
+        origin: Origin,
         entry_relay: PeerId,
         bodies: Vec<CellBody>,
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
-    ) -> Result<(), FailureReason> {
-        let state = self.clients.get_mut(&client.0).ok_or(FailureReason::Overloaded)?;
+    ) {
+        let Some(&link_id) = self.entry_links.get(&entry_relay) else {
+            return self.send_event(origin, AccessEvent::Failed(FailureReason::NextHopUnreachable));
+        };
         if bodies.len() > MAX_CELLS_PER_MESSAGE
-            || state.circuit_count >= MAX_CIRCUITS_PER_CLIENT
-            || state.token_bucket.is_empty(CLIENT_RATE_LIMIT, now)
+            || origin.0.is_some_and(|client_link_id| !self.admit_circuit(client_link_id, now))
         {
-            return Err(FailureReason::Overloaded);
+            return self.send_event(origin, AccessEvent::Failed(FailureReason::Overloaded));
         }
-        let &link_id =
-            self.entry_links.get(&entry_relay).ok_or(FailureReason::NextHopUnreachable)?;
-        state.token_bucket.consume_bytes(MAX_ACCESS_MESSAGE_BYTES, CLIENT_RATE_LIMIT, now);
-        state.circuit_count += 1;
         let circuit_id =
             CircuitId::generate_unused(rng, |id| self.circuits.contains_key(&(link_id, id)));
         self.circuits
-            .insert((link_id, circuit_id), Circuit { client, opened_at: now, is_overdue: false });
+            .insert((link_id, circuit_id), Circuit { origin, opened_at: now, is_overdue: false });
         self.messages
             .push((link_id, encode(&AccessMessage::Request { circuit_id, entry_relay, bodies })));
-        Ok(())
+    }
+
+    /// Charges one circuit to a client, and returns whether it is within its limits.
+    fn admit_circuit(&mut self, link_id: LinkId, now: MonotonicTime) -> bool {
+        let Some(client) = self.clients.get_mut(&link_id) else { return false };
+        if client.circuit_count >= MAX_CIRCUITS_PER_CLIENT
+            || client.token_bucket.is_empty(CLIENT_RATE_LIMIT, now)
+        {
+            return false;
+        }
+        client.token_bucket.consume_bytes(MAX_ACCESS_MESSAGE_BYTES, CLIENT_RATE_LIMIT, now);
+        client.circuit_count += 1;
+        if let Some(cover) = &mut self.cover {
+            cover.count_client_circuit(now);
+        }
+        true
     }
 
     fn forward_event(&mut self, key: (LinkId, CircuitId), event: AccessEvent) {
         let Some(circuit) = self.circuits.get_mut(&key) else { return };
-        let client = circuit.client;
+        let origin = circuit.origin;
         if event != AccessEvent::Overdue {
             self.circuits.remove(&key);
-            self.clients.entry(client.0).and_modify(|state| state.circuit_count -= 1);
+            if let Some(client) = origin.0.and_then(|link_id| self.clients.get_mut(&link_id)) {
+                client.circuit_count -= 1;
+            }
         } else if std::mem::replace(&mut circuit.is_overdue, true) {
             return;
         }
-        self.send_event(client, event);
+        self.send_event(origin, event);
     }
 
-    fn send_event(&mut self, (link_id, circuit_id): (LinkId, CircuitId), event: AccessEvent) {
-        if self.clients.contains_key(&link_id) {
-            self.messages.push((link_id, encode(&AccessMessage::Event { circuit_id, event })));
+    fn send_event(&mut self, (link_id, circuit_id): Origin, event: AccessEvent) {
+        match link_id {
+            None => self.cover_events.push((circuit_id, event)),
+            Some(link_id) if self.clients.contains_key(&link_id) => {
+                self.messages.push((link_id, encode(&AccessMessage::Event { circuit_id, event })))
+            }
+            Some(_) => {}
         }
     }
 }

@@ -15,6 +15,8 @@ use crate::directory::PeerId;
 pub(super) struct Hop {
     index: usize,
     keys: HopKeys,
+    /// Authenticated, so that no relay can use it to mark a circuit.
+    pub request_cell_count: usize,
 }
 
 /// What a create cell tells its hop to do.
@@ -37,9 +39,11 @@ impl Hop {
             return Err(DecryptionError);
         }
         let (plaintext, keys) = onion_key.open_layer(&body.0[1..=get_create_layer_bytes(index)])?;
-        let (next_hop, inner) = plaintext.split_first_chunk().ok_or(DecryptionError)?;
+        let (&[next_hop @ .., cell_count], inner) =
+            plaintext.split_first_chunk::<5>().ok_or(DecryptionError)?;
+        let request_cell_count = usize::from(cell_count).clamp(1, MAX_CELLS_PER_MESSAGE);
         let hop_count = index + 1;
-        let instruction = match u32::from_le_bytes(*next_hop) {
+        let instruction = match u32::from_le_bytes(next_hop) {
             NO_NEXT_HOP if hop_count >= MIN_HOP_COUNT => {
                 Instruction::Deliver(inner[..CREATE_PAYLOAD_BYTES].to_vec())
             }
@@ -49,7 +53,7 @@ impl Hop {
             ),
             _ => return Err(DecryptionError),
         };
-        Ok((Self { index, keys }, instruction))
+        Ok((Self { index, keys, request_cell_count }, instruction))
     }
 
     pub fn binding(&self) -> &CircuitBinding {
@@ -58,7 +62,7 @@ impl Hop {
 
     /// Removes this hop's layer from the next forward cell.
     pub fn open_forward_cell(&mut self, body: &mut CellBody) -> Result<(), DecryptionError> {
-        if 1 + self.keys.forward.cell_count() >= MAX_CELLS_PER_MESSAGE {
+        if 1 + self.keys.forward.cell_count() >= self.request_cell_count {
             return Err(DecryptionError);
         }
         self.keys.forward.open_cell(&mut body.0[..get_data_layer_bytes(self.index)])?;
@@ -74,9 +78,9 @@ impl Hop {
         self.keys.backward.seal_cell(&mut body.0[..get_data_layer_bytes(self.index)]);
     }
 
-    /// Whether the circuit has carried as many backward cells as it may.
-    pub fn is_backward_exhausted(&self) -> bool {
-        self.keys.backward.cell_count() >= MAX_CELLS_PER_MESSAGE
+    /// Number of backward cells so far.
+    pub fn backward_cell_count(&self) -> usize {
+        self.keys.backward.cell_count()
     }
 }
 

@@ -10,8 +10,9 @@
 mod access;
 mod backoff;
 mod cell;
+mod cell_queue;
 mod client_circuit;
-mod fair_queue;
+mod cover;
 mod guard;
 mod hop;
 mod link_monitor;
@@ -26,6 +27,7 @@ pub use access::{AccessEvent, AccessMessage, MAX_ACCESS_MESSAGE_BYTES};
 pub use cell::{
     CELL_BYTES, CellBody, CircuitId, FailureReason, MAX_FRAME_BYTES, MAX_MESSAGE_BYTES,
 };
+pub use cover::{CoverRequest, draw_interval, draw_size_class};
 pub use guard::Guard;
 pub use link_monitor::LinkReport;
 pub use originator::{CircuitRequest, Originator};

@@ -14,7 +14,8 @@ use super::{
         Cell, CellBody, CellKind, CircuitId, DATA_PAYLOAD_BYTES, FailureReason, decode_frame,
         encode_frame, extract_message,
     },
-    fair_queue::FairQueue,
+    cell_queue::CellQueue,
+    cover::build_cover_reply,
     hop::{Hop, Instruction, split_reply},
     link_monitor::{LinkMonitor, LinkReport},
     onion_keys::OnionKeys,
@@ -30,10 +31,6 @@ use crate::{
 pub(super) const CIRCUIT_LIFETIME: Duration = Duration::from_secs(10);
 /// Most open circuits that arrive on one link.
 const MAX_CIRCUITS_PER_LINK: usize = 2048;
-/// A link admits no new circuit while its queue takes longer than this to send.
-const MAX_ADMISSION_DELAY_MS: usize = 400;
-/// A link drops the cells of admitted circuits beyond this many.
-const MAX_QUEUED_CELLS: usize = 2048;
 
 /// Names a circuit at one relay. It is never reused, so a late reply cannot enter another circuit.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,7 +66,7 @@ struct Link {
 }
 
 enum LinkOutput {
-    Ring { neighbor: PeerId, queue: FairQueue },
+    Ring { neighbor: PeerId, queue: CellQueue },
     Guard { events: Vec<AccessMessage> },
 }
 
@@ -77,6 +74,8 @@ struct Circuit {
     hop: Hop,
     previous: (LinkId, CircuitId),
     next: NextHop,
+    /// The length that the first backward cell declared. Further cells are dropped.
+    reply_cell_count: Option<usize>,
     /// At the entry relay, the backward cells so far.
     reply_bodies: Vec<CellBody>,
     expires_at: MonotonicTime,
@@ -98,11 +97,18 @@ impl Link {
         }
     }
 
-    fn push_cell(&mut self, handle: CircuitHandle, cell: Cell) {
-        if let LinkOutput::Ring { queue, .. } = &mut self.output
-            && queue.cell_count() < MAX_QUEUED_CELLS
-        {
-            queue.push_cell(handle, cell);
+    fn has_capacity(&self, message_cell_count: usize, is_first_link: bool, rate: LinkRate) -> bool {
+        match &self.output {
+            LinkOutput::Ring { queue, .. } => {
+                queue.has_capacity(message_cell_count, is_first_link, rate)
+            }
+            LinkOutput::Guard { .. } => true,
+        }
+    }
+
+    fn push_cell(&mut self, handle: CircuitHandle, message_cell_count: usize, cell: Cell) {
+        if let LinkOutput::Ring { queue, .. } = &mut self.output {
+            queue.push_cell(handle, message_cell_count, cell);
         }
     }
 }
@@ -140,7 +146,7 @@ impl Relay {
 
     /// Starts sending frames on an authenticated link to the storage peer `neighbor`.
     pub fn add_ring_link(&mut self, link_id: LinkId, neighbor: PeerId) {
-        self.add_link(link_id, LinkOutput::Ring { neighbor, queue: FairQueue::default() });
+        self.add_link(link_id, LinkOutput::Ring { neighbor, queue: CellQueue::default() });
     }
 
     /// Starts accepting circuits on an authenticated link to a guard.
@@ -199,15 +205,21 @@ impl Relay {
 
     /// Queues the member's reply, of at most [`super::MAX_MESSAGE_BYTES`], and ends the circuit.
     pub fn send_reply(&mut self, handle: CircuitHandle, message: &[u8]) {
-        let mut bodies = split_reply(message).into_iter().peekable();
-        while let Some(body) = bodies.next() {
-            self.send_backward(handle, body, bodies.peek().is_none(), None);
+        let bodies = split_reply(message);
+        let kind = CellKind::Backward(bodies.len());
+        for body in bodies {
+            self.send_backward(handle, body, kind, None);
         }
     }
 
     /// Ends a circuit with a report that only its client can read.
     pub fn fail_circuit(&mut self, handle: CircuitHandle, reason: FailureReason) {
-        self.send_backward(handle, CellBody::from_prefix(&[]), true, Some(reason));
+        self.send_backward(
+            handle,
+            CellBody::from_prefix(&[]),
+            CellKind::LastBackward,
+            Some(reason),
+        );
     }
 
     /// Returns one frame for every ring link, and the completed replies for guards.
@@ -263,9 +275,9 @@ impl Relay {
         match cell.kind {
             CellKind::Create => self.create_circuit(link_id, cell, now, rng),
             CellKind::Forward => self.send_forward(*link.inbound.get(&cell.circuit_id)?, cell.body),
-            CellKind::Backward | CellKind::LastBackward => {
+            CellKind::Backward(_) | CellKind::LastBackward => {
                 let handle = *link.outbound.get(&cell.circuit_id)?;
-                self.send_backward(handle, cell.body, cell.kind == CellKind::LastBackward, None)
+                self.send_backward(handle, cell.body, cell.kind, None)
             }
         }
     }
@@ -289,13 +301,29 @@ impl Relay {
         self.next_handle.0 += 1;
         link.inbound.insert(cell.circuit_id, handle);
         let previous = (link_id, cell.circuit_id);
-        let (next, failure) = match self.follow_instruction(handle, link_id, instruction, rng) {
+        let result = self.follow_instruction(
+            handle,
+            hop.request_cell_count,
+            is_from_guard,
+            instruction,
+            rng,
+        );
+        let (next, failure) = match result {
             Ok(next) => (next, None),
             Err(reason) => (NextHop::None, Some(reason)),
         };
         let expires_at = now + CIRCUIT_LIFETIME;
-        self.circuits
-            .insert(handle, Circuit { hop, previous, next, reply_bodies: Vec::new(), expires_at });
+        self.circuits.insert(
+            handle,
+            Circuit {
+                hop,
+                previous,
+                next,
+                reply_cell_count: None,
+                reply_bodies: Vec::new(),
+                expires_at,
+            },
+        );
         match failure {
             Some(reason) => self.fail_circuit(handle, reason),
             None => self.deliver_if_complete(handle),
@@ -306,16 +334,11 @@ impl Relay {
     fn follow_instruction(
         &mut self,
         handle: CircuitHandle,
-        previous_link_id: LinkId,
+        request_cell_count: usize,
+        is_first_link: bool,
         instruction: Instruction,
         rng: &mut impl CryptoRng,
     ) -> Result<NextHop, FailureReason> {
-        let LinkRate { tick_ms, cells_per_frame } = self.link_rate;
-        let admission_limit =
-            usize::from(cells_per_frame) * MAX_ADMISSION_DELAY_MS / usize::from(tick_ms);
-        if self.links[&previous_link_id].get_queued_cell_count() > admission_limit {
-            return Err(FailureReason::Overloaded);
-        }
         let (peer_id, body) = match instruction {
             Instruction::Deliver(payload) => return Ok(NextHop::Member(payload)),
             Instruction::Extend(peer_id, body) => (peer_id, body),
@@ -326,12 +349,16 @@ impl Relay {
             .filter(|(_, link)| matches!(link.output, LinkOutput::Ring { neighbor, .. } if neighbor == peer_id))
             .min_by_key(|(_, link)| link.get_queued_cell_count() + link.outbound.len())
             .ok_or(FailureReason::NextHopUnreachable)?;
-        if link.get_queued_cell_count() > admission_limit {
+        if !link.has_capacity(request_cell_count, is_first_link, self.link_rate) {
             return Err(FailureReason::Overloaded);
         }
         let circuit_id = CircuitId::generate_unused(rng, |id| link.outbound.contains_key(&id));
         link.outbound.insert(circuit_id, handle);
-        link.push_cell(handle, Cell { kind: CellKind::Create, circuit_id, body });
+        link.push_cell(
+            handle,
+            request_cell_count,
+            Cell { kind: CellKind::Create, circuit_id, body },
+        );
         Ok(NextHop::Relay(link_id, circuit_id))
     }
 
@@ -340,9 +367,12 @@ impl Relay {
         circuit.hop.open_forward_cell(&mut body).ok()?;
         match &mut circuit.next {
             &mut NextHop::Relay(link_id, circuit_id) => {
-                self.links
-                    .get_mut(&link_id)?
-                    .push_cell(handle, Cell { kind: CellKind::Forward, circuit_id, body });
+                let cell = Cell { kind: CellKind::Forward, circuit_id, body };
+                self.links.get_mut(&link_id)?.push_cell(
+                    handle,
+                    circuit.hop.request_cell_count,
+                    cell,
+                );
             }
             NextHop::Member(payloads) => {
                 payloads.extend_from_slice(&body.0[..DATA_PAYLOAD_BYTES]);
@@ -362,8 +392,11 @@ impl Relay {
                 message: message.to_vec(),
                 binding: circuit.hop.binding().clone(),
             };
-            self.requests.push((handle, request));
             circuit.next = NextHop::None;
+            match build_cover_reply(&request.message) {
+                Some(reply) => self.send_reply(handle, &reply),
+                None => self.requests.push((handle, request)),
+            }
         }
     }
 
@@ -371,14 +404,28 @@ impl Relay {
         &mut self,
         handle: CircuitHandle,
         mut body: CellBody,
-        is_last: bool,
+        kind: CellKind,
         failure: Option<FailureReason>,
     ) -> Option<()> {
         let circuit = self.circuits.get_mut(&handle)?;
-        circuit.hop.seal_backward_cell(&mut body, failure);
-        let is_last = is_last || circuit.hop.is_backward_exhausted();
         let (link_id, circuit_id) = circuit.previous;
         let link = self.links.get_mut(&link_id)?;
+        let cell_count = match (circuit.reply_cell_count, kind) {
+            (Some(cell_count), _) => cell_count,
+            (None, CellKind::Backward(cell_count @ 2..)) => {
+                let is_first_link = !matches!(circuit.next, NextHop::Relay(..));
+                if !link.has_capacity(cell_count, is_first_link, self.link_rate) {
+                    self.fail_circuit(handle, FailureReason::Overloaded);
+                    return None;
+                }
+                cell_count
+            }
+            (None, _) => 1,
+        };
+        circuit.reply_cell_count = Some(cell_count);
+        circuit.hop.seal_backward_cell(&mut body, failure);
+        let is_last =
+            kind == CellKind::LastBackward || circuit.hop.backward_cell_count() == cell_count;
         if let LinkOutput::Guard { events } = &mut link.output {
             circuit.reply_bodies.push(body);
             if is_last {
@@ -386,8 +433,9 @@ impl Relay {
                 events.push(AccessMessage::Event { circuit_id, event });
             }
         } else {
-            let kind = if is_last { CellKind::LastBackward } else { CellKind::Backward };
-            link.push_cell(handle, Cell { kind, circuit_id, body });
+            let kind =
+                if is_last { CellKind::LastBackward } else { CellKind::Backward(cell_count) };
+            link.push_cell(handle, cell_count, Cell { kind, circuit_id, body });
         }
         if is_last {
             self.remove_circuit(handle);

@@ -64,6 +64,11 @@ impl Topology {
         !self.unroutable_peers.contains(&peer_id)
     }
 
+    /// Iterates over the storage peers.
+    pub fn iter_peers(&self) -> impl Iterator<Item = PeerId> {
+        self.neighbors.keys().copied()
+    }
+
     /// Number of storage peers.
     pub fn peer_count(&self) -> usize {
         self.neighbors.len()

@@ -16,7 +16,7 @@ const CREATE_CELL_KIND: u8 = 1;
 #[test]
 fn messages_of_every_boundary_length_round_trip() {
     let mut network = TestNetwork::new(16, 1);
-    for length in [0, 1, 932, 933, 1108, 1109, MAX_MESSAGE_BYTES] {
+    for length in [0, 1, 927, 928, 1108, 1109, MAX_MESSAGE_BYTES] {
         let message: Vec<u8> = (0..length).map(|index| index as u8).collect();
         let tokens = network.send_requests(&network.list_members(), &message);
         network.run_ticks(25, |_| {});
@@ -123,6 +123,41 @@ fn entry_relays_do_not_depend_on_the_committee() {
     assert_eq!(list_entry_relays(100), list_entry_relays(200));
 }
 
+#[test]
+fn guard_tops_its_circuits_up_to_a_constant_rate() {
+    // 13 relays see 55 circuits a second, of 4 hops each, from 3 guards.
+    const EXPECTED_COUNT: usize = 10 * 13 * 55 / (4 * 3);
+    for (requests_per_tick, expected_count) in [(0, EXPECTED_COUNT), (2, EXPECTED_COUNT), (5, 1000)]
+    {
+        let mut network = TestNetwork::new(16, 8);
+        network.sends_cover = true;
+        let mut circuit_count: usize = 0;
+        for _ in 0..200 {
+            network.send_requests(&network.list_members()[..requests_per_tick], b"request");
+            network.run_ticks(1, |frames| {
+                let cells = frames.iter().flat_map(|frame| frame.bytes.chunks(CELL_BYTES));
+                circuit_count +=
+                    cells.filter(|cell| cell[0] == CREATE_CELL_KIND && cell[5] == 1).count();
+            });
+        }
+        network.run_ticks(12, |_| {});
+        assert!(circuit_count.abs_diff(expected_count) < expected_count / 10, "{circuit_count}");
+        assert_eq!(network.delivered_count, 200 * requests_per_tick);
+    }
+}
+
+#[test]
+fn short_message_overtakes_a_backlog_of_long_ones() {
+    let mut network = TestNetwork::new(16, 9);
+    let member = network.list_members()[0];
+    let long_tokens = network.send_requests(&[member; 500], &[1; MAX_MESSAGE_BYTES]);
+    network.run_ticks(8, |_| {});
+    let token = network.send_requests(&[member], &[2; 3000]).start;
+    network.run_ticks(10, |_| {});
+    assert_eq!(network.events[token], [RequestEvent::Reply(vec![2; 3000])]);
+    assert!(network.events[long_tokens].iter().filter(|events| events.is_empty()).count() > 250);
+}
+
 /// A change of this hash is a change of the wire format, or of the order of random draws.
 #[test]
 fn wire_format_matches_snapshot() {
@@ -137,6 +172,6 @@ fn wire_format_matches_snapshot() {
     let hash = hash_value("snapshot", &(cells, &network.client_messages));
     assert_eq!(
         format!("{hash:?}"),
-        "c82f58a64652796ae46458a000d786fc71104d540f4d0df2d4f62c232ac3121f"
+        "fee3c8d21d543753a3e19438f67ca6a8d31de7ef36d5638d704de1d2a70e6c1c"
     );
 }

@@ -23,6 +23,8 @@ use tiwa_protocol::{
 };
 
 pub const GUARD_ID: PeerId = PeerId(0);
+/// Most messages fit in one frame, so they move one hop a tick.
+const LINK_RATE: LinkRate = LinkRate { tick_ms: 50, cells_per_frame: 14 };
 pub const CLIENT_LINK: LinkId = LinkId(u64::MAX);
 
 /// A request that the member answers with the same bytes.
@@ -60,6 +62,7 @@ pub struct TestNetwork {
     pub delivered_count: usize,
     /// Whether frames with only dummy cells are passed on too.
     pub keeps_dummy_frames: bool,
+    pub sends_cover: bool,
     pub now: MonotonicTime,
     pub rng: ChaCha8Rng,
     /// Indexed by link ID.
@@ -70,7 +73,7 @@ impl TestNetwork {
     pub fn new(peer_count: usize, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let addresses = vec![SocketAddr::from(([127, 0, 0, 1], 1)); peer_count];
-        let network = generate_local_network(&addresses, LinkRate::default(), &mut rng);
+        let network = generate_local_network(&addresses, LINK_RATE, &mut rng);
         let genesis = network.genesis.verify().unwrap();
         let announce = |seed| {
             let onion_key = OnionSecretKey::from_secret(seed).public_key();
@@ -121,6 +124,7 @@ impl TestNetwork {
             client_messages: Vec::new(),
             delivered_count: 0,
             keeps_dummy_frames: false,
+            sends_cover: false,
             now: MonotonicTime::default(),
             rng,
             links,
@@ -197,6 +201,9 @@ impl TestNetwork {
             self.client_messages.push(message);
         }
         self.guard.handle_tick(self.now);
+        if self.sends_cover {
+            self.guard.send_cover_circuits(self.now, &mut self.rng);
+        }
         for (link_id, bytes) in self.guard.poll_messages() {
             match decode(&bytes).unwrap() {
                 AccessMessage::Subscribe(_)

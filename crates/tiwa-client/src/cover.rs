@@ -1,0 +1,49 @@
+//! The reads of no record that a connected client sends, so that its link is never idle for long.
+
+use std::time::Duration;
+
+use tiwa_crypto::onion::CircuitBinding;
+use tiwa_protocol::{
+    directory::PeerId,
+    overlay::{CircuitRequest, CoverRequest, draw_interval, draw_size_class},
+    placement::ShardId, register::OutgoingRequest,
+};
+
+use crate::NetworkView;
+
+const MEAN_COVER_INTERVAL: Duration = Duration::from_secs(300);
+
+pub enum SessionRequest {
+    Operation(OutgoingRequest),
+    Cover(CoverRequest),
+}
+
+impl CircuitRequest for SessionRequest {
+    fn destination(&self) -> PeerId {
+        match self {
+            Self::Operation(request) => request.destination(),
+            Self::Cover(request) => request.destination(),
+        }
+    }
+
+    fn into_message(self, binding: &CircuitBinding) -> Vec<u8> {
+        match self {
+            Self::Operation(request) => request.into_message(binding),
+            Self::Cover(request) => request.into_message(binding),
+        }
+    }
+}
+
+pub fn draw_cover_interval() -> Duration {
+    draw_interval(MEAN_COVER_INTERVAL, &mut rand::rng())
+}
+
+/// Imitates the read of a record of up to 64 KiB from a random committee.
+pub fn generate_cover_read(network: &NetworkView) -> impl Iterator<Item = SessionRequest> + use<> {
+    let size_class = draw_size_class(|class| (class.stripe_count() == 1).into(), &mut rand::rng());
+    let shard = ShardId(rand::random_range(..network.directory().shard_count()));
+let seats = network.directory().get_configuration(shard).seats;
+    seats.into_iter().map(move |seat| {
+        SessionRequest::Cover(CoverRequest::imitate_read(seat.peer_id, Some(size_class)))
+    })
+}

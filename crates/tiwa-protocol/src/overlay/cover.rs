@@ -1,0 +1,165 @@
+//! Circuits that carry no operation. Only their originator and their last hop can tell.
+
+use std::{sync::LazyLock, time::Duration};
+
+use rand::{
+    CryptoRng, RngExt,
+    seq::{IndexedRandom, IteratorRandom},
+};
+use tiwa_crypto::{onion::CircuitBinding, size_class::SizeClass};
+
+use super::{
+    access::{AccessEvent, AccessMessage},
+    cell::{CircuitId, MAX_MESSAGE_BYTES, MIN_HOP_COUNT},
+    originator::{CircuitRequest, Originator},
+    topology::Topology,
+};
+use crate::{
+    directory::{Directory, PeerId},
+    time::MonotonicTime,
+};
+
+/// The mean rate of circuits at a storage peer, below which guards add cover circuits.
+const MIN_CIRCUITS_PER_RELAY_PER_S: f64 = 55.0;
+/// How long a burst of real circuits, or a late tick, affects the cover schedule.
+const SCHEDULE_WINDOW: Duration = Duration::from_secs(1);
+/// No encoded request starts with this.
+const COVER_PREFIX: &[u8] = b"\xffcover";
+/// The header, signatures, share and Merkle proof that accompany a piece.
+const PIECE_OVERHEAD_BYTES: usize = 640;
+/// Of all circuits, the share that carries a piece in neither direction.
+const CONTROL_FRACTION: f64 = 0.17;
+/// Of the circuits that carry a piece, the share that carries it towards the member.
+const WRITE_FRACTION: f64 = 0.32;
+
+/// A request that its destination answers with `reply_bytes` zeros.
+pub struct CoverRequest {
+    destination: PeerId,
+    request_bytes: usize,
+    reply_bytes: usize,
+}
+
+impl CoverRequest {
+    /// Imitates a request that fetches a piece of `size_class`, or no piece for `None`.
+    pub fn imitate_read(destination: PeerId, size_class: Option<SizeClass>) -> Self {
+        let reply_bytes = size_class.map_or(0, |class| class.piece_bytes() + PIECE_OVERHEAD_BYTES);
+        Self { destination, request_bytes: 0, reply_bytes }
+    }
+
+    /// Draws the sizes from those of all circuits in a busy network.
+    fn generate(destination: PeerId, rng: &mut impl CryptoRng) -> Self {
+        let size_class = draw_size_class(|class| class.stripe_count().into(), rng);
+        let mut request = Self::imitate_read(
+            destination,
+            Some(size_class).filter(|_| !rng.random_bool(CONTROL_FRACTION)),
+        );
+        if rng.random_bool(WRITE_FRACTION) {
+            std::mem::swap(&mut request.request_bytes, &mut request.reply_bytes);
+        }
+        request
+    }
+}
+
+impl CircuitRequest for CoverRequest {
+    fn destination(&self) -> PeerId {
+        self.destination
+    }
+
+    fn into_message(self, _binding: &CircuitBinding) -> Vec<u8> {
+        let mut message = [COVER_PREFIX, &(self.reply_bytes as u16).to_le_bytes()].concat();
+        message.resize(self.request_bytes.max(message.len()), 0);
+        message
+    }
+}
+
+/// Returns the reply to `message` if that is a cover request.
+pub(super) fn build_cover_reply(message: &[u8]) -> Option<Vec<u8>> {
+    let reply_bytes = u16::from_le_bytes(*message.strip_prefix(COVER_PREFIX)?.first_chunk()?);
+    Some(vec![0; usize::from(reply_bytes).min(MAX_MESSAGE_BYTES)])
+}
+
+/// Draws a size class, weighted by `get_factor` times its expected share of all records: 60% up to
+/// 16 KiB, 32% up to 256 KiB and 8% above.
+pub fn draw_size_class(get_factor: fn(SizeClass) -> u32, rng: &mut impl CryptoRng) -> SizeClass {
+    static CLASSES: LazyLock<Vec<SizeClass>> =
+        LazyLock::new(|| (0..).map_while(|index| SizeClass::try_from(index).ok()).collect());
+    let get_weight = |&class: &SizeClass| {
+        get_factor(class)
+            * match class.capacity_bytes() >> 10 {
+                ..=16 => 9,
+                17..=256 => 3,
+                _ => 1,
+            }
+    };
+    *CLASSES.choose_weighted(rng, get_weight).expect("the weights are positive")
+}
+
+/// Draws the time between two events of a Poisson process.
+pub fn draw_interval(mean: Duration, rng: &mut impl CryptoRng) -> Duration {
+    mean.mul_f64(-(1.0 - rng.random::<f64>()).ln())
+}
+
+/// Tops one guard's circuits up to its share of [`MIN_CIRCUITS_PER_RELAY_PER_S`].
+pub(super) struct CoverSource {
+    topology: Topology,
+    originator: Originator<(), CoverRequest>,
+    mean_interval: Duration,
+    next_circuit_at: MonotonicTime,
+}
+
+impl CoverSource {
+    pub fn new(
+        directory: &Directory,
+        guard_count: usize,
+        entry_relays: Vec<PeerId>,
+        now: MonotonicTime,
+    ) -> Self {
+        let topology = Topology::new(directory);
+        let total_rate = MIN_CIRCUITS_PER_RELAY_PER_S * topology.peer_count().max(1) as f64;
+        let mean_interval_s = (MIN_HOP_COUNT * guard_count.max(1)) as f64 / total_rate;
+        Self {
+            topology,
+            originator: Originator::new(entry_relays),
+            mean_interval: Duration::from_secs_f64(mean_interval_s),
+            next_circuit_at: now,
+        }
+    }
+
+    /// A client's circuit replaces one cover circuit.
+    pub fn count_client_circuit(&mut self, now: MonotonicTime) {
+        self.next_circuit_at =
+            (self.next_circuit_at + self.mean_interval).min(now + SCHEDULE_WINDOW);
+    }
+
+    /// Returns the requests of the circuits that are due.
+    pub fn poll_messages(
+        &mut self,
+        directory: &Directory,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) -> Vec<AccessMessage> {
+        if now > self.next_circuit_at + SCHEDULE_WINDOW {
+            self.next_circuit_at = now;
+        }
+        let mut requests = Vec::new();
+        while self.next_circuit_at <= now {
+            self.next_circuit_at = self.next_circuit_at + draw_interval(self.mean_interval, rng);
+            let destination = self.topology.iter_peers().choose(rng);
+            requests.extend(destination.map(|peer_id| ((), CoverRequest::generate(peer_id, rng))));
+        }
+        self.originator.queue_requests(requests, directory, &self.topology, now, rng);
+        self.originator.poll_events(now);
+        std::iter::from_fn(|| self.originator.poll_message(now, rng)).collect()
+    }
+
+    /// Ends a circuit. Like a client, the source then avoids the relays that are reported dead.
+    pub fn handle_event(
+        &mut self,
+        circuit_id: CircuitId,
+        event: AccessEvent,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) {
+        self.originator.handle_event(circuit_id, event, now, rng);
+    }
+}
