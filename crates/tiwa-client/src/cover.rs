@@ -6,7 +6,8 @@ use tiwa_crypto::onion::CircuitBinding;
 use tiwa_protocol::{
     directory::PeerId,
     overlay::{CircuitRequest, CoverRequest, draw_interval, draw_size_class},
-    placement::ShardId, register::OutgoingRequest,
+    placement::ShardId,
+    register::OutgoingRequest,
 };
 
 use crate::NetworkView;
@@ -42,7 +43,7 @@ pub fn draw_cover_interval() -> Duration {
 pub fn generate_cover_read(network: &NetworkView) -> impl Iterator<Item = SessionRequest> + use<> {
     let size_class = draw_size_class(|class| (class.stripe_count() == 1).into(), &mut rand::rng());
     let shard = ShardId(rand::random_range(..network.directory().shard_count()));
-let seats = network.directory().get_configuration(shard).seats;
+    let seats = network.directory().get_configuration(shard).seats;
     seats.into_iter().map(move |seat| {
         SessionRequest::Cover(CoverRequest::imitate_read(seat.peer_id, Some(size_class)))
     })

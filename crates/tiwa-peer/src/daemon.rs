@@ -24,6 +24,7 @@ use crate::{
     direct_links::DirectLinks,
     directory_driver::{DirectoryChannels, DirectoryCommand, run_directory},
     listener::Listener,
+    monitor::{Monitor, publish_membership},
     overlay_driver::run_overlay,
     overlay_links::OverlayLinks,
     peer_view::PeerView,
@@ -83,7 +84,7 @@ fn run_incarnation(config_path: &Path) -> Result<(), PeerError> {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
         tokio::select! {
-            result = run_threads(config, status_file, leave) => result,
+            result = run_threads(config, config_path, status_file, leave) => result,
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
         }
@@ -99,6 +100,7 @@ pub fn raise_open_file_limit() -> std::io::Result<u64> {
 
 async fn run_threads(
     config: PeerConfig,
+    config_path: &Path,
     status_file: StatusFile,
     mut leave: tokio::signal::unix::Signal,
 ) -> Result<(), PeerError> {
@@ -124,6 +126,7 @@ async fn run_threads(
         accepts_clients: AtomicBool::new(false),
     });
 
+    let monitor = Monitor::new(context.clone(), config_path)?;
     let (direct_links, inboxes) = DirectLinks::new(context.clone());
     let (overlay_links, overlay_acceptor) = OverlayLinks::new(context.clone());
     let listener = Listener::bind(context.clone(), overlay_acceptor, direct_links.clone())?;
@@ -153,8 +156,10 @@ async fn run_threads(
     tokio::select! {
         result = run_thread("directory", || run_directory(directory_channels)) => result,
         result = run_thread("storage", || run_storage(storage_channels)) => result,
+        result = run_thread("monitor", || monitor.run()) => result,
         never = run_overlay(&context, overlay_links, request_sender, replies) => never,
-    }
+    }?;
+    publish_membership(&context).map_or(Ok(()), |cause| Err(PeerError::Departed(cause)))
 }
 
 /// Runs a future that may block on a thread of its own.

@@ -23,6 +23,9 @@ pub enum PeerError {
     /// Another process has announced itself with this identity key.
     #[error("another process has joined with this peer's identity key; run each seed_file once")]
     Superseded,
+    /// The peer has left, or may not join, for a reason that a restart does not remove.
+    #[error("the peer is out of the network: {0}")]
+    Departed(crate::DepartureCause),
     /// The peer cannot listen on this address.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),

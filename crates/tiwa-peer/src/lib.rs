@@ -5,20 +5,34 @@
 
 mod batched_store;
 mod config;
+mod config_template;
 mod daemon;
+mod dial_back;
 mod direct_links;
 mod directory_driver;
 mod error;
+mod files;
 mod listener;
+mod metrics;
+mod monitor;
 mod onion_keyring;
 mod overlay_driver;
 mod overlay_links;
 mod peer_view;
+mod resource_usage;
 mod status;
 mod storage_driver;
 mod ticker;
+mod traffic_estimate;
+mod traffic_ledger;
 
-pub use config::{LogLevel, PeerConfig, read_network_file};
+pub use config::{LogLevel, PeerConfig, check_advertised_address};
 pub use daemon::{raise_open_file_limit, run_peer};
 pub use error::PeerError;
+pub use files::{create_private_file, read_network_file, read_text_file, write_network_file};
+pub use monitor::DepartureCause;
+pub use resource_usage::ResourceUsage;
 pub use status::{PeerStatus, ShardReport, read_status};
+pub use traffic_estimate::{
+    compute_cover_bytes_per_s, compute_min_traffic_cap, estimate_monthly_traffic,
+};

@@ -1,6 +1,7 @@
 //! Accepts connections and passes each to the part of the peer that its purpose names.
 //!
-//! Nothing here logs a connection or keeps its address, because it may be a client's.
+//! Nothing here logs a connection or passes on its address, unless it asks for a dial-back, because
+//! it may be a client's.
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
@@ -15,7 +16,8 @@ use tokio::{
 };
 
 use crate::{
-    PeerError, daemon::PeerContext, direct_links::DirectLinks, overlay_links::LinkSpawner,
+    PeerError, daemon::PeerContext, dial_back::DialBackService, direct_links::DirectLinks,
+    overlay_links::LinkSpawner,
 };
 
 /// Most connections in a handshake or from parties that the directory does not list.
@@ -37,6 +39,7 @@ pub struct Listener {
     overlay_links: LinkSpawner,
     direct_links: Arc<DirectLinks>,
     bootstrap_permits: Semaphore,
+    dial_back: DialBackService,
 }
 
 impl Listener {
@@ -57,13 +60,14 @@ impl Listener {
             overlay_links,
             direct_links,
             bootstrap_permits,
+            dial_back: DialBackService::new(),
         }))
     }
 
     pub async fn run(self: Arc<Self>) {
         let permits = Arc::new(Semaphore::new(MAX_UNLISTED_CONNECTIONS));
         loop {
-            let Ok((stream, _)) = self.socket.accept().await else {
+            let Ok((stream, source)) = self.socket.accept().await else {
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             };
@@ -80,6 +84,13 @@ impl Listener {
                         listener.direct_links.serve_connection(connection, channel).await
                     }
                     LinkPurpose::Bootstrap => listener.serve_bootstrap(connection).await,
+                    LinkPurpose::DialBack { port } => {
+                        let target = SocketAddr::new(source.ip().to_canonical(), port);
+                        listener
+                            .dial_back
+                            .serve_request(&listener.context, connection, target)
+                            .await
+                    }
                     _ => listener.overlay_links.serve_connection(connection).await,
                 }
             });

@@ -16,7 +16,7 @@ use tiwa_protocol::{
     placement::ShardId,
 };
 
-use crate::PeerError;
+use crate::{DepartureCause, PeerError};
 
 const INSTANCE_LOCK_EXTENSION: &str = "lock";
 const STATUS_LOCK_EXTENSION: &str = "status.lock";
@@ -37,6 +37,14 @@ pub struct PeerStatus {
     pub role: Option<Role>,
     /// Whether the peer votes on epochs.
     pub is_authority: bool,
+    /// The number of seats that the directory lists for the peer.
+    pub seat_count: u32,
+    /// Whether the peer is handing off its seats in order to leave.
+    pub is_leaving: bool,
+    /// Why the peer is leaving, unless its volunteer asked for that.
+    pub departure_cause: Option<DepartureCause>,
+    /// Why the directory refuses the peer's announcement.
+    pub refusal: Option<String>,
     /// The peer's latest epoch.
     pub epoch: u64,
     /// Equal at two peers exactly when they agree on the membership and all committees.

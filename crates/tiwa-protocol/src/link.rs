@@ -26,6 +26,11 @@ pub enum LinkPurpose {
     Direct(DirectChannel),
     /// One directory sync of a client that knows no working guard.
     Bootstrap,
+    /// Asks for the sender's IP address, and for a connection to that address.
+    DialBack {
+        /// The TCP port to connect to.
+        port: u16,
+    },
 }
 
 /// A class of direct messages. Each has its own connection, so none waits behind another.

@@ -1,3 +1,5 @@
-//! A cluster of Tiwa peer processes on one machine.
+//! A cluster of Tiwa peer processes on one machine, and an operator's access to any network.
 
 pub mod cluster;
+pub mod directory_client;
+mod reachability;

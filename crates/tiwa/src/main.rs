@@ -5,11 +5,18 @@ mod commands;
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use commands::{
     cluster::{self, ClusterCommand},
     demo,
+    failure::UsageError,
     init::{self, InitArguments},
+    manual,
+    operator::{
+        group::{self, GroupArguments},
+        network::{self, NetworkCommand},
+        peer::{self, PeerArguments},
+    },
     output::{Report, print_outcome},
     records::{self, GetArguments, ListArguments, PutArguments, RemoveArguments},
     session::Session,
@@ -22,7 +29,7 @@ Environment:
 
 Exit codes:
   0 done, 1 error, 2 usage, 3 not found (confirmed by a quorum),
-  4 refused or outcome unknown (safe to retry)";
+  4 refused or outcome unknown (safe to retry), 6 the peer had to leave";
 
 /// Saves and reads records anonymously on a network of untrusted peers.
 #[derive(Parser)]
@@ -43,8 +50,19 @@ enum Command {
     #[command(flatten)]
     Client(ClientCommand),
     /// Operate a volunteer's peer
-    #[command(subcommand)]
-    Peer(PeerCommand),
+    Peer(PeerArguments),
+    /// Print the completion script for a shell
+    Completions {
+        /// The shell that will load the script
+        #[arg(ignore_case = true)]
+        shell: clap_complete::Shell,
+    },
+    /// Write a man page for every command
+    ManPages {
+        /// The directory for the pages
+        #[arg(value_name = "DIR")]
+        output_directory: PathBuf,
+    },
 }
 
 /// The commands that run on this module's Tokio runtime. A peer builds its own.
@@ -65,16 +83,11 @@ enum ClientCommand {
     /// Run a cluster of peers on this machine
     #[command(subcommand)]
     Cluster(ClusterCommand),
-}
-
-#[derive(Subcommand)]
-enum PeerCommand {
-    /// Run a peer until SIGINT or SIGTERM
-    Run {
-        /// The peer's configuration file
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-    },
+    /// Use a partner group's key: sign, admit and revoke
+    Group(GroupArguments),
+    /// Found, inspect and change a network of partner groups
+    #[command(subcommand)]
+    Network(NetworkCommand),
 }
 
 async fn run_client_command(command: ClientCommand, session: &mut Session) -> Result<Report> {
@@ -86,14 +99,17 @@ async fn run_client_command(command: ClientCommand, session: &mut Session) -> Re
         ClientCommand::Ls(arguments) => records::list_records(arguments, session).await,
         ClientCommand::Rm(arguments) => records::remove_record(arguments, session).await,
         ClientCommand::Cluster(command) => cluster::run_command(command, session).await,
+        ClientCommand::Group(arguments) => group::run_command(arguments, session).await,
+        ClientCommand::Network(command) => network::run_command(command).await,
     }
 }
 
 fn run_command(command: Command, session: &mut Session) -> Result<Report> {
     match command {
-        Command::Peer(PeerCommand::Run { config }) => {
-            tiwa_peer::run_peer(&config)?;
-            Ok(Report::from_json(serde_json::json!({ "state": "down" })))
+        Command::Peer(arguments) => peer::run_command(arguments, session),
+        Command::Completions { shell } => manual::generate_completions(Arguments::command(), shell),
+        Command::ManPages { output_directory } => {
+            manual::write_man_pages(Arguments::command(), &output_directory)
         }
         Command::Client(command) => {
             tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
@@ -106,7 +122,15 @@ fn run_command(command: Command, session: &mut Session) -> Result<Report> {
 }
 
 fn main() -> ExitCode {
-    let arguments = Arguments::parse();
+    let mut options = std::env::args_os().take_while(|argument| argument != "--");
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) if error.use_stderr() && options.any(|option| option == "--json") => {
+            let message = error.to_string().trim_start_matches("error: ").trim_end().to_owned();
+            return print_outcome(Err(UsageError(message).into()), &Session::new(true, false));
+        }
+        Err(error) => error.exit(),
+    };
     let mut session = Session::new(arguments.json, arguments.yes);
     let result = run_command(arguments.command, &mut session);
     print_outcome(result, &session)

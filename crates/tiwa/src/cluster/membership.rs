@@ -8,11 +8,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use tiwa_crypto::secret::Secret;
-use tiwa_peer::{LogLevel, PeerConfig};
-use tiwa_protocol::{
-    directory::{Credential, GroupId, PeerKeys, Role},
-    handoff::DEFAULT_REPAIR_BYTES_PER_S,
-};
+use tiwa_peer::{PeerConfig, write_network_file};
+use tiwa_protocol::directory::{Credential, GroupId, PeerKeys, Role};
 
 use super::{
     DATA_DIRECTORY_NAME, LocalCluster, NETWORK_FILE_NAME, PeerAddress,
@@ -87,12 +84,7 @@ impl LocalCluster {
     pub(super) fn save_files(&mut self) -> Result<()> {
         self.roster.save(&self.directory)?;
         self.genesis.bootstrap_peers = self.roster.list_guards();
-        let path = self.network_path();
-        let temporary_path = path.with_added_extension("tmp");
-        fs::write(&temporary_path, self.genesis.to_toml())
-            .and_then(|()| File::open(&temporary_path)?.sync_all())
-            .and_then(|()| fs::rename(&temporary_path, &path))
-            .with_context(|| format!("cannot write {path:?}"))
+        Ok(write_network_file(&self.network_path(), &self.genesis)?)
     }
 
     pub(super) fn create_peer_files(
@@ -110,13 +102,10 @@ impl LocalCluster {
             .with_context(|| format!("cannot create {peer_directory:?}"))?;
         let config = PeerConfig {
             network_file: Path::new("..").join(NETWORK_FILE_NAME),
-            seed_file: "peer.seed".into(),
             data_dir: DATA_DIRECTORY_NAME.into(),
-            listen_address: address.listen,
             advertised_address: Some(address.advertised),
-            repair_bytes_per_s: DEFAULT_REPAIR_BYTES_PER_S,
-            log_level: LogLevel::default(),
             credential,
+            ..PeerConfig::new(address.listen)
         };
         Ok(config.create(&self.get_config_path(index), seed)?)
     }

@@ -1,11 +1,15 @@
 //! The exit code and the next step for each error.
 
+use tiwa::directory_client::NetworkUnavailable;
 use tiwa_client::{ClientError, vault::VaultError};
+use tiwa_peer::PeerError;
 
 const EXIT_ERROR: u8 = 1;
 const EXIT_USAGE: u8 = 2;
 const EXIT_NOT_FOUND: u8 = 3;
 const EXIT_RETRYABLE: u8 = 4;
+/// The systemd unit does not restart a peer after this code.
+const EXIT_DEPARTED: u8 = 6;
 
 /// Invalid arguments that the parser cannot detect.
 #[derive(Debug, thiserror::Error)]
@@ -89,6 +93,14 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             "unreadable_state",
             "upgrade Tiwa, or delete that file and run `tiwa ls` to rebuild it; no record is lost",
         ),
+        _ if error.is::<NetworkUnavailable>() => (
+            EXIT_RETRYABLE,
+            "unavailable",
+            "check the network connection and run the same command again; retrying is safe",
+        ),
+        _ if matches!(error.downcast_ref(), Some(PeerError::Departed(_))) => {
+            return Failure { exit_code: EXIT_DEPARTED, kind: "departed", hint: None };
+        }
         _ if error.is::<UsageError>() => {
             return Failure { exit_code: EXIT_USAGE, kind: "usage", hint: None };
         }

@@ -3,9 +3,11 @@
 pub mod cluster;
 pub mod demo;
 mod destination;
-mod failure;
+pub mod failure;
 pub mod init;
 mod input;
+pub mod manual;
+pub mod operator;
 pub mod output;
 pub mod records;
 pub mod session;

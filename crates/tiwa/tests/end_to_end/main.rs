@@ -2,3 +2,4 @@
 
 mod churn;
 mod command_line;
+mod operators;

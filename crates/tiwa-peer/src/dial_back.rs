@@ -1,0 +1,95 @@
+//! Connects back to a volunteer who tests her reachability.
+//!
+//! The request names only a port. The IP address is that of the request's own TCP connection, and
+//! the reply does not depend on the outcome, so the service can neither be aimed nor scan ports.
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
+
+use tiwa_crypto::encoding::encode;
+use tiwa_protocol::link::LinkPurpose;
+use tiwa_transport::{Connection, LinkOptions};
+use tokio::{sync::Semaphore, time::timeout};
+
+use crate::daemon::PeerContext;
+
+const MAX_CONCURRENT_REQUESTS: usize = 8;
+/// Every request holds its permit for this long, whatever the outcome.
+const REQUEST_DURATION: Duration = Duration::from_secs(5);
+const REQUEST_LINK: LinkOptions = LinkOptions {
+    max_message_bytes: 0,
+    max_queued_bytes: 64,
+    silence_timeout: REQUEST_DURATION,
+    heartbeat_interval: None,
+};
+
+pub struct DialBackService {
+    permits: Semaphore,
+}
+
+impl DialBackService {
+    pub fn new() -> Self {
+        Self { permits: Semaphore::new(MAX_CONCURRENT_REQUESTS) }
+    }
+
+    /// Replies with the IP address of `target`, and opens one connection to `target`.
+    pub async fn serve_request(
+        &self,
+        context: &PeerContext,
+        connection: Connection,
+        target: SocketAddr,
+    ) {
+        let (Some(remote_key), Ok(_permit)) = (connection.remote_key, self.permits.try_acquire())
+        else {
+            return;
+        };
+        let (_link, sender, writer) = connection.into_link(REQUEST_LINK);
+        sender.send_message(encode(&target.ip()));
+        let connect = async {
+            if is_dialable(target.ip(), context.config.get_advertised_address().ip()) {
+                context
+                    .connector
+                    .connect(target, Some(remote_key), LinkPurpose::Bootstrap)
+                    .await
+                    .ok()
+            } else {
+                None
+            }
+        };
+        let never = std::future::pending::<()>();
+        let _ =
+            timeout(REQUEST_DURATION, async { tokio::join!(writer.run(), connect, never) }).await;
+    }
+}
+
+/// Behind a proxy or a source NAT, a stranger's connection has a local source address. Such an
+/// address is dialled only if the peer itself advertises one of that kind.
+fn is_dialable(source_ip: IpAddr, advertised_ip: IpAddr) -> bool {
+    let classify = |ip: IpAddr| match ip {
+        IpAddr::V4(ip) => [ip.is_loopback(), ip.is_private(), ip.is_link_local()],
+        IpAddr::V6(ip) => [ip.is_loopback(), ip.is_unique_local(), ip.is_unicast_link_local()],
+    };
+    [[false; 3], classify(advertised_ip)].contains(&classify(source_ip))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn public_peer_dials_no_local_address() {
+        for (source_ip, advertised_ip, expected) in [
+            ("198.51.100.1", "203.0.113.7", true),
+            ("127.0.0.1", "203.0.113.7", false),
+            ("172.17.0.1", "203.0.113.7", false),
+            ("fe80::1", "2001:db8::7", false),
+            ("127.0.0.1", "10.0.0.2", false),
+            ("10.0.0.1", "10.0.0.2", true),
+        ] {
+            let actual = is_dialable(source_ip.parse().unwrap(), advertised_ip.parse().unwrap());
+            assert_eq!(actual, expected, "{source_ip} at {advertised_ip}");
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Prometheus metrics.
+//!
+//! Whoever reads them may also watch the network. So none counts or times requests, circuits,
+//! clients, records or link utilization. Usage is sampled hourly and rounded up to a gigabyte.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use tiwa_protocol::directory::{LinkRate, PROTOCOL_VERSION, Role};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::{TcpListener, TcpStream},
+    time::{sleep, timeout},
+};
+
+use crate::{PeerConfig, PeerError, PeerStatus, ResourceUsage, compute_cover_bytes_per_s};
+
+const MAX_REQUEST_BYTES: u64 = 8192;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds the traffic that scrapers cause, which the traffic cap does not count.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Answers one request at a time.
+pub struct MetricsServer(std::net::TcpListener);
+
+impl MetricsServer {
+    pub fn bind(address: SocketAddr) -> Result<Self, PeerError> {
+        std::net::TcpListener::bind(address)
+            .and_then(|socket| socket.set_nonblocking(true).map(|()| Self(socket)))
+            .map_err(|error| PeerError::Listen(address, error))
+    }
+
+    pub async fn serve_requests(self, create_body: impl Fn() -> String) -> Result<(), PeerError> {
+        let socket = TcpListener::from_std(self.0).map_err(PeerError::Runtime)?;
+        loop {
+            if let Ok((stream, _)) = socket.accept().await {
+                let _ = timeout(REQUEST_TIMEOUT, answer_request(stream, &create_body)).await;
+            }
+            sleep(MIN_REQUEST_INTERVAL).await;
+        }
+    }
+}
+
+async fn answer_request(mut stream: TcpStream, create_body: impl Fn() -> String) -> io::Result<()> {
+    let mut lines = BufReader::new((&mut stream).take(MAX_REQUEST_BYTES)).lines();
+    let request_line = lines.next_line().await?.unwrap_or_default();
+    while lines.next_line().await?.is_some_and(|header| !header.is_empty()) {}
+    let (status, body) = if request_line.split([' ', '?']).take(2).eq(["GET", "/metrics"]) {
+        ("200 OK", create_body())
+    } else {
+        ("404 Not Found", "Use GET /metrics.\n".to_owned())
+    };
+    let response = format!(
+        "HTTP/1.1 {status}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n\
+         Connection: close\r\n\r\n{body}",
+        body.len()
+    );
+    stream.write_all(response.as_bytes()).await
+}
+
+pub fn format_metrics(
+    config: &PeerConfig,
+    status: &PeerStatus,
+    link_rate: LinkRate,
+    usage: ResourceUsage,
+) -> String {
+    let mut text = String::new();
+    let mut add_gauge = |name: &str, help: &str, value: u64| {
+        text +=
+            &format!("# HELP tiwa_{name} {help}\n# TYPE tiwa_{name} gauge\ntiwa_{name} {value}\n");
+    };
+    let round_up = |byte_count: u64| byte_count.div_ceil(bytesize::GB).saturating_mul(bytesize::GB);
+    let (is_listed, is_guard) = (status.peer_id.is_some(), status.role == Some(Role::Guard));
+    let cover_rate = compute_cover_bytes_per_s(link_rate);
+    add_gauge("listed", "1 if the directory lists this process.", is_listed.into());
+    add_gauge("connected", "1 if all links to other peers are open.", status.is_connected.into());
+    add_gauge("serving", "1 if the peer serves all its seats.", status.is_serving.into());
+    add_gauge("leaving", "1 while the peer hands off its seats.", status.is_leaving.into());
+    add_gauge("guard", "1 if the peer is a guard.", is_guard.into());
+    add_gauge("authority", "1 if the peer votes on epochs.", status.is_authority.into());
+    add_gauge("seats", "The peer's seats in the directory.", status.seat_count.into());
+    add_gauge("epoch", "The peer's latest directory epoch.", status.epoch);
+    add_gauge("protocol_version", "The protocol version of this build.", PROTOCOL_VERSION.into());
+    add_gauge("cover_bytes_per_second", "A storage peer's link rate, each way.", cover_rate);
+    add_gauge("disk_bytes", "Disk use, hourly and rounded up.", round_up(usage.disk_bytes));
+    if let Some(cap) = config.max_disk {
+        add_gauge("max_disk_bytes", "The max_disk setting.", cap.as_u64());
+    }
+    if let Some((used_bytes, cap)) = usage.monthly_traffic_bytes.zip(config.max_monthly_traffic) {
+        let help = "Traffic of the last 31 days, hourly and rounded up.";
+        add_gauge("monthly_traffic_bytes", help, round_up(used_bytes));
+        add_gauge("max_monthly_traffic_bytes", "The max_monthly_traffic setting.", cap.as_u64());
+    }
+    text
+}

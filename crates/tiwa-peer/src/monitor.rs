@@ -1,0 +1,200 @@
+//! Enforces the traffic cap, publishes the peer's standing in the directory and serves metrics.
+
+use std::{cell::Cell, path::Path, sync::Arc, time::Duration};
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use tiwa_protocol::directory::{Directory, DrainReason, EntryError, Membership};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    PeerError, ResourceUsage,
+    daemon::PeerContext,
+    directory_driver::DirectoryCommand,
+    metrics::{MetricsServer, format_metrics},
+    peer_view::PeerView,
+    traffic_estimate::{add_packet_overhead, compute_departure_reserve, compute_min_traffic_cap},
+    traffic_ledger::{CHARGE_UNIT_BYTES, TrafficLedger, get_current_day},
+};
+
+/// One charge unit lasts this long at 8 Gbit/s.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Usage depends on clients, so a scraper must not be able to date its changes.
+const USAGE_SAMPLE_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// Why a peer leaves without its volunteer's request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum DepartureCause {
+    /// The peer's group revoked its credential.
+    #[error("{}", EntryError::Revoked)]
+    Revoked,
+    /// The other groups expelled the peer's group.
+    #[error("the peer's group was expelled; joining another group needs a new identity key")]
+    GroupExpelled,
+    /// The cap is below this many bytes, which the lowest link rate needs.
+    #[error("the network's lowest link rate needs a max_monthly_traffic of at least {} GB", .0.div_ceil(bytesize::GB))]
+    TrafficCapTooLow(u64),
+    /// Only the reserve for handoffs is left of the cap.
+    #[error("max_monthly_traffic is used up; raise it, or start the peer again on a later day")]
+    TrafficCapReached,
+}
+
+pub(crate) struct Monitor {
+    context: Arc<PeerContext>,
+    ledger: Option<TrafficLedger>,
+    metrics_server: Option<MetricsServer>,
+}
+
+impl Monitor {
+    /// Fails if the traffic cap is used up, so it must precede the peer's announcement.
+    pub fn new(context: Arc<PeerContext>, config_path: &Path) -> Result<Self, PeerError> {
+        let config = &context.config;
+        let ledger =
+            config.max_monthly_traffic.map(|_| TrafficLedger::load(config_path)).transpose()?;
+        let usage = ResourceUsage::new(config, ledger.as_ref());
+        let directory = context.view.borrow().directory.clone();
+        if config.max_monthly_traffic.is_some_and(|cap| is_cap_reached(cap, usage, &directory)) {
+            return Err(PeerError::Departed(DepartureCause::TrafficCapReached));
+        }
+        let metrics_server = config.metrics_address.map(MetricsServer::bind).transpose()?;
+        Ok(Self { context, ledger, metrics_server })
+    }
+
+    /// Runs until the peer must stop without a handoff.
+    pub async fn run(mut self) -> Result<(), PeerError> {
+        let (context, server) = (self.context.clone(), self.metrics_server.take());
+        let sample = Cell::new(ResourceUsage::new(&context.config, self.ledger.as_ref()));
+        let Some(server) = server else { return self.run_checks(&sample).await };
+        let create_body = || {
+            let status = context.status_file.update_status(|status| status.clone());
+            let link_rate = context.view.borrow().directory.link_rate();
+            format_metrics(&context.config, &status, link_rate, sample.get())
+        };
+        tokio::select! {
+            result = self.run_checks(&sample) => result,
+            result = server.serve_requests(create_body) => result,
+        }
+    }
+
+    async fn run_checks(&mut self, sample: &Cell<ResourceUsage>) -> Result<(), PeerError> {
+        let (context, mut sampled_at) = (self.context.clone(), Instant::now());
+        let mut is_leaving = false;
+        loop {
+            if sampled_at.elapsed() >= USAGE_SAMPLE_INTERVAL {
+                sample.set(ResourceUsage::new(&context.config, self.ledger.as_ref()));
+                sampled_at = Instant::now();
+            }
+            let view = context.view.borrow().clone();
+            publish_membership(&context);
+            if view.membership == Membership::Refused(EntryError::Revoked) {
+                return Err(PeerError::Departed(DepartureCause::Revoked));
+            }
+            if let Some(cause) = self.check_traffic(&view, sample.get().disk_bytes)?
+                && !is_leaving
+            {
+                tracing::warn!(%cause, "leaving the network");
+                context.status_file.update_status(|status| status.departure_cause = Some(cause));
+                is_leaving = context.directory_commands.try_send(DirectoryCommand::Leave).is_ok();
+            }
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    fn check_traffic(
+        &mut self,
+        view: &PeerView,
+        disk_bytes: u64,
+    ) -> Result<Option<DepartureCause>, PeerError> {
+        let (Some(cap), Some(ledger)) = (self.context.config.max_monthly_traffic, &mut self.ledger)
+        else {
+            return Ok(None);
+        };
+        let (process_bytes, day) =
+            (add_packet_overhead(tiwa_transport::get_transferred_bytes()), get_current_day());
+        // A full disk must not stop the peer.
+        if let Err(error) = ledger.charge_traffic(process_bytes, day) {
+            tracing::warn!(%error, "the traffic count is kept only in memory");
+        }
+        let used_bytes = ledger.sum_recent_bytes(day);
+        let usage = ResourceUsage { disk_bytes, monthly_traffic_bytes: Some(used_bytes) };
+        evaluate_cap(cap, usage, view)
+    }
+}
+
+/// Returns a cause to leave in order, or an error if even the reserve for that is used up.
+fn evaluate_cap(
+    cap: ByteSize,
+    usage: ResourceUsage,
+    view: &PeerView,
+) -> Result<Option<DepartureCause>, PeerError> {
+    let min_cap = compute_min_traffic_cap(&view.directory);
+    if usage.monthly_traffic_bytes > Some(cap.as_u64().saturating_sub(CHARGE_UNIT_BYTES)) {
+        Err(PeerError::Departed(DepartureCause::TrafficCapReached))
+    } else if view.get_peer_id().is_none() {
+        // The directory may be out of date, and the peer has no links.
+        Ok(None)
+    } else if cap < min_cap {
+        Ok(Some(DepartureCause::TrafficCapTooLow(min_cap.as_u64())))
+    } else {
+        Ok(is_cap_reached(cap, usage, &view.directory).then_some(DepartureCause::TrafficCapReached))
+    }
+}
+
+fn is_cap_reached(cap: ByteSize, usage: ResourceUsage, directory: &Directory) -> bool {
+    let remaining_bytes = cap.as_u64().saturating_sub(usage.monthly_traffic_bytes.unwrap_or(0));
+    remaining_bytes < compute_departure_reserve(directory, usage.disk_bytes)
+}
+
+/// Copies the peer's standing into its status, and returns why it leaves, unless it was asked to.
+pub(crate) fn publish_membership(context: &PeerContext) -> Option<DepartureCause> {
+    let PeerView { directory, membership, .. } = context.view.borrow().clone();
+    let listing = directory.find_known_peer(&context.identity_key.verifying_key());
+    let is_draining = listing.is_some_and(|(_, peer)| peer.drain == Some(DrainReason::Departure));
+    let is_leaving = is_draining || membership == Membership::Departed;
+    let cause = listing.filter(|_| is_leaving).and_then(|(_, peer)| {
+        if directory.is_revoked(peer.group, peer.identity_key) {
+            return Some(DepartureCause::Revoked);
+        }
+        let group = directory.groups().get(usize::from(peer.group.0))?;
+        (group.quota == 0).then_some(DepartureCause::GroupExpelled)
+    });
+    context.status_file.update_status(|status| {
+        status.seat_count = listing.map_or(0, |(peer_id, _)| directory.get_seat_count(peer_id));
+        status.is_leaving = is_leaving;
+        status.refusal = match membership {
+            Membership::Refused(error) => Some(error.to_string()),
+            _ => None,
+        };
+        status.departure_cause = cause.or(status.departure_cause);
+        status.departure_cause
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use tiwa_protocol::directory::{LinkRate, PeerId, generate_local_network};
+
+    use super::*;
+    use crate::estimate_monthly_traffic;
+
+    #[test]
+    fn peer_leaves_in_order_before_the_cap_and_stops_at_it() {
+        let link_rate = LinkRate::default();
+        let addresses = ["192.0.2.1:7400".parse().unwrap(); 12];
+        let network = generate_local_network(&addresses, link_rate, &mut rand::rng());
+        let mut view = PeerView::from_genesis(Arc::new(network.genesis.verify().unwrap()));
+        view.membership = Membership::Announced { peer_id: PeerId(5), incarnation: 1 };
+        let ByteSize(cap) = compute_min_traffic_cap(&view.directory);
+        let evaluate = |cap, used_bytes, disk_bytes| {
+            let usage = ResourceUsage { disk_bytes, monthly_traffic_bytes: Some(used_bytes) };
+            evaluate_cap(ByteSize(cap), usage, &view).map_err(drop)
+        };
+        let ByteSize(month_bytes) = estimate_monthly_traffic(link_rate);
+        let reached = Ok(Some(DepartureCause::TrafficCapReached));
+        assert_eq!(evaluate(cap, month_bytes, 0), Ok(None));
+        assert_eq!(evaluate(cap - 1, 0, 0), Ok(Some(DepartureCause::TrafficCapTooLow(cap))));
+        assert_eq!(evaluate(cap, month_bytes, cap - month_bytes), reached);
+        assert_eq!(evaluate(cap, cap - CHARGE_UNIT_BYTES, 0), reached);
+        assert_eq!(evaluate(cap, cap - 1, 0), Err(()));
+    }
+}

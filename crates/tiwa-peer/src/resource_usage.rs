@@ -1,0 +1,42 @@
+//! Measures a peer's disk use and traffic from its files.
+
+use std::{fs, path::Path};
+
+use crate::{
+    PeerConfig, PeerError,
+    traffic_ledger::{TrafficLedger, get_current_day},
+};
+
+/// What a peer uses of its volunteer's resources.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ResourceUsage {
+    /// The size of the files in `data_dir`.
+    pub disk_bytes: u64,
+    /// The traffic of the last 31 days. It is counted only if `max_monthly_traffic` is set.
+    pub monthly_traffic_bytes: Option<u64>,
+}
+
+impl ResourceUsage {
+    /// Measures the peer that `config_path` configures, whether or not it runs.
+    pub fn measure(config: &PeerConfig, config_path: &Path) -> Result<Self, PeerError> {
+        let ledger = config.max_monthly_traffic.map(|_| TrafficLedger::load(config_path));
+        Ok(Self::new(config, ledger.transpose()?.as_ref()))
+    }
+
+    pub(crate) fn new(config: &PeerConfig, ledger: Option<&TrafficLedger>) -> Self {
+        Self {
+            disk_bytes: sum_file_sizes(&config.data_dir),
+            monthly_traffic_bytes: ledger.map(|ledger| ledger.sum_recent_bytes(get_current_day())),
+        }
+    }
+}
+
+/// Skips the files that the running peer deletes meanwhile.
+fn sum_file_sizes(directory: &Path) -> u64 {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let sizes = entries.filter_map(|entry| {
+        let metadata = entry.metadata().ok()?;
+        Some(if metadata.is_dir() { sum_file_sizes(&entry.path()) } else { metadata.len() })
+    });
+    sizes.sum()
+}

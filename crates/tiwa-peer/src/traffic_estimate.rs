@@ -1,0 +1,48 @@
+//! The traffic that a link rate costs a storage peer.
+
+use bytesize::ByteSize;
+use tiwa_protocol::{
+    directory::{Directory, LinkRate},
+    overlay::{CELL_BYTES, RING_COUNT},
+};
+
+pub(crate) const SECONDS_PER_DAY: u64 = 86_400;
+/// The longest billing period.
+pub(crate) const DAYS_PER_MONTH: u64 = 31;
+
+/// An allowance for packet headers, acknowledgements and retransmissions, which no socket reports.
+const PACKET_OVERHEAD_PERCENT: u64 = 10;
+/// The time for which a leaving peer's traffic is reserved.
+const DEPARTURE_DURATION_S: u64 = 3600;
+
+/// Returns the bytes a second that a storage peer sends on its ring links. It receives as many.
+pub fn compute_cover_bytes_per_s(link_rate: LinkRate) -> u64 {
+    2 * u64::from(RING_COUNT) * u64::from(link_rate.cells_per_s()) * CELL_BYTES as u64
+}
+
+/// Returns the ring traffic of 31 days, sent plus received, with packet overhead.
+pub fn estimate_monthly_traffic(link_rate: LinkRate) -> ByteSize {
+    ByteSize(estimate_cover_bytes(link_rate, DAYS_PER_MONTH * SECONDS_PER_DAY))
+}
+
+/// Returns the smallest `max_monthly_traffic` with which a peer can stay at the lowest link rate.
+pub fn compute_min_traffic_cap(directory: &Directory) -> ByteSize {
+    let [lowest_rate, _] = directory.get_link_rate_range();
+    // The ledger sums the current day and the 31 before it.
+    let cover_bytes = estimate_cover_bytes(lowest_rate, (DAYS_PER_MONTH + 1) * SECONDS_PER_DAY);
+    ByteSize(cover_bytes + compute_departure_reserve(directory, 0))
+}
+
+/// Returns the bytes that leaving may take: relaying at the highest rate, and the store twice.
+pub(crate) fn compute_departure_reserve(directory: &Directory, disk_bytes: u64) -> u64 {
+    let [_, highest_rate] = directory.get_link_rate_range();
+    estimate_cover_bytes(highest_rate, DEPARTURE_DURATION_S) + 2 * disk_bytes
+}
+
+pub(crate) fn add_packet_overhead(byte_count: u64) -> u64 {
+    byte_count + byte_count * PACKET_OVERHEAD_PERCENT / 100
+}
+
+fn estimate_cover_bytes(link_rate: LinkRate, duration_s: u64) -> u64 {
+    add_packet_overhead(2 * compute_cover_bytes_per_s(link_rate) * duration_s)
+}

@@ -1,0 +1,146 @@
+//! `tiwa group admit`, `peers` and `revoke`.
+
+use std::{net::SocketAddr, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use serde_json::json;
+use tiwa::directory_client::DirectoryClient;
+use tiwa_crypto::signature::VerifyingKey;
+use tiwa_protocol::directory::{
+    Credential, Directory, DrainReason, Entry, GroupId, PeerId, PeerStatus, Revocation, Role,
+};
+
+use super::{
+    documents::{IssuedCredential, JoinRequest, write_document},
+    format_table,
+    group_state::GroupState,
+};
+use crate::commands::{
+    input::ask_confirmation,
+    output::{Report, print_progress},
+    session::Session,
+};
+
+/// A peer that the directory lists in the group, or that the group has admitted.
+#[derive(Serialize)]
+struct GroupPeer {
+    identity_key: VerifyingKey,
+    address: SocketAddr,
+    state: &'static str,
+    peer_id: Option<PeerId>,
+    role: Option<Role>,
+    seat_count: u32,
+}
+
+impl GroupPeer {
+    fn new(directory: &Directory, group_id: GroupId, request: JoinRequest) -> Self {
+        let JoinRequest { identity_key, address } = request;
+        let listing = directory.find_peer(&identity_key).filter(|(_, peer)| peer.group == group_id);
+        let state = match listing.map(|(_, peer)| (peer.status, peer.drain)) {
+            Some((PeerStatus::Active, Some(DrainReason::Departure))) => "leaving",
+            Some((PeerStatus::Active, _)) => "active",
+            Some((PeerStatus::Silent, _)) => "silent",
+            _ if directory.is_revoked(group_id, identity_key) => "revoked",
+            _ => "absent",
+        };
+        let (peer_id, role) = listing.map(|(peer_id, peer)| (peer_id, peer.role)).unzip();
+        let seat_count = peer_id.map_or(0, |peer_id| directory.get_seat_count(peer_id));
+        Self { identity_key, address, state, peer_id, role, seat_count }
+    }
+}
+
+fn list_peers(group: &GroupState, directory: &Directory) -> Result<Vec<GroupPeer>> {
+    let group_id = group.find_group_id(directory)?;
+    let mut peers: Vec<_> = (directory.iter_peers().filter(|(_, peer)| peer.group == group_id))
+        .map(|(_, peer)| JoinRequest { identity_key: peer.identity_key, address: peer.address })
+        .collect();
+    let mut unlisted = group.list_admissions()?;
+    unlisted.retain(|request| peers.iter().all(|peer| peer.identity_key != request.identity_key));
+    unlisted.sort_by_key(|request| request.address);
+    peers.extend(unlisted);
+    Ok(peers.into_iter().map(|request| GroupPeer::new(directory, group_id, request)).collect())
+}
+
+pub fn report_peers(group: &GroupState, directory: &Directory) -> Result<Report> {
+    let peers = list_peers(group, directory)?;
+    let rows = peers.iter().map(|peer| {
+        [
+            peer.peer_id.map_or("-".to_owned(), |peer_id| peer_id.to_string()),
+            peer.state.to_owned(),
+            peer.role.map_or("-".to_owned(), |role| format!("{role:?}").to_lowercase()),
+            peer.seat_count.to_string(),
+            peer.address.to_string(),
+            hex::encode(peer.identity_key.0),
+        ]
+    });
+    let text = format_table(["ID", "STATE", "ROLE", "SEATS", "ADDRESS", "IDENTITY KEY"], rows);
+    Ok(Report { text, json: json!({ "peers": peers }) })
+}
+
+pub fn admit_peer(
+    group: &GroupState,
+    directory: &Directory,
+    request: &JoinRequest,
+    output_path: &Path,
+    session: &Session,
+) -> Result<Report> {
+    let (group_id, network_id) = (group.find_group_id(directory)?, directory.network_id());
+    let &JoinRequest { identity_key, address } = request;
+    ensure!(
+        !directory.is_revoked(group_id, identity_key)
+            && directory.find_peer(&identity_key).is_none_or(|(_, peer)| peer.group == group_id),
+        "this identity key is revoked or belongs to another group; the volunteer must run \
+         `tiwa peer init` in a new directory"
+    );
+    let other_count = (directory.iter_unremoved_peers())
+        .filter(|(_, peer)| peer.group == group_id && peer.identity_key != identity_key)
+        .count();
+    let quota = directory.groups()[usize::from(group_id.0)].quota;
+    ensure!(
+        other_count < quota as usize,
+        "the group has reached its quota of {quota} peers; revoke one, or raise the quota with \
+         `tiwa network propose set-quota`"
+    );
+    print_progress(&format!("Identity key: {}", hex::encode(identity_key.0)));
+    if !session.is_confirmed {
+        ask_confirmation(&format!("Has the volunteer at {address} confirmed this key?"))?;
+    }
+    let credential = Credential::sign(network_id, group_id, &identity_key, &group.key);
+    let issued = IssuedCredential { network_id, identity_key, credential };
+    group.record_admission(request)?;
+    write_document(output_path, &issued)?;
+    print_progress(&format!("Send {output_path:?} to the volunteer, for `tiwa peer join`."));
+    Ok(Report::from_json(serde_json::to_value(issued)?))
+}
+
+pub async fn revoke_peer(
+    group: &GroupState,
+    mut directory: Directory,
+    identity_key: VerifyingKey,
+    session: &Session,
+) -> Result<Report> {
+    let group_id = group.find_group_id(&directory)?;
+    // The directory would accept a mistyped key, and the intended peer would stay.
+    let GroupPeer { address, .. } = (list_peers(group, &directory)?.into_iter())
+        .find(|peer| peer.identity_key == identity_key)
+        .context("the group has admitted no peer with this key; `tiwa group peers` lists them")?;
+    if !directory.is_revoked(group_id, identity_key) {
+        if !session.is_confirmed {
+            ask_confirmation(&format!("Revoke the peer at {address} permanently?"))?;
+        }
+        let revocation =
+            Revocation::sign(directory.network_id(), group_id, identity_key, &group.key);
+        let entry = Entry::Revocation(revocation);
+        directory = DirectoryClient::default().submit_entry(directory, &entry).await?;
+        if !directory.is_revoked(group_id, identity_key) {
+            directory.validate_entry(&entry).context("the revocation was not included")?;
+        }
+    }
+    let peer = GroupPeer::new(&directory, group_id, JoinRequest { identity_key, address });
+    print_progress(&match peer.seat_count {
+        0 => "Revoked.".to_owned(),
+        count => format!("Revoked. The peer is removed once its {count} seats are handed off."),
+    });
+    Ok(Report::from_json(serde_json::to_value(peer)?))
+}

@@ -1,0 +1,146 @@
+//! The TOML files that volunteers and groups send to each other. None holds a secret.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tiwa_crypto::{
+    hash::Digest,
+    signature::{Signature, VerifyingKey},
+};
+use tiwa_peer::read_text_file;
+use tiwa_protocol::directory::{BootstrapPeer, Credential, Genesis, GroupProfile, ParameterChange};
+
+pub trait Document: Serialize + DeserializeOwned {
+    /// The value of the file's `format` key.
+    const FORMAT: &str;
+    /// The command that writes the file.
+    const SOURCE: &str;
+}
+
+/// A peer's public key and advertised address.
+pub type JoinRequest = BootstrapPeer;
+
+/// A credential, and what it is valid for.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct IssuedCredential {
+    pub network_id: Digest,
+    pub identity_key: VerifyingKey,
+    pub credential: Credential,
+}
+
+/// An unsigned group decision.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    pub network_id: Digest,
+    pub sequence: u64,
+    pub change: ParameterChange,
+}
+
+/// One group's signature on a draft genesis or a proposal.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GroupSignature {
+    /// The network ID of the draft, or the ID of the proposal.
+    pub subject_id: Digest,
+    pub group_key: VerifyingKey,
+    pub signature: Signature,
+}
+
+impl Document for JoinRequest {
+    const FORMAT: &str = "tiwa-join-request-1";
+    const SOURCE: &str = "tiwa peer init";
+}
+
+impl Document for GroupProfile {
+    const FORMAT: &str = "tiwa-group-profile-1";
+    const SOURCE: &str = "tiwa group export";
+}
+
+impl Document for Genesis {
+    const FORMAT: &str = "tiwa-draft-genesis-1";
+    const SOURCE: &str = "tiwa network draft";
+}
+
+impl Document for IssuedCredential {
+    const FORMAT: &str = "tiwa-credential-1";
+    const SOURCE: &str = "tiwa group admit";
+}
+
+impl Document for Proposal {
+    const FORMAT: &str = "tiwa-proposal-1";
+    const SOURCE: &str = "tiwa network propose";
+}
+
+impl Document for GroupSignature {
+    const FORMAT: &str = "tiwa-group-signature-1";
+    const SOURCE: &str = "tiwa group sign";
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DocumentFile<T> {
+    format: String,
+    content: T,
+}
+
+#[derive(Deserialize)]
+struct FormatField {
+    format: Option<String>,
+}
+
+fn parse_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    toml::from_str(&read_text_file(path)?).with_context(|| {
+        format!("{path:?} is malformed; ask its sender for the unmodified file, as an attachment")
+    })
+}
+
+/// Returns the `format` key of the file at `path`.
+pub fn read_format(path: &Path) -> Result<Option<String>> {
+    Ok(parse_file::<FormatField>(path)?.format)
+}
+
+pub fn read_document<T: Document>(path: &Path) -> Result<T> {
+    let format = read_format(path)?;
+    ensure!(
+        format.as_deref() == Some(T::FORMAT),
+        "{path:?} has {}, but {:?} is expected; `{}` writes such a file",
+        format.map_or("no format key".to_owned(), |format| format!("the format {format:?}")),
+        T::FORMAT,
+        T::SOURCE
+    );
+    Ok(parse_file::<DocumentFile<T>>(path)?.content)
+}
+
+/// Reads signatures, which must all be on the draft or proposal with `subject_id`.
+pub fn read_signatures(paths: &[PathBuf], subject_id: Digest) -> Result<Vec<GroupSignature>> {
+    let read_signature = |path: &PathBuf| {
+        let signature: GroupSignature = read_document(path)?;
+        ensure!(
+            signature.subject_id == subject_id,
+            "{path:?} is a signature on {:?}, not on {subject_id:?}; ask that group to sign the \
+             current file",
+            signature.subject_id
+        );
+        Ok(signature)
+    };
+    paths.iter().map(read_signature).collect()
+}
+
+/// Writes `content` to `path`. Only a file of the same format is replaced, so no key is lost.
+pub fn write_document<T: Document>(path: &Path, content: &T) -> Result<()> {
+    let has_content = path.metadata().is_ok_and(|metadata| metadata.len() > 0);
+    ensure!(
+        !has_content || read_format(path).ok().flatten().as_deref() == Some(T::FORMAT),
+        "{path:?} exists and is not a {} file; choose another output path",
+        T::FORMAT
+    );
+    let text = toml::to_string(&DocumentFile { format: T::FORMAT.to_owned(), content })?;
+    fs::write(path, format!("# Written by `{}`. It holds no secret.\n{text}", T::SOURCE))
+        .with_context(|| format!("cannot write {path:?}"))
+}

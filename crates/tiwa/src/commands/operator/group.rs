@@ -1,0 +1,160 @@
+//! `tiwa group`: the commands that use a partner group's private key.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail};
+use serde_json::json;
+use tiwa_crypto::signature::VerifyingKey;
+use tiwa_protocol::directory::{Genesis, Group, GroupProfile};
+
+use super::{
+    NetworkLocation, admission,
+    documents::{Document, Proposal, read_document, read_format, write_document},
+    founding,
+    group_state::{GroupLocation, GroupState},
+    proposal,
+};
+use crate::commands::{
+    output::{Report, print_progress},
+    session::Session,
+};
+
+#[derive(clap::Args)]
+pub struct GroupArguments {
+    #[command(flatten)]
+    location: GroupLocation,
+    #[command(subcommand)]
+    command: GroupCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum GroupCommand {
+    /// Generate the group's private key
+    Init {
+        /// The group's public name
+        #[arg(value_parser = parse_group_name)]
+        name: String,
+    },
+    /// Write the group's public profile, for founding or entering a network
+    Export {
+        /// The join requests of the group's founding peers; guards are taken from the first ones
+        #[arg(value_name = "REQUEST")]
+        request_paths: Vec<PathBuf>,
+        /// The most peers that the group may have at once
+        #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+        quota: u32,
+        /// The profile to write
+        #[arg(long = "output", short, value_name = "FILE")]
+        output_path: PathBuf,
+    },
+    /// Review and sign a draft genesis or a proposal
+    Sign {
+        /// The file from `tiwa network draft` or `tiwa network propose`
+        #[arg(value_name = "FILE")]
+        subject_path: PathBuf,
+        /// The signature to write
+        #[arg(long = "output", short, value_name = "FILE")]
+        output_path: PathBuf,
+        #[command(flatten)]
+        network: NetworkLocation,
+    },
+    /// Issue the credential with which a volunteer's peer joins
+    Admit {
+        /// The file from `tiwa peer init`
+        #[arg(value_name = "REQUEST")]
+        request_path: PathBuf,
+        /// The credential to write
+        #[arg(long = "output", short, value_name = "FILE")]
+        output_path: PathBuf,
+        #[command(flatten)]
+        network: NetworkLocation,
+    },
+    /// List the group's peers and unused credentials
+    Peers(NetworkLocation),
+    /// Revoke a credential permanently; the peer is removed after its handoffs
+    Revoke {
+        /// The peer's identity key, as `tiwa group peers` shows it
+        #[arg(value_parser = parse_identity_key)]
+        identity_key: VerifyingKey,
+        #[command(flatten)]
+        network: NetworkLocation,
+    },
+}
+
+fn parse_group_name(text: &str) -> Result<String, &'static str> {
+    let name = text.trim();
+    let is_valid = (1..=128).contains(&name.len()) && !name.contains(char::is_control);
+    is_valid.then(|| name.to_owned()).ok_or("expected 1 to 128 bytes, without control characters")
+}
+
+fn parse_identity_key(text: &str) -> Result<VerifyingKey, &'static str> {
+    let digits: String = text.split_whitespace().collect();
+    hex::FromHex::from_hex(digits).map(VerifyingKey).map_err(|_| "expected 64 hexadecimal digits")
+}
+
+pub async fn run_command(arguments: GroupArguments, session: &Session) -> Result<Report> {
+    let GroupArguments { location, command } = arguments;
+    match command {
+        GroupCommand::Init { name } => {
+            let group = location.create_group(name)?;
+            let (group_key, key_path) =
+                (hex::encode(group.key.verifying_key().0), location.get_key_path());
+            print_progress(&format!("Back up {key_path:?}, and never send it to anyone."));
+            let text = format!("Public key: {group_key}\n");
+            Ok(Report { text, json: json!({ "name": group.name, "group_key": group_key }) })
+        }
+        GroupCommand::Export { request_paths, quota, output_path } => {
+            export_profile(&location.open_group()?, &request_paths, quota, &output_path)
+        }
+        GroupCommand::Sign { subject_path, output_path, network } => {
+            let group = location.open_group()?;
+            let signature = match read_format(&subject_path)?.as_deref() {
+                Some(Genesis::FORMAT) => {
+                    founding::sign_draft(&group, &read_document(&subject_path)?, session)?
+                }
+                Some(Proposal::FORMAT) => {
+                    let proposal = read_document(&subject_path)?;
+                    let directory = network.fetch_directory().await?;
+                    proposal::sign_proposal(&group, &proposal, &directory, session)?
+                }
+                _ => bail!(
+                    "{subject_path:?} is not a file from `{}` or `{}`",
+                    Genesis::SOURCE,
+                    Proposal::SOURCE
+                ),
+            };
+            write_document(&output_path, &signature)?;
+            print_progress(&format!("Signed. Send {output_path:?} to the coordinator."));
+            Ok(Report::from_json(serde_json::to_value(signature)?))
+        }
+        GroupCommand::Admit { request_path, output_path, network } => {
+            let (group, request) = (location.open_group()?, read_document(&request_path)?);
+            let directory = network.fetch_directory().await?;
+            admission::admit_peer(&group, &directory, &request, &output_path, session)
+        }
+        GroupCommand::Peers(network) => {
+            admission::report_peers(&location.open_group()?, &network.fetch_directory().await?)
+        }
+        GroupCommand::Revoke { identity_key, network } => {
+            let (group, directory) = (location.open_group()?, network.fetch_directory().await?);
+            admission::revoke_peer(&group, directory, identity_key, session).await
+        }
+    }
+}
+
+fn export_profile(
+    group: &GroupState,
+    request_paths: &[PathBuf],
+    quota: u32,
+    output_path: &Path,
+) -> Result<Report> {
+    let profile = GroupProfile {
+        group: Group { name: group.name.clone(), key: group.key.verifying_key(), quota },
+        peers: request_paths.iter().map(|path| read_document(path)).collect::<Result<_>>()?,
+    };
+    founding::check_profiles(std::slice::from_ref(&profile))?;
+    write_document(output_path, &profile)?;
+    group.save_profile(&profile)?;
+    print_progress(&format!("Send {output_path:?} to the coordinator."));
+    Ok(Report::from_json(serde_json::to_value(profile)?))
+}

@@ -1,0 +1,229 @@
+//! `tiwa network status`.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use tiwa::directory_client::{DirectoryClient, NetworkUnavailable};
+use tiwa_crypto::{hash::Digest, vss::SHARE_COUNT};
+use tiwa_protocol::{
+    directory::{Directory, GroupId, LinkRate, PeerId},
+    placement::{QUORUM, ShardId},
+};
+use tokio::time::{Instant, sleep};
+
+use super::{NetworkLocation, compute_deadline, describe_link_rate, find_group, format_table};
+use crate::commands::output::Report;
+
+/// An idle directory makes an epoch every 3 s.
+const EPOCH_TIMEOUT_S: u32 = 8;
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_PRINTED_SHARDS: usize = 10;
+
+#[derive(clap::Args)]
+pub struct StatusArguments {
+    /// Wait until the network is healthy, and exit with code 4 after SECONDS
+    #[arg(long = "wait", value_name = "SECONDS", num_args = 0..=1, default_missing_value = "600")]
+    timeout_s: Option<u32>,
+    /// Wait only for a new epoch, and for the peers and seats of this group
+    #[arg(long, value_name = "NAME", requires = "timeout_s")]
+    group: Option<String>,
+    #[command(flatten)]
+    network: NetworkLocation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum NetworkState {
+    Healthy,
+    /// An authority is unreachable, or a shard has under 9 live members.
+    Degraded,
+    /// The authorities make no epoch.
+    Stalled,
+}
+
+#[derive(Serialize)]
+struct NetworkHealth {
+    state: NetworkState,
+    network_id: Digest,
+    epoch: u64,
+    link_rate: LinkRate,
+    min_protocol_version: u32,
+    authority_count: usize,
+    authority_quorum: usize,
+    unreachable_authorities: Vec<PeerId>,
+    shard_count: u32,
+    /// Shards with under 7 live members, which refuse requests.
+    unavailable_shard_count: usize,
+    /// The fewest live members first.
+    degraded_shards: Vec<DegradedShard>,
+    /// Indexed by group ID.
+    groups: Vec<GroupHealth>,
+}
+
+#[derive(Serialize)]
+struct DegradedShard {
+    shard: ShardId,
+    live_member_count: usize,
+}
+
+#[derive(Default, Serialize)]
+struct GroupHealth {
+    name: String,
+    quota: u32,
+    peer_count: usize,
+    /// Peers that are silent, have never started, or are authorities that did not answer.
+    unreachable_peer_count: usize,
+    authority_count: usize,
+    /// Seats whose peer is unreachable, removed, or has restarted and awaits a handoff.
+    unserved_seat_count: usize,
+    lowest_protocol_version: Option<u32>,
+}
+
+impl NetworkHealth {
+    fn new(directory: &Directory, is_advancing: bool, answering: &BTreeSet<PeerId>) -> Self {
+        let authorities = directory.get_authorities();
+        let unreachable_authorities: Vec<_> =
+            authorities.members.keys().filter(|id| !answering.contains(id)).copied().collect();
+        let mut groups: Vec<_> = (directory.groups().iter().cloned())
+            .map(|group| GroupHealth { name: group.name, quota: group.quota, ..Default::default() })
+            .collect();
+        let mut live_peers = BTreeSet::new();
+        for (peer_id, peer) in directory.iter_unremoved_peers() {
+            let group = &mut groups[usize::from(peer.group.0)];
+            group.peer_count += 1;
+            group.authority_count += usize::from(authorities.contains(peer_id));
+            let lowest_version = group.lowest_protocol_version.get_or_insert(u32::MAX);
+            *lowest_version = peer.protocol_version.min(*lowest_version);
+            if peer.is_reachable() && !unreachable_authorities.contains(&peer_id) {
+                live_peers.insert((peer_id, peer.incarnation));
+            } else {
+                group.unreachable_peer_count += 1;
+            }
+        }
+        let mut degraded_shards = Vec::new();
+        for shard in (0..directory.shard_count()).map(ShardId) {
+            let mut live_member_count = SHARE_COUNT;
+            for seat in directory.get_configuration(shard).seats {
+                if !live_peers.contains(&(seat.peer_id, seat.incarnation))
+                    && let Some(peer) = directory.get_peer(seat.peer_id)
+                {
+                    groups[usize::from(peer.group.0)].unserved_seat_count += 1;
+                    live_member_count -= 1;
+                }
+            }
+            if live_member_count < SHARE_COUNT {
+                degraded_shards.push(DegradedShard { shard, live_member_count });
+            }
+        }
+        degraded_shards.sort_by_key(|shard| shard.live_member_count);
+        let state = if !is_advancing {
+            NetworkState::Stalled
+        } else if degraded_shards.is_empty() && unreachable_authorities.is_empty() {
+            NetworkState::Healthy
+        } else {
+            NetworkState::Degraded
+        };
+        Self {
+            state,
+            network_id: directory.network_id(),
+            epoch: directory.epoch(),
+            link_rate: directory.link_rate(),
+            min_protocol_version: directory.min_protocol_version(),
+            authority_count: authorities.members.len(),
+            authority_quorum: authorities.get_quorum(),
+            unreachable_authorities,
+            shard_count: directory.shard_count(),
+            unavailable_shard_count: degraded_shards
+                .partition_point(|shard| shard.live_member_count < QUORUM),
+            degraded_shards,
+            groups,
+        }
+    }
+
+    fn has_recovered(&self, group_id: Option<GroupId>) -> bool {
+        let Some(group) = group_id.map(|group_id| &self.groups[usize::from(group_id.0)]) else {
+            return self.state == NetworkState::Healthy;
+        };
+        self.state != NetworkState::Stalled
+            && group.unreachable_peer_count == 0
+            && group.unserved_seat_count == 0
+    }
+
+    fn format_text(&self) -> String {
+        let mut text = format!(
+            "State: {}\nNetwork ID: {:?}\nEpoch: {}\nLink rate: {}\nMinimum protocol version: {}\n\
+             Authorities: {} of {} answer, and the quorum is {}\n\
+             Shards: {} of {} are degraded, and {} refuse requests\n",
+            format!("{:?}", self.state).to_lowercase(),
+            self.network_id,
+            self.epoch,
+            describe_link_rate(self.link_rate),
+            self.min_protocol_version,
+            self.authority_count - self.unreachable_authorities.len(),
+            self.authority_count,
+            self.authority_quorum,
+            self.degraded_shards.len(),
+            self.shard_count,
+            self.unavailable_shard_count,
+        );
+        for degraded in self.degraded_shards.iter().take(MAX_PRINTED_SHARDS) {
+            let DegradedShard { shard: ShardId(shard), live_member_count } = degraded;
+            text +=
+                &format!("  shard {shard}: {live_member_count} of {SHARE_COUNT} live members\n");
+        }
+        let rows = self.groups.iter().map(|group| {
+            [
+                group.name.clone(),
+                format!("{} of {}", group.peer_count, group.quota),
+                group.unreachable_peer_count.to_string(),
+                group.authority_count.to_string(),
+                group.unserved_seat_count.to_string(),
+                group.lowest_protocol_version.map_or("-".to_owned(), |version| version.to_string()),
+            ]
+        });
+        let header = ["GROUP", "PEERS", "UNREACHABLE", "AUTHORITIES", "UNSERVED SEATS", "PROTOCOL"];
+        text + "\n" + &format_table(header, rows)
+    }
+}
+
+/// Advances `directory` by polling the authorities until they make an epoch, or a timeout.
+async fn measure_health(directory: &mut Directory) -> NetworkHealth {
+    let (first_epoch, deadline) = (directory.epoch(), compute_deadline(EPOCH_TIMEOUT_S));
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let (latest, answering) = DirectoryClient::default().poll_authorities(directory).await;
+        let has_polled_all = latest.get_authorities() == directory.get_authorities();
+        *directory = latest;
+        let is_advancing = directory.epoch() > first_epoch;
+        if is_advancing && has_polled_all || Instant::now() >= deadline {
+            return NetworkHealth::new(directory, is_advancing, &answering);
+        }
+    }
+}
+
+pub async fn report_status(arguments: StatusArguments) -> Result<Report> {
+    let StatusArguments { timeout_s, group, network } = arguments;
+    let deadline = compute_deadline(timeout_s.unwrap_or(0));
+    let mut directory = loop {
+        match network.fetch_directory().await {
+            Err(error) if error.is::<NetworkUnavailable>() && Instant::now() < deadline => {
+                sleep(POLL_INTERVAL).await
+            }
+            result => break result?,
+        }
+    };
+    let group = group.map(|name| find_group(&directory, &name)).transpose()?;
+    let group_id = group.map(|(group_id, _)| group_id);
+    loop {
+        let health = measure_health(&mut directory).await;
+        let text = health.format_text();
+        if timeout_s.is_none() || health.has_recovered(group_id) {
+            return Ok(Report { text, json: serde_json::to_value(health)? });
+        }
+        ensure!(
+            Instant::now() < deadline,
+            NetworkUnavailable(format!("the timeout of --wait has expired\n{text}"))
+        );
+    }
+}

@@ -1,0 +1,84 @@
+//! `tiwa peer` for volunteers, and `tiwa group` and `tiwa network` for partner groups.
+
+mod admission;
+mod documents;
+mod founding;
+pub mod group;
+mod group_state;
+mod health;
+pub mod network;
+pub mod peer;
+mod peer_setup;
+mod proposal;
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use tiwa::directory_client::DirectoryClient;
+use tiwa_peer::{compute_cover_bytes_per_s, estimate_monthly_traffic, read_network_file};
+use tiwa_protocol::directory::{Directory, Group, GroupId, LinkRate};
+use tokio::time::Instant;
+use unicode_normalization::UnicodeNormalization;
+
+use super::output::escape_controls;
+
+#[derive(clap::Args)]
+pub struct NetworkLocation {
+    /// The network's network.toml
+    #[arg(long = "network", value_name = "FILE", default_value = "network.toml", global = true)]
+    network_path: PathBuf,
+}
+
+impl NetworkLocation {
+    async fn fetch_directory(&self) -> Result<Directory> {
+        DirectoryClient::default().fetch_directory(&read_network_file(&self.network_path)?).await
+    }
+}
+
+fn compute_deadline(timeout_s: u32) -> Instant {
+    Instant::now() + Duration::from_secs(timeout_s.into())
+}
+
+/// Iterates over the groups that are not expelled.
+fn iter_current_groups(directory: &Directory) -> impl Iterator<Item = (GroupId, &Group)> {
+    (0..).map(GroupId).zip(directory.groups()).filter(|(_, group)| group.quota > 0)
+}
+
+/// Group names are equal if they differ only in letter case, spacing and Unicode normal form.
+fn normalize_group_name(name: &str) -> String {
+    name.nfkc()
+        .filter(|character| !character.is_whitespace())
+        .flat_map(char::to_lowercase)
+        .collect()
+}
+
+fn find_group<'a>(directory: &'a Directory, name: &str) -> Result<(GroupId, &'a Group)> {
+    iter_current_groups(directory)
+        .find(|(_, group)| normalize_group_name(&group.name) == normalize_group_name(name))
+        .with_context(|| format!("no group is named {name:?}; `tiwa network status` lists them"))
+}
+
+fn describe_link_rate(link_rate: LinkRate) -> String {
+    format!(
+        "{:.1} Mbit/s each way, {} a month in total",
+        compute_cover_bytes_per_s(link_rate) as f64 * 8e-6,
+        estimate_monthly_traffic(link_rate).display().si()
+    )
+}
+
+/// Aligns the columns, and escapes control characters in the cells.
+fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let rows = rows.into_iter().map(|row| row.map(|cell| escape_controls(&cell, &[])));
+    let rows: Vec<_> = std::iter::once(header.map(str::to_owned)).chain(rows).collect();
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
+    });
+    let format_row = |row: &[String; N]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:<width$}"));
+        cells.collect::<Vec<_>>().join("  ").trim_end().to_owned() + "\n"
+    };
+    rows.iter().map(format_row).collect()
+}

@@ -1,0 +1,220 @@
+//! `tiwa peer run`, `status` and `leave`.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use serde_json::json;
+use tiwa::directory_client::{DirectoryClient, NetworkUnavailable};
+use tiwa_peer::{PeerConfig, PeerStatus, ResourceUsage, read_network_file, read_status};
+use tiwa_protocol::{
+    directory::{self, Directory},
+    placement::compute_target_configuration,
+};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    compute_deadline,
+    peer_setup::{self, InitArguments, JoinArguments},
+};
+use crate::commands::{
+    input::ask_confirmation,
+    output::{Report, print_progress},
+    session::Session,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct PeerArguments {
+    /// The peer's configuration file
+    #[arg(
+        long = "config",
+        value_name = "FILE",
+        env = "TIWA_PEER_CONFIG",
+        default_value = "/var/lib/tiwa/peer.toml",
+        global = true
+    )]
+    config_path: PathBuf,
+    #[command(subcommand)]
+    command: PeerCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum PeerCommand {
+    /// State the monthly traffic, test reachability, and create a peer and its join request
+    Init(InitArguments),
+    /// Check and store the credential from a partner group, or a founder's network file
+    Join(JoinArguments),
+    /// Run the peer until SIGINT or SIGTERM, or until it has left
+    Run,
+    /// Show the peer's state, seats, disk use and traffic
+    Status {
+        /// Wait until the peer serves all its seats, and exit with code 4 after SECONDS
+        #[arg(long = "wait", value_name = "SECONDS", num_args = 0..=1, default_missing_value = "600")]
+        timeout_s: Option<u32>,
+    },
+    /// Hand off every seat, and wait until the peer has left and stopped
+    Leave,
+}
+
+pub fn run_command(arguments: PeerArguments, session: &Session) -> Result<Report> {
+    let PeerArguments { config_path: path, command } = arguments;
+    // The daemon builds its own runtimes.
+    let build_runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
+    ensure!(
+        matches!(command, PeerCommand::Init(_)) || path.try_exists().unwrap_or(true),
+        "{path:?} does not exist; run `tiwa peer init`, or pass --config"
+    );
+    match command {
+        PeerCommand::Init(arguments) => {
+            build_runtime()?.block_on(peer_setup::create_peer(&path, arguments, session))
+        }
+        PeerCommand::Join(arguments) => {
+            build_runtime()?.block_on(peer_setup::join_network(&path, arguments))
+        }
+        PeerCommand::Run => {
+            tiwa_peer::run_peer(&path)?;
+            Ok(Report::from_json(json!({ "state": "down" })))
+        }
+        PeerCommand::Status { timeout_s } => {
+            build_runtime()?.block_on(report_status(&path, timeout_s))
+        }
+        PeerCommand::Leave => build_runtime()?.block_on(leave_network(&path, session)),
+    }
+}
+
+fn describe_state(status: Option<&PeerStatus>) -> &'static str {
+    match status {
+        None => "down",
+        Some(status) if status.refusal.is_some() => "refused",
+        Some(status) if status.is_leaving => "leaving",
+        Some(status) if status.is_ready() => "running",
+        Some(status) if status.peer_id.is_some() => "connecting",
+        Some(_) => "joining",
+    }
+}
+
+async fn report_status(config_path: &Path, timeout_s: Option<u32>) -> Result<Report> {
+    let config = PeerConfig::load(config_path)?;
+    let deadline = compute_deadline(timeout_s.unwrap_or(0));
+    let mut status = read_status(config_path)?;
+    while describe_state(status.as_ref()) != "running" && Instant::now() < deadline {
+        sleep(POLL_INTERVAL).await;
+        status = read_status(config_path)?;
+    }
+    let usage = ResourceUsage::measure(&config, config_path)?;
+    let report = build_status_report(&config, status.as_ref(), usage);
+    ensure!(
+        timeout_s.is_none() || report.json["state"] == "running",
+        NetworkUnavailable(format!("the timeout of --wait has expired\n{}", report.text))
+    );
+    Ok(report)
+}
+
+fn build_status_report(
+    config: &PeerConfig,
+    status: Option<&PeerStatus>,
+    usage: ResourceUsage,
+) -> Report {
+    let state = describe_state(status);
+    let reason = status.and_then(|status| {
+        status.refusal.clone().or(status.departure_cause.map(|cause| cause.to_string()))
+    });
+    let mut text = format!("State: {state}\n");
+    if let Some(reason) = &reason {
+        text += &format!("Reason: {reason}\n");
+    }
+    text += &format!("Address: {}\n", config.get_advertised_address());
+    if let Some(status @ PeerStatus { peer_id: Some(peer_id), role: Some(role), .. }) = status {
+        let role = format!("{role:?}").to_lowercase();
+        let authority_note = if status.is_authority { ", authority" } else { "" };
+        text += &format!("Peer ID: {peer_id} ({role}{authority_note})\n");
+        text += &format!("Seats: {}\nEpoch: {}\n", status.seat_count, status.epoch);
+    }
+    let describe_usage = |used_bytes, cap: Option<ByteSize>| {
+        let used = ByteSize(used_bytes).display().si();
+        cap.map_or(format!("{used}, no cap"), |cap| format!("{used} of {}", cap.display().si()))
+    };
+    text += &format!("Disk: {}\n", describe_usage(usage.disk_bytes, config.max_disk));
+    if let Some(used_bytes) = usage.monthly_traffic_bytes {
+        let traffic = describe_usage(used_bytes, config.max_monthly_traffic);
+        text += &format!("Traffic in the last 31 days: {traffic}\n");
+    }
+    let json = json!({
+        "state": state,
+        "reason": reason,
+        "advertised_address": config.get_advertised_address(),
+        "pid": status.map(|status| status.pid),
+        "peer_id": status.and_then(|status| status.peer_id),
+        "role": status.and_then(|status| status.role),
+        "is_authority": status.map(|status| status.is_authority),
+        "seat_count": status.map(|status| status.seat_count),
+        "epoch": status.map(|status| status.epoch),
+        "disk_bytes": usage.disk_bytes,
+        "max_disk_bytes": config.max_disk.map(|cap| cap.as_u64()),
+        "monthly_traffic_bytes": usage.monthly_traffic_bytes,
+        "max_monthly_traffic_bytes": config.max_monthly_traffic.map(|cap| cap.as_u64()),
+    });
+    Report { text, json }
+}
+
+pub(super) async fn fetch_directory(config: &PeerConfig) -> Result<Directory> {
+    DirectoryClient::default().fetch_directory(&read_network_file(&config.network_file)?).await
+}
+
+async fn leave_network(config_path: &Path, session: &Session) -> Result<Report> {
+    let config = PeerConfig::load(config_path)?;
+    let identity_key = config.read_identity_key()?.verifying_key();
+    let find_peer_id = |directory: &Directory| {
+        // The shards of a removed peer may still need its shares until they are repaired.
+        let (peer_id, peer) = directory.find_peer(&identity_key)?;
+        let is_removed = peer.status == directory::PeerStatus::Removed;
+        (!is_removed || directory.get_seat_count(peer_id) > 0).then_some(peer_id)
+    };
+    let mut directory = fetch_directory(&config).await?;
+    if let Some(peer_id) = find_peer_id(&directory)
+        && let Some(shard) = directory.iter_seated_shards(peer_id).next()
+    {
+        let successors = compute_target_configuration(&directory, shard, &[peer_id]);
+        ensure!(
+            successors.find_member_index(peer_id).is_none(),
+            "no other peer can take this peer's seats; ask a partner group to admit one first"
+        );
+    }
+    if !session.is_confirmed {
+        ask_confirmation("Hand off all seats and leave the network?")?;
+    }
+    if let Some(status) = read_status(config_path)? {
+        ensure!(status.pid > 0, "the status file of {config_path:?} has no process ID");
+        kill(Pid::from_raw(status.pid.try_into()?), Signal::SIGUSR1)
+            .context("cannot signal the peer; run this command as the peer's user")?;
+        print_progress("The peer is leaving. It continues if this command is interrupted.");
+        wait_until_down(config_path).await?;
+        directory = fetch_directory(&config).await?;
+    }
+    ensure!(
+        find_peer_id(&directory).is_none(),
+        "the peer is stopped, but has not left; start it and run this command again"
+    );
+    print_progress(&format!("The peer has left. You can delete {:?}.", config.data_dir));
+    Ok(Report::from_json(json!({ "state": "left" })))
+}
+
+async fn wait_until_down(config_path: &Path) -> Result<()> {
+    let mut printed_count = None;
+    while let Some(PeerStatus { seat_count, .. }) = read_status(config_path)? {
+        if printed_count.replace(seat_count) != Some(seat_count) {
+            print_progress(&format!("Seats to hand off: {seat_count}"));
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}

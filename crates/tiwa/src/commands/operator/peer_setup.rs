@@ -1,0 +1,213 @@
+//! `tiwa peer init` and `tiwa peer join`.
+
+use std::{
+    fs::DirBuilder,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use serde_json::{Value, json};
+use tiwa::directory_client::DirectoryClient;
+use tiwa_crypto::{onion::OnionSecretKey, secret::Secret};
+use tiwa_peer::{
+    PeerConfig, compute_min_traffic_cap, estimate_monthly_traffic, read_network_file,
+    write_network_file,
+};
+use tiwa_protocol::directory::{Directory, Entry, PeerKeys, Statement, StatementKind};
+
+use super::{
+    describe_link_rate,
+    documents::{IssuedCredential, JoinRequest, read_document, write_document},
+    network::list_bootstrap_peers,
+    peer::fetch_directory,
+};
+use crate::commands::{
+    failure::UsageError,
+    input::ask_confirmation,
+    output::{Report, print_progress},
+    session::Session,
+};
+
+#[derive(clap::Args)]
+pub struct InitArguments {
+    /// The network.toml of the network to join
+    #[arg(long = "network", value_name = "FILE", required_unless_present = "founding")]
+    network_path: Option<PathBuf>,
+    /// Create a founding peer of a network that does not exist yet; nothing is tested
+    #[arg(long, conflicts_with = "network_path")]
+    founding: bool,
+    /// The public IP address and TCP port to which other peers connect
+    #[arg(long = "advertise", value_name = "IP:PORT", value_parser = parse_address)]
+    advertised_address: SocketAddr,
+    /// The local address to listen on [default: the advertised port on every interface]
+    #[arg(long = "listen", value_name = "IP:PORT", value_parser = parse_address)]
+    listen_address: Option<SocketAddr>,
+    /// The most disk space for records
+    #[arg(long, value_name = "SIZE", default_value = "50 GB")]
+    max_disk: ByteSize,
+    /// The most traffic in any 31 days, sent plus received, such as 20TB [default: no cap]
+    #[arg(long, value_name = "SIZE")]
+    max_monthly_traffic: Option<ByteSize>,
+    /// Serve Prometheus metrics at this address, such as 127.0.0.1:9464
+    #[arg(long = "metrics", value_name = "IP:PORT", value_parser = parse_address)]
+    metrics_address: Option<SocketAddr>,
+    /// Skip the test, for a machine whose connections do not come from its advertised IP address
+    #[arg(long)]
+    skip_reachability_test: bool,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct JoinArguments {
+    /// The file from `tiwa group admit`
+    #[arg(value_name = "CREDENTIAL")]
+    credential_path: Option<PathBuf>,
+    /// For a founding peer: the file from `tiwa network found`
+    #[arg(long = "network", value_name = "FILE")]
+    network_path: Option<PathBuf>,
+}
+
+fn parse_address(text: &str) -> Result<SocketAddr, &'static str> {
+    text.trim().parse().map_err(|_| {
+        "expected an IP address and a port, such as 203.0.113.7:7400 or [2001:db8::7]:7400; host \
+         names are not supported"
+    })
+}
+
+/// Writes no file until every check has passed.
+pub async fn create_peer(
+    config_path: &Path,
+    arguments: InitArguments,
+    session: &Session,
+) -> Result<Report> {
+    let address = arguments.advertised_address;
+    let any_ip: IpAddr =
+        if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let config = PeerConfig {
+        advertised_address: Some(address),
+        max_disk: Some(arguments.max_disk),
+        max_monthly_traffic: arguments.max_monthly_traffic,
+        metrics_address: arguments.metrics_address,
+        ..PeerConfig::new(arguments.listen_address.unwrap_or((any_ip, address.port()).into()))
+    };
+    config.check_values().map_err(UsageError)?;
+    let resolved = config.clone().resolve_paths(config_path);
+    for path in [config_path, &resolved.seed_file] {
+        ensure!(!path.exists(), "{path:?} belongs to an existing peer; use another directory");
+    }
+    let seed = Secret::generate(&mut rand::rng());
+    let PeerKeys { identity_key } = PeerKeys::from_seed(&seed);
+
+    let mut network = arguments.network_path.as_deref().map(read_network_file).transpose()?;
+    let is_tested = network.is_some() && !arguments.skip_reachability_test;
+    let mut traffic = Value::Null;
+    if let Some(network) = &mut network {
+        let client = DirectoryClient::default();
+        let directory = client.fetch_directory(network).await?;
+        network.bootstrap_peers = list_bootstrap_peers(&directory);
+        traffic = check_traffic(&config, &directory)?;
+        if is_tested {
+            (client.test_reachability(&directory, &identity_key, config.listen_address, address))
+                .await
+                .context("the reachability test failed, and no file was written")?;
+            print_progress(&format!("A peer has connected to {address}."));
+        }
+        if !session.is_confirmed {
+            ask_confirmation("Create the peer?")?;
+        }
+    }
+
+    (DirBuilder::new().recursive(true).mode(0o700).create(&resolved.data_dir))
+        .with_context(|| format!("cannot create {:?}; pass another --config", resolved.data_dir))?;
+    if let Some(network) = &network {
+        write_network_file(&resolved.network_file, network)?;
+    }
+    let request = JoinRequest { identity_key: identity_key.verifying_key(), address };
+    let request_path = config_path.with_file_name("join-request.toml");
+    write_document(&request_path, &request)?;
+    config.create(config_path, &seed)?;
+    print_progress(&format!(
+        "Created {config_path:?}. Send {request_path:?} to your partner group, and confirm the \
+         identity key to them over another channel."
+    ));
+    let json = json!({
+        "identity_key": request.identity_key,
+        "config_file": config_path.to_string_lossy(),
+        "request_file": request_path.to_string_lossy(),
+        "is_reachability_tested": is_tested,
+        "monthly_cover_bytes": traffic,
+    });
+    Ok(Report { text: format!("Identity key: {}\n", hex::encode(request.identity_key.0)), json })
+}
+
+/// Prints the cover traffic, checks the cap against it, and returns it as JSON.
+fn check_traffic(config: &PeerConfig, directory: &Directory) -> Result<Value> {
+    let ([lowest, highest], current) = (directory.get_link_rate_range(), directory.link_rate());
+    print_progress(&format!(
+        "Network ID: {:?}\nThe peer sends and receives cover traffic at all times:\n  \
+         now:      {}\n  at least: {}\n  at most:  {}\n\
+         Repair, the directory and requests from guards add to that.",
+        directory.network_id(),
+        describe_link_rate(current),
+        describe_link_rate(lowest),
+        describe_link_rate(highest),
+    ));
+    let min_cap = compute_min_traffic_cap(directory);
+    ensure!(
+        config.max_monthly_traffic.is_none_or(|cap| cap >= min_cap),
+        "max_monthly_traffic is too low for this network, which needs at least {} GB",
+        min_cap.as_gb().ceil()
+    );
+    let [current, lowest, highest] =
+        [current, lowest, highest].map(|rate| estimate_monthly_traffic(rate).as_u64());
+    Ok(json!({ "current": current, "lowest": lowest, "highest": highest }))
+}
+
+pub async fn join_network(config_path: &Path, arguments: JoinArguments) -> Result<Report> {
+    let config = PeerConfig::load(config_path)?;
+    let traffic = match arguments.credential_path {
+        Some(path) => store_credential(config_path, &config, &path).await?,
+        None => store_genesis(&config, &arguments.network_path.context("--network is missing")?)?,
+    };
+    print_progress("Start the peer with `tiwa peer run`, or `systemctl enable --now tiwa-peer`.");
+    Ok(Report::from_json(json!({ "monthly_cover_bytes": traffic })))
+}
+
+async fn store_credential(config_path: &Path, config: &PeerConfig, path: &Path) -> Result<Value> {
+    let issued: IssuedCredential = read_document(path)?;
+    let identity_key = config.read_identity_key()?;
+    ensure!(
+        issued.identity_key == identity_key.verifying_key(),
+        "{path:?} is for another peer; send this peer's join-request.toml to the group"
+    );
+    let directory = fetch_directory(config).await?;
+    ensure!(issued.network_id == directory.network_id(), "{path:?} is for another network");
+    // The announcement is only validated. The daemon sends its own.
+    let announcement = StatementKind::Announce {
+        onion_key: OnionSecretKey::from_secret(&Secret::generate(&mut rand::rng())).public_key(),
+        address: config.get_advertised_address(),
+        credential: Some(issued.credential),
+    };
+    let entry = Entry::Statement(Statement::sign(&directory, announcement, &identity_key));
+    directory.validate_entry(&entry).with_context(|| format!("the network refuses {path:?}"))?;
+    let traffic = check_traffic(config, &directory)?;
+    PeerConfig::store_credential(config_path, issued.credential)?;
+    Ok(traffic)
+}
+
+fn store_genesis(config: &PeerConfig, path: &Path) -> Result<Value> {
+    let network = read_network_file(path)?;
+    let genesis = network.verify()?;
+    ensure!(
+        genesis.find_peer(&config.read_identity_key()?.verifying_key()).is_some(),
+        "{path:?} does not list this peer as a founder; copy it to {:?}, and join with a \
+         credential from `tiwa group admit`",
+        config.network_file
+    );
+    let traffic = check_traffic(config, &genesis)?;
+    write_network_file(&config.network_file, &network)?;
+    Ok(traffic)
+}

@@ -1,0 +1,268 @@
+//! Proposes, signs and submits the decisions that need over two thirds of the groups.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tiwa::directory_client::DirectoryClient;
+use tiwa_crypto::hash::{Digest, hash_value};
+use tiwa_protocol::directory::{
+    Directory, Entry, Group, GroupDecision, GroupId, GroupProfile, LinkRate, PROTOCOL_VERSION,
+    ParameterChange,
+};
+
+use super::{
+    NetworkLocation, describe_link_rate,
+    documents::{GroupSignature, Proposal, read_document, read_signatures, write_document},
+    find_group,
+    group_state::GroupState,
+    iter_current_groups, normalize_group_name,
+};
+use crate::commands::{
+    input::ask_confirmation,
+    output::{Report, print_progress},
+    session::Session,
+};
+
+#[derive(clap::Args)]
+pub struct ProposeArguments {
+    /// The proposal to write
+    #[arg(
+        long = "output",
+        short,
+        value_name = "FILE",
+        default_value = "proposal.toml",
+        global = true
+    )]
+    output_path: PathBuf,
+    #[command(flatten)]
+    network: NetworkLocation,
+    #[command(subcommand)]
+    change: ChangeCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum ChangeCommand {
+    /// Add a partner group
+    AddGroup {
+        /// The new group's file from `tiwa group export`
+        #[arg(value_name = "PROFILE")]
+        profile_path: PathBuf,
+    },
+    /// Change the most peers that a group may have
+    SetQuota {
+        /// The group's name
+        group: String,
+        /// The new quota
+        #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+        quota: u32,
+    },
+    /// Replace a group's lost or stolen key; its peers stay, and its unused credentials expire
+    ReplaceKey {
+        /// The group's name
+        group: String,
+        /// A file from `tiwa group export` that has the new key
+        #[arg(value_name = "PROFILE")]
+        profile_path: PathBuf,
+    },
+    /// Expel a group; its peers hand off their seats and are removed
+    ExpelGroup {
+        /// The group's name
+        group: String,
+    },
+    /// Set the lowest link rate
+    SetLinkRate {
+        /// The number of cells in a frame
+        cells_per_frame: u16,
+    },
+    /// Refuse the peers that have a lower protocol version
+    SetMinVersion {
+        /// The lowest accepted protocol version
+        #[arg(value_name = "VERSION")]
+        min_version: u32,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct SubmitArguments {
+    /// The file from `tiwa network propose`
+    #[arg(value_name = "PROPOSAL")]
+    proposal_path: PathBuf,
+    /// The groups' files from `tiwa group sign`
+    #[arg(value_name = "SIGNATURE", required = true)]
+    signature_paths: Vec<PathBuf>,
+    #[command(flatten)]
+    network: NetworkLocation,
+}
+
+impl Proposal {
+    fn compute_id(&self) -> Digest {
+        hash_value("tiwa/1/proposal", self)
+    }
+
+    /// Returns the unsigned decision, if it is the next one of `directory`.
+    fn create_decision(&self, directory: &Directory) -> Result<GroupDecision> {
+        ensure!(self.network_id == directory.network_id(), "the proposal is for another network");
+        let decision = GroupDecision::new(directory, self.change.clone());
+        ensure!(
+            self.sequence == decision.sequence,
+            "the proposal is for decision {}, but the network's next decision is {}; run \
+             `tiwa network propose` again",
+            self.sequence,
+            decision.sequence
+        );
+        Ok(decision)
+    }
+
+    fn is_in_effect(&self, directory: &Directory) -> bool {
+        let next_sequence = GroupDecision::new(directory, self.change.clone()).sequence;
+        let has_value = match &self.change {
+            ParameterChange::SetGroup(group_id, group) => {
+                directory.groups().get(usize::from(group_id.0)) == Some(group)
+            }
+            ParameterChange::SetLinkRate(rate) => directory.get_link_rate_range()[0] == *rate,
+            ParameterChange::SetMinProtocolVersion(version) => {
+                directory.min_protocol_version() == *version
+            }
+        };
+        self.network_id == directory.network_id() && self.sequence < next_sequence && has_value
+    }
+}
+
+fn build_change(command: ChangeCommand, directory: &Directory) -> Result<ParameterChange> {
+    let set_quota = |name: &str, quota| {
+        let (group_id, group) = find_group(directory, name)?;
+        Ok(ParameterChange::SetGroup(group_id, Group { quota, ..group.clone() }))
+    };
+    match command {
+        ChangeCommand::AddGroup { profile_path } => {
+            let group_id = GroupId(directory.groups().len() as u16);
+            let profile: GroupProfile = read_document(&profile_path)?;
+            Ok(ParameterChange::SetGroup(group_id, profile.group))
+        }
+        ChangeCommand::SetQuota { group, quota } => set_quota(&group, quota),
+        ChangeCommand::ExpelGroup { group } => set_quota(&group, 0),
+        ChangeCommand::ReplaceKey { group, profile_path } => {
+            let (group_id, group) = find_group(directory, &group)?;
+            let key = read_document::<GroupProfile>(&profile_path)?.group.key;
+            Ok(ParameterChange::SetGroup(group_id, Group { key, ..group.clone() }))
+        }
+        ChangeCommand::SetLinkRate { cells_per_frame } => {
+            let [lowest_rate, _] = directory.get_link_rate_range();
+            Ok(ParameterChange::SetLinkRate(LinkRate { cells_per_frame, ..lowest_rate }))
+        }
+        ChangeCommand::SetMinVersion { min_version } => {
+            Ok(ParameterChange::SetMinProtocolVersion(min_version))
+        }
+    }
+}
+
+/// Checks `change`, and describes its effect from `directory`, so that no proposer can mislabel it.
+fn review_change(change: &ParameterChange, directory: &Directory) -> Result<String> {
+    directory.validate_parameter_change(change)?;
+    let describe_group = |Group { name, key, quota }: &Group| {
+        format!("{name:?} (quota {quota}, key {})", hex::encode(key.0))
+    };
+    Ok(match change {
+        ParameterChange::SetGroup(group_id, group) => {
+            for (_, other) in iter_current_groups(directory).filter(|(id, _)| id != group_id) {
+                ensure!(
+                    other.key != group.key
+                        && normalize_group_name(&other.name) != normalize_group_name(&group.name),
+                    "group {:?} already has this name or key",
+                    other.name
+                );
+            }
+            let new = describe_group(group);
+            match directory.groups().get(usize::from(group_id.0)) {
+                None => format!("Add the group {new}"),
+                Some(old) if group.quota == 0 => format!("Expel the group {}", describe_group(old)),
+                Some(old) if (&old.name, old.key) == (&group.name, group.key) => {
+                    format!(
+                        "Change the quota of {:?} from {} to {}",
+                        old.name, old.quota, group.quota
+                    )
+                }
+                Some(old) => {
+                    format!("Give the peers and the vote of {} to {new}", describe_group(old))
+                }
+            }
+        }
+        &ParameterChange::SetLinkRate(link_rate) => format!(
+            "Set the lowest link rate to {} (a frame every {} ms). Peers with a lower cap leave",
+            describe_link_rate(link_rate),
+            link_rate.tick_ms
+        ),
+        &ParameterChange::SetMinProtocolVersion(version) => {
+            ensure!(
+                version <= PROTOCOL_VERSION,
+                "this build has protocol version {PROTOCOL_VERSION}; upgrade before requiring {version}"
+            );
+            let older_count = (directory.iter_unremoved_peers())
+                .filter(|(_, peer)| peer.protocol_version < version)
+                .count();
+            format!("Require protocol version {version}, which {older_count} peers do not have")
+        }
+    })
+}
+
+pub async fn propose_change(arguments: ProposeArguments) -> Result<Report> {
+    let ProposeArguments { output_path, network, change } = arguments;
+    let directory = network.fetch_directory().await?;
+    let GroupDecision { sequence, change, .. } =
+        GroupDecision::new(&directory, build_change(change, &directory)?);
+    let description = review_change(&change, &directory)?;
+    let proposal = Proposal { network_id: directory.network_id(), sequence, change };
+    write_document(&output_path, &proposal)?;
+    let (proposal_id, required_count) = (proposal.compute_id(), directory.get_group_quorum());
+    print_progress(&format!("{required_count} groups must run `tiwa group sign {output_path:?}`."));
+    let json = json!({
+        "proposal_id": proposal_id,
+        "description": description,
+        "required_signature_count": required_count,
+    });
+    Ok(Report { text: format!("{description}.\nProposal ID: {proposal_id:?}\n"), json })
+}
+
+pub fn sign_proposal(
+    group: &GroupState,
+    proposal: &Proposal,
+    directory: &Directory,
+    session: &Session,
+) -> Result<GroupSignature> {
+    let (group_id, subject_id) = (group.find_group_id(directory)?, proposal.compute_id());
+    let mut decision = proposal.create_decision(directory)?;
+    let description = review_change(&proposal.change, directory)?;
+    print_progress(&format!("{description}.\nProposal ID: {subject_id:?}"));
+    if !session.is_confirmed {
+        ask_confirmation("Sign this proposal?")?;
+    }
+    decision.add_signature(directory.network_id(), group_id, &group.key);
+    let signature = decision.signatures[&group_id];
+    Ok(GroupSignature { subject_id, group_key: group.key.verifying_key(), signature })
+}
+
+pub async fn submit_proposal(arguments: SubmitArguments) -> Result<Report> {
+    let proposal: Proposal = read_document(&arguments.proposal_path)?;
+    let signatures = read_signatures(&arguments.signature_paths, proposal.compute_id())?;
+    let mut directory = arguments.network.fetch_directory().await?;
+    if !proposal.is_in_effect(&directory) {
+        let mut decision = proposal.create_decision(&directory)?;
+        for (received, path) in signatures.iter().zip(&arguments.signature_paths) {
+            let (group_id, _) = iter_current_groups(&directory)
+                .find(|(_, group)| group.key == received.group_key)
+                .with_context(|| format!("{path:?} is not from a group of this network"))?;
+            decision.signatures.insert(group_id, received.signature);
+        }
+        let entry = Entry::GroupDecision(decision);
+        directory = DirectoryClient::default().submit_entry(directory, &entry).await?;
+        ensure!(
+            proposal.is_in_effect(&directory),
+            "a competing decision was included first; run `tiwa network propose` again"
+        );
+    }
+    print_progress("The decision is in effect.");
+    Ok(Report::from_json(
+        json!({ "proposal_id": proposal.compute_id(), "epoch": directory.epoch() }),
+    ))
+}

@@ -1,0 +1,173 @@
+//! One network from its founding, through upgrades and changes under load, to the loss of its quorum.
+
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread::JoinHandle,
+};
+
+use serde_json::{Value, json};
+use tiwa_client::{
+    Client, NetworkView, Plaintext, Precondition, ReadHint, ReadValue, RecordKeys, Secret,
+};
+use tiwa_peer::read_network_file;
+use tiwa_protocol::directory::{PROTOCOL_VERSION, SignedGenesis};
+
+use super::{
+    founding::{PartnerGroup, Partners},
+    machine::{Machine, wait_until},
+    volunteer,
+};
+use crate::command_line::support::{CommandAssertions, generate_content, lock_clusters};
+
+/// An owner who saves and reads records without a pause. Any refusal or wrong answer fails the test.
+pub struct Load {
+    /// The thread stops when it holds the last reference.
+    saved_count: Arc<AtomicU64>,
+    thread: JoinHandle<()>,
+}
+
+impl Load {
+    fn start(network: SignedGenesis) -> Self {
+        let saved_count = Arc::new(AtomicU64::new(0));
+        let counter = saved_count.clone();
+        Self { saved_count, thread: std::thread::spawn(move || run_load(network, counter)) }
+    }
+
+    /// Waits for a write and a read that both started after this call.
+    pub fn wait_for_operations(&self) {
+        let expected_count = self.saved_count.load(Ordering::Relaxed) + 2;
+        wait_until(|| {
+            assert!(!self.thread.is_finished(), "an operation failed");
+            self.saved_count.load(Ordering::Relaxed) >= expected_count
+        });
+    }
+
+    fn verify_all_records(self) {
+        drop(self.saved_count);
+        self.thread.join().unwrap();
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn run_load(network: SignedGenesis, saved_count: Arc<AtomicU64>) {
+    let (seed, network_id) = (Secret::from_bytes([1; 32]), network.genesis.compute_network_id());
+    let client = Client::new(Arc::new(NetworkView::from_genesis(&network).unwrap()), &seed);
+    let create_record = |index: u64| {
+        let content = generate_content(1000 + index as usize);
+        (
+            RecordKeys::derive(&seed, &network_id, index),
+            Plaintext { name: index.to_string(), content },
+        )
+    };
+    let verify_record = |index| {
+        let (client, (keys, expected)) = (client.clone(), create_record(index));
+        async move {
+            let value = client.read(&keys, ReadHint::None).await.unwrap().value;
+            assert_eq!(value, ReadValue::Found(expected));
+        }
+    };
+    while Arc::strong_count(&saved_count) > 1 {
+        let index = saved_count.load(Ordering::Relaxed);
+        let (keys, plaintext) = create_record(index);
+        client.write(&keys, Some(plaintext), Precondition::NotNewerThan(None)).await.unwrap();
+        verify_record(index / 2).await;
+        saved_count.fetch_add(1, Ordering::Relaxed);
+    }
+    let indexes: Vec<_> = (0..saved_count.load(Ordering::Relaxed)).collect();
+    for batch in indexes.chunks(16) {
+        tokio::task::JoinSet::from_iter(batch.iter().copied().map(verify_record)).join_all().await;
+    }
+    println!("saved and read back {} records", indexes.len());
+}
+
+impl Partners {
+    fn get_status(&self) -> Value {
+        self.coordinator.follow_guide("tiwa network status").expect_json(0)
+    }
+
+    /// Collects one signature too few, checks that the submission fails, and then completes it.
+    pub fn decide_change(&self, change: &str) {
+        let coordinator = &self.coordinator;
+        let proposal =
+            coordinator.follow_guide("tiwa network propose").env("CHANGE", change).expect_json(0);
+        let required_count = proposal["required_signature_count"].as_u64().unwrap() as usize;
+        let build_submission = || coordinator.follow_guide("tiwa network submit");
+        fs::remove_dir_all(coordinator.get_path("signatures")).unwrap();
+        for (index, group) in self.groups[..required_count].iter().enumerate() {
+            if index + 1 == required_count {
+                build_submission().expect_error(1, &format!("{required_count} are required"));
+            }
+            coordinator.send_file("proposal.toml", &group.administrator, "proposal.toml");
+            group.administrator.follow_guide("tiwa group sign proposal.toml").expect_json(0);
+            group.administrator.submit_file("signature.toml", coordinator, "signatures");
+        }
+        build_submission().expect_json(0);
+        // A repeat after a lost answer succeeds.
+        build_submission().expect_json(0);
+    }
+
+    fn upgrade_groups_in_turn(&mut self, load: &Load) {
+        // Each group takes about 7 s, so the test upgrades half of them.
+        for PartnerGroup { administrator, peers } in &mut self.groups[..3] {
+            let stopped_at = std::time::Instant::now();
+            peers.iter_mut().for_each(Machine::stop_peer);
+            load.wait_for_operations();
+            peers.iter_mut().for_each(Machine::start_peer);
+            for peer in peers {
+                peer.follow_guide("tiwa peer status --wait").expect_json(0);
+            }
+            administrator.follow_guide("tiwa network status --group").expect_json(0);
+            println!("{} was upgraded in {:.1?}", administrator.name, stopped_at.elapsed());
+        }
+        let mut proposal = self.coordinator.build_command("tiwa network propose set-min-version");
+        proposal.arg((PROTOCOL_VERSION + 1).to_string()).expect_error(1, "upgrade before");
+        self.decide_change(&format!("set-min-version {PROTOCOL_VERSION}"));
+    }
+
+    /// Creates the key of a group named `Seventh`, and sends its profile to the coordinator.
+    fn create_new_group(&self) -> Machine {
+        let administrator = Machine::new("Seventh");
+        administrator.follow_guide("tiwa group init").expect_exit(0);
+        administrator.build_command("tiwa group export --quota 1 -o profile.toml").expect_exit(0);
+        administrator.send_file("profile.toml", &self.coordinator, "new.toml");
+        self.coordinator.send_file("network.toml", &administrator, "network.toml");
+        administrator
+    }
+}
+
+#[test]
+fn guides_work_from_founding_to_departure_under_load() {
+    let _lock = lock_clusters();
+    let mut partners = Partners::export_profiles();
+    partners.distribute_draft();
+    partners.complete_founding();
+    partners.coordinator.follow_guide("tiwa network status").expect_error(4, "no peer");
+    partners.groups.iter_mut().flat_map(|group| &mut group.peers).for_each(Machine::start_peer);
+    let status = partners.coordinator.follow_guide("tiwa network status --wait").expect_json(0);
+    assert_eq!((&status["state"], &status["authority_quorum"]), (&json!("healthy"), &json!(9)));
+    let load =
+        Load::start(read_network_file(&partners.coordinator.get_path("network.toml")).unwrap());
+    partners.upgrade_groups_in_turn(&load);
+
+    let first_administrator = partners.create_new_group();
+    partners.decide_change("add-group new.toml");
+    let administrator = partners.create_new_group();
+    partners.decide_change("replace-key seventh new.toml");
+    first_administrator.follow_guide("tiwa group peers").expect_error(1, "no group with this key");
+    partners.decide_change("set-quota SEVENTH 5");
+    volunteer::join_and_leave(&partners.coordinator, &administrator, &load);
+    partners.decide_change("expel-group Seventh");
+    administrator.follow_guide("tiwa group peers").expect_error(1, "no group with this key");
+    load.verify_all_records();
+
+    // Any 3 groups have at least 6 of the 13 authorities, and 3 seats of every shard.
+    partners.groups.truncate(3);
+    let status = partners.get_status();
+    assert_eq!(status["state"], "stalled");
+    assert_eq!(status["unreachable_authorities"].as_array().unwrap().len(), 6);
+    assert_eq!(status["unavailable_shard_count"], status["shard_count"]);
+}
