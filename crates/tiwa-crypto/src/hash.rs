@@ -27,8 +27,3 @@ impl fmt::Debug for Digest {
 pub fn hash_value<T: Serialize + ?Sized>(domain: &str, value: &T) -> Digest {
     Digest(blake3::hash(&encode(&(domain, value))).into())
 }
-
-/// Hashes `value` under `key` in one compression, for rankings over many peers.
-pub fn hash_pair(key: &Digest, value: &Digest) -> Digest {
-    Digest(blake3::keyed_hash(&key.0, &value.0).into())
-}

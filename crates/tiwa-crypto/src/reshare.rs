@@ -16,8 +16,16 @@ use crate::{
     },
 };
 
-/// The Lagrange weights of 5 dealers. Computing them costs inversions, so callers reuse them.
-pub struct DealerWeights([Scalar; THRESHOLD]);
+/// 8!, the least common denominator of all Lagrange weights. A dealer commits to its coefficients
+/// divided by this, so commitments are combined with 25-bit integers instead of full scalars.
+const WEIGHT_DENOMINATOR: u32 = 40_320;
+
+/// The Lagrange weights of 5 dealers. Computing them costs an inversion, so callers reuse them.
+pub struct DealerWeights {
+    weights: [Scalar; THRESHOLD],
+    /// Each weight times [`WEIGHT_DENOMINATOR`].
+    numerators: [i64; THRESHOLD],
+}
 
 /// Shares `share` on a fresh polynomial. Returns `None` if `share` is not a canonical scalar.
 pub fn deal_subshares(
@@ -26,6 +34,7 @@ pub fn deal_subshares(
 ) -> Option<(CoefficientCommitments, [Share; SHARE_COUNT])> {
     let mut polynomial = Polynomial([share.to_scalar()?; THRESHOLD]);
     let commitments = polynomial.redraw_coefficients(rng);
+    polynomial.0[1..].iter_mut().for_each(|value| *value *= Scalar::from(WEIGHT_DENOMINATOR));
     Some((commitments, MemberIndex::ALL.map(|index| polynomial.compute_share(index))))
 }
 
@@ -39,9 +48,23 @@ pub fn verify_subshare(
     subshare: &Share,
 ) -> Result<(), VssError> {
     let constant = evaluate_points(&old_commitments.decompress_points()?, dealer);
-    Commitments::from_parts(constant.compress().0, *dealt)
-        .verify_share(recipient, subshare)
-        .map(drop)
+    let points = Commitments::from_parts([0; 32], *dealt).decompress_points()?;
+    let offset = sum_multiples([(WEIGHT_DENOMINATOR.into(), evaluate_points(&points, recipient))]);
+    let is_valid = subshare
+        .to_scalar()
+        .is_some_and(|value| RistrettoPoint::mul_base(&value) == constant + offset);
+    is_valid.then_some(()).ok_or(VssError::InvalidShare(recipient))
+}
+
+/// Sums small multiples of public points. The library's methods take as long as for full scalars.
+fn sum_multiples<const N: usize>(terms: [(i64, RistrettoPoint); N]) -> RistrettoPoint {
+    let terms = terms
+        .map(|(factor, point)| (factor.unsigned_abs(), if factor < 0 { -point } else { point }));
+    let top_bit = terms.iter().fold(1u64, |bits, (factor, _)| bits | factor).ilog2();
+    (0..=top_bit).rev().fold(RistrettoPoint::default(), |sum, bit| {
+        let selected = terms.iter().filter(|(factor, _)| factor >> bit & 1 == 1);
+        selected.fold(sum + sum, |sum, (_, point)| sum + point)
+    })
 }
 
 /// Checks many shares of `member_index` in one multiscalar multiplication. An invalid share
@@ -67,12 +90,17 @@ pub fn verify_shares<'a>(
 impl DealerWeights {
     /// Computes the weights of `dealers`, which must be distinct.
     pub fn new(dealers: [MemberIndex; THRESHOLD]) -> Self {
-        Self(dealers.map(|dealer| {
-            let roots =
-                dealers.iter().filter(|&&other| other != dealer).map(|other| other.to_scalar());
-            let denominator: Scalar = roots.clone().map(|root| root - dealer.to_scalar()).product();
-            roots.product::<Scalar>() * denominator.invert()
-        }))
+        let positions = dealers.map(|dealer| dealer.to_usize() as i64 + 1);
+        let numerators = positions.map(|position| {
+            let roots = positions.iter().filter(|&&root| root != position);
+            let denominator: i64 = roots.clone().map(|root| root - position).product();
+            i64::from(WEIGHT_DENOMINATOR) * roots.product::<i64>() / denominator
+        });
+        let inverse = Scalar::from(WEIGHT_DENOMINATOR).invert();
+        let weights = numerators.map(|numerator| {
+            Scalar::from(numerator.unsigned_abs()) * if numerator < 0 { -inverse } else { inverse }
+        });
+        Self { weights, numerators }
     }
 
     /// Combines the dealers' commitments into those of the new sharing.
@@ -85,13 +113,14 @@ impl DealerWeights {
     ) -> CoefficientCommitments {
         std::array::from_fn(|index| {
             let points = dealt.map(|dealing| decompress_point(&dealing[index]).unwrap_or_default());
-            RistrettoPoint::vartime_multiscalar_mul(self.0, points).compress().0
+            let terms = std::array::from_fn(|dealer| (self.numerators[dealer], points[dealer]));
+            sum_multiples::<THRESHOLD>(terms).compress().0
         })
     }
 
     /// Combines one member's subshares into its new share, which is not yet verified.
     pub fn combine_subshares(&self, subshares: [&Share; THRESHOLD]) -> Share {
-        let terms = self.0.iter().zip(subshares).map(|(weight, subshare)| {
+        let terms = self.weights.iter().zip(subshares).map(|(weight, subshare)| {
             weight * Scalar::from_bytes_mod_order(*subshare.0.expose_bytes())
         });
         Share(Secret::from_bytes(terms.sum::<Scalar>().to_bytes()))
@@ -119,8 +148,11 @@ mod tests {
         *indexes.first_chunk().unwrap()
     }
 
-    fn reshare_secret((commitments, shares): &Sharing, rng: &mut ChaCha8Rng) -> Sharing {
-        let dealers = sample_indexes(rng);
+    fn reshare_secret(
+        (commitments, shares): &Sharing,
+        dealers: [MemberIndex; THRESHOLD],
+        rng: &mut ChaCha8Rng,
+    ) -> Sharing {
         let dealings = dealers.map(|index| deal_subshares(&shares[index.to_usize()], rng).unwrap());
         let weights = DealerWeights::new(dealers);
         let combined = weights.combine_commitments(dealings.each_ref().map(|dealing| &dealing.0));
@@ -131,11 +163,14 @@ mod tests {
     }
 
     #[test]
-    fn secret_survives_repeated_resharing() {
+    fn secret_survives_resharing_by_every_set_of_dealers() {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         let (secret, mut sharing) = generate_sharing(&mut rng);
-        for _ in 0..10 {
-            sharing = reshare_secret(&sharing, &mut rng);
+        for mask in (0u16..1 << SHARE_COUNT).filter(|mask| mask.count_ones() == 5) {
+            let dealers =
+                MemberIndex::ALL.into_iter().filter(|index| mask >> index.to_usize() & 1 == 1);
+            sharing =
+                reshare_secret(&sharing, Vec::from_iter(dealers).try_into().unwrap(), &mut rng);
             let shares = sample_indexes(&mut rng)
                 .map(|index| sharing.0.verify_share(index, &sharing.1[index.to_usize()]).unwrap());
             let rebuilt = Polynomial::interpolate(&shares).unwrap().to_secret();
@@ -147,7 +182,7 @@ mod tests {
     fn four_old_and_four_new_shares_do_not_rebuild_the_secret() {
         let mut rng = ChaCha8Rng::seed_from_u64(2);
         let (secret, old) = generate_sharing(&mut rng);
-        let new = reshare_secret(&old, &mut rng);
+        let new = reshare_secret(&old, sample_indexes(&mut rng), &mut rng);
         for mask in (0u8..=255).filter(|mask| mask.count_ones() == 5) {
             let selected = (0..8).filter(|bit| mask >> bit & 1 == 1);
             let indexes: [usize; THRESHOLD] = selected.collect::<Vec<_>>().try_into().unwrap();
