@@ -16,7 +16,7 @@ use tiwa_crypto::{encoding::encode, onion::CircuitBinding, secret::Secret};
 use tiwa_peer::PeerConfig;
 use tiwa_protocol::{
     directory::{Directory, PeerId, PeerKeys, Role},
-    placement::get_shard,
+    placement::{ShardId, get_shard},
     register::{
         IncomingRequest, MAX_RECORDS_PER_SHARD, Member, Operation, Precondition, RequestEvent,
         WriteOperation,
@@ -48,7 +48,9 @@ pub async fn preload_stores(
     sizes: Vec<usize>,
 ) -> Result<()> {
     let preloader = Arc::new(Preloader::open(cluster, users.clone())?);
-    let mut records = sizes.into_iter().enumerate();
+    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let indexes = preloader.sort_by_shard(sizes.len(), core_count);
+    let mut records = indexes.into_iter().map(|index| (index, sizes[index]));
     let chunks = std::iter::from_fn(|| {
         let (mut chunk, mut chunk_bytes) = (Vec::new(), 0);
         while chunk_bytes < CHUNK_BYTES
@@ -59,7 +61,6 @@ pub async fn preload_stores(
         }
         (!chunk.is_empty()).then(|| (preloader.clone(), chunk))
     });
-    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let mut tasks = stream::iter(chunks)
         .map(|(preloader, chunk)| {
             tokio::task::spawn_blocking(move || preloader.write_chunk(&chunk))
@@ -91,6 +92,23 @@ impl Preloader {
             members.insert(peer_id, Mutex::new((member, store)));
         }
         Ok(Self { directory, members, users })
+    }
+
+    /// Orders the record indexes by shard, so that a chunk writes adjacent rows of a few stores.
+    fn sort_by_shard(&self, record_count: usize, thread_count: usize) -> Vec<usize> {
+        let mut records: Vec<_> = (0..record_count).map(|index| (ShardId(0), index)).collect();
+        std::thread::scope(|scope| {
+            for chunk in records.chunks_mut(record_count / thread_count + 1) {
+                scope.spawn(move || {
+                    for (shard, index) in chunk {
+                        *shard =
+                            get_shard(&self.directory, &self.users.derive_keys(*index).record_id());
+                    }
+                });
+            }
+        });
+        records.sort_unstable();
+        records.into_iter().map(|(_, index)| index).collect()
     }
 
     /// `chunk` holds record indexes and content sizes.
