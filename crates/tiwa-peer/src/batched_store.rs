@@ -10,7 +10,7 @@ use tiwa_protocol::{
 /// A store whose `sync` can be deferred. The driver sends nothing between [`Self::defer_syncs`]
 /// and a successful [`Self::finish_batch`], so no message depends on an unsynced write.
 pub struct BatchedStore<S> {
-    store: S,
+    pub store: S,
     is_deferring: bool,
     has_deferred_sync: bool,
     /// The failure of a sync whose caller was told that it had succeeded.
@@ -89,6 +89,10 @@ impl<S: RecordStore> RecordStore for BatchedStore<S> {
 
     fn sync(&mut self) -> Result<(), StoreError> {
         if self.is_deferring { Ok(()) } else { self.sync_now() }
+    }
+
+    fn is_full(&self) -> bool {
+        self.store.is_full()
     }
 }
 

@@ -40,6 +40,8 @@ const HANDOFF_LINK: LinkOptions = LinkOptions {
     max_queued_bytes: 2 * handoff::MAX_PEER_MESSAGE_BYTES,
     ..DIRECTORY_LINK
 };
+/// A former peer only asks when to erase its shares.
+const FORMER_PEER_LINK: LinkOptions = LinkOptions { max_message_bytes: 4096, ..DIRECTORY_LINK };
 
 /// The sender's authenticated key, and its message.
 pub type DirectMessage = (VerifyingKey, Vec<u8>);
@@ -107,13 +109,20 @@ impl DirectLinks {
         }
     }
 
-    /// Serves an accepted connection. Only the directory channel is open to unlisted peers.
+    /// Serves an accepted connection. Only the directory channel is open to unknown peers.
     pub async fn serve_connection(&self, connection: Connection, channel: DirectChannel) {
         let Some(remote_key) = connection.remote_key else { return };
-        let is_listed = self.context.view.borrow().directory.find_peer(&remote_key).is_some();
-        if is_listed || channel == DirectChannel::Directory {
-            self.run_connection(connection, (remote_key, channel), false).await;
-        }
+        let directory = self.context.view.borrow().directory.clone();
+        let options = match channel {
+            _ if directory.find_peer(&remote_key).is_some() => get_link_options(channel),
+            DirectChannel::Directory => DIRECTORY_LINK,
+            DirectChannel::Handoff if directory.find_known_peer(&remote_key).is_some() => {
+                FORMER_PEER_LINK
+            }
+            _ => return,
+        };
+        drop(directory);
+        self.run_connection(connection, (remote_key, channel), options, false).await;
     }
 
     async fn open_connection(self: Arc<Self>, key @ (remote_key, channel): RouteKey) {
@@ -134,7 +143,7 @@ impl DirectLinks {
                     .connect(address, Some(remote_key), LinkPurpose::Direct(channel))
                     .await
             {
-                return self.run_connection(connection, key, true).await;
+                return self.run_connection(connection, key, get_link_options(channel), true).await;
             }
             self.update_route(key, |route| {
                 (route.pending, route.pending_bytes) = (Some(Vec::new()), 0)
@@ -152,9 +161,10 @@ impl DirectLinks {
         &self,
         connection: Connection,
         key @ (remote_key, channel): RouteKey,
+        options: LinkOptions,
         is_outgoing: bool,
     ) {
-        let (mut link, sender, writer) = connection.into_link(get_link_options(channel));
+        let (mut link, sender, writer) = connection.into_link(options);
         let open = Arc::new(OpenConnection {
             sender,
             was_used: AtomicBool::new(true),

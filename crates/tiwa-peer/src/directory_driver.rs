@@ -5,7 +5,7 @@ use std::{sync::Arc, time::SystemTime};
 use tiwa_protocol::{
     directory::{
         Activation, Directory, DirectoryAction, DirectoryNode, Entry, Membership, NodeConfig,
-        PeerId, SealSummary,
+        PeerId,
     },
     link::DirectChannel,
     overlay::LinkReport,
@@ -34,7 +34,7 @@ pub enum DirectoryCommand {
     ReportLinks(Vec<(PeerId, MonotonicTime)>, Option<LinkReport>),
     SubmitActivation(Box<Activation>),
     ReportMissingSeal(PeerId, ConfigurationId),
-    SupplySeal(SealSummary),
+    ReportReceivedSeal(PeerId, ConfigurationId),
     Leave,
 }
 
@@ -47,7 +47,7 @@ pub struct DirectoryChannels {
     pub seal_demands: mpsc::Sender<ConfigurationId>,
 }
 
-/// Runs until the peer has left the network.
+/// Also follows the log after a departure, until the storage thread has erased every share.
 pub async fn run_directory(mut channels: DirectoryChannels) -> Result<(), PeerError> {
     let context = channels.context.clone();
     let (config, clock) = (&context.config, context.clock);
@@ -97,11 +97,14 @@ pub async fn run_directory(mut channels: DirectoryChannels) -> Result<(), PeerEr
                 DirectoryAction::SealDemanded(configuration) => {
                     let _ = channels.seal_demands.try_send(configuration);
                 }
-                DirectoryAction::Persist { .. } | DirectoryAction::SealSupplied(_) => {}
+                DirectoryAction::Persist { .. } => {}
             }
         }
         match node.get_membership() {
-            Membership::Departed => return Ok(()),
+            // A peer that was not listed departs without an epoch.
+            Membership::Departed if context.view.borrow().membership != Membership::Departed => {
+                channels.publish_directory(node.get_directory().clone(), &mut node, &mut keyring)
+            }
             Membership::Superseded => return Err(PeerError::Superseded),
             _ if is_idle => channels.wait_for_input(&mut node).await,
             _ => {}
@@ -187,7 +190,9 @@ fn handle_command(node: &mut DirectoryNode, command: DirectoryCommand, now: Mono
         DirectoryCommand::ReportMissingSeal(member, configuration) => {
             node.report_withheld_seal(member, configuration)
         }
-        DirectoryCommand::SupplySeal(summary) => node.supply_seal_summary(summary),
+        DirectoryCommand::ReportReceivedSeal(member, configuration) => {
+            node.report_received_seal(member, configuration)
+        }
         DirectoryCommand::Leave => node.request_departure(now),
     }
 }

@@ -7,7 +7,7 @@ use std::{
 
 use tiwa_crypto::encoding::encode;
 use tiwa_protocol::{
-    directory::Role,
+    directory::{Membership, Role},
     handoff::{HostAction, ShardHost},
     link::DirectChannel,
     overlay::CircuitHandle,
@@ -28,9 +28,11 @@ use crate::{
 
 /// Most requests that share one sync.
 const MAX_BATCH_REQUESTS: usize = 128;
-/// Peer messages share one sync for this long. Client requests wait meanwhile.
+/// Peer messages share one sync for this long, unless a client request is waiting.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(20);
 const TIMER_INTERVAL: Duration = Duration::from_millis(100);
+/// After 10 minutes, 7 members' confirmations are enough to erase a configuration.
+const ERASURE_TIMEOUT: Duration = Duration::from_secs(660);
 
 pub struct StorageChannels {
     pub context: Arc<PeerContext>,
@@ -42,37 +44,54 @@ pub struct StorageChannels {
     pub replies: mpsc::Sender<(CircuitHandle, Vec<u8>)>,
 }
 
+/// Runs until the peer has left the network and erased every share.
 pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError> {
     let context = channels.context.clone();
     let path = context.config.get_store_path();
-    let (store, damage) = DiskStore::open_or_recover(&path).map_err(PeerError::for_file(&path))?;
+    let (mut store, damage) =
+        DiskStore::open_or_recover(&path).map_err(PeerError::for_file(&path))?;
     if let Some(error) = damage {
         tracing::warn!(%error, "kept the store's readable rows; handoffs restore the rest");
     }
+    store.set_max_bytes(context.config.max_disk.map_or(u64::MAX, |cap| cap.as_u64()));
     let mut store = BatchedStore::new(store);
     let mut host = ShardHost::new(context.identity_key.clone(), context.config.repair_bytes_per_s);
     let (clock, mut views, mut rng) = (context.clock, context.view.clone(), rand::rng());
     let mut view = views.borrow().clone();
     let mut timer = tokio::time::interval(TIMER_INTERVAL);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut has_logged_error = false;
+    let (mut has_logged_error, mut has_logged_capacity, mut departed_at) = (false, false, None);
     loop {
         let (mut requests, mut peer_message) = (Vec::new(), None);
-        store.defer_syncs(true);
+        let (mut seal_demand, mut is_tick) = (None, false);
         tokio::select! {
             _ = views.changed() => views.mark_changed(),
             1.. = channels.requests.recv_many(&mut requests, MAX_BATCH_REQUESTS) => {}
             Some(message) = channels.handoff_messages.recv() => peer_message = Some(message),
             Some(message) = channels.repair_messages.recv() => peer_message = Some(message),
-            Some(configuration) = channels.seal_demands.recv() => {
-                if let Some(signed) = host.handle_seal_demand(&mut store, configuration, clock.now(), &mut rng) {
-                    channels.send_command(DirectoryCommand::SupplySeal(signed.summary)).await;
-                }
+            Some(configuration) = channels.seal_demands.recv() => seal_demand = Some(configuration),
+            _ = timer.tick() => is_tick = true,
+        }
+        // Clients go first, and do not wait for the sync of a handoff's writes.
+        store.defer_syncs(false);
+        let waiting = std::iter::from_fn(|| channels.requests.try_recv().ok());
+        let (handles, requests): (Vec<_>, Vec<_>) =
+            requests.into_iter().chain(waiting).take(MAX_BATCH_REQUESTS).unzip();
+        let replies = host.handle_requests(&mut store, &requests, clock.now());
+        for reply in handles.into_iter().zip(replies.iter().map(encode)) {
+            channels.replies.send(reply).await.map_err(|_| PeerError::ThreadStopped)?;
+        }
+        store.defer_syncs(true);
+        if let Some(configuration) = seal_demand {
+            host.handle_seal_demand(&mut store, configuration, clock.now(), &mut rng);
+        }
+        if is_tick {
+            store.store.update_capacity();
+            if store.is_full() && !std::mem::replace(&mut has_logged_capacity, true) {
+                eprintln!("WARN {path:?} is full, so the peer refuses new records and seats");
             }
-            _ = timer.tick() => {
-                host.handle_timeout(&mut store, clock.now(), &mut rng);
-                publish_status(&context, &view, &host, &mut store);
-            }
+            host.handle_timeout(&mut store, clock.now(), &mut rng);
+            publish_status(&context, &view, &host, &mut store);
         }
         // The sender of a message may already act on an epoch that this peer has just received.
         match views.has_changed() {
@@ -95,30 +114,34 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
         while let Some((sender_key, message)) =
             peer_message.take().or_else(|| channels.poll_peer_message())
         {
-            if let Some((sender_id, _)) = view.directory.find_peer(&sender_key) {
+            if let Some((sender_id, _)) = view.directory.find_known_peer(&sender_key) {
                 host.handle_peer_message(&mut store, sender_id, &message, clock.now(), &mut rng);
             }
-            if clock.now() >= deadline {
+            if clock.now() >= deadline || !channels.requests.is_empty() {
                 break;
             }
         }
-        store.defer_syncs(false);
-        let waiting = std::iter::from_fn(|| channels.requests.try_recv().ok());
-        let (handles, requests): (Vec<_>, Vec<_>) =
-            requests.into_iter().chain(waiting).take(MAX_BATCH_REQUESTS).unzip();
-        let replies = host.handle_requests(&mut store, &requests, clock.now());
         store.finish_batch().map_err(|error| match error {
             StoreError::Damaged(_) => PeerError::StoreDamaged(error),
             StoreError::Unavailable(_) => PeerError::for_file(&path)(error),
         })?;
-        for reply in handles.into_iter().zip(replies.iter().map(encode)) {
-            channels.replies.send(reply).await.map_err(|_| PeerError::ThreadStopped)?;
-        }
         while let Some(action) = host.poll_action() {
             channels.perform_action(action, &view).await;
         }
         if let Some(error) = host.poll_store_error() {
             log_store_error(&error, &mut has_logged_error);
+        }
+        if is_tick && view.membership == Membership::Departed {
+            let held_count = store.list_configurations().len();
+            if held_count == 0 {
+                return Ok(());
+            }
+            if clock.now() >= *departed_at.get_or_insert(clock.now()) + ERASURE_TIMEOUT {
+                return Err(PeerError::for_file(&path)(format!(
+                    "the peer has left, but its successors may still need its shares of \
+                     {held_count} configurations; start the peer again, and then leave again"
+                )));
+            }
         }
     }
 }
@@ -131,7 +154,7 @@ impl StorageChannels {
     async fn perform_action(&self, action: HostAction, view: &PeerView) {
         match action {
             HostAction::Send { to, message, is_bulk } => {
-                let Some(peer) = view.directory.get_peer(to) else { return };
+                let Some(peer) = view.directory.get_known_peer(to) else { return };
                 self.context
                     .status_file
                     .update_status(|status| status.repair_sent_bytes += message.len() as u64);
@@ -143,6 +166,9 @@ impl StorageChannels {
             }
             HostAction::ReportMissingSeal { member, configuration } => {
                 self.send_command(DirectoryCommand::ReportMissingSeal(member, configuration)).await
+            }
+            HostAction::ReportReceivedSeal { member, configuration } => {
+                self.send_command(DirectoryCommand::ReportReceivedSeal(member, configuration)).await
             }
         }
     }

@@ -15,12 +15,13 @@ use tiwa_crypto::{
     encoding::{decode, encode},
 };
 use tiwa_protocol::{
-    placement::ConfigurationId,
+    placement::{ConfigurationId, compute_shard},
     register::{PieceKey, RecordKey, RecordStore, StoreError},
 };
 use zeroize::Zeroizing;
 
 use crate::{
+    capacity::{measure_available_bytes, measure_used_bytes, release_reserve, update_reserve},
     database::{load_summary, open_database, write_summary},
     directory::{KEY_FILE_NAME, LockedDirectory, SUMMARY_FILE_NAME},
     error::{convert_database_error, convert_io_error},
@@ -43,6 +44,8 @@ pub struct DiskStore {
     summary_file: File,
     batch: Batch,
     rng: StdRng,
+    max_bytes: u64,
+    is_full: bool,
     /// Set by the first scan that finds damage, so that reads of a lost piece do not repeat it.
     piece_index_damage: Option<StoreError>,
     /// Declared last, so that the lock is released after the database is closed.
@@ -85,9 +88,26 @@ impl DiskStore {
             summary_file,
             batch: Batch::default(),
             rng,
+            max_bytes: u64::MAX,
+            is_full: false,
             piece_index_damage: None,
             directory,
         })
+    }
+
+    /// Makes the store full once its rows take `max_bytes`. Handoffs and overwrites can exceed that.
+    pub fn set_max_bytes(&mut self, max_bytes: u64) {
+        self.max_bytes = max_bytes;
+    }
+
+    /// Updates [`RecordStore::is_full`] and the reserved disk space. A peer calls this on a timer.
+    pub fn update_capacity(&mut self) {
+        self.apply_available_bytes(measure_available_bytes(&self.directory).unwrap_or(u64::MAX));
+    }
+
+    fn apply_available_bytes(&mut self, available_bytes: u64) {
+        self.is_full = update_reserve(&self.directory, available_bytes)
+            || measure_used_bytes(&self.connection) >= self.max_bytes;
     }
 
     /// Lists the known keys of synced pieces, with an error if the list may be incomplete.
@@ -100,6 +120,10 @@ impl DiskStore {
             |key, _| keys.extend(decode_piece_key(key)),
         );
         (keys, completeness)
+    }
+
+    fn set_secure_delete(&self, mode: &str) -> Result<(), StoreError> {
+        self.connection.pragma_update(None, "secure_delete", mode).map_err(convert_database_error)
     }
 
     fn get_encryption_key(&self, key: &RecordKey) -> Result<AeadKey, StoreError> {
@@ -129,13 +153,29 @@ impl DiskStore {
         result
     }
 
+    /// Commits `batch`, in the reserved space if the disk refuses it.
+    fn write_batch(&mut self, batch: &Batch) -> Result<(), StoreError> {
+        match self.commit_batch(batch) {
+            Err(StoreError::Unavailable(_)) if release_reserve(&self.directory) => {
+                self.commit_batch(batch)
+            }
+            result => result,
+        }
+    }
+
     /// Writes `batch` in one transaction. The state in memory changes only after the commit.
-    fn commit_batch(&mut self, batch: Batch) -> Result<(), StoreError> {
+    fn commit_batch(&mut self, batch: &Batch) -> Result<(), StoreError> {
+        let configurations = batch.records.keys().map(|key| key.configuration).collect();
+        self.key_file.create_missing_keys(configurations, &mut self.rng).map_err(|error| {
+            convert_io_error("write", &self.directory.path().join(KEY_FILE_NAME), error)
+        })?;
+        // Reseeding makes past keys underivable from the generator's state.
+        self.rng = StdRng::from_rng(&mut self.rng);
         let mut summary = Summary { commit_count: self.summary.commit_count + 1, ..self.summary };
         let transaction =
             self.connection.unchecked_transaction().map_err(convert_database_error)?;
-        for (key, value) in batch.pieces {
-            let encoded_key = encode_piece_key(&key);
+        for (key, value) in &batch.pieces {
+            let encoded_key = encode_piece_key(key);
             if let Some(row_id) = PIECES.find_row(&transaction, &encoded_key)? {
                 PIECES.delete_row(&transaction, &encoded_key, row_id, &mut summary.pieces)?;
             }
@@ -144,7 +184,7 @@ impl DiskStore {
                     &transaction,
                     &encoded_key,
                     self.rng.random(),
-                    &value,
+                    value,
                     &mut summary.pieces,
                 )?;
             }
@@ -160,13 +200,13 @@ impl DiskStore {
             }
         }
         let mut record_rows = Vec::new();
-        for (key, value) in batch.records {
+        for (&key, value) in &batch.records {
             let encoded_key = encode_record_key(&key);
             if let Some(row_id) = self.record_index.find_row(&key)? {
                 RECORDS.delete_row(&transaction, &encoded_key, row_id, &mut summary.records)?;
             }
             let ciphertext =
-                self.get_encryption_key(&key)?.seal_message(&encoded_key, &value, &mut self.rng);
+                self.get_encryption_key(&key)?.seal_message(&encoded_key, value, &mut self.rng);
             let row_id = RECORDS.insert_row(
                 &transaction,
                 &encoded_key,
@@ -236,7 +276,10 @@ impl RecordStore for DiskStore {
             convert_io_error("overwrite", &self.directory.path().join(KEY_FILE_NAME), error)
         })?;
         let (deleted_records, _) = self.record_index.list_configuration(configuration);
-        self.commit_batch(Batch { deleted_records, ..Batch::default() })
+        // Freed pages hold only values that the erased key encrypted, so zeroing them gains nothing.
+        self.set_secure_delete("FAST")?;
+        let result = self.write_batch(&Batch { deleted_records, ..Batch::default() });
+        self.set_secure_delete("ON").and(result)
     }
 
     fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {
@@ -264,28 +307,29 @@ impl RecordStore for DiskStore {
             return Ok(());
         }
         self.directory.verify_entries()?;
-        let configurations = batch.records.keys().map(|key| key.configuration).collect();
-        self.key_file.create_missing_keys(configurations, &mut self.rng).map_err(|error| {
-            convert_io_error("write", &self.directory.path().join(KEY_FILE_NAME), error)
-        })?;
-        // Reseeding makes past keys underivable from the generator's state.
-        self.rng = StdRng::from_rng(&mut self.rng);
-        let result = self.commit_batch(batch);
+        let result = self.write_batch(&batch);
         if matches!(result, Err(StoreError::Damaged(_))) {
             // If this fails, the next write to a damaged page repeats it.
             let _ = File::create(self.directory.path().join(DAMAGE_MARKER_FILE_NAME));
         }
         result
     }
+
+    fn is_full(&self) -> bool {
+        self.is_full
+    }
 }
 
+/// The records of a shard agree in as many low bits of their hash as `shard_count` has factors of 2.
+/// Those bits come first, so that a shard's pieces are adjacent.
 fn encode_piece_key(key: &PieceKey) -> Vec<u8> {
+    let cluster = (compute_shard(1 << u16::BITS, &key.record_id).0 as u16).reverse_bits();
     let position = u16::from_be_bytes([key.member_index.to_usize() as u8, key.stripe_index]);
-    encode(&(key.record_id, key.version, position))
+    encode(&(cluster.to_be_bytes(), key.record_id, key.version, position))
 }
 
 fn decode_piece_key(encoded_key: &[u8]) -> Option<PieceKey> {
-    let (record_id, version, position) = decode(encoded_key).ok()?;
+    let (_, record_id, version, position): ([u8; 2], _, _, _) = decode(encoded_key).ok()?;
     let [member_index, stripe_index] = u16::to_be_bytes(position);
     Some(PieceKey { record_id, version, member_index: member_index.try_into().ok()?, stripe_index })
 }
@@ -300,6 +344,33 @@ mod tests {
     use tiwa_protocol::placement::ShardId;
 
     use super::*;
+    use crate::capacity::RESERVE_FILE_NAME;
+
+    #[test]
+    fn store_is_full_at_its_cap_or_on_a_nearly_full_disk_and_still_writes() {
+        let configuration = ConfigurationId { shard: ShardId(0), number: 0 };
+        let key = RecordKey { configuration, record_id: RecordId::from_bytes([7; 32]) };
+        let directory = tempfile::tempdir().unwrap();
+        let mut store = DiskStore::open(directory.path()).unwrap();
+        store.set_max_bytes(100_000);
+        for (value_bytes, available_mib, is_full, reserved_mib) in [
+            (1, 200, false, 8),
+            (100_000, 200, true, 8),
+            (1, 100, true, 8),
+            (1, 1, true, 0),
+            (1, 100, true, 0),
+            (1, 200, false, 8),
+        ] {
+            store.put_record(&key, &vec![0; value_bytes]);
+            store.sync().unwrap();
+            store.apply_available_bytes(available_mib << 20);
+            let reserve = directory.path().join(RESERVE_FILE_NAME).metadata();
+            assert_eq!(
+                (store.is_full(), reserve.map_or(0, |file| file.len() >> 20)),
+                (is_full, reserved_mib)
+            );
+        }
+    }
 
     #[test]
     fn full_database_discards_the_batch_and_stays_usable() {

@@ -3,6 +3,7 @@
 //! SQLite provides atomic, durable batches. It has no page checksums, so this crate verifies
 //! every value that it returns, and every absence that it reports.
 
+mod capacity;
 mod database;
 mod directory;
 mod directory_log;

@@ -13,14 +13,22 @@ pub type RowId = i64;
 /// Random for each row, so that a client cannot construct two rows with one ID.
 type Salt = [u8; 8];
 
-/// Rows whose keys differ only in this many last bytes, an encoded record ID, get adjacent IDs. A
-/// handoff then writes a configuration's rows to a few pages instead of one page each.
-const KEY_SUFFIX_BYTES: usize = 33;
-/// The high bits of a row ID that such rows share. The others are the checksum.
-const CLUSTER_BITS: u32 = 16;
+const ENCODED_RECORD_ID_BYTES: usize = 33;
+/// The high bits of a row ID, which keep the rows of one handoff adjacent. It then writes them to a
+/// few pages instead of one page each. The other bits are the checksum.
+type Cluster = u16;
 
-pub const RECORDS: Table = Table { name: "records" };
-pub const PIECES: Table = Table { name: "pieces" };
+pub const RECORDS: Table = Table {
+    name: "records",
+    compute_cluster: |key| {
+        let configuration = &key[..key.len().saturating_sub(ENCODED_RECORD_ID_BYTES)];
+        hash_value("tiwa/1/store-cluster", configuration).to_u64() as Cluster
+    },
+};
+pub const PIECES: Table = Table {
+    name: "pieces",
+    compute_cluster: |key| key.first_chunk().copied().map_or(0, Cluster::from_be_bytes),
+};
 
 /// The two B-trees that each hold all `(key, row ID)` pairs of a table.
 #[derive(Clone, Copy)]
@@ -32,6 +40,7 @@ pub enum ScanSource {
 #[derive(Clone, Copy)]
 pub struct Table {
     name: &'static str,
+    compute_cluster: fn(&[u8]) -> Cluster,
 }
 
 impl Table {
@@ -41,6 +50,13 @@ impl Table {
             "CREATE TABLE {name} (id INTEGER PRIMARY KEY, key BLOB, salt BLOB, value BLOB);
              CREATE UNIQUE INDEX {name}_by_key ON {name} (key);"
         ))
+    }
+
+    fn compute_row_id(self, key: &[u8], salt: &Salt, value: &[u8]) -> RowId {
+        let hash_key = hash_value("tiwa/1/store-row", &(key, salt));
+        let checksum = Digest(blake3::keyed_hash(&hash_key.0, value).into()).to_u64();
+        let cluster = u64::from((self.compute_cluster)(key));
+        (cluster << (u64::BITS - Cluster::BITS) | checksum >> Cluster::BITS).cast_signed()
     }
 
     /// Searches the key index. `None` is unverified: a damaged index also yields it.
@@ -67,7 +83,7 @@ impl Table {
             })
             .map_err(convert_database_error)?;
         match row {
-            Some((salt, value)) if compute_row_id(key, &salt, &value) == row_id => Ok(value),
+            Some((salt, value)) if self.compute_row_id(key, &salt, &value) == row_id => Ok(value),
             Some(_) => Err(StoreError::Damaged(format!("a row of {name} has a wrong checksum"))),
             None => Err(StoreError::Damaged(format!("a row of {name} is missing"))),
         }
@@ -82,7 +98,7 @@ impl Table {
         value: &[u8],
         digest: &mut TableDigest,
     ) -> Result<RowId, StoreError> {
-        let row_id = compute_row_id(key, &salt, value);
+        let row_id = self.compute_row_id(key, &salt, value);
         let sql = format!("INSERT INTO {} (id, key, salt, value) VALUES (?, ?, ?, ?)", self.name);
         execute_statement(connection, &sql, (row_id, key, salt, value))?;
         digest.add_row(key, row_id);
@@ -150,12 +166,4 @@ pub fn execute_statement(
 ) -> Result<(), StoreError> {
     let mut statement = connection.prepare_cached(sql).map_err(convert_database_error)?;
     statement.execute(parameters).map(drop).map_err(convert_database_error)
-}
-
-fn compute_row_id(key: &[u8], salt: &Salt, value: &[u8]) -> RowId {
-    let hash_key = hash_value("tiwa/1/store-row", &(key, salt));
-    let checksum = Digest(blake3::keyed_hash(&hash_key.0, value).into()).to_u64();
-    let prefix = &key[..key.len().saturating_sub(KEY_SUFFIX_BYTES)];
-    let cluster = hash_value("tiwa/1/store-cluster", prefix).to_u64();
-    (cluster << (u64::BITS - CLUSTER_BITS) | checksum >> CLUSTER_BITS).cast_signed()
 }

@@ -18,7 +18,6 @@ pub(super) const ATTESTATION_DOMAIN: &str = "tiwa/1/attestation";
 pub(super) const CREDENTIAL_DOMAIN: &str = "tiwa/1/credential";
 pub(super) const DECISION_DOMAIN: &str = "tiwa/1/group-decision";
 pub(super) const STATEMENT_DOMAIN: &str = "tiwa/1/peer-statement";
-const SEAL_SUMMARY_DOMAIN: &str = "tiwa/1/seal-summary";
 
 /// A request to change the directory. Its inclusion makes it invalid, so none can be replayed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -234,47 +233,5 @@ impl GroupDecision {
     pub fn add_signature(&mut self, network_id: Digest, group: GroupId, group_key: &SigningKey) {
         let value = (network_id, self.sequence, &self.change);
         self.signatures.insert(group, group_key.sign_value(DECISION_DOMAIN, &value));
-    }
-}
-
-/// A member's answer to a seal demand.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SealSummary {
-    /// The sealed configuration.
-    pub configuration: ConfigurationId,
-    /// The hash of the seal. `None` states that the member's store is damaged or empty.
-    pub seal_hash: Option<Digest>,
-}
-
-/// A seal summary and its member's signature.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SignedSealSummary {
-    /// The signer.
-    pub member: PeerId,
-    /// The signed value.
-    pub summary: SealSummary,
-    /// Over the network ID and `summary`.
-    pub signature: Signature,
-}
-
-impl SealSummary {
-    /// Signs as `member`.
-    pub fn sign(
-        self,
-        network_id: Digest,
-        member: PeerId,
-        identity_key: &SigningKey,
-    ) -> SignedSealSummary {
-        let signature = identity_key.sign_value(SEAL_SUMMARY_DOMAIN, &(network_id, self));
-        SignedSealSummary { member, summary: self, signature }
-    }
-}
-
-impl SignedSealSummary {
-    /// Checks the signature against the member's key in `directory`.
-    pub fn verify(&self, directory: &Directory) -> Result<(), InvalidSignature> {
-        let key = directory.get_peer(self.member).ok_or(InvalidSignature)?.identity_key;
-        let value = (directory.network_id(), self.summary);
-        key.verify_value(SEAL_SUMMARY_DOMAIN, &value, &self.signature)
     }
 }

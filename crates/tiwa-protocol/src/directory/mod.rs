@@ -24,7 +24,7 @@ pub use assembly::GroupProfile;
 pub use authority::{AUTHORITY_COUNT, AuthoritySet};
 pub use entry::{
     Activation, ActivationProposal, Attestation, Credential, Entry, Finding, GroupDecision,
-    ParameterChange, SealSummary, SignedSealSummary, Statement, StatementKind, Verdict,
+    ParameterChange, Statement, StatementKind, Verdict,
 };
 pub use epoch::{Ballot, Certificate, VoteKind};
 pub use founding::{

@@ -121,6 +121,11 @@ impl Directory {
         })
     }
 
+    /// Looks up a listed or former peer by ID.
+    pub fn get_known_peer(&self, peer_id: PeerId) -> Option<&PeerInfo> {
+        self.get_peer(peer_id).or_else(|| self.former_peers.get(peer_id.0))
+    }
+
     /// Whether `configuration` is active and any incarnation of `peer_id` has a seat in it.
     pub(super) fn is_member(&self, peer_id: PeerId, configuration: ConfigurationId) -> bool {
         self.shards.get(configuration.shard.0).is_some_and(|row| {

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use tiwa_crypto::vss::{CoefficientCommitments, MemberIndex};
+use tiwa_crypto::vss::{CoefficientCommitments, MemberIndex, THRESHOLD};
 
 use super::{
     Complaint, Contribution, HostAction, MAX_PEER_MESSAGE_BYTES, Manifest, ManifestProposal,
@@ -25,6 +25,8 @@ const RETRY_STEP: Duration = Duration::from_secs(1);
 const BYTES_PER_RETRY_STEP: usize = 2 << 20;
 /// How long to wait for further seals that may confirm a record.
 const SEAL_GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// The same after a demanded seal, whose member is reachable and may still deal.
+const DEALING_GRACE_PERIOD: Duration = Duration::from_secs(8);
 /// How long to wait for the eighth and ninth signatures.
 const SIGNATURE_GRACE_PERIOD: Duration = Duration::from_millis(1200);
 
@@ -38,8 +40,8 @@ pub(super) struct Attempt {
     contributions: Vec<(PeerId, Contribution)>,
     commits: CommitTable,
     complaints: Vec<Complaint>,
-    /// The number of contributions in the last merge that left a record unconfirmed.
-    merged_count: usize,
+    /// Whether a merge of the present contributions has left a record unconfirmed.
+    is_merge_unconfirmed: bool,
     ballot: Option<Ballot>,
 }
 
@@ -51,6 +53,8 @@ struct Ballot {
     commitments: Vec<CoefficientCommitments>,
     /// The members whose shares did not verify.
     objectors: BTreeSet<MemberIndex>,
+    /// When the fifth signature arrived, which shows that an honest member could sign.
+    signable_at: Option<MonotonicTime>,
     quorum_at: Option<MonotonicTime>,
     propose_timer: RetryTimer,
     propose_step: Duration,
@@ -73,7 +77,7 @@ impl Attempt {
             contributions: Vec::new(),
             commits: CommitTable::default(),
             complaints: Vec::new(),
-            merged_count: 0,
+            is_merge_unconfirmed: false,
             ballot: None,
         }
     }
@@ -92,6 +96,20 @@ impl Attempt {
             .collect()
     }
 
+    /// Lists the active members that have not signed a grace period after 5 others did.
+    pub fn list_overdue_signers(&self, context: &Context) -> Vec<PeerId> {
+        let is_overdue = |ballot: &&Ballot| {
+            ballot.signable_at.is_some_and(|time| context.now >= time + SIGNATURE_GRACE_PERIOD)
+        };
+        let Some(ballot) = self.ballot.as_ref().filter(is_overdue) else { return Vec::new() };
+        MemberIndex::ALL
+            .into_iter()
+            .filter(|index| !ballot.activation.signatures.contains_key(index))
+            .map(|index| self.target.get_seat(index).peer_id)
+            .filter(|&peer_id| context.is_active(peer_id))
+            .collect()
+    }
+
     pub fn handle_reply(
         &mut self,
         context: &mut Context,
@@ -100,6 +118,9 @@ impl Attempt {
         reply: Message,
     ) -> StepResult {
         if let Message::Contribution(contribution) = reply {
+            if from == context.peer_id {
+                self.commits.insert_verified_commits(&contribution);
+            }
             return self.add_contribution(context, base, *contribution);
         }
         let network_id = context.directory.network_id();
@@ -113,10 +134,14 @@ impl Attempt {
                 let key = &self.target.get_seat(member_index).identity_key;
                 ballot.activation.proposal.verify(network_id, key, &signature)?;
                 ballot.activation.signatures.insert(member_index, signature);
+                if ballot.activation.signatures.len() >= THRESHOLD {
+                    ballot.signable_at.get_or_insert(context.now);
+                }
             }
             Message::InvalidShares if ballot.objectors.insert(member_index) => {
-                // The complaint follows the next retransmission.
+                // The member needs the dealers' commitments, and time for its complaint.
                 ballot.quorum_at = Some(context.now + RETRY_STEP);
+                self.send_proposal(context, base, member_index);
             }
             Message::Complaint(complaint) => {
                 let seal_id = complaint.part.signed.seal.get_id();
@@ -125,7 +150,7 @@ impl Attempt {
                 )?;
                 context.shared.faulty_dealers.insert(complaint.verify(base, network_id)?);
                 self.complaints.push(*complaint);
-                (self.ballot, self.merged_count) = (None, 0);
+                (self.ballot, self.is_merge_unconfirmed) = (None, false);
             }
             _ => {}
         }
@@ -159,16 +184,17 @@ impl Attempt {
 
     fn add_contribution(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         base: &Manifest,
         mut contribution: Contribution,
     ) -> StepResult {
         let seal = &contribution.signed.seal;
-        ignore_unless(!self.has_seal(seal.get_id()))?;
+        let (seal_id, configuration) = (seal.get_id(), seal.source);
+        // Until it is proposed, a demanded seal gives way to one with a dealing.
+        ignore_unless(self.find_seal(seal_id).is_none_or(|earlier| {
+            self.ballot.is_none() && seal.has_dealing() && !earlier.has_dealing()
+        }))?;
         let dealer = contribution.signed.verify(base, context.directory.network_id())?;
-        ignore_unless(contribution.commitments.len() == seal.sharing_hashes.len())?;
-        ignore_unless(Seal::hash_item(&contribution.commitments) == seal.commitments_hash)?;
-        ignore_unless(contribution.commits.len() == seal.commit_hashes.len())?;
         if seal.sharing_hashes.is_empty() {
             contribution.ciphertexts.clear();
         } else {
@@ -179,22 +205,25 @@ impl Attempt {
                 })
             }))?;
         }
-        self.commits
-            .insert_commits(std::mem::take(&mut contribution.commits), context.directory)?;
-        ignore_unless(self.commits.contains_commits(seal))?;
+        contribution.verify_contents(&mut self.commits, context.directory)?;
+        self.contributions.retain(|(_, earlier)| earlier.signed.seal.get_id() != seal_id);
         self.contributions.push((dealer, contribution));
+        self.is_merge_unconfirmed = false;
+        let report = HostAction::ReportReceivedSeal { member: dealer, configuration };
+        context.shared.actions.push_back(report);
         Ok(())
     }
 
-    fn has_seal(&self, seal_id: (u64, MemberIndex)) -> bool {
-        self.contributions
-            .iter()
-            .any(|(_, contribution)| contribution.signed.seal.get_id() == seal_id)
+    fn find_seal(&self, seal_id: (u64, MemberIndex)) -> Option<&Seal> {
+        let mut seals =
+            self.contributions.iter().map(|(_, contribution)| &contribution.signed.seal);
+        seals.find(|seal| seal.get_id() == seal_id)
     }
 
     fn iter_missing_dealers(&self, source: &Configuration) -> impl Iterator<Item = PeerId> {
-        let missing =
-            MemberIndex::ALL.into_iter().filter(|&index| !self.has_seal((source.id.number, index)));
+        let missing = MemberIndex::ALL.into_iter().filter(|&index| {
+            !self.find_seal((source.id.number, index)).is_some_and(Seal::has_dealing)
+        });
         missing.map(|index| source.get_seat(index).peer_id)
     }
 
@@ -214,9 +243,12 @@ impl Attempt {
             );
         }
         if context.now >= self.started_at + SEAL_GRACE_PERIOD {
-            for member in self.iter_missing_dealers(&base.configuration) {
+            for index in MemberIndex::ALL {
+                let member = base.configuration.get_seat(index).peer_id;
                 // A silent member is left to the removal timeout, which does not suspend it.
-                if context.is_active(member) {
+                if context.is_active(member)
+                    && self.find_seal((configuration.number, index)).is_none()
+                {
                     context
                         .shared
                         .actions
@@ -246,13 +278,16 @@ impl Attempt {
 
     fn build_ballot(&mut self, context: &mut Context, base: &Manifest) -> Option<Ballot> {
         self.drop_excess_seals(base);
-        let may_wait = context.now < self.started_at + SEAL_GRACE_PERIOD
+        let are_all_dealt =
+            self.contributions.iter().all(|(_, dealt)| dealt.signed.seal.has_dealing());
+        let grace_period = if are_all_dealt { SEAL_GRACE_PERIOD } else { DEALING_GRACE_PERIOD };
+        let may_wait = context.now < self.started_at + grace_period
             && base
                 .iter_sources()
                 .flat_map(|source| self.iter_missing_dealers(source))
                 .any(|dealer| context.is_active(dealer));
         let seal_count = self.contributions.len();
-        if may_wait && seal_count == self.merged_count {
+        if may_wait && self.is_merge_unconfirmed {
             return None;
         }
         self.contributions
@@ -262,7 +297,7 @@ impl Attempt {
         let mut plan =
             base.merge_seals(context, &self.target, &seals, &self.commits, &self.complaints)?;
         if may_wait && !plan.manifest.unresolved.is_empty() {
-            self.merged_count = seal_count;
+            self.is_merge_unconfirmed = true;
             return None;
         }
         let mut commitments = Vec::new();
@@ -284,6 +319,7 @@ impl Attempt {
             seal_count,
             commitments,
             objectors: BTreeSet::new(),
+            signable_at: None,
             quorum_at: None,
             propose_timer: RetryTimer::default(),
             propose_step: RETRY_STEP
@@ -296,10 +332,19 @@ impl Attempt {
         let Some(ballot) = &self.ballot else { return };
         let contributions =
             self.contributions[..ballot.seal_count].iter().map(|(_, contribution)| contribution);
-        let hashes: BTreeSet<_> = contributions
+        let mut hashes: BTreeSet<_> = contributions
             .clone()
             .flat_map(|contribution| &contribution.signed.seal.commit_hashes)
             .collect();
+        let peer_id = self.target.get_seat(member_index).peer_id;
+        for (dealer, contribution) in &self.contributions {
+            let seal = &contribution.signed.seal;
+            if *dealer == peer_id && seal.has_dealing() && ballot.propose_timer.attempt_count == 1 {
+                for hash in &seal.commit_hashes {
+                    hashes.remove(hash);
+                }
+            }
+        }
         let get_part = |contribution: &Contribution| SealedPart {
             signed: contribution.signed.clone(),
             ciphertext: contribution.ciphertexts.get(&member_index).cloned().unwrap_or_default(),
@@ -315,7 +360,6 @@ impl Attempt {
                 .map(|contribution| contribution.commitments.clone())
                 .collect(),
         };
-        let peer_id = self.target.get_seat(member_index).peer_id;
         context.send_message(
             peer_id,
             base.configuration.id,

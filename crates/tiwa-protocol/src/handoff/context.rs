@@ -14,7 +14,7 @@ use tiwa_crypto::{
 
 use super::{DEFAULT_REPAIR_BYTES_PER_S, Envelope, HostAction, MAX_PEER_MESSAGE_BYTES, Message};
 use crate::{
-    directory::{Directory, DrainReason, PeerId, PeerStatus},
+    directory::{Directory, PeerId, PeerStatus},
     placement::{Configuration, ConfigurationId},
     rate_limit::{RateLimit, TokenBucket},
     register::{Member, RecordStore, StoreError},
@@ -26,6 +26,9 @@ const DIRECTORY_STALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// The bytes that one peer can make this one read for inventories and fragments.
 const REQUESTER_RATE_LIMIT: RateLimit =
     RateLimit { bytes_per_s: 2 * DEFAULT_REPAIR_BYTES_PER_S, burst: Duration::from_secs(1) };
+
+/// The incarnation of a former peer's process that the directory has never accepted. No seat has it.
+pub(super) const UNANNOUNCED_INCARNATION: u32 = 0;
 
 /// The state that a peer's shards have in common.
 pub(super) struct SharedState {
@@ -42,6 +45,8 @@ pub(super) struct SharedState {
     pub faulty_dealers: BTreeSet<PeerId>,
     /// How many more shards this peer may seal now, as a coordinator.
     pub free_seal_slots: usize,
+    /// Whether this peer has so many records sealed that it seals no serving shard as a coordinator.
+    pub is_resharing_saturated: bool,
     /// Fragment bytes that all shards have requested and still expect.
     pub requested_repair_bytes: usize,
     /// How many more handoffs this peer may start to coordinate now.
@@ -115,10 +120,12 @@ impl Context<'_> {
         message: Message,
     ) {
         let is_bulk = matches!(message, Message::Fragments(_) | Message::Inventory { .. });
+        // A former peer needs the members' statuses to erase its shares.
+        let is_status = matches!(message, Message::Status(_));
         let envelope = Envelope::V1 { active, skipped: skipped.to_vec(), message };
         if to == self.peer_id {
             self.shared.loopback.push_back(envelope);
-        } else if self.directory.get_peer(to).is_some() {
+        } else if is_status || self.directory.get_peer(to).is_some() {
             let message = encode(&envelope);
             if message.len() <= MAX_PEER_MESSAGE_BYTES {
                 self.shared.actions.push_back(HostAction::Send { to, message, is_bulk });
@@ -160,11 +167,6 @@ impl Context<'_> {
 
     pub fn get_peer_status(&self, peer_id: PeerId) -> PeerStatus {
         self.directory.get_peer(peer_id).map_or(PeerStatus::Removed, |peer| peer.status)
-    }
-
-    pub fn is_departing(&self, peer_id: PeerId) -> bool {
-        let peer = self.directory.get_peer(peer_id);
-        peer.is_some_and(|peer| peer.drain == Some(DrainReason::Departure))
     }
 
     pub fn is_active(&self, peer_id: PeerId) -> bool {

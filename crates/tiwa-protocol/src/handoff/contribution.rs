@@ -17,10 +17,11 @@ use zeroize::Zeroizing;
 use super::{
     Manifest,
     context::{StepError, StepResult, ignore_unless},
+    message_size::MAX_CONTENT_RECORDS,
 };
 use crate::{
     directory::{Directory, PeerId},
-    placement::{ConfigurationId, get_shard},
+    placement::{Configuration, ConfigurationId, get_shard},
     register::{Commit, MAX_RECORDS_PER_SHARD},
 };
 
@@ -50,7 +51,7 @@ pub struct Seal {
     pub sharing_hashes: Vec<Digest>,
     /// The hash of the dealing's commitments.
     pub commitments_hash: Digest,
-    /// The key and the hash of the ciphertext for each new member.
+    /// The key and the hash of the ciphertext for each new member. Empty in a demanded seal.
     pub recipients: BTreeMap<MemberIndex, (OnionPublicKey, Digest)>,
 }
 
@@ -98,7 +99,30 @@ pub struct Complaint {
 #[derive(Default)]
 pub(super) struct CommitTable(pub BTreeMap<Digest, Commit>);
 
+impl Contribution {
+    /// Checks the values that do not depend on the offers, and moves the commits to `table`.
+    /// A coordinator accepts every demanded seal that passes this check at an authority.
+    pub(super) fn verify_contents(
+        &mut self,
+        table: &mut CommitTable,
+        directory: &Directory,
+    ) -> StepResult {
+        let seal = &self.signed.seal;
+        ignore_unless(self.commitments.len() == seal.sharing_hashes.len())?;
+        ignore_unless(Seal::hash_item(&self.commitments) == seal.commitments_hash)?;
+        ignore_unless(self.commits.len() == seal.commit_hashes.len())?;
+        table.insert_commits(std::mem::take(&mut self.commits), directory)?;
+        ignore_unless(table.contains_commits(seal))
+    }
+}
+
 impl CommitTable {
+    /// Adds commits whose signatures this peer has already verified.
+    pub fn insert_verified_commits(&mut self, contribution: &Contribution) {
+        let commits = contribution.commits.iter();
+        self.0.extend(commits.map(|commit| (Seal::hash_item(commit), commit.clone())));
+    }
+
     pub fn insert_commits(&mut self, commits: Vec<Commit>, directory: &Directory) -> StepResult {
         for commit in commits {
             if let Entry::Vacant(entry) = self.0.entry(Seal::hash_item(&commit)) {
@@ -135,6 +159,11 @@ impl Seal {
         (self.source.number, self.dealer)
     }
 
+    /// False for a demanded seal, whose member had no offers to deal to.
+    pub(super) fn has_dealing(&self) -> bool {
+        !self.recipients.is_empty()
+    }
+
     pub(super) fn names_part(
         &self,
         recipient: MemberIndex,
@@ -150,13 +179,21 @@ impl Seal {
 impl SignedSeal {
     /// Checks that a member of one of the sources of `base` signed, and returns that member.
     pub(super) fn verify(&self, base: &Manifest, network_id: Digest) -> StepResult<PeerId> {
-        let seal = &self.seal;
-        let source = base.iter_sources().find(|source| source.id == seal.source);
-        let seat = source.ok_or(StepError::Ignored)?.get_seat(seal.dealer);
+        let source = base.iter_sources().find(|source| source.id == self.seal.source);
         // Members apply the cap separately, so a merge of their seals can exceed it.
-        let content_count = base.count_content_records();
-        ignore_unless(seal.commit_hashes.len() <= MAX_RECORDS_PER_SHARD.max(content_count))?;
-        ignore_unless(seal.sharing_hashes.len() <= MAX_DEALT_SHARINGS.max(content_count))?;
+        let max_sharing_count = MAX_DEALT_SHARINGS.max(base.count_content_records());
+        ignore_unless(self.seal.sharing_hashes.len() <= max_sharing_count)?;
+        self.verify_member(source.ok_or(StepError::Ignored)?, network_id)
+    }
+
+    /// The part of [`Self::verify`] that needs no manifest.
+    pub(super) fn verify_member(
+        &self,
+        source: &Configuration,
+        network_id: Digest,
+    ) -> StepResult<PeerId> {
+        let (seal, seat) = (&self.seal, source.get_seat(self.seal.dealer));
+        ignore_unless(seal.source == source.id && seal.commit_hashes.len() <= MAX_CONTENT_RECORDS)?;
         let value = (network_id, Seal::hash_item(seal));
         seat.identity_key.verify_value(SEAL_DOMAIN, &value, &self.signature)?;
         Ok(seat.peer_id)

@@ -56,8 +56,9 @@ impl Shard {
             coordinator.target
                 != compute_target_configuration(context.directory, shard, &coordinator.skipped)
         });
-        let is_turn =
-            now >= self.progressed_at + TAKEOVER_DELAY * rank && context.is_directory_advancing();
+        // A later rank may have taken over while this peer waited for a slot.
+        let delay = TAKEOVER_DELAY * rank.max(self.has_other_coordinator(context).into());
+        let is_turn = now >= self.progressed_at + delay && context.is_directory_advancing();
         if is_turn
             && self.coordinator.is_none()
             && self.base.is_some()
@@ -73,6 +74,10 @@ impl Shard {
             return;
         };
         if coordinator.attempt.is_none() {
+            let accused = self.accusations.list_accused_members(&coordinator.target);
+            if !accused.is_empty() {
+                coordinator.skip_members(context, &accused);
+            }
             coordinator.is_shard_sealed = self.sealed_at.is_some();
             if coordinator.is_waiting_for_copies(context) {
                 self.progressed_at = now;
@@ -85,7 +90,8 @@ impl Shard {
                 }
                 return;
             }
-            if !is_turn || context.shared.free_seal_slots == 0 {
+            let is_deferred = context.shared.is_resharing_saturated && self.sealed_at.is_none();
+            if !is_turn || is_deferred || context.shared.free_seal_slots == 0 {
                 return;
             }
             context.shared.free_seal_slots -= 1;
@@ -95,6 +101,7 @@ impl Shard {
         }
         if let Some(attempt) = &mut coordinator.attempt {
             attempt.advance(context, base);
+            self.non_signers.extend(attempt.list_overdue_signers(context));
             if now >= attempt.started_at + ATTEMPT_TIMEOUT {
                 let non_signers = attempt.list_non_signers();
                 if !coordinator.skip_members(context, &non_signers)
@@ -104,6 +111,12 @@ impl Shard {
                 }
             }
         }
+    }
+
+    /// Counts the versions that this peer has dealt in a handoff that has not stalled.
+    pub fn count_resharing_versions(&self, now: MonotonicTime) -> usize {
+        let sealed_at = self.sealed_at.filter(|&sealed_at| now < sealed_at + OFFER_TIMEOUT);
+        sealed_at.map_or(0, |_| self.dealer.count_dealt_versions())
     }
 
     /// Ranks the active new members: those that stay come first, in an order that rotates with

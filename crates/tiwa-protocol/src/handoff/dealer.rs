@@ -13,16 +13,19 @@ use zeroize::Zeroizing;
 use super::{
     Contribution, Message, Offer, Seal,
     context::{Context, RetryTimer, StepResult, ignore_unless},
-    contribution::MAX_DEALT_SHARINGS,
+    contribution::{CommitTable, MAX_DEALT_SHARINGS},
     durable::{RecordScan, Row, Tenure},
     shard::Shard,
 };
 use crate::{
-    directory::{PeerId, SealSummary},
+    directory::PeerId,
     placement::{Configuration, QUORUM},
+    time::MonotonicTime,
 };
 
 const DEALING_INTERVAL_STEP: Duration = Duration::from_millis(250);
+/// A request that follows the reply this closely was queued behind the first, so nothing was lost.
+const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct DealerState {
@@ -30,6 +33,25 @@ pub(super) struct DealerState {
     cache: Option<(Digest, Vec<Contribution>)>,
     /// Limits the rate of new dealings for each coordinator.
     timers: BTreeMap<PeerId, RetryTimer>,
+    /// When each coordinator may get the cached contributions again.
+    resend_times: BTreeMap<PeerId, MonotonicTime>,
+}
+
+impl DealerState {
+    fn iter_contributions(&self) -> impl Iterator<Item = &Contribution> {
+        self.cache.iter().flat_map(|(_, contributions)| contributions)
+    }
+
+    pub fn count_dealt_versions(&self) -> usize {
+        self.iter_contributions().map(|contribution| contribution.commitments.len()).sum()
+    }
+
+    pub fn collect_sealed_commits(&self) -> CommitTable {
+        let mut table = CommitTable::default();
+        self.iter_contributions()
+            .for_each(|contribution| table.insert_verified_commits(contribution));
+        table
+    }
 }
 
 impl Shard {
@@ -48,19 +70,6 @@ impl Shard {
             Row::Tenure.save(context.store, self.active.id, &tenure);
         }
         Ok(context.store.sync()?)
-    }
-
-    pub fn handle_seal_demand(&mut self, context: &mut Context) -> SealSummary {
-        let configuration = self.active.id;
-        let is_sealed = self.seal_configuration(context).is_ok();
-        let scan = RecordScan::load(context.store, configuration);
-        let has_tenure =
-            matches!(Row::Tenure.load::<Tenure>(context.store, configuration), Ok(Some(_)));
-        let is_complete = is_sealed && has_tenure && scan.error.is_none();
-        SealSummary {
-            configuration,
-            seal_hash: is_complete.then(|| Seal::hash_item(&scan.list_new_commits())),
-        }
     }
 
     pub fn handle_seal(
@@ -92,8 +101,12 @@ impl Shard {
             let build = |number| self.build_contribution(context, number, offers);
             self.dealer.cache =
                 Some((offers_hash, sources.into_iter().filter_map(build).collect()));
+            self.dealer.resend_times.clear();
         }
-        for contribution in self.dealer.cache.iter().flat_map(|(_, contributions)| contributions) {
+        let resend_at = self.dealer.resend_times.entry(coordinator).or_default();
+        ignore_unless(now >= *resend_at)?;
+        *resend_at = now + MIN_RESEND_INTERVAL;
+        for contribution in self.dealer.iter_contributions() {
             let message = Message::Contribution(Box::new(contribution.clone()));
             context.send_message(coordinator, self.active.id, skipped, message);
         }
@@ -101,7 +114,7 @@ impl Shard {
     }
 
     /// Returns `None` if this peer has no evidence of a seat in configuration `number`.
-    fn build_contribution(
+    pub fn build_contribution(
         &self,
         context: &mut Context,
         number: u64,
@@ -118,7 +131,7 @@ impl Shard {
         };
         let scan = RecordScan::load(context.store, source);
         let (mut sharing_hashes, mut commitments) = (Vec::new(), Vec::new());
-        let shares = list_shares(&scan);
+        let shares = if offers.is_empty() { Vec::new() } else { list_shares(&scan) };
         // A reallocation would leave subshares in freed memory.
         let mut subshares = Vec::with_capacity(shares.len());
         for (old_commitments, share) in shares {
@@ -128,12 +141,13 @@ impl Shard {
             subshares.push(parts);
         }
         let (mut recipients, mut ciphertexts) = (BTreeMap::new(), BTreeMap::new());
-        for (&member_index, offer) in offers.iter().filter(|_| !subshares.is_empty()) {
+        for (&member_index, offer) in offers {
             let Some(&key) = offer.keys.get(&context.peer_id) else { continue };
             let part: Vec<_> =
                 subshares.iter().map(|parts| &parts[member_index.to_usize()]).collect();
             // A member that offers an unusable key gets an empty ciphertext.
-            let layer = key.start_layer(&mut context.rng);
+            let layer =
+                (!part.is_empty()).then(|| key.start_layer(&mut context.rng).ok()).flatten();
             let ciphertext =
                 layer.map(|(layer, _)| layer.seal_layer(&Zeroizing::new(encode(&part))));
             let ciphertext = serde_bytes::ByteBuf::from(ciphertext.unwrap_or_default());

@@ -27,8 +27,10 @@ pub(super) enum Row {
     Tenure,
     /// A [`FragmentLedger`] of the fragments that were copied for this configuration.
     CopiedFragments,
-    /// The [`StoredManifest`] with this hash.
+    /// The [`Manifest`] with this hash.
     Manifest(Digest),
+    /// Its [`StoredManifest::shares`]. Installing them then does not rewrite the manifest.
+    Shares(Digest),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,7 +43,6 @@ pub(super) struct Tenure {
 /// The stripe count of each fragment.
 pub(super) type FragmentLedger = BTreeMap<FragmentId, u8>;
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct StoredManifest {
     pub manifest: Manifest,
     /// `None` once the shares have moved into the records' states.

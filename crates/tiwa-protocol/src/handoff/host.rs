@@ -11,11 +11,11 @@ use tiwa_crypto::{encoding::decode, signature::SigningKey};
 
 use super::{
     Envelope, MAX_PEER_MESSAGE_BYTES, Message,
-    context::{Context, SharedState, StepResult, ignore_unless},
+    context::{Context, SharedState, StepResult, UNANNOUNCED_INCARNATION, ignore_unless},
     shard::Shard,
 };
 use crate::{
-    directory::{Activation, Directory, PeerId, PeerStatus, SignedSealSummary},
+    directory::{Activation, Directory, PeerId, PeerStatus},
     placement::{ConfigurationId, ShardId},
     rate_limit::RateLimit,
     register::{IncomingRequest, Member, RecordStore, Reply, StoreError},
@@ -27,6 +27,9 @@ pub const DEFAULT_REPAIR_BYTES_PER_S: u64 = 6_250_000;
 
 /// Most shards that one coordinator has sealed at once. The others keep serving while they wait.
 const MAX_CONCURRENT_SEALS: usize = 1;
+/// A peer that is resharing this many versions, about 4 full shards, seals no further shard. More
+/// would queue at the members while their clients wait.
+const MAX_RESHARING_VERSIONS: usize = 1200;
 /// Most handoffs that one peer coordinates at once. Without a limit, the retries and takeovers of
 /// waiting shards can take all the CPU time of a busy peer, and no handoff completes.
 const MAX_CONCURRENT_COORDINATORS: usize = 4;
@@ -36,7 +39,7 @@ const MAX_CONCURRENT_COORDINATORS: usize = 4;
 pub enum HostAction {
     /// Send `message` on a direct link. It may be dropped.
     Send {
-        /// A listed peer, never this one.
+        /// A listed or former peer, never this one.
         to: PeerId,
         /// At most [`MAX_PEER_MESSAGE_BYTES`].
         message: Vec<u8>,
@@ -50,6 +53,13 @@ pub enum HostAction {
         /// The member that has not sealed.
         member: PeerId,
         /// The active configuration.
+        configuration: ConfigurationId,
+    },
+    /// Tell the directory node that this peer has a valid seal, as a coordinator or an authority.
+    ReportReceivedSeal {
+        /// The member that has sealed.
+        member: PeerId,
+        /// The sealed configuration.
         configuration: ConfigurationId,
     },
 }
@@ -100,6 +110,7 @@ impl ShardHost {
             faulty_dealers: BTreeSet::new(),
             free_coordinator_slots: MAX_CONCURRENT_COORDINATORS,
             free_seal_slots: MAX_CONCURRENT_SEALS,
+            is_resharing_saturated: false,
             requested_repair_bytes: 0,
             directory_advanced_at: MonotonicTime::default(),
             store_error: None,
@@ -120,7 +131,8 @@ impl ShardHost {
     /// Applies a new epoch. Epochs may be skipped.
     ///
     /// `incarnation` must come from an announcement of this process, never of an earlier one. With
-    /// `None`, the host keeps the incarnation that it has, if any.
+    /// `None`, the host keeps the incarnation that it has, if any. A former peer needs none to erase
+    /// its shares.
     pub fn handle_directory(
         &mut self,
         store: &mut impl RecordStore,
@@ -129,11 +141,18 @@ impl ShardHost {
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) {
-        let listed = directory.find_peer(&self.shared.identity_key.verifying_key());
+        let identity_key = self.shared.identity_key.verifying_key();
+        let listed = directory.find_peer(&identity_key);
         let previous =
             self.membership.as_ref().map(|&(_, peer_id, incarnation)| (peer_id, incarnation));
         let previous_epoch = self.membership.as_ref().map(|(directory, ..)| directory.epoch());
-        let identity = listed.map(|(peer_id, _)| peer_id).zip(incarnation).or(previous);
+        let identity =
+            listed.map(|(peer_id, _)| peer_id).zip(incarnation).or(previous).or_else(|| {
+                Some((
+                    directory.find_known_peer(&identity_key).filter(|_| listed.is_none())?.0,
+                    UNANNOUNCED_INCARNATION,
+                ))
+            });
         let Some((peer_id, incarnation)) =
             identity.filter(|_| previous_epoch <= Some(directory.epoch()))
         else {
@@ -202,26 +221,22 @@ impl ShardHost {
         self.run_step(store, now, rng, advance_shards);
     }
 
-    /// Seals `configuration` for an authority. Returns `None` unless it is active and seats this peer.
+    /// Seals `configuration` and sends the seal to the authorities, if it is active and seats this peer.
     pub fn handle_seal_demand(
         &mut self,
         store: &mut impl RecordStore,
         configuration: ConfigurationId,
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
-    ) -> Option<SignedSealSummary> {
+    ) {
         self.run_step(store, now, rng, |shards, context| {
-            let shard = shards
-                .get_mut(&configuration.shard)
-                .filter(|shard| shard.active.id == configuration)?;
-            shard.active.find_member_index(context.peer_id)?;
-            let summary = shard.handle_seal_demand(context);
-            Some(summary.sign(
-                context.directory.network_id(),
-                context.peer_id,
-                &context.shared.identity_key,
-            ))
-        })?
+            if let Some(shard) = shards.get_mut(&configuration.shard)
+                && shard.active.id == configuration
+            {
+                let result = shard.handle_seal_demand(context);
+                context.record_error(result);
+            }
+        });
     }
 
     /// Returns the next action.
@@ -267,6 +282,8 @@ fn dispatch_envelope(
 ) -> StepResult {
     let Envelope::V1 { active, skipped, message } = envelope;
     ignore_unless(active.shard.0 < context.directory.shard_count())?;
+    let is_listed = context.directory.get_peer(from).is_some();
+    ignore_unless(is_listed || matches!(message, Message::GetStatus { .. }))?;
     match shards.entry(active.shard) {
         Entry::Occupied(entry) => {
             entry.into_mut().handle_message(context, from, active, &skipped, message)
@@ -278,6 +295,7 @@ fn dispatch_envelope(
                     | Message::PrepareSealed
                     | Message::RequestHandoff
                     | Message::Probe
+                    | Message::DemandedSeal(_)
             ))?;
             let mut shard = Shard::new(context, active.shard, BTreeSet::new());
             shard.handle_message(context, from, active, &skipped, message)?;
@@ -305,6 +323,9 @@ fn advance_shards(shards: &mut Shards, context: &mut Context) {
     let sealing_count =
         coordinators.filter(|coordinator| coordinator.occupies_seal_slot(context.now)).count();
     context.shared.free_seal_slots = MAX_CONCURRENT_SEALS.saturating_sub(sealing_count);
+    let resharing_counts = shards.values().map(|shard| shard.count_resharing_versions(context.now));
+    context.shared.is_resharing_saturated =
+        resharing_counts.sum::<usize>() >= MAX_RESHARING_VERSIONS;
     context.shared.requested_repair_bytes =
         shards.values().map(|shard| shard.repair.count_requested_bytes(context.now)).sum();
     let mut ordered: Vec<_> = shards.values_mut().collect();

@@ -52,8 +52,10 @@ pub(super) struct SealedConfiguration {
     configuration: Configuration,
     /// `is_continuous` of every complete seal that a manifest has merged.
     seals: BTreeMap<MemberIndex, bool>,
-    /// The members that took part in the latest handoff.
+    /// The members that dealt in the latest handoff, and were not accused.
     contributors: BTreeSet<MemberIndex>,
+    /// For each member, how many more records its seals may add to a manifest.
+    record_allowances: [usize; SHARE_COUNT],
 }
 
 /// A manifest that lacks only its new commitments.
@@ -158,10 +160,12 @@ impl Manifest {
         }
         let holders = index_holders(seals, complaints);
         let mut manifest = Self::new(target.clone());
-        manifest.unresolved = self.tally_seals(seals);
+        manifest.unresolved = self.tally_seals(seals, complaints);
         let (mut reshares, mut weights) = (Vec::new(), BTreeMap::new());
         let mut awaited_sources = BTreeSet::new();
-        for (record_id, candidates) in self.list_candidates(seals, commits) {
+        for (record_id, candidates) in
+            self.list_candidates(seals, commits, &mut manifest.unresolved)
+        {
             let entry = manifest.records.entry(record_id).or_default();
             for (rank, Sharing { source, version }) in candidates.into_iter().enumerate() {
                 if let Some((_, old_commitments)) = version.to_proposal().get_commitments() {
@@ -199,16 +203,26 @@ impl Manifest {
         Some(MergePlan { manifest, reshares, weights })
     }
 
-    fn tally_seals(&self, seals: &[&Seal]) -> BTreeMap<u64, SealedConfiguration> {
+    fn tally_seals(
+        &self,
+        seals: &[&Seal],
+        complaints: &[Complaint],
+    ) -> BTreeMap<u64, SealedConfiguration> {
         let tally_source = |source: &Configuration| {
-            let earlier = self.unresolved.get(&source.id.number);
-            let mut sealed = SealedConfiguration {
+            let earlier = self.unresolved.get(&source.id.number).cloned();
+            let mut sealed = earlier.unwrap_or_else(|| SealedConfiguration {
                 configuration: source.clone(),
-                seals: earlier.map(|sealed| sealed.seals.clone()).unwrap_or_default(),
+                seals: BTreeMap::new(),
                 contributors: BTreeSet::new(),
-            };
+                record_allowances: [MAX_RECORDS_PER_SHARD.saturating_sub(self.records.len());
+                    SHARE_COUNT],
+            });
+            sealed.contributors.clear();
             for seal in seals.iter().filter(|seal| seal.source == source.id) {
-                sealed.contributors.insert(seal.dealer);
+                // Any other member may hold the fifth share of a version, and deal it later.
+                if seal.has_dealing() && !is_accused(seal, complaints) {
+                    sealed.contributors.insert(seal.dealer);
+                }
                 if seal.is_complete {
                     *sealed.seals.entry(seal.dealer).or_default() |= seal.is_continuous;
                 }
@@ -220,15 +234,19 @@ impl Manifest {
 
     /// Omits the new records of a seal that has more of them than an honest member accepts. A liar
     /// can sign commits with owner keys of its own, and would enlarge every manifest with them.
-    fn list_admissible_commits(&self, seal: &Seal, commits: &CommitTable) -> Vec<Digest> {
+    fn list_admissible_commits(
+        &self,
+        seal: &Seal,
+        commits: &CommitTable,
+        source: &mut SealedConfiguration,
+    ) -> Vec<Digest> {
         let is_known =
             |hash: &Digest| self.records.contains_key(&commits.0[hash].proposal.record_id());
         let (mut hashes, new_hashes): (Vec<_>, Vec<_>) =
             seal.commit_hashes.iter().copied().partition(is_known);
-        // An earlier configuration's capacity is unknown.
-        if seal.source != self.configuration.id
-            || self.records.len() + new_hashes.len() <= MAX_RECORDS_PER_SHARD
-        {
+        let allowance = &mut source.record_allowances[seal.dealer.to_usize()];
+        if new_hashes.len() <= *allowance {
+            *allowance -= new_hashes.len();
             hashes.extend(new_hashes);
         }
         hashes
@@ -239,6 +257,7 @@ impl Manifest {
         &self,
         seals: &[&Seal],
         commits: &CommitTable,
+        sources: &mut BTreeMap<u64, SealedConfiguration>,
     ) -> BTreeMap<RecordId, Vec<Sharing>> {
         let mut candidates = BTreeMap::<_, Vec<_>>::new();
         for (&record_id, entry) in &self.records {
@@ -254,7 +273,10 @@ impl Manifest {
         let hashes: BTreeSet<_> = seals
             .iter()
             .filter(|seal| !is_decided(seal))
-            .flat_map(|seal| self.list_admissible_commits(seal, commits))
+            .flat_map(|seal| {
+                let source = sources.get_mut(&seal.source.number).expect("the seal is verified");
+                self.list_admissible_commits(seal, commits, source)
+            })
             .collect();
         for hash in hashes {
             let commit = commits.0[&hash].clone();
@@ -288,6 +310,10 @@ impl MergePlan {
     }
 }
 
+fn is_accused(seal: &Seal, complaints: &[Complaint]) -> bool {
+    complaints.iter().any(|complaint| complaint.part.signed.seal.get_id() == seal.get_id())
+}
+
 /// Maps each source number and sharing hash to its positions in distinct, unaccused dealings.
 fn index_holders(
     seals: &[&Seal],
@@ -295,7 +321,7 @@ fn index_holders(
 ) -> BTreeMap<(u64, Digest), Vec<(usize, usize)>> {
     let mut holders = BTreeMap::<_, Vec<(usize, usize)>>::new();
     for (seal_index, seal) in seals.iter().enumerate() {
-        if complaints.iter().any(|complaint| complaint.part.signed.seal.get_id() == seal.get_id()) {
+        if is_accused(seal, complaints) {
             continue;
         }
         for (item_index, &hash) in seal.sharing_hashes.iter().enumerate() {

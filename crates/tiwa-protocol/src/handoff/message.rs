@@ -55,7 +55,7 @@ pub enum Message {
     Contribution(Box<Contribution>),
     /// From a coordinator to a new member. Answered by `Signature`, `InvalidShares` or `Complaint`.
     Propose(Box<ManifestProposal>),
-    /// The new member's signature on the activation.
+    /// The new member's signature on the activation. Every new member gets a copy.
     Signature(Signature),
     /// The new member needs the dealers' commitments, to find the one at fault.
     InvalidShares,
@@ -94,13 +94,19 @@ pub enum Message {
     ProbeReply,
     /// As `Prepare`, but the shard is sealed, so the offer must not wait for copies.
     PrepareSealed,
-    /// From a signer to a departing holder, which the activation may unlist before it can ask.
-    SignerStatus {
-        /// The manifest that the sender has synced.
+    /// From a signer to the other new members: it has verified and synced its shares.
+    SharesStored {
+        /// The sender of the proposal.
+        coordinator: PeerId,
+        /// The manifest that the shares belong to.
         manifest_hash: Digest,
-        /// The sender's status if that manifest is activated.
-        status: MemberStatus,
     },
+    /// From a member to the authorities, which relay it to the new members as a `Contribution`.
+    DemandedSeal(Box<Contribution>),
+    /// To an old member. Answered by `NonSigners`, unless there are none.
+    GetNonSigners,
+    /// The members that did not sign the sender's proposal, nor any since.
+    NonSigners(BTreeSet<PeerId>),
 }
 
 /// A new member's ephemeral keys for one handoff.
@@ -118,7 +124,7 @@ pub struct ManifestProposal {
     pub epoch: u64,
     /// The seals, each with the recipient's part. A version's first 5 holders are its dealers.
     pub parts: Vec<SealedPart>,
-    /// Every commit that a seal names.
+    /// Every commit that a seal names. A first transmission omits those of the recipient's seals.
     pub commits: Vec<Commit>,
     /// The accused dealers' seals count, but their dealings do not.
     pub complaints: Vec<Complaint>,

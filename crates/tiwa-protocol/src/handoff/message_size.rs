@@ -21,9 +21,9 @@ const SHARING_BYTES: usize =
 /// A record ID, and a surviving and a pending version.
 const MAX_MANIFEST_ENTRY_BYTES: usize = 2 * (HASH_BYTES + MAX_COMMIT_BYTES + COMMITMENTS_BYTES);
 
-const MAX_FAULTY_MEMBERS: usize = THRESHOLD - 1;
+pub(super) const MAX_FAULTY_MEMBERS: usize = THRESHOLD - 1;
 /// Each needs 5 dealers. Honest members add none to a shard that carries over 1,200.
-const MAX_CONTENT_RECORDS: usize = SHARE_COUNT * MAX_DEALT_SHARINGS / THRESHOLD;
+pub(super) const MAX_CONTENT_RECORDS: usize = SHARE_COUNT * MAX_DEALT_SHARINGS / THRESHOLD;
 /// No two seals have a commit in common.
 const MAX_PROPOSAL_COMMITS: usize =
     THRESHOLD * MAX_RECORDS_PER_SHARD + MAX_FAULTY_MEMBERS * MAX_CONTENT_RECORDS;

@@ -4,6 +4,7 @@
 
 mod attempt;
 mod audit;
+mod confirmation;
 mod context;
 mod contribution;
 mod coordinator;
@@ -15,6 +16,7 @@ mod message;
 mod message_size;
 mod repair;
 mod retirement;
+mod seal_demand;
 mod shard;
 mod signer;
 mod skip;

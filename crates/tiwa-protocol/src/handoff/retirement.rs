@@ -5,11 +5,9 @@ use std::{
     time::Duration,
 };
 
-use tiwa_crypto::hash::Digest;
-
 use super::{
     Manifest, MemberStatus, Message,
-    context::{Context, RetryTimer, StepResult},
+    context::{Context, RetryTimer, StepResult, UNANNOUNCED_INCARNATION},
     durable::{RecordScan, Row, Tenure, load_ledger},
     shard::Shard,
 };
@@ -29,8 +27,6 @@ pub(super) struct Retirement {
     awaited_dealers: BTreeSet<(u64, PeerId)>,
     /// The held configurations that each complete member does not depend on.
     confirmations: BTreeMap<PeerId, BTreeSet<u64>>,
-    /// The latest manifest hash and status that each signer of the next configuration has sent.
-    pub signer_statuses: BTreeMap<PeerId, (Digest, MemberStatus)>,
     timer: RetryTimer,
 }
 
@@ -47,6 +43,15 @@ impl Retirement {
 
 impl Shard {
     pub fn advance_retirement(&mut self, context: &mut Context) -> StepResult {
+        // No manifest that a former peer signed can still be activated. Before an announcement, the
+        // directory may be older than the store.
+        if context.incarnation != UNANNOUNCED_INCARNATION
+            && context.directory.get_peer(context.peer_id).is_none()
+        {
+            while let Some(&number) = self.held.range(self.active.id.number..).next() {
+                self.erase_configuration(context, number)?;
+            }
+        }
         if self.held.range(..self.active.id.number).next().is_none() {
             return Ok(());
         }
@@ -83,20 +88,6 @@ impl Shard {
             let status = MemberStatus { is_complete: self.is_complete(), unresolved };
             context.send_message(requester, self.active.id, &[], Message::Status(status));
         }
-    }
-
-    /// Counts the statuses that members sent for the active manifest before its activation.
-    pub fn apply_signer_statuses(
-        &mut self,
-        context: &mut Context,
-        previous: Retirement,
-    ) -> StepResult {
-        for (signer, (hash, status)) in previous.signer_statuses {
-            if Some(hash) == self.manifest_hash && self.active.find_member_index(signer).is_some() {
-                self.handle_status(context, signer, status)?;
-            }
-        }
-        Ok(())
     }
 
     pub fn handle_status(

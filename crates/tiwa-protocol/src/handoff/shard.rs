@@ -9,12 +9,13 @@ use std::{
 use tiwa_crypto::{
     hash::Digest,
     keys::RecordId,
-    vss::{Share, THRESHOLD},
+    vss::{SHARE_COUNT, Share, THRESHOLD},
 };
 
 use super::{
     Manifest, Message, ShardStatus,
     audit::Audit,
+    confirmation::Confirmations,
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     coordinator::Coordinator,
     dealer::DealerState,
@@ -24,12 +25,13 @@ use super::{
     repair::RepairQueue,
     retirement::Retirement,
     signer::SignerState,
-    skip::Probe,
+    skip::{Accusations, Probe},
 };
 use crate::{
     directory::PeerId,
     placement::{
-        Configuration, ConfigurationId, MAX_SKIPPED_PEERS, ShardId, compute_target_configuration,
+        Configuration, ConfigurationId, MAX_SKIPPED_PEERS, QUORUM, ShardId,
+        compute_target_configuration,
     },
     register::{RecordKey, RecordState},
     time::MonotonicTime,
@@ -38,12 +40,22 @@ use crate::{
 /// How long a configuration with its predecessor's seats serves before anything but placement can
 /// end it. Otherwise one faulty member's requests could keep the shard sealed.
 const MIN_SERVING_PERIOD: Duration = Duration::from_secs(5);
+/// The period doubles up to this, and starts again after a configuration has served 4 times as long.
+const MAX_SERVING_PERIOD: Duration = Duration::from_secs(160);
 const REFRESH_INTERVAL_MS: u64 = 24 * 3_600_000;
 /// How long a skipped peer stays out of the shard.
 const SKIP_PERIOD_MS: u64 = 600_000;
 const REQUEST_RETRY_STEP: Duration = Duration::from_secs(1);
 
-/// Everything but `held` is reset when the directory activates another configuration.
+/// A step of a handoff. The first message of each member for each step counts as progress.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    Seal,
+    Propose,
+    Confirm,
+}
+
+/// Everything but `held` and `non_signers` is reset when the directory activates another configuration.
 pub(super) struct Shard {
     /// The numbers of the configurations that have rows in the store.
     pub held: BTreeSet<u64>,
@@ -54,8 +66,8 @@ pub(super) struct Shard {
     pub skipped: Vec<PeerId>,
     pub target: Configuration,
     pub created_at: MonotonicTime,
-    /// False for configuration 0, and if the previous configuration had the same seats.
-    has_new_seats: bool,
+    /// Zero if the previous configuration had other seats.
+    serving_period: Duration,
     pub live_member_count: usize,
     pub last_seal_duration: Option<Duration>,
     /// The active manifest, in memory only during a handoff.
@@ -65,15 +77,20 @@ pub(super) struct Shard {
     /// Whether this member lacks a share or a commit, or cannot stage a write.
     pub has_gap: bool,
     pub is_handoff_requested: bool,
+    requesters: BTreeSet<PeerId>,
     pub due_since: Option<MonotonicTime>,
     pub sealed_at: Option<MonotonicTime>,
     /// When the handoff last advanced. Coordinators take over at fixed delays after it.
     pub progressed_at: MonotonicTime,
-    seen_coordinators: BTreeSet<(PeerId, bool)>,
+    seen_steps: BTreeSet<(PeerId, Step)>,
     request_timer: RetryTimer,
     pub coordinator: Option<Box<Coordinator>>,
     /// At most one for each listed peer.
     pub probes: BTreeMap<PeerId, Probe>,
+    /// The members that did not sign a proposal of this peer, nor any since.
+    pub non_signers: BTreeSet<PeerId>,
+    pub accusations: Accusations,
+    pub confirmations: Confirmations,
     pub dealer: DealerState,
     pub signer: SignerState,
     pub repair: RepairQueue,
@@ -92,20 +109,24 @@ impl Shard {
             manifest_hash: activation.map(|activation| activation.manifest_hash),
             skipped: Vec::new(),
             created_at: context.now,
-            has_new_seats: activation.is_some(),
+            serving_period: activation.map_or(MIN_SERVING_PERIOD, |_| Duration::ZERO),
             live_member_count: 0,
             last_seal_duration: None,
             base: None,
             has_served: false,
             has_gap: false,
             is_handoff_requested: false,
+            requesters: BTreeSet::new(),
             due_since: None,
             sealed_at: None,
             progressed_at: context.now,
-            seen_coordinators: BTreeSet::new(),
+            seen_steps: BTreeSet::new(),
             request_timer: RetryTimer::default(),
             coordinator: None,
             probes: BTreeMap::new(),
+            non_signers: BTreeSet::new(),
+            accusations: Accusations::default(),
+            confirmations: Confirmations::default(),
             dealer: DealerState::default(),
             signer: SignerState::new(context),
             repair: RepairQueue::default(),
@@ -127,8 +148,13 @@ impl Shard {
             let next = Self::new(context, shard, std::mem::take(&mut self.held));
             let previous = std::mem::replace(self, next);
             self.last_seal_duration = seal_duration;
-            self.has_new_seats = self.active.seats != previous.active.seats;
-            self.apply_signer_statuses(context, previous.retirement)?;
+            if self.active.seats == previous.active.seats {
+                let is_repeated = context.now < previous.created_at + 4 * MAX_SERVING_PERIOD;
+                let period = if is_repeated { 2 * previous.serving_period } else { Duration::ZERO };
+                self.serving_period = period.clamp(MIN_SERVING_PERIOD, MAX_SERVING_PERIOD);
+            }
+            self.non_signers = previous.non_signers;
+            self.non_signers.retain(|&member| self.active.find_member_index(member).is_some());
         } else {
             self.update_target(context);
         }
@@ -161,13 +187,26 @@ impl Shard {
         let target = compute_target_configuration(context.directory, active.shard, skipped);
         let is_old_member = self.active.find_member_index(from).is_some();
         let is_new_member = target.find_member_index(from).is_some();
-        if is_new_member
-            && matches!(message, Message::Seal(_) | Message::Propose(_))
-            && self.seen_coordinators.insert((from, matches!(message, Message::Seal(_))))
-        {
+        let step = match &message {
+            Message::Seal(_) => Some(Step::Seal),
+            Message::Propose(_) => Some(Step::Propose),
+            Message::SharesStored { .. } => Some(Step::Confirm),
+            _ => None,
+        };
+        if is_new_member && step.is_some_and(|step| self.seen_steps.insert((from, step))) {
             self.progressed_at = context.now;
         }
+        if let Message::Signature(signature) = &message {
+            self.clear_non_signer(context, from, signature);
+        }
         match message {
+            Message::DemandedSeal(contribution) => {
+                self.relay_demanded_seal(context, from, contribution)?
+            }
+            Message::GetNonSigners => self.send_non_signers(context, from),
+            Message::NonSigners(members) if is_old_member => {
+                self.accusations.set_statement(from, members)
+            }
             Message::Probe => self.handle_probe(context, from),
             Message::ProbeReply => self.handle_probe_reply(from, context.now),
             Message::GetStatus { sealable } => self.send_status(context, from, &sealable),
@@ -186,10 +225,15 @@ impl Shard {
             Message::Status(status) if is_old_member => {
                 self.handle_status(context, from, status)?
             }
-            Message::SignerStatus { manifest_hash, status } if is_new_member => {
-                self.retirement.signer_statuses.insert(from, (manifest_hash, status));
+            Message::SharesStored { coordinator, manifest_hash } if is_new_member => {
+                ignore_unless(target.find_member_index(coordinator).is_some())?;
+                self.confirmations.stored_manifests.insert((from, coordinator), manifest_hash);
+                self.send_signatures(context);
             }
-            Message::RequestHandoff if is_old_member => self.is_handoff_requested = true,
+            Message::RequestHandoff if is_old_member => {
+                self.is_handoff_requested = true;
+                self.requesters.insert(from);
+            }
             Message::Prepare | Message::PrepareSealed if is_new_member => {
                 self.repair.is_urgent |= matches!(message, Message::PrepareSealed);
                 self.handle_prepare(context, from, skipped, &target)?
@@ -208,6 +252,12 @@ impl Shard {
             }
         }
         Ok(())
+    }
+
+    pub fn has_other_coordinator(&self, context: &Context) -> bool {
+        self.seen_steps
+            .iter()
+            .any(|&(member, step)| step == Step::Seal && member != context.peer_id)
     }
 
     pub fn get_configuration_id(&self, number: u64) -> ConfigurationId {
@@ -230,9 +280,11 @@ impl Shard {
     }
 
     pub fn is_handoff_allowed(&self, now: MonotonicTime) -> bool {
-        self.has_new_seats
+        // Only a sealed member makes an early request, and 3 of them leave no quorum for clients.
+        self.sealed_at.is_some()
+            || self.requesters.len() > SHARE_COUNT - QUORUM
             || self.target.seats != self.active.seats
-            || now >= self.created_at + MIN_SERVING_PERIOD
+            || now >= self.created_at + self.serving_period
     }
 
     pub fn load_stored_manifest(&self, context: &mut Context) -> Option<StoredManifest> {
@@ -243,7 +295,9 @@ impl Shard {
             });
         };
         // An unreadable manifest is fetched from another member.
-        Row::Manifest(hash).load(context.store, self.active.id).ok().flatten()
+        let manifest = Row::Manifest(hash).load(context.store, self.active.id).ok()??;
+        let shares = Row::Shares(hash).load(context.store, self.active.id).ok()??;
+        Some(StoredManifest { manifest, shares })
     }
 
     /// Takes the active manifest from the store or from a peer, and installs it if necessary.
@@ -254,7 +308,7 @@ impl Shard {
             .filter(|_| !self.has_served && self.sealed_at.is_none());
         // A later incarnation installs only shares that it finds. Its store may have been wiped.
         if seat.is_some() || shares.is_some() {
-            self.install_manifest(context, &manifest, shares.unwrap_or_default())?;
+            self.install_manifest(context, &manifest, shares)?;
         }
         let Some(member_index) = seat else {
             self.base = Some(Arc::new(manifest));
@@ -277,12 +331,20 @@ impl Shard {
         &mut self,
         context: &mut Context,
         manifest: &Manifest,
-        mut shares: BTreeMap<RecordId, Share>,
+        shares: Option<BTreeMap<RecordId, Share>>,
     ) -> StepResult {
         let member_index =
             self.active.find_member_index(context.peer_id).ok_or(StepError::Ignored)?;
         let configuration = self.active.id;
-        let ledger = load_ledger(context.store, configuration);
+        if let Some(hash) = self.manifest_hash {
+            // A signer has already stored the manifest.
+            if shares.is_none() {
+                Row::Manifest(hash).save(context.store, configuration, manifest);
+            }
+            Row::Shares(hash).save(context.store, configuration, &None::<()>);
+        }
+        let (mut shares, ledger) =
+            (shares.unwrap_or_default(), load_ledger(context.store, configuration));
         for (&record_id, entry) in &manifest.records {
             let mut state = RecordState::default();
             state.is_unconfirmed = manifest.is_unconfirmed(entry);
@@ -306,10 +368,6 @@ impl Shard {
             configuration,
             &Tenure { member_index, is_sealed_continuously: false },
         );
-        if let Some(hash) = self.manifest_hash {
-            let stored = StoredManifest { manifest: manifest.clone(), shares: None };
-            Row::Manifest(hash).save(context.store, configuration, &stored);
-        }
         self.held.insert(configuration.number);
         Ok(context.store.sync()?)
     }

@@ -14,22 +14,24 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Complaint, Manifest, ManifestProposal, MemberStatus, Message, Offer, Seal,
+    Complaint, Manifest, ManifestProposal, Message, Offer, Seal,
+    confirmation::{AcceptedProposal, TAKEOVER_TIMEOUT},
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     contribution::CommitTable,
     durable::{Row, StoredManifest},
+    message_size::MAX_FAULTY_MEMBERS,
     shard::Shard,
 };
 use crate::{
-    directory::{ActivationProposal, PeerId},
+    directory::{ActivationProposal, DrainReason, PeerId},
     placement::Configuration,
     register::Commit,
 };
 
 const INVENTORY_RETRY_STEP: Duration = Duration::from_millis(400);
 const PROPOSAL_INTERVAL_STEP: Duration = Duration::from_millis(250);
-/// Time without progress in which the coordinators of ranks 1 to 3 take over.
-const OMITTED_SEAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Proposals of one coordinator that are not rate-limited. Excluding a faulty dealer takes 2.
+const PROPOSAL_BURST_COUNT: u32 = 2 * MAX_FAULTY_MEMBERS as u32 + 1;
 
 pub(super) struct SignerState {
     /// Exists only in memory, and only until the next activation.
@@ -46,18 +48,8 @@ pub(super) struct SignerState {
     /// Whether the latest proposal ended with a store error.
     pub is_store_failing: bool,
     inventory_timer: RetryTimer,
-    /// The latest synced proposal of each coordinator.
-    accepted: BTreeMap<PeerId, AcceptedProposal>,
     /// Limits the rate of new proposals for each coordinator.
     timers: BTreeMap<PeerId, RetryTimer>,
-}
-
-struct AcceptedProposal {
-    message_hash: Digest,
-    activation: ActivationProposal,
-    /// The numbers of the earlier configurations that the manifest depends on.
-    unresolved: BTreeSet<u64>,
-    is_answered: bool,
 }
 
 impl SignerState {
@@ -70,7 +62,6 @@ impl SignerState {
             offer: None,
             is_store_failing: false,
             inventory_timer: RetryTimer::default(),
-            accepted: BTreeMap::new(),
             timers: BTreeMap::new(),
         }
     }
@@ -98,6 +89,7 @@ impl Shard {
     /// Fetches what this peer lacks, and sends the offers and signatures that waited for it.
     pub fn advance_signer(&mut self, context: &mut Context) -> StepResult {
         if self.due_since.is_some()
+            && self.can_take_seat(context)
             && let Some(member_index) = context.find_seat(&self.target)
         {
             self.start_copy(member_index, self.skipped.clone());
@@ -145,28 +137,7 @@ impl Shard {
                 );
             }
         }
-        for (&coordinator, accepted) in &mut self.signer.accepted {
-            if self.repair.is_idle() && !std::mem::replace(&mut accepted.is_answered, true) {
-                let signature = accepted.activation.sign(network_id, &context.shared.identity_key);
-                context.send_message(
-                    coordinator,
-                    self.active.id,
-                    &[],
-                    Message::Signature(signature),
-                );
-                let ActivationProposal { manifest_hash, ref skipped, .. } = accepted.activation;
-                for holder in self.base.iter().flat_map(|base| base.list_dealers()) {
-                    if context.is_departing(holder) {
-                        let status = MemberStatus {
-                            is_complete: self.repair.is_complete(),
-                            unresolved: accepted.unresolved.clone(),
-                        };
-                        let message = Message::SignerStatus { manifest_hash, status };
-                        context.send_message(holder, self.active.id, skipped, message);
-                    }
-                }
-            }
-        }
+        self.send_signatures(context);
         Ok(())
     }
 
@@ -178,7 +149,9 @@ impl Shard {
         target: &Configuration,
     ) -> StepResult {
         let member_index = context.find_seat(target).ok_or(StepError::Ignored)?;
+        ignore_unless(self.can_take_seat(context))?;
         self.start_copy(member_index, skipped.to_vec());
+        self.send_non_signers(context, coordinator);
         if self.verify_skipped_peers(context, skipped).is_err() {
             // After an error, a newcomer would discard the shard and its probes.
             return Ok(());
@@ -228,50 +201,46 @@ impl Shard {
         coordinator: PeerId,
         skipped: &[PeerId],
         target: &Configuration,
-        proposal: ManifestProposal,
+        mut proposal: ManifestProposal,
     ) -> StepResult {
         // A seal does not name its target, so the dealers' check does not cover `skipped`.
         self.verify_skipped_peers(context, skipped)?;
+        // The seals name the commits by hash, and transmissions differ in which they include.
+        let commits = std::mem::take(&mut proposal.commits);
         let message_hash = Seal::hash_item(&(&proposal, skipped, target));
-        match self.signer.accepted.get_mut(&coordinator) {
-            Some(accepted) if accepted.message_hash == message_hash => accepted.is_answered = false,
-            _ => {
-                let timer = self.signer.timers.entry(coordinator).or_default();
-                ignore_unless(timer.start_attempt(PROPOSAL_INTERVAL_STEP, context.now))?;
-                let epoch = proposal.epoch;
-                let result = self.store_proposal(context, target, proposal);
-                self.signer.is_store_failing = matches!(result, Err(StepError::Store(_)));
-                match result? {
-                    Ok((manifest_hash, unresolved)) => {
-                        let activation =
-                            ActivationProposal::new(target, skipped.to_vec(), manifest_hash, epoch);
-                        let accepted = AcceptedProposal {
-                            message_hash,
-                            activation,
-                            unresolved,
-                            is_answered: false,
-                        };
-                        self.signer.accepted.insert(coordinator, accepted);
-                    }
-                    Err(objection) => {
-                        context.send_message(coordinator, self.active.id, &[], objection)
-                    }
+        let accepted = self.confirmations.accepted.get(&coordinator);
+        if accepted.is_none_or(|accepted| accepted.message_hash != message_hash) {
+            let timer = self.signer.timers.entry(coordinator).or_default();
+            let is_limited = timer.attempt_count >= PROPOSAL_BURST_COUNT;
+            let step = if is_limited { PROPOSAL_INTERVAL_STEP } else { Duration::ZERO };
+            ignore_unless(timer.start_attempt(step, context.now))?;
+            let epoch = proposal.epoch;
+            let result =
+                self.store_proposal(context, target, ManifestProposal { commits, ..proposal });
+            self.signer.is_store_failing = matches!(result, Err(StepError::Store(_)));
+            let activation = match result? {
+                Ok(hash) => ActivationProposal::new(target, skipped.to_vec(), hash, epoch),
+                Err(objection) => {
+                    context.send_message(coordinator, self.active.id, &[], objection);
+                    return Ok(());
                 }
-            }
+            };
+            let accepted = AcceptedProposal { message_hash, activation, is_answered: false };
+            self.confirmations.accepted.insert(coordinator, accepted);
         }
+        self.confirm_shares(context, coordinator);
         self.advance_repair(context);
         self.advance_signer(context)
     }
 
     /// Recomputes the manifest, syncs it with this member's shares, and queues the missing
-    /// fragments. Returns the manifest's hash and unresolved configurations, or the reply to a
-    /// proposal with invalid shares.
+    /// fragments. Returns the manifest's hash, or the reply to a proposal with invalid shares.
     fn store_proposal(
         &mut self,
         context: &mut Context,
         target: &Configuration,
         proposal: ManifestProposal,
-    ) -> StepResult<Result<(Digest, BTreeSet<u64>), Message>> {
+    ) -> StepResult<Result<Digest, Message>> {
         let ManifestProposal { parts, commits, complaints, commitments, dealt_commitments, .. } =
             proposal;
         let (recipient, base) =
@@ -284,14 +253,16 @@ impl Shard {
         for complaint in &complaints {
             context.shared.faulty_dealers.insert(complaint.verify(&base, network_id)?);
         }
-        let mut table = CommitTable::default();
+        let mut table = self.dealer.collect_sealed_commits();
         table.insert_commits(commits, context.directory)?;
         let seals: Vec<_> = parts.iter().map(|part| &part.signed.seal).collect();
         let mut plan = base
             .merge_seals(context, target, &seals, &table, &complaints)
             .ok_or(StepError::Ignored)?;
         ignore_unless(commitments.len() == plan.reshares.len())?;
-        ignore_unless(!self.must_await_takeover(context, &plan.manifest))?;
+        let demanded = seals.iter().zip(&dealers).filter(|(seal, _)| !seal.has_dealing());
+        let demanded_members: Vec<_> = demanded.map(|(_, &dealer)| dealer).collect();
+        self.verify_omitted_dealings(context, &plan.manifest, &demanded_members)?;
         plan.set_commitments(&commitments);
 
         // The key is revealed only in a valid complaint, or a coordinator could collect subshares.
@@ -349,29 +320,47 @@ impl Shard {
         }
 
         let manifest_hash = plan.manifest.compute_hash();
-        let stored = StoredManifest { manifest: plan.manifest, shares: Some(shares) };
-        Row::Manifest(manifest_hash).save(context.store, target.id, &stored);
+        Row::Manifest(manifest_hash).save(context.store, target.id, &plan.manifest);
+        Row::Shares(manifest_hash).save(context.store, target.id, &Some(shares));
         self.held.insert(target.id.number);
         context.store.sync()?;
         let fragments = plan.reshares.iter().filter_map(|reshare| {
-            let surviving = stored.manifest.records[&reshare.record_id].surviving.as_ref()?;
+            let surviving = plan.manifest.records[&reshare.record_id].surviving.as_ref()?;
             let source = base.iter_sources().find(|source| source.id.number == reshare.source)?;
             Some((&surviving.commit.proposal, source))
         });
         self.queue_missing_fragments(context, recipient, fragments);
         self.repair.is_urgent = true;
-        Ok(Ok((manifest_hash, stored.manifest.unresolved.keys().copied().collect())))
+        Ok(Ok(manifest_hash))
     }
 
-    /// Whether `manifest` leaves a record unconfirmed for lack of an active member's seal, while
-    /// another member departs. That member cannot deal in a later handoff, so other coordinators
-    /// first get time to include the seal.
-    fn must_await_takeover(&self, context: &Context, manifest: &Manifest) -> bool {
-        context.now < self.progressed_at + OMITTED_SEAL_TIMEOUT
-            && self.active.seats.iter().any(|seat| context.is_departing(seat.peer_id))
-            && manifest.list_awaited_dealers().into_iter().any(|(number, dealer)| {
-                number == self.active.id.number && context.is_active(dealer)
-            })
+    /// Limits how a coordinator can leave a record unconfirmed for lack of an active member's dealing.
+    ///
+    /// Other coordinators first get time to include it, if a member departs and so cannot deal later,
+    /// or if the seals of `demanded_members` stand in for dealings. No member accepts that of its own.
+    fn verify_omitted_dealings(
+        &self,
+        context: &Context,
+        manifest: &Manifest,
+        demanded_members: &[PeerId],
+    ) -> StepResult {
+        let is_dealing_omitted = manifest
+            .list_awaited_dealers()
+            .into_iter()
+            .any(|(number, dealer)| number == self.active.id.number && context.is_active(dealer));
+        let has_departure = self.active.seats.iter().any(|seat| {
+            context.directory.get_listed_peer(seat.peer_id).drain == Some(DrainReason::Departure)
+        });
+        let must_wait = (has_departure || !demanded_members.is_empty())
+            && context.now < self.progressed_at + TAKEOVER_TIMEOUT;
+        ignore_unless(
+            !(is_dealing_omitted && (must_wait || demanded_members.contains(&context.peer_id))),
+        )
+    }
+
+    /// A peer with a full store keeps its seats, and is skipped for further ones.
+    pub fn can_take_seat(&self, context: &Context) -> bool {
+        !context.store.is_full() || self.active.find_member_index(context.peer_id).is_some()
     }
 
     /// A member that has served the active configuration already has its fragments.

@@ -2,16 +2,22 @@
 //!
 //! Each skipped peer seats the next in rank, so 3 liars could skip 2 honest members and hold 5
 //! seats. They can also stall a handoff past any delay. Every dealer and signer therefore probes a
-//! skipped peer itself.
+//! skipped peer itself. A peer that answers probes is skipped once 5 members, so at least one honest
+//! coordinator, state that it did not sign their proposals.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use tiwa_crypto::vss::{MemberIndex, SHARE_COUNT, THRESHOLD};
 
 use super::{
     Message,
     context::{Context, RetryTimer, StepResult, ignore_unless},
     shard::Shard,
 };
-use crate::{directory::PeerId, time::MonotonicTime};
+use crate::{directory::PeerId, placement::Configuration, time::MonotonicTime};
 
 /// Half of a coordinator's timeout for offers, which wait for the probe.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -23,13 +29,43 @@ pub(super) enum Probe {
     Answered,
 }
 
+/// What the members of the active configuration state about non-signers.
+#[derive(Default)]
+pub(super) struct Accusations {
+    by_member: BTreeMap<PeerId, BTreeSet<PeerId>>,
+    request_timer: RetryTimer,
+}
+
+impl Accusations {
+    pub fn set_statement(&mut self, member: PeerId, non_signers: BTreeSet<PeerId>) {
+        self.by_member.insert(member, non_signers.into_iter().take(SHARE_COUNT).collect());
+    }
+
+    pub fn list_accused_members(&self, target: &Configuration) -> Vec<MemberIndex> {
+        let is_accused = |&index: &MemberIndex| self.is_accused(target.get_seat(index).peer_id);
+        MemberIndex::ALL.into_iter().filter(is_accused).collect()
+    }
+
+    fn is_accused(&self, peer_id: PeerId) -> bool {
+        self.by_member.values().filter(|non_signers| non_signers.contains(&peer_id)).count()
+            >= THRESHOLD
+    }
+}
+
 impl Shard {
-    /// Fails unless the probe of each newly skipped, active peer has timed out. Starts the missing
-    /// probes.
-    pub fn verify_skipped_peers(&mut self, context: &Context, skipped: &[PeerId]) -> StepResult {
+    /// Fails unless each newly skipped, active peer is accused, or its probe has timed out.
+    /// Requests the missing evidence.
+    pub fn verify_skipped_peers(
+        &mut self,
+        context: &mut Context,
+        skipped: &[PeerId],
+    ) -> StepResult {
         let mut is_verified = true;
         for &peer_id in skipped {
-            if context.is_active(peer_id) && !self.skipped.contains(&peer_id) {
+            if context.is_active(peer_id)
+                && !self.skipped.contains(&peer_id)
+                && !self.accusations.is_accused(peer_id)
+            {
                 let probe = self.probes.entry(peer_id).or_insert(Probe::Unanswered {
                     timeout_at: context.now + PROBE_TIMEOUT,
                     timer: RetryTimer::default(),
@@ -37,7 +73,25 @@ impl Shard {
                 is_verified &= matches!(probe, Probe::Unanswered { timeout_at, .. } if context.now >= *timeout_at);
             }
         }
+        if !is_verified
+            && self.accusations.request_timer.start_attempt(PROBE_RETRY_STEP, context.now)
+        {
+            for seat in self.active.seats {
+                context.send_message(seat.peer_id, self.active.id, &[], Message::GetNonSigners);
+            }
+        }
         ignore_unless(is_verified)
+    }
+
+    pub fn send_non_signers(&self, context: &mut Context, to: PeerId) {
+        if !self.non_signers.is_empty() {
+            context.send_message(
+                to,
+                self.active.id,
+                &[],
+                Message::NonSigners(self.non_signers.clone()),
+            );
+        }
     }
 
     pub fn advance_probes(&mut self, context: &mut Context) {
@@ -53,7 +107,7 @@ impl Shard {
 
     /// A peer that cannot store a proposal does not answer, so that it can be skipped.
     pub fn handle_probe(&self, context: &mut Context, from: PeerId) {
-        if !self.signer.is_store_failing {
+        if !self.signer.is_store_failing && self.can_take_seat(context) {
             context.send_message(from, self.active.id, &[], Message::ProbeReply);
         }
     }

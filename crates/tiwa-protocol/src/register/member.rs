@@ -270,7 +270,7 @@ impl Member {
             return Err(Refusal::StagingFull);
         }
         self.apply_rate_limit(&record, part.as_ref(), now)?;
-        record.verify_capacity(store)?;
+        record.verify_capacity(store, proposal)?;
         let held = record.state.get_or_insert_version(store, proposal, record.member_index);
         held.proposal_signature = Some(signed.signature);
         if let Some(part) = part {
@@ -306,7 +306,7 @@ impl Member {
                 if part.is_none() && proposal.stripe_count() > 0 && !is_staged {
                     return Ok(ReplyBody::Incomplete);
                 }
-                record.verify_capacity(store)?;
+                record.verify_capacity(store, proposal)?;
                 let held = record.state.get_or_insert_version(store, proposal, record.member_index);
                 if let Some(part) = part {
                     held.put_part(store, part);
@@ -364,7 +364,18 @@ impl Member {
 impl OpenRecord {
     /// Bounds the shard's records, and the commits and shares in this member's seal. The second
     /// bound matters after a merge has put more than [`MAX_RECORDS_PER_SHARD`] in the manifest.
-    fn verify_capacity(&self, store: &mut impl RecordStore) -> Result<(), Refusal> {
+    fn verify_capacity(
+        &self,
+        store: &mut impl RecordStore,
+        proposal: &Proposal,
+    ) -> Result<(), Refusal> {
+        let is_new = self.state.versions().is_empty() && self.state.pending.is_none();
+        if store.is_full()
+            && (is_new || proposal.stripe_count() > 1)
+            && self.state.find_version(proposal.version()).is_none()
+        {
+            return Err(Refusal::StoreFull);
+        }
         let configuration = self.key.configuration;
         let is_in_seal = |state: &RecordState| {
             state.versions().iter().any(|held| {
@@ -375,7 +386,6 @@ impl OpenRecord {
             return Ok(());
         }
         let (mut keys, _) = store.list_configuration(configuration);
-        let is_new = self.state.versions().is_empty() && self.state.pending.is_none();
         if !is_new && keys.len() >= MAX_RECORDS_PER_SHARD {
             keys.retain(|key| {
                 !key.is_metadata()

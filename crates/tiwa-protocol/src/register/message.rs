@@ -143,6 +143,9 @@ pub enum Refusal {
     /// Abandoned writes fill the record's staging area, until the next audit starts a handoff.
     #[error("the record has 8 abandoned writes; retry in 3 minutes")]
     StagingFull,
+    /// The member's store is full, and the record is new or has more than one stripe.
+    #[error("the stores of the record's members are full; ask the operators to add capacity")]
+    StoreFull,
 }
 
 impl ReadRequest {

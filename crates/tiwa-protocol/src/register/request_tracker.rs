@@ -284,8 +284,9 @@ impl RequestTracker {
     ) -> Option<T> {
         let peer_id = self.configuration.get_seat(member_index).peer_id;
         self.faulty_members.extend(result.is_err().then_some(member_index));
-        if let Err(FaultKind::Refused(refusal @ (Refusal::ShardFull | Refusal::StagingFull))) =
-            result
+        if let Err(FaultKind::Refused(
+            refusal @ (Refusal::ShardFull | Refusal::StagingFull | Refusal::StoreFull),
+        )) = result
         {
             self.capacity_refusals.insert(member_index, refusal);
             return None;

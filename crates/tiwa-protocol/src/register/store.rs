@@ -100,6 +100,9 @@ pub trait RecordStore {
 
     /// Makes all writes durable, or discards those since the last call and returns an error.
     fn sync(&mut self) -> Result<(), StoreError>;
+
+    /// Whether the remaining space is reserved for the seats and records that the store has.
+    fn is_full(&self) -> bool;
 }
 
 /// A store in memory, for tests and the simulator.
@@ -111,6 +114,8 @@ pub struct MemoryStore {
     pub is_sync_failing: bool,
     /// Whether that failure is [`StoreError::Damaged`].
     pub is_damaged: bool,
+    /// The result of [`RecordStore::is_full`].
+    pub is_full: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -211,5 +216,9 @@ impl RecordStore for MemoryStore {
         self.records.apply_writes();
         self.pieces.apply_writes();
         Ok(())
+    }
+
+    fn is_full(&self) -> bool {
+        self.is_full
     }
 }

@@ -1,6 +1,5 @@
 //! Silence, removal, seal demands and link-rate findings.
 
-use tiwa_crypto::hash::Digest;
 use tiwa_protocol::{
     directory::{
         PeerStatus::{Active, Removed, Silent},
@@ -118,15 +117,28 @@ fn only_the_member_that_ignores_a_seal_demand_is_removed() {
         }
     }
     network.run_for_ms(5_000);
-    for (member, seal_hash) in [(members[0], Some(Digest([7; 32]))), (members[1], None)] {
+    for &member in &members[..2] {
         // These members have not answered, like a restarting one, so the demand repeats every 2 s.
         assert_eq!(network.hosts[member].seal_demands, [configuration.id; 3]);
-        let summary = SealSummary { configuration: configuration.id, seal_hash };
-        network.call_node(member, |node, _| node.supply_seal_summary(summary));
     }
-    network.run_for_ms(25_000);
-    assert_eq!(network.hosts[members[0]].seal_demands.len(), 3);
-    assert_eq!(network.hosts[members[3]].seal_summaries.len(), 2);
+    // The second member's seal reaches the authorities, but every copy for the reporters is lost.
+    let mut demand_counts = Vec::new();
+    for _ in 0..5 {
+        for index in 0..network.hosts.len() {
+            let member_count = if members[3..6].contains(&index) { 1 } else { 2 };
+            for seat in &configuration.seats[..member_count] {
+                network.call_node(index, |node, _| {
+                    node.report_received_seal(seat.peer_id, configuration.id)
+                });
+            }
+        }
+        network.run_for_ms(5_000);
+        demand_counts.push([0, 1].map(|index| network.hosts[members[index]].seal_demands.len()));
+    }
+    assert!(
+        demand_counts
+            .is_sorted_by(|earlier, later| earlier[0] == later[0] && earlier[1] < later[1])
+    );
     assert_status_histories(&network, &[members[2]], &[Active, Removed]);
     assert_eq!(
         network.get_node(members[2]).get_membership(),

@@ -32,7 +32,6 @@ pub struct Host {
     /// The messages that arrived during a pause.
     paused_inbox: Option<Vec<(VerifyingKey, Vec<u8>)>>,
     pub seal_demands: Vec<ConfigurationId>,
-    pub seal_summaries: Vec<SignedSealSummary>,
 }
 
 pub struct Network {
@@ -136,7 +135,6 @@ impl Network {
             remaining_actions: None,
             paused_inbox: None,
             seal_demands: Vec::new(),
-            seal_summaries: Vec::new(),
         });
         self.hosts.len() - 1
     }
@@ -343,7 +341,6 @@ impl Network {
                 DirectoryAction::SealDemanded(configuration) => {
                     host.seal_demands.push(configuration)
                 }
-                DirectoryAction::SealSupplied(summary) => host.seal_summaries.push(summary),
             }
         }
     }

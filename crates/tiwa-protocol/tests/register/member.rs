@@ -133,3 +133,18 @@ fn failed_cleanup_is_retried_unless_the_store_is_damaged() {
     }
     assert_eq!([0, 1].map(|index| committee.has_part(index, 1)), [false, true]);
 }
+
+#[test]
+fn full_store_takes_only_small_overwrites() {
+    let mut committee = Committee::new();
+    committee.save_version(1, 1, 0..1);
+    committee.stores.iter_mut().for_each(|store| store.is_full = true);
+    committee.save_version(2, 1, 0..1);
+    assert!(committee.has_part(0, 2));
+    for (index, content_bytes) in [(0, TWO_STRIPE_BYTES), (1, 1)] {
+        let version = committee.deal_version(3, content_bytes);
+        let store =
+            committee.build_store(&version.proposal, version.get_part(0, MemberIndex::ALL[index]));
+        assert_eq!(committee.send_request(index, &store).unwrap_err(), Refusal::StoreFull);
+    }
+}

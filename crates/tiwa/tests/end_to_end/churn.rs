@@ -73,6 +73,8 @@ async fn replace_every_peer(is_silent: fn(usize) -> bool) {
     for index in (0..peer_count).rev() {
         if !is_silent(index) {
             cluster.drain_peer(index).unwrap();
+            let keys = fs::read(cluster.get_peer(index).unwrap().data_dir.join(KEY_FILE_PATH));
+            assert!(keys.unwrap().iter().all(|&byte| byte == 0), "peer {index} kept a storage key");
         }
         cluster.remove_peer(index).unwrap();
         let (address, group) = cluster.find_vacancy().unwrap();

@@ -23,6 +23,10 @@ const VICTIM_COUNT: usize = 2;
 pub(super) enum Misbehavior {
     /// Answers probes, but sends no seal to coordinators or authorities.
     WithholdSeals,
+    /// Sends its seal to the authorities only.
+    SealOnlyOnDemand,
+    /// Offers keys and confirms its shares, but signs and coordinates nothing.
+    WithholdSignatures,
     /// Collects signatures as a coordinator, and never submits them.
     WithholdActivations,
     /// Sends no proposal to these peers as a coordinator.
@@ -82,7 +86,15 @@ impl Cluster {
                 | Misbehavior::Scripted,
                 _,
             )
-            | (Misbehavior::WithholdSeals, Message::Contribution(_) | Message::Seal(_)) => {
+            | (
+                Misbehavior::WithholdSeals | Misbehavior::SealOnlyOnDemand,
+                Message::Contribution(_) | Message::Seal(_),
+            )
+            | (Misbehavior::WithholdSeals, Message::DemandedSeal(_))
+            | (
+                Misbehavior::WithholdSignatures,
+                Message::Signature(_) | Message::Prepare | Message::PrepareSealed,
+            ) => {
                 return None;
             }
             (Misbehavior::WithholdProposals(victims), Message::Propose(_))
@@ -91,7 +103,7 @@ impl Cluster {
             {
                 return None;
             }
-            (_, Message::Contribution(contribution)) => {
+            (_, Message::Contribution(contribution) | Message::DemandedSeal(contribution)) => {
                 tamper_contribution(contribution, misbehavior, &mut self.rng);
                 contribution.signed = contribution
                     .signed

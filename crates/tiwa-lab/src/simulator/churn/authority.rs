@@ -1,6 +1,6 @@
 //! Stands in for the authorities: detects silence, demands seals and applies entries.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tiwa_crypto::onion::OnionPublicKey;
 use tiwa_protocol::{
@@ -8,19 +8,25 @@ use tiwa_protocol::{
         Attestation, Entry, Finding, PeerId, PeerStatus, Statement, StatementKind, Verdict,
     },
     placement::ConfigurationId,
+    time::MonotonicTime,
 };
 
-use super::{
-    adversary::Misbehavior,
-    cluster::{Cluster, Event, build_address},
-};
+use super::cluster::{Cluster, Event, build_address};
 
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
 const IDLE_EPOCH_INTERVAL_MS: u64 = 3000;
+const SEAL_DEMAND_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct SealDemand {
+    timeout_at: MonotonicTime,
+    /// The peers that have received the seal.
+    pub receivers: BTreeSet<PeerId>,
+}
 
 impl Cluster {
     pub fn advance_directory(&mut self) {
         let (now, first_epoch) = (self.scheduler.now(), self.directory.epoch());
+        self.advance_seal_demands();
         for entry in std::mem::take(&mut self.pending_entries) {
             if self.apply_entries(std::slice::from_ref(&entry))
                 && let Entry::Activation(activation) = entry
@@ -46,17 +52,30 @@ impl Cluster {
     }
 
     pub fn demand_seal(&mut self, member: PeerId, configuration: ConfigurationId) {
-        let peer = self.get_peer(member);
-        if peer.misbehavior == Some(Misbehavior::WithholdSeals) {
-            self.pending_entries
-                .push(self.build_verdict(Finding::SealWithheld(member, configuration)));
-        } else if peer.is_reachable() {
-            let summary = self.call_host(member, |host, store, now, rng| {
-                host.handle_seal_demand(store, configuration, now, rng)
-            });
-            let is_valid =
-                summary.flatten().is_none_or(|summary| summary.verify(&self.directory).is_ok());
-            self.check_expectation(is_valid, "seal summaries verify");
+        let timeout_at = self.scheduler.now() + SEAL_DEMAND_TIMEOUT;
+        self.seal_demands
+            .entry((member, configuration))
+            .or_insert(SealDemand { timeout_at, receivers: BTreeSet::new() });
+    }
+
+    fn advance_seal_demands(&mut self) {
+        let authorities = self.directory.get_authorities();
+        self.seal_demands.retain(|&(member, configuration), demand| {
+            let receivers = demand.receivers.iter().filter(|&&id| authorities.contains(id));
+            receivers.count() < authorities.get_honest_threshold()
+                && self.peers[member.0 as usize].is_reachable()
+                && self.directory.get_configuration(configuration.shard).id == configuration
+        });
+        for key @ (member, configuration) in Vec::from_iter(self.seal_demands.keys().copied()) {
+            if self.scheduler.now() >= self.seal_demands[&key].timeout_at {
+                self.seal_demands.remove(&key);
+                self.pending_entries
+                    .push(self.build_verdict(Finding::SealWithheld(member, configuration)));
+            } else {
+                self.call_host(member, |host, store, now, rng| {
+                    host.handle_seal_demand(store, configuration, now, rng)
+                });
+            }
         }
     }
 

@@ -12,45 +12,14 @@ use tiwa_protocol::{
 
 use super::{
     adversary::Misbehavior,
-    cluster::{Cluster, Event},
+    cluster::{Cluster, Event, Peer},
     scenarios::RECORD_COUNT,
 };
 
-const SHARD: ShardId = ShardId(0);
-
-pub(super) fn withhold_seals(cluster: &mut Cluster) {
-    let [departed, first, second, ..] = cluster.shuffle_members();
-    cluster.set_misbehavior(&[first, second], Some(Misbehavior::WithholdSeals));
-    cluster.get_peer(departed).host = None;
-    cluster.wait_for_repair();
-    let members = cluster.shuffle_members();
-    cluster.check_expectation(
-        !members.contains(&first) && !members.contains(&second),
-        "members that never seal are removed",
-    );
-    cluster.set_misbehavior(&[first, second], None);
-}
-
-pub(super) fn withhold_parts(cluster: &mut Cluster) {
-    let members = cluster.shuffle_members();
-    let proposals = Misbehavior::WithholdProposals([members[7], members[8]]);
-    for (liars, misbehavior) in
-        [(0..2, Misbehavior::CorruptParts), (2..4, Misbehavior::WithholdParts), (0..4, proposals)]
-    {
-        cluster.set_misbehavior(&members[liars], Some(misbehavior));
-        // A liar has an effect only as one of the first 5 dealers, or as the coordinator.
-        let had_effect = (0..20).any(|_| {
-            let before = (cluster.complaint_count, cluster.metrics.handoff_count + 1);
-            cluster.get_peer(members[4]).restart_process();
-            cluster.wait_for_repair();
-            (cluster.complaint_count, cluster.metrics.handoff_count) != before
-        });
-        cluster.check_expectation(had_effect, "the victims complain, or request another handoff");
-    }
-}
+pub(super) const SHARD: ShardId = ShardId(0);
 
 /// Returns a random member of configuration 0, and the others in their order as coordinators.
-fn select_departing_member(cluster: &mut Cluster) -> (PeerId, Vec<PeerId>) {
+pub(super) fn select_departing_member(cluster: &mut Cluster) -> (PeerId, Vec<PeerId>) {
     let members = cluster.shuffle_members();
     let target = compute_target_configuration(&cluster.directory, SHARD, &members[..1]);
     let peer_ids = target.seats.iter().map(|seat| seat.peer_id);
@@ -71,22 +40,6 @@ pub(super) fn omit_seals_at_departure(cluster: &mut Cluster) {
         cluster.get_peer(liar).store = MemoryStore::default();
         cluster.get_peer(liar).restart_process();
     }
-}
-
-pub(super) fn withhold_shares_at_departure(cluster: &mut Cluster) {
-    let (departing, staying) = select_departing_member(cluster);
-    let misbehavior = Misbehavior::WithholdProposals([staying[6], staying[7]]);
-    cluster.set_misbehavior(&staying[..1], Some(misbehavior));
-    cluster.submit_departure(departing);
-    cluster.wait_for_handoff();
-    cluster.set_misbehavior(&staying[..1], None);
-    let is_repaired = cluster.run_until(Duration::from_secs(4), Cluster::is_repaired);
-    cluster.check_expectation(
-        is_repaired && cluster.metrics.handoff_count == 2,
-        "a second handoff supplies the shares before the minimum serving period ends",
-    );
-    let has_shares = !cluster.get_peer(departing).store.list_configurations().is_empty();
-    cluster.check_expectation(has_shares, "a departed peer erases nothing with 7 confirmations");
 }
 
 pub(super) fn replay_inventory(cluster: &mut Cluster) {
@@ -199,13 +152,32 @@ pub(super) fn forge_records(cluster: &mut Cluster) {
         cluster.get_peer(members[8]).restart_process();
         cluster.wait_for_repair();
     }
-    let active = cluster.directory.get_configuration(SHARD).id;
-    let row_count = cluster.get_peer(members[8]).store.list_configuration(active).0.len();
+    check_record_cap(cluster);
+    cluster.set_misbehavior(&members[..4], None);
+}
+
+pub(super) fn forge_late_seals(cluster: &mut Cluster) {
+    let members = cluster.shuffle_members();
+    cluster.get_peer(members[8]).restart_process();
+    cluster.wait_for_repair();
+    cluster.peers.iter_mut().for_each(Peer::restart_process);
+    cluster.set_partitioned(&members[..3], true);
+    cluster.wait_for_repair();
+    cluster.set_misbehavior(&members[..3], Some(Misbehavior::ForgeRecords));
+    cluster.set_partitioned(&members[..3], false);
+    cluster.wait_for_handoff();
+    cluster.wait_for_erasure();
+    check_record_cap(cluster);
+    cluster.set_misbehavior(&members[..3], None);
+}
+
+fn check_record_cap(cluster: &mut Cluster) {
+    let active = cluster.directory.get_configuration(SHARD);
+    let (rows, _) = cluster.get_peer(active.seats[0].peer_id).store.list_configuration(active.id);
     cluster.check_expectation(
-        row_count < MAX_RECORDS_PER_SHARD,
+        (RECORD_COUNT..MAX_RECORDS_PER_SHARD).contains(&rows.len()),
         "a seal beyond the shard's capacity adds no record",
     );
-    cluster.set_misbehavior(&members[..4], None);
 }
 
 pub(super) fn stall_sealed_shard(cluster: &mut Cluster) {

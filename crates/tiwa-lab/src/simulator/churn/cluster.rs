@@ -22,6 +22,7 @@ use tiwa_protocol::{
 use super::{
     HandoffMetrics,
     adversary::Misbehavior,
+    authority::SealDemand,
     clients::{ClientEvent, Clients},
 };
 use crate::{
@@ -68,6 +69,10 @@ pub(super) struct Cluster {
     pub clock_offset: Duration,
     /// The recipients of each configuration's seals, and the time of the first seal.
     pub seals: BTreeMap<ConfigurationId, (BTreeSet<PeerId>, MonotonicTime)>,
+    pub seal_demands: BTreeMap<(PeerId, ConfigurationId), SealDemand>,
+    /// The recipient, time, shard and length of each piece that was sent for a repair.
+    pub repair_pieces: Vec<(PeerId, MonotonicTime, ShardId, usize)>,
+    /// Counts proposals, because a coordinator's own complaint is never transmitted.
     pub complaint_count: usize,
     pub signature_count: usize,
     /// What peers with [`Misbehavior::Scripted`] have received.
@@ -131,6 +136,8 @@ impl Cluster {
             loss_probability: 0.0,
             clock_offset: Duration::ZERO,
             seals: BTreeMap::new(),
+            seal_demands: BTreeMap::new(),
+            repair_pieces: Vec::new(),
             complaint_count: 0,
             signature_count: 0,
             intercepted: Vec::new(),
@@ -240,6 +247,11 @@ impl Cluster {
                 HostAction::ReportMissingSeal { member, configuration } => {
                     self.demand_seal(member, configuration)
                 }
+                HostAction::ReportReceivedSeal { member, configuration } => {
+                    if let Some(demand) = self.seal_demands.get_mut(&(member, configuration)) {
+                        demand.receivers.insert(peer_id);
+                    }
+                }
             }
         }
         Some(output)
@@ -254,13 +266,28 @@ impl Cluster {
                     .0
                     .insert(to);
             }
-            Ok(Envelope::V1 { message: Message::Complaint(_), .. }) => self.complaint_count += 1,
+            Ok(Envelope::V1 { message: Message::Propose(proposal), .. }) => {
+                self.complaint_count += proposal.complaints.len()
+            }
+            Ok(Envelope::V1 { active, message: Message::Fragments(fragments), .. }) => {
+                let (now, pieces) =
+                    (self.scheduler.now(), fragments.iter().flat_map(|(_, pieces)| pieces));
+                self.repair_pieces
+                    .extend(pieces.map(|piece| (to, now, active.shard, piece.data.len())));
+            }
             Ok(Envelope::V1 { message: Message::Signature(_), .. }) => self.signature_count += 1,
             _ => {}
         }
         self.metrics.sent_bytes += message.len();
         self.metrics.max_message_bytes = self.metrics.max_message_bytes.max(message.len());
-        self.transmit_event(Event::Message { from, to, message });
+        let event = Event::Message { from, to, message };
+        match self.get_peer(from).misbehavior {
+            // A dealing is used only if it is among the first 5.
+            Some(Misbehavior::CorruptParts | Misbehavior::WithholdParts) => {
+                self.scheduler.schedule_event(Duration::ZERO, event)
+            }
+            _ => self.transmit_event(event),
+        }
     }
 
     /// Delivers `event` after half of an 80 ms round trip, with jitter and loss.

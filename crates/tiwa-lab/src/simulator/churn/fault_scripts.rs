@@ -10,9 +10,13 @@ use tiwa_crypto::{
     secret::Secret,
     vss::{MemberIndex, SHARE_COUNT},
 };
-use tiwa_protocol::register::{
-    EncodedVersion, IncomingRequest, MemoryStore, PieceKey, RecordStore, Refusal, Reply, Request,
-    StoreRequest, Version,
+use tiwa_protocol::{
+    directory::Finding,
+    placement::ShardId,
+    register::{
+        EncodedVersion, IncomingRequest, MemoryStore, PieceKey, RecordStore, Refusal, Reply,
+        Request, StoreRequest, Version,
+    },
 };
 
 use super::{
@@ -310,6 +314,16 @@ pub(super) fn leave_network(cluster: &mut Cluster) {
     let store = &mut cluster.get_peer(member).store;
     let is_empty = store.list_configurations().is_empty() && store.piece_count() == 0;
     cluster.check_expectation(is_empty, "a peer that leaves erases its store");
+}
+
+pub(super) fn suspend_members(cluster: &mut Cluster) {
+    let (members, active) =
+        (cluster.shuffle_members(), cluster.directory.get_configuration(ShardId(0)).id);
+    for &member in &members[..2] {
+        cluster.pending_entries.push(cluster.build_verdict(Finding::SealWithheld(member, active)));
+    }
+    cluster.get_peer(members[0]).restart_process();
+    cluster.wait_for_handoff();
 }
 
 fn run_for_random_time(cluster: &mut Cluster, max_duration_ms: u64) {

@@ -7,6 +7,8 @@ mod byzantine_scripts;
 mod clients;
 mod cluster;
 mod fault_scripts;
+mod obstruction_scripts;
+mod resource_scripts;
 mod scenarios;
 
 use std::time::Duration;

@@ -8,7 +8,7 @@ use super::{
     adversary::Misbehavior,
     byzantine_scripts,
     cluster::{Cluster, Peer},
-    fault_scripts,
+    fault_scripts, obstruction_scripts, resource_scripts,
 };
 use crate::{
     history::{Action, ReadResult, WriteResult},
@@ -73,18 +73,39 @@ pub enum ChurnScenario {
     FullShard,
     /// One of a write's 5 honest holders departs, and 2 coordinators omit the seals of 2 others.
     OmittedSeals,
-    /// A member departs, and the coordinator leaves 2 new members without shares.
+    /// A member departs, and the coordinator leaves a new member without shares.
     WithheldShares,
     /// A client commits 1,100 different records to each member.
     DisjointRecords,
     /// A silent member misses writes, and a faulty one keeps sending it an old inventory.
     ReplayedInventory,
+    /// Two members give their seals only to the authorities.
+    DemandedSeals,
+    /// Four dealers corrupt parts, at times as a write's only other holders, and later stop.
+    FaultyDealers,
+    /// Two coordinators omit the same 2 members in every handoff.
+    WithheldProposals,
+    /// One member never signs.
+    WithheldSignatures,
+    /// Three members never sign.
+    BlockedActivation,
+    /// A member requests a handoff every second.
+    RepeatedRequests,
+    /// Three members return after a restart of the network, and fill their late seals.
+    ForgedLateSeals,
+    /// Two members are removed and cannot rejoin. One of them restarts.
+    SuspendedMembers,
+    /// A wiped peer repairs 2 shards under a low cap. One has a silent member.
+    SlowRepair,
+    /// A member departs, and the stores of the target committee are full.
+    FullStores,
 }
 
 impl ChurnScenario {
     pub(super) fn run_script(self, seed: u64) -> Cluster {
         let (shard_count, record_count) = match self {
             Self::RandomChurn | Self::FullReplacement | Self::NetworkRestart => (2, RECORD_COUNT),
+            Self::SlowRepair => (2, 40),
             Self::FullShard => (1, 305),
             Self::StagingFull => (1, 170),
             _ => (1, RECORD_COUNT),
@@ -105,10 +126,10 @@ impl ChurnScenario {
             Self::FullShard => fault_scripts::remove_one_member,
             Self::DisjointRecords => fault_scripts::commit_disjoint_records,
             Self::OmittedSeals => byzantine_scripts::omit_seals_at_departure,
-            Self::WithheldShares => byzantine_scripts::withhold_shares_at_departure,
+            Self::WithheldShares => obstruction_scripts::withhold_shares_at_departure,
             Self::ReplayedInventory => byzantine_scripts::replay_inventory,
-            Self::WithheldSeals => byzantine_scripts::withhold_seals,
-            Self::WithheldParts => byzantine_scripts::withhold_parts,
+            Self::WithheldSeals => obstruction_scripts::withhold_seals,
+            Self::WithheldParts => obstruction_scripts::withhold_parts,
             Self::CompetingCoordinators => byzantine_scripts::race_coordinators,
             Self::Accomplices => byzantine_scripts::name_accomplices,
             Self::ReturningLiars => byzantine_scripts::force_five_seals,
@@ -121,6 +142,16 @@ impl ChurnScenario {
             Self::ForgedRecords => byzantine_scripts::forge_records,
             Self::MutatedMessages => byzantine_scripts::mutate_messages,
             Self::UnresponsiveMember => byzantine_scripts::ignore_handoffs,
+            Self::DemandedSeals => obstruction_scripts::seal_only_on_demand,
+            Self::FaultyDealers => obstruction_scripts::corrupt_four_dealings,
+            Self::WithheldProposals => obstruction_scripts::withhold_proposals_repeatedly,
+            Self::WithheldSignatures => obstruction_scripts::withhold_signatures,
+            Self::BlockedActivation => obstruction_scripts::block_activation,
+            Self::RepeatedRequests => obstruction_scripts::request_handoffs_repeatedly,
+            Self::ForgedLateSeals => byzantine_scripts::forge_late_seals,
+            Self::SuspendedMembers => fault_scripts::suspend_members,
+            Self::SlowRepair => resource_scripts::limit_repair_rate,
+            Self::FullStores => resource_scripts::fill_stores,
         };
         script(&mut cluster);
         cluster.finish_operations();
@@ -179,15 +210,13 @@ impl Cluster {
         self.check_expectation(is_repaired, "every shard has 9 complete members again");
     }
 
-    /// An unlisted peer has no links, so it cannot learn that its shares are obsolete.
-    fn iter_connected_peers(&self) -> impl Iterator<Item = &Peer> {
-        let peers = self.directory.iter_peers().map(|(peer_id, _)| &self.peers[peer_id.0 as usize]);
-        peers.filter(|peer| peer.is_reachable())
+    fn iter_reachable_peers(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(|peer| peer.is_reachable())
     }
 
     pub fn wait_for_erasure(&mut self) {
         self.run_until(REPAIR_TIMEOUT, |cluster| {
-            let hosts = cluster.iter_connected_peers().flat_map(|peer| &peer.host);
+            let hosts = cluster.iter_reachable_peers().flat_map(|peer| &peer.host);
             hosts.flat_map(ShardHost::get_status).all(|status| {
                 status.unerased_count == 0
                     && status.configuration
@@ -195,7 +224,7 @@ impl Cluster {
             })
         });
         let is_erased = self
-            .iter_connected_peers()
+            .iter_reachable_peers()
             .flat_map(|peer| peer.store.clone().list_configurations())
             .all(|held| held >= self.directory.get_configuration(held.shard).id);
         self.check_expectation(is_erased, "every earlier configuration is erased");

@@ -12,9 +12,7 @@ use super::{
     storage::{Record, RecordLog},
 };
 use crate::{
-    directory::{
-        Directory, Entry, EntryError, PeerId, SignedSealSummary, signature_cache::SignatureCache,
-    },
+    directory::{Directory, Entry, EntryError, PeerId, signature_cache::SignatureCache},
     placement::ConfigurationId,
     time::MonotonicTime,
 };
@@ -40,11 +38,9 @@ pub enum DirectoryAction {
     },
     /// The node reached a later epoch, possibly skipping some.
     DirectoryUpdated(Arc<Directory>),
-    /// Seal this configuration and call [`super::DirectoryNode::supply_seal_summary`] within 10 s,
-    /// or the peer is removed. It repeats every 2 s until then.
+    /// Call [`crate::handoff::ShardHost::handle_seal_demand`] within 10 s, or the peer is removed.
+    /// It repeats every 2 s while the authorities demand the seal.
     SealDemanded(ConfigurationId),
-    /// A member that this peer reported has answered the authorities' demand.
-    SealSupplied(SignedSealSummary),
 }
 
 pub(super) struct Context {

@@ -7,7 +7,7 @@ use std::{
 
 use super::{Message, context::Context};
 use crate::{
-    directory::{Attestation, Directory, Finding, PeerId, PeerStatus, SignedSealSummary, Verdict},
+    directory::{Attestation, Directory, Finding, PeerId, PeerStatus, Verdict},
     placement::compute_target_configuration,
     time::MonotonicTime,
 };
@@ -30,7 +30,6 @@ const TICKS_PER_UNWATCHED_PROBE: u64 = 8;
 /// A finding that has enough reports.
 #[derive(Default)]
 struct Investigation {
-    reporters: BTreeSet<PeerId>,
     /// The log time at which the accused peer last became active.
     active_since_ms: u64,
     probe_count: u32,
@@ -95,14 +94,9 @@ impl FailureDetector {
         self.investigations.remove(&Finding::Silent(peer_id));
     }
 
-    pub fn handle_seal_summary(&mut self, context: &mut Context, signed: SignedSealSummary) {
-        let finding = Finding::SealWithheld(signed.member, signed.summary.configuration);
-        if self.investigations.contains_key(&finding)
-            && signed.verify(&context.directory).is_ok()
-            && let Some(investigation) = self.investigations.remove(&finding)
-        {
-            context.send_to_peers(investigation.reporters, Message::SealSummary(signed));
-        }
+    /// Further reports of `finding` start a new investigation.
+    pub fn end_investigation(&mut self, finding: Finding) {
+        self.investigations.remove(&finding);
     }
 
     /// Returns the verdicts that `attestations` complete.
@@ -198,8 +192,8 @@ impl FailureDetector {
             }
         }
         self.investigations.retain(|finding, _| suspicions.contains_key(finding));
-        for (finding, reporters) in suspicions {
-            self.investigations.entry(finding).or_default().reporters = reporters;
+        for finding in suspicions.into_keys() {
+            self.investigations.entry(finding).or_default();
         }
     }
 }

@@ -71,15 +71,11 @@ impl DirectoryNode {
                 {
                     context.send_message([sender], Message::Status);
                 }
-                match (sender_id, &message, &self.voter) {
-                    (Some(sender_id), &Message::SealSummary(summary), _) => {
-                        self.reporter.handle_seal_summary(context, sender_id, summary);
-                    }
-                    (Some(sender_id), &Message::CatchUpRequest(nonce), Some(voter)) => {
-                        let reply = Message::CatchUpReply(nonce, voter.get_votes(sender_id));
-                        context.send_message([sender], reply);
-                    }
-                    _ => {}
+                if let (Some(sender_id), &Message::CatchUpRequest(nonce), Some(voter)) =
+                    (sender_id, &message, &self.voter)
+                {
+                    let reply = Message::CatchUpReply(nonce, voter.get_votes(sender_id));
+                    context.send_message([sender], reply);
                 }
                 if let Some(voter) = &mut self.voter {
                     voter.handle_message(context, sender_id, Envelope { message, ..envelope });

@@ -9,9 +9,7 @@ use tiwa_crypto::{
 
 use super::Block;
 use crate::{
-    directory::{
-        Attestation, Ballot, Certificate, ClockReading, Entry, Finding, PeerId, SignedSealSummary,
-    },
+    directory::{Attestation, Ballot, Certificate, ClockReading, Entry, Finding, PeerId},
     placement::ConfigurationId,
 };
 
@@ -69,10 +67,8 @@ pub enum Message {
     Report(Vec<Finding>),
     /// Tells an authority what another has confirmed.
     Attest(Vec<(Finding, Attestation)>),
-    /// An authority's demand for a `SealSummary`.
+    /// An authority's demand for a seal, which the member's shard host answers.
     SealDemand(ConfigurationId),
-    /// A member's answer to authorities, which forward it to the reporters.
-    SealSummary(SignedSealSummary),
     /// A starting authority's request, with a fresh nonce.
     CatchUpRequest(Digest),
     /// The nonce, and the requester's own votes on the sender's next epoch.

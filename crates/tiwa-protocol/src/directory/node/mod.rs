@@ -42,7 +42,7 @@ use self::{
 };
 use super::{
     Credential, Directory, DirectoryFormatError, Entry, EntryError, Finding, LinkRate, PeerId,
-    SealSummary, signature_cache::SignatureCache,
+    signature_cache::SignatureCache,
 };
 use crate::{placement::ConfigurationId, rate_limit::TokenBucket, time::MonotonicTime};
 
@@ -215,15 +215,19 @@ impl DirectoryNode {
         self.context.wall_clock = (wall_time_ms, now);
     }
 
-    /// Reports that `member` supplies no seal for the active `configuration`, until it answers the
-    /// authorities, is removed, or the configuration ends.
+    /// Reports that `member` supplies no seal for the active `configuration`, until the seal
+    /// arrives, the member is removed, or the configuration ends.
     pub fn report_withheld_seal(&mut self, member: PeerId, configuration: ConfigurationId) {
         self.reporter.withheld_seals.insert(Finding::SealWithheld(member, configuration));
     }
 
-    /// Answers a [`DirectoryAction::SealDemanded`].
-    pub fn supply_seal_summary(&mut self, summary: SealSummary) {
-        self.reporter.supply_seal_summary(&mut self.context, summary);
+    /// Ends this peer's report, and its investigation as an authority, of a seal that has arrived.
+    pub fn report_received_seal(&mut self, member: PeerId, configuration: ConfigurationId) {
+        let finding = Finding::SealWithheld(member, configuration);
+        self.reporter.withheld_seals.remove(&finding);
+        if let Some(voter) = &mut self.voter {
+            voter.detector.end_investigation(finding);
+        }
     }
 
     /// Returns the next action.

@@ -11,7 +11,7 @@ use super::{
     detector::{MAX_FINDINGS_PER_REPORT, iter_utilization_sample},
 };
 use crate::{
-    directory::{Finding, LinkRate, PeerId, PeerInfo, SealSummary, SignedSealSummary},
+    directory::{Finding, LinkRate, PeerId, PeerInfo},
     placement::ConfigurationId,
     time::MonotonicTime,
 };
@@ -33,7 +33,6 @@ struct Neighbour {
 #[derive(Default)]
 struct SealDemand {
     authorities: BTreeSet<PeerId>,
-    answer: Option<SignedSealSummary>,
     retry_at: MonotonicTime,
 }
 
@@ -126,42 +125,11 @@ impl Reporter {
         }
         let demand = self.seal_demands.entry(configuration).or_default();
         demand.authorities.insert(sender);
-        if let Some(answer) = demand.answer {
-            context.send_to_peers([sender], Message::SealSummary(answer));
-        } else if context.now >= demand.retry_at
+        if context.now >= demand.retry_at
             && demand.authorities.len() >= directory.get_authorities().get_honest_threshold()
         {
             demand.retry_at = context.now + SEAL_DEMAND_RETRY_INTERVAL;
             context.actions.push_back(DirectoryAction::SealDemanded(configuration));
-        }
-    }
-
-    pub fn supply_seal_summary(&mut self, context: &mut Context, summary: SealSummary) {
-        if let Some(own_id) = context.get_own_peer_id()
-            && let Some(demand) = self.seal_demands.get_mut(&summary.configuration)
-        {
-            let answer =
-                summary.sign(context.directory.network_id(), own_id, &context.identity_key);
-            demand.answer = Some(answer);
-            context.send_to_authorities(Message::SealSummary(answer));
-        }
-    }
-
-    /// Only an authority's copy ends a report. Otherwise the member could satisfy the reporters
-    /// with a summary that no authority has seen.
-    pub fn handle_seal_summary(
-        &mut self,
-        context: &mut Context,
-        sender: PeerId,
-        signed: SignedSealSummary,
-    ) {
-        let finding = Finding::SealWithheld(signed.member, signed.summary.configuration);
-        if context.directory.get_authorities().contains(sender)
-            && self.withheld_seals.contains(&finding)
-            && signed.verify(&context.directory).is_ok()
-        {
-            self.withheld_seals.remove(&finding);
-            context.actions.push_back(DirectoryAction::SealSupplied(signed));
         }
     }
 }

@@ -68,9 +68,6 @@ impl Voter {
             (Some(sender), Message::Report(findings)) => {
                 self.detector.handle_report(context, sender, findings);
             }
-            (Some(_), Message::SealSummary(summary)) => {
-                self.detector.handle_seal_summary(context, summary);
-            }
             (Some(sender), Message::Attest(attestations)) if is_authority => {
                 for verdict in self.detector.handle_attestations(context, sender, attestations) {
                     self.pool.insert_entry(context, Entry::Verdict(verdict));

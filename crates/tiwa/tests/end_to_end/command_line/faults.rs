@@ -79,6 +79,27 @@ fn put_that_took_effect_without_a_local_record_succeeds_on_retry() {
 }
 
 #[test]
+fn members_with_damaged_stores_are_named() {
+    let network = TestNetwork::start_with_shard_count(1);
+    let (device, _) = network.create_owner();
+    let saved = device.build_put("notes", "content").expect_json(0);
+    let damaged_receipts = &saved["receipts"].as_array().unwrap()[..3];
+    // The peers keep running, because a restart would repair their stores.
+    for receipt in damaged_receipts {
+        let peer = network.cluster.get_peer(receipt["peer_id"].as_u64().unwrap() as usize).unwrap();
+        fs::remove_file(peer.data_dir.join("store/configuration-keys")).unwrap();
+    }
+    let output = device.build_put("notes --overwrite --json", "other content").expect_exit(4);
+    let result: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let error_text = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(result["faults"].as_array().unwrap().len(), damaged_receipts.len());
+    for (fault_index, receipt) in damaged_receipts.iter().enumerate() {
+        assert_eq!(result["faults"][fault_index]["peer_id"], receipt["peer_id"]);
+        assert!(error_text.contains(&format!("warning: peer {} (", receipt["peer_id"])));
+    }
+}
+
+#[test]
 fn members_with_damaged_stores_are_repaired() {
     let mut network = TestNetwork::start();
     let (device, _) = network.create_owner();

@@ -1,0 +1,92 @@
+//! Withholds a new member's signature until the others have confirmed their shares.
+//!
+//! Seven signatures activate a manifest, so a coordinator could otherwise leave 2 honest members
+//! without shares.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tiwa_crypto::{hash::Digest, signature::Signature, vss::SHARE_COUNT};
+
+use super::{Message, context::Context, shard::Shard};
+use crate::{
+    directory::{ActivationProposal, PeerId},
+    placement::{ConfigurationId, QUORUM},
+};
+
+/// Time without progress in which the coordinators of ranks 1 to 3 take over.
+pub(super) const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A signer does not wait for this many members, so that one faulty member cannot delay it.
+const MAX_UNCONFIRMED_MEMBERS: usize = 1;
+/// This many coordinators include one that sent its proposal to every member.
+const HONEST_COORDINATOR_THRESHOLD: usize = SHARE_COUNT - QUORUM + 1;
+
+#[derive(Default)]
+pub(super) struct Confirmations {
+    /// The latest synced proposal of each coordinator.
+    pub accepted: BTreeMap<PeerId, AcceptedProposal>,
+    /// The manifest that each member has synced for each coordinator, by `(member, coordinator)`.
+    pub stored_manifests: BTreeMap<(PeerId, PeerId), Digest>,
+}
+
+pub(super) struct AcceptedProposal {
+    pub message_hash: Digest,
+    pub activation: ActivationProposal,
+    pub is_answered: bool,
+}
+
+impl AcceptedProposal {
+    fn send_to_members(&self, context: &mut Context, active: ConfigurationId, message: &Message) {
+        for (member, _) in self.activation.seats {
+            context.send_message(member, active, &self.activation.skipped, message.clone());
+        }
+    }
+}
+
+impl Shard {
+    /// Tells the new members that this one has synced the proposal of `coordinator`.
+    pub fn confirm_shares(&mut self, context: &mut Context, coordinator: PeerId) {
+        let Some(accepted) = self.confirmations.accepted.get_mut(&coordinator) else { return };
+        accepted.is_answered = false;
+        let manifest_hash = accepted.activation.manifest_hash;
+        accepted.send_to_members(
+            context,
+            self.active.id,
+            &Message::SharesStored { coordinator, manifest_hash },
+        );
+    }
+
+    pub fn send_signatures(&mut self, context: &mut Context) {
+        let Confirmations { accepted, stored_manifests } = &mut self.confirmations;
+        let may_wait = accepted.len() < HONEST_COORDINATOR_THRESHOLD
+            && context.now < self.progressed_at + TAKEOVER_TIMEOUT;
+        for (&coordinator, accepted) in accepted.iter_mut().filter(|_| self.repair.is_idle()) {
+            let unconfirmed = accepted.activation.seats.iter().filter(|&&(member, _)| {
+                context.is_active(member)
+                    && stored_manifests.get(&(member, coordinator))
+                        != Some(&accepted.activation.manifest_hash)
+            });
+            let must_wait = may_wait && unconfirmed.count() > MAX_UNCONFIRMED_MEMBERS;
+            if !must_wait && !std::mem::replace(&mut accepted.is_answered, true) {
+                let signature = accepted
+                    .activation
+                    .sign(context.directory.network_id(), &context.shared.identity_key);
+                accepted.send_to_members(context, self.active.id, &Message::Signature(signature));
+            }
+        }
+    }
+
+    /// Stops accusing `member` if `signature` is for a proposal that this peer has accepted.
+    pub fn clear_non_signer(&mut self, context: &Context, member: PeerId, signature: &Signature) {
+        if self.non_signers.contains(&member)
+            && let Some(peer) = context.directory.get_peer(member)
+            && self.confirmations.accepted.values().any(|accepted| {
+                accepted
+                    .activation
+                    .verify(context.directory.network_id(), &peer.identity_key, signature)
+                    .is_ok()
+            })
+        {
+            self.non_signers.remove(&member);
+        }
+    }
+}
