@@ -96,7 +96,7 @@ fn require_signatures(actual: usize, required: usize) -> Result<(), EntryError> 
     require(actual >= required, EntryError::TooFewSignatures { actual, required })
 }
 
-/// In these methods `self` is the epoch under construction, from [`Directory::begin_epoch`].
+/// In these methods `self` is the epoch under construction, from `Directory::begin_epoch`.
 impl Directory {
     pub(super) fn compute_change(
         &self,
