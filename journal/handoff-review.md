@@ -49,31 +49,27 @@ A client that committed different records to each member pushed a proposal over 
 
 ## Open problems
 
-- **A faulty coordinator can withhold 2 members' shares repeatedly**, since dealers answer a coordinator of any rank. The old holders keep their shares for 10 minutes, but no merge uses them. The manifest would have to keep the previous sharing as a further source.
-- **A leaving peer exits at its last activation**, with its shares if confirmations are missing. The directory would have to list it until it has erased them.
-- **Late seals of an untrusted configuration are exempt from the capacity rule**, so a liar can enlarge its manifests without limit. Late seals that are omitted for size cause a handoff every 5 s.
-- **One liar can cause repeated outages.** It can seal a shard every 5 s, and answering only probes delays each handoff by about 24 s.
-- **A member that never signs, or gives the authorities a summary but withholds its seal, keeps its seat.** Two such members are within the budget. With a third member gone, two that withhold seals block the shard until it returns. The authorities would have to relay the contribution itself.
+Those about withheld shares, seals and signatures, departures and repeated requests are in [handoff-obstruction.md](handoff-obstruction.md).
+
 - **An owner can delay erasure** with a commit that few members hold, while enough old members are absent. Any 4 peers still learn nothing, but the old shares are not refreshed.
 - **Shares of a manifest that was not activated** stay until the next configuration is erased, since they have its storage key.
-- **Untested:** the repair cap and order, and the encodings of manifests, complaints, sealed parts, fragment IDs and the handoff's disk rows.
+- **Untested:** the encodings of manifests, complaints, sealed parts, fragment IDs and the handoff's disk rows.
 
 ## Test changes that followed a failure
 
 | Change | Verdict |
 |---|---|
 | `late-seals` | Right: 3 shares cannot be recovered. As strict on staleness. It skipped the erasure check in both branches, and now runs it in the recoverable one. |
-| The erasure check skips unlisted peers | Weaker. It exempts a documented limit that the product still has. `departure` covers peers that leave on request. |
+| The erasure check skips unlisted peers | Weaker. It exempts a documented limit that the product still has. `departure` covers peers that leave on request. The exemption has since been removed. |
 | `returning-liars` waits for the holders | Right, and as strict: the refusal and the final reads are still required. |
 | `returning-liars` allows 2 handoffs instead of 1 | Slightly weaker. It catches a loop, but does not check that the second handoff changed a seat. |
 | The model's late receipts | Right: it matches `sign_receipt`, and liars still sign everything. |
 | Planted deferred sync | Right, and stricter for 2 peers, which now never flush. The assertion is unchanged. |
 | Planted stale read | The history has no earlier form to compare. The present tests are sound. |
 | Staging tests | Right and stricter: the bound is still 17 versions, and a refused read became a required value. Eviction of incomplete versions has no test. |
+| The staging test expects `NoCapacity(StagingFull)` instead of `Refused` (judged by another model, as is the next) | Right and stricter. Only 6 members answer, so `Refused` held for any reason. The new value needs 3 refusals for a full staging area, and the reads that follow are unchanged. |
+| The command-line test of damaged stores expects repair instead of named members | Right, since a restart now recovers the store, but not as strict. It adds a check of repair and dropped the only command-line check of `faults` and the warnings. `members_with_damaged_stores_are_named` restores those assertions, on stores damaged while their peers run. |
 
-## Seeds that fail
+## Seeds that failed
 
-Seeds 1 to 10,000 of the fixed-committee simulator pass. Seeds 1 to 1,150 of `withheld-seals`, `withheld-parts`, `competing-coordinators`, `accomplices`, `spanning-writes`, `returning-liars`, `hidden-holders`, `network-restart` and `random-churn` make 10,350 runs, of which 6 fail, all in `withheld-parts`. None is fixed.
-
-- Seeds 438, 500, 530, 844 and 890 keep every promise, but the liars had no visible effect in 20 handoffs, which the scenario requires.
-- In seed 1075 the final reads of all 4 saved records are also refused. The scenario has 4 liars and a restarted member, which is beyond the 2 faults that durability tolerates, and no answer was wrong. The other seeds recover from the same faults, so this may be a defect. Its cause is unknown. Replay it with `tiwa-lab simulate --seeds 1075..1075 --churn withheld-parts --verbose`.
+Seeds 1 to 10,000 of the fixed-committee simulator pass. Seeds 1 to 1,150 of `withheld-seals`, `withheld-parts`, `competing-coordinators`, `accomplices`, `spanning-writes`, `returning-liars`, `hidden-holders`, `network-restart` and `random-churn` make 10,350 runs, of which 6 fail, all in `withheld-parts`. [handoff-obstruction.md](handoff-obstruction.md) has their causes.

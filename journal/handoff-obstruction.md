@@ -1,0 +1,41 @@
+# Members that obstruct a handoff
+
+Six seeds of `withheld-parts` failed, and the [review](handoff-review.md) left several ways to obstruct a handoff. Options were compared by reasoning. Results are from the simulator.
+
+## Seed 1075 lost 4 records
+
+Four dealers corrupted the same 2 members' parts. Two defects combined:
+
+- Excluding a dealer takes up to 2 proposals. The second waited for a retransmission, and the signer's rate limit dropped later ones, so 7 signatures activated a manifest before the victims had shares. The coordinator now answers an objection at once, and a signer takes 9 proposals without a limit.
+- The next handoff then had under 5 valid dealings. Accused dealers counted as having contributed, so nothing was awaited, and the only recoverable sharing was erased. They now keep their configuration unresolved.
+
+The other 5 seeds were a defect of the scenario. A victim coordinated, so its complaint was never transmitted or counted, and the known liars were never chosen again. A trace showed proposals with complaints in each of them. The scenario now counts complaints in proposals, and delivers the liars' dealings first. It requires the effect in the first handoff instead of in any of 20, and that no second handoff is needed. Withheld proposals must now cause a takeover within 9 handoffs, instead of a second handoff within 20.
+
+## A coordinator left 2 members without shares
+
+| Option | Assessment |
+|---|---|
+| Keep the previous sharing as a further source | 128 more bytes a record, and two dealings a record in consecutive handoffs. |
+| Signers forward whole dealings | 9 times the parts, and the coordinator can still ignore complaints. |
+| Sign once all members confirm their shares | One liar would hold every handoff for the timeout. |
+| Sign once all but one confirm | Chosen. It costs one message delay. Two liars leave 6 honest holders instead of 5. |
+
+`withheld-shares` relied on 2 victims, which is no longer possible. It now has one, and requires that 8 confirmations erase nothing.
+
+## A summary satisfied the authorities
+
+Reports from 5 members could have replaced the authorities' check, but 4 liars and one overloaded member could then evict an honest one. A dealing is valid only for one set of offers, so authorities cannot check its use. They now demand a seal without a dealing, and relay it. A member that supplies it keeps its seat and blocks nothing.
+
+That opened a new fault, which `withheld-seals` found in 3 of 5 seeds: a faulty coordinator collected honest members' demanded seals and activated a manifest without dealings, which made every record unconfirmed. Signers now refuse or delay such a manifest.
+
+## Members that never sign
+
+Any probe can be answered falsely, and the signatures in an activation are the coordinator's choice. Only a coordinator knows that it sent a proposal, so a skip needs statements from 5 of them. A signature on any later proposal withdraws a statement, so signers send theirs to every member.
+
+## Repeated requests
+
+A budget for each requester fails, because a liar can make honest members ask: it seals one, or withholds its share. The serving period therefore doubles for the shard as a whole. A request every second now causes 5 handoffs in 300 s. The limit of 160 s is about the time that an audit needs to find a gap.
+
+## Erasure after a departure
+
+Listing a peer until it has erased would let it stay listed indefinitely, and does nothing for a removed peer. Members instead answer status requests from former peers, on links limited to 4 KiB messages. That replaced the statuses that signers sent ahead of the activation.
