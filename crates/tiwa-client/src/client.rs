@@ -7,8 +7,9 @@ use tiwa_protocol::{
     placement::Configuration,
     register::{
         MemberFault, Operation, Precondition, ReadHint, ReadOperation, ReadValue, RequestEvent,
-        RequestId, SaveProof, Version, WriteOperation,
+        RequestId, SaveProof, StoredRelease, Version, WriteOperation,
     },
+    release::ReleaseDraft,
 };
 use tiwa_transport::Clock;
 use tokio::{
@@ -18,6 +19,7 @@ use tokio::{
 
 use crate::{
     ClientError, NetworkView,
+    feed_scan::ScanClock,
     guard_link::GuardFinder,
     session::{Command, EventSender, Session},
 };
@@ -31,7 +33,10 @@ pub struct Client {
     network: watch::Receiver<Arc<NetworkView>>,
     commands: mpsc::UnboundedSender<Command>,
     operation_permits: Arc<Semaphore>,
-    clock: Clock,
+    pub(crate) clock: Clock,
+    pub(crate) scan_clock: ScanClock,
+    /// Selects the guards.
+    pub(crate) seed: Secret,
 }
 
 /// A successful read.
@@ -41,6 +46,8 @@ pub struct CompletedRead {
     pub version: Option<Version>,
     /// Its content.
     pub value: ReadValue,
+    /// Its release, if it has one.
+    pub release: Option<StoredRelease>,
     /// The members that refused or misbehaved.
     pub faults: Vec<MemberFault>,
 }
@@ -83,7 +90,14 @@ impl Client {
         let finder = GuardFinder { network: network_sender, seed: seed.clone() };
         tokio::spawn(Session { finder, commands, clock }.run());
         let operation_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS as usize));
-        Self { network, commands: command_sender, operation_permits, clock }
+        Self {
+            network,
+            commands: command_sender,
+            operation_permits,
+            clock,
+            scan_clock: ScanClock::default(),
+            seed: seed.clone(),
+        }
     }
 
     /// The client's latest view of the network. Its directory is a checkpoint for the next run.
@@ -115,7 +129,8 @@ impl Client {
         self.run_read(keys, ReadHint::None, ReadOperation::accept_unconfirmed).await
     }
 
-    /// Saves `plaintext` as the record's next version, or deletes the record if it is `None`.
+    /// Saves `plaintext` as the record's next version, or deletes the record if it is `None`. Either
+    /// cancels the record's release.
     ///
     /// If the future is dropped before it completes, the write may or may not take effect.
     pub async fn write(
@@ -124,13 +139,24 @@ impl Client {
         plaintext: Option<Plaintext>,
         precondition: Precondition,
     ) -> Result<SavedWrite, ClientError> {
-        plaintext.as_ref().map(Plaintext::get_size_class).transpose()?;
+        self.write_with_release(keys, plaintext.map(|plaintext| (plaintext, None)), precondition)
+            .await
+    }
+
+    /// Like [`Self::write`], with an optional release of the plaintext, which replaces any other.
+    pub async fn write_with_release(
+        &self,
+        keys: &RecordKeys,
+        content: Option<(Plaintext, Option<ReleaseDraft>)>,
+        precondition: Precondition,
+    ) -> Result<SavedWrite, ClientError> {
+        content.as_ref().map(|(plaintext, _)| plaintext.get_size_class()).transpose()?;
         let mut driver = self.start_driver().await?;
         let configuration = self.network().get_configuration(&keys.record_id());
-        let mut operation = WriteOperation::new(
+        let mut operation = WriteOperation::with_release(
             keys.clone(),
             configuration,
-            plaintext,
+            content,
             precondition,
             self.clock.now(),
             &mut rand::rng(),
@@ -166,10 +192,15 @@ impl Client {
             &mut rand::rng(),
         ));
         let (outcome, faults) = driver.wait_for_result(&mut operation).await?;
-        Ok(CompletedRead { version: outcome.version, value: outcome.value, faults })
+        Ok(CompletedRead {
+            version: outcome.version,
+            value: outcome.value,
+            release: outcome.release,
+            faults,
+        })
     }
 
-    async fn start_driver(&self) -> Result<OperationDriver, ClientError> {
+    pub(crate) async fn start_driver(&self) -> Result<OperationDriver, ClientError> {
         let permit = self
             .operation_permits
             .clone()
@@ -183,7 +214,7 @@ impl Client {
 }
 
 /// Connects one operation's state machine to the session.
-struct OperationDriver {
+pub(crate) struct OperationDriver {
     client: Client,
     event_sender: EventSender,
     events: mpsc::UnboundedReceiver<(RequestId, RequestEvent)>,
@@ -191,7 +222,7 @@ struct OperationDriver {
 }
 
 impl OperationDriver {
-    async fn wait_for_result<O: Operation>(
+    pub async fn wait_for_result<O: Operation>(
         &mut self,
         operation: &mut O,
     ) -> Result<(O::Output, Vec<MemberFault>), ClientError> {

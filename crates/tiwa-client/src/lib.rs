@@ -6,16 +6,29 @@
 mod client;
 mod cover;
 mod error;
+mod export;
+mod feed_scan;
 mod guard_link;
 mod network_view;
+mod release;
 mod session;
+mod stopwatch;
 pub mod vault;
 
 pub use client::{Client, CompletedRead, SavedWrite};
 pub use error::ClientError;
+pub use feed_scan::FeedScan;
 pub use network_view::NetworkView;
-pub use tiwa_crypto::{keys::RecordKeys, record::Plaintext, secret::Secret};
-pub use tiwa_protocol::register::{
-    MemberFault, OperationError, Precondition, ReadHint, ReadValue, SaveProof, Version,
+pub use release::{CollectedRelease, CompletedCheckIn, OpenedEnvelope, ReleaseStatus};
+pub use tiwa_crypto::{
+    envelope::{Fingerprint, Identity, Recipient},
+    keys::RecordKeys,
+    record::Plaintext,
+    secret::Secret,
 };
+pub use tiwa_protocol::register::{
+    MemberFault, OperationError, Precondition, ReadHint, ReadValue, SaveProof, StoredRelease,
+    Version,
+};
+pub use tiwa_protocol::release::{Policy, ReleaseDraft, ReleaseNote, feed::FeedCursor};
 pub use vault::Vault;

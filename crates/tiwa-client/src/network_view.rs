@@ -1,6 +1,6 @@
 //! What a client knows about a network.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc, time::Instant};
 
 use tiwa_crypto::{encoding::decode, keys::RecordId};
 use tiwa_protocol::{
@@ -13,6 +13,7 @@ use tiwa_protocol::{
 #[derive(Clone, Debug)]
 pub struct NetworkView {
     directory: Directory,
+    created_at: Instant,
     pub(crate) topology: Arc<Topology>,
     pub(crate) bootstrap_addresses: Arc<[SocketAddr]>,
 }
@@ -28,6 +29,7 @@ impl NetworkView {
         Self {
             topology: Arc::new(Topology::new(&checkpoint)),
             directory: checkpoint,
+            created_at: Instant::now(),
             bootstrap_addresses: network.bootstrap_peers.iter().map(|peer| peer.address).collect(),
         }
     }
@@ -35,6 +37,11 @@ impl NetworkView {
     /// The membership and the committees.
     pub fn directory(&self) -> &Directory {
         &self.directory
+    }
+
+    /// Extrapolates the epoch's signed time. A guard can serve an old epoch, so it may be far behind.
+    pub(crate) fn estimate_time_ms(&self) -> u64 {
+        self.directory.time_ms() + self.created_at.elapsed().as_millis() as u64
     }
 
     /// Returns the committee that holds `record_id`.
@@ -55,7 +62,12 @@ impl NetworkView {
             } else {
                 Arc::new(Topology::new(&directory))
             };
-            Self { directory, topology, bootstrap_addresses: self.bootstrap_addresses.clone() }
+            Self {
+                directory,
+                created_at: Instant::now(),
+                topology,
+                bootstrap_addresses: self.bootstrap_addresses.clone(),
+            }
         }))
     }
 }

@@ -12,6 +12,9 @@ use crate::{
     vss::{MemberIndex, SHARE_COUNT, THRESHOLD},
 };
 
+/// Largest attachment. Each member holds all of it, divided over its pieces.
+pub const MAX_ATTACHMENT_BYTES: usize = 1600;
+
 const LEAF_KEY: &[u8; 32] = b"tiwa/1/merkle-leaf..............";
 const NODE_KEY: &[u8; 32] = b"tiwa/1/merkle-node..............";
 
@@ -27,12 +30,16 @@ pub struct Piece {
     pub data: Vec<u8>,
     /// The sibling hashes from the leaf to the root.
     pub proof: Vec<[u8; 32]>,
+    /// The stripe's part of the attachment, which is the same for all members.
+    #[serde(with = "serde_bytes")]
+    pub attachment: Vec<u8>,
 }
 
 /// A piece that is known to be under a Merkle root at its position.
 pub struct VerifiedPiece {
     leaf_index: usize,
     data: Vec<u8>,
+    attachment: Vec<u8>,
 }
 
 /// Identifies every piece of one version.
@@ -48,6 +55,8 @@ pub struct PieceCommitment {
 pub struct Codeword {
     size_class: SizeClass,
     pieces: Vec<Vec<u8>>,
+    /// Indexed by stripe.
+    attachment: Vec<Vec<u8>>,
     tree: MerkleTree<NodeHasher>,
 }
 
@@ -88,15 +97,20 @@ impl PieceCommitment {
         let leaf_count = count_leaves(self.size_class);
         let is_valid = stripe_index < self.size_class.stripe_count()
             && piece.data.len() == self.size_class.piece_bytes()
+            && piece.attachment.len() <= get_attachment_part_bytes(self.size_class)
             && piece.proof.len() == leaf_count.ilog2() as usize
             && MerkleProof::<NodeHasher>::new(piece.proof.clone()).verify(
                 self.merkle_root.0,
                 &[leaf_index],
-                &[hash_leaf(&piece.data)],
+                &[hash_leaf(&piece.data, &piece.attachment)],
                 leaf_count,
             );
         if is_valid {
-            Ok(VerifiedPiece { leaf_index, data: piece.data.clone() })
+            Ok(VerifiedPiece {
+                leaf_index,
+                data: piece.data.clone(),
+                attachment: piece.attachment.clone(),
+            })
         } else {
             Err(ErasureError::InvalidPiece(member_index))
         }
@@ -106,6 +120,13 @@ impl PieceCommitment {
 impl Codeword {
     /// Encodes `ciphertext`, whose length must be `size_class.ciphertext_bytes()`.
     pub fn from_ciphertext(size_class: SizeClass, ciphertext: &[u8]) -> Self {
+        Self::with_attachment(size_class, ciphertext, &[])
+    }
+
+    /// Like [`Self::from_ciphertext`], with at most [`MAX_ATTACHMENT_BYTES`] that are replicated
+    /// instead of coded, so that one member can read them.
+    pub fn with_attachment(size_class: SizeClass, ciphertext: &[u8], attachment: &[u8]) -> Self {
+        assert!(attachment.len() <= MAX_ATTACHMENT_BYTES);
         assert_eq!(ciphertext.len(), size_class.ciphertext_bytes());
         let piece_bytes = size_class.piece_bytes();
         let mut pieces = Vec::new();
@@ -115,7 +136,10 @@ impl Codeword {
             CODEC.encode(&mut stripe).expect("the stripe has 9 pieces of equal length");
             pieces.append(&mut stripe);
         }
-        Self::from_pieces(size_class, pieces)
+        let mut attachment: Vec<_> =
+            attachment.chunks(get_attachment_part_bytes(size_class)).map(<[u8]>::to_vec).collect();
+        attachment.resize(size_class.stripe_count().into(), Vec::new());
+        Self::from_pieces(size_class, pieces, attachment)
     }
 
     /// Rebuilds all pieces from 5 of each stripe and checks them against `commitment`, so every
@@ -124,8 +148,12 @@ impl Codeword {
         commitment: &PieceCommitment,
         pieces: impl IntoIterator<Item = VerifiedPiece>,
     ) -> Result<Self, ErasureError> {
-        let mut available: BTreeMap<_, _> =
-            pieces.into_iter().map(|piece| (piece.leaf_index, piece.data)).collect();
+        let mut available = BTreeMap::new();
+        let mut attachment = vec![Vec::new(); commitment.size_class.stripe_count().into()];
+        for piece in pieces {
+            attachment[piece.leaf_index / SHARE_COUNT] = piece.attachment;
+            available.insert(piece.leaf_index, piece.data);
+        }
         let mut pieces = Vec::new();
         for stripe_index in 0..commitment.size_class.stripe_count() {
             // Surplus pieces are dropped and recomputed. Otherwise the root would not test them.
@@ -139,7 +167,7 @@ impl Codeword {
             CODEC.reconstruct(&mut stripe).map_err(|_| ErasureError::TooFewPieces(stripe_index))?;
             pieces.extend(stripe.into_iter().flatten());
         }
-        let codeword = Self::from_pieces(commitment.size_class, pieces);
+        let codeword = Self::from_pieces(commitment.size_class, pieces, attachment);
         if codeword.commitment() == *commitment {
             Ok(codeword)
         } else {
@@ -157,7 +185,13 @@ impl Codeword {
     pub fn get_piece(&self, stripe_index: u8, member_index: MemberIndex) -> Piece {
         let leaf_index = get_leaf_index(stripe_index, member_index);
         let proof = self.tree.proof(&[leaf_index]).proof_hashes().to_vec();
-        Piece { data: self.pieces[leaf_index].clone(), proof }
+        let attachment = self.attachment[usize::from(stripe_index)].clone();
+        Piece { data: self.pieces[leaf_index].clone(), proof, attachment }
+    }
+
+    /// Concatenates the parts of the attachment.
+    pub fn to_attachment(&self) -> Vec<u8> {
+        self.attachment.concat()
     }
 
     /// Concatenates the data pieces.
@@ -166,10 +200,12 @@ impl Codeword {
         data_pieces.map(Vec::as_slice).collect::<Vec<_>>().concat()
     }
 
-    fn from_pieces(size_class: SizeClass, pieces: Vec<Vec<u8>>) -> Self {
-        let mut leaves: Vec<_> = pieces.iter().map(|data| hash_leaf(data)).collect();
+    fn from_pieces(size_class: SizeClass, pieces: Vec<Vec<u8>>, attachment: Vec<Vec<u8>>) -> Self {
+        let mut leaves: Vec<_> = (pieces.iter().enumerate())
+            .map(|(leaf_index, data)| hash_leaf(data, &attachment[leaf_index / SHARE_COUNT]))
+            .collect();
         leaves.resize(count_leaves(size_class), [0; 32]);
-        Self { size_class, pieces, tree: MerkleTree::from_leaves(&leaves) }
+        Self { size_class, pieces, attachment, tree: MerkleTree::from_leaves(&leaves) }
     }
 }
 
@@ -179,8 +215,13 @@ impl fmt::Debug for Piece {
     }
 }
 
-fn hash_leaf(data: &[u8]) -> [u8; 32] {
-    blake3::keyed_hash(LEAF_KEY, data).into()
+/// The size class fixes the length of `data`, so the concatenation is unambiguous.
+fn hash_leaf(data: &[u8], attachment: &[u8]) -> [u8; 32] {
+    blake3::Hasher::new_keyed(LEAF_KEY).update(data).update(attachment).finalize().into()
+}
+
+fn get_attachment_part_bytes(size_class: SizeClass) -> usize {
+    MAX_ATTACHMENT_BYTES.div_ceil(size_class.stripe_count().into())
 }
 
 fn get_leaf_index(stripe_index: u8, member_index: MemberIndex) -> usize {
@@ -236,6 +277,26 @@ mod tests {
     }
 
     #[test]
+    fn attachment_is_rebuilt_and_covered_by_the_root() {
+        let attachment: Vec<_> = (0..MAX_ATTACHMENT_BYTES).map(|index| index as u8).collect();
+        for content_bytes in [0, 2 << 20] {
+            let (plain, ciphertext) =
+                generate_codeword(content_bytes, &mut ChaCha8Rng::seed_from_u64(4));
+            let codeword = Codeword::with_attachment(plain.size_class, &ciphertext, &attachment);
+            let (commitment, mut pieces) = (codeword.commitment(), Vec::new());
+            for stripe_index in 0..plain.size_class.stripe_count() {
+                for &index in &MemberIndex::ALL[4..] {
+                    let mut piece = codeword.get_piece(stripe_index, index);
+                    pieces.push(commitment.verify_piece(stripe_index, index, &piece).unwrap());
+                    piece.attachment[0] ^= 1;
+                    assert!(commitment.verify_piece(stripe_index, index, &piece).is_err());
+                }
+            }
+            assert_eq!(Codeword::rebuild(&commitment, pieces).unwrap().to_attachment(), attachment);
+        }
+    }
+
+    #[test]
     fn modified_or_misplaced_piece_names_its_member() {
         let (codeword, _) = generate_codeword(98_304, &mut ChaCha8Rng::seed_from_u64(2));
         let [first, second, ..] = MemberIndex::ALL;
@@ -258,9 +319,10 @@ mod tests {
     #[test]
     fn inconsistent_dealer_is_detected_from_any_pieces() {
         let mut rng = ChaCha8Rng::seed_from_u64(3);
-        let (Codeword { size_class, mut pieces, .. }, _) = generate_codeword(0, &mut rng);
+        let (Codeword { size_class, mut pieces, attachment, .. }, _) =
+            generate_codeword(0, &mut rng);
         pieces[8][0] ^= 1;
-        let codeword = Codeword::from_pieces(size_class, pieces);
+        let codeword = Codeword::from_pieces(size_class, pieces, attachment);
         for piece_count in (5..=9).cycle().take(50) {
             let result = rebuild_from_sample(&codeword, piece_count, &mut rng);
             assert_eq!(result, Err(ErasureError::InconsistentEncoding));

@@ -73,4 +73,14 @@ impl RecordKeys {
     pub fn derive_inner_secret(&self, version: &impl Serialize) -> Secret {
         self.record_secret.derive_secret("tiwa/1/inner-secret", version)
     }
+
+    /// Derives the inner secret of a version that has a release, whose envelope reveals it.
+    pub fn derive_release_secret(&self, collection_key: &VerifyingKey) -> Secret {
+        self.record_secret.derive_secret("tiwa/1/release-secret", collection_key)
+    }
+
+    /// Derives the secret that encrypts the list of one version's recipients for its owner.
+    pub fn derive_note_secret(&self, shared_secret: &Secret) -> Secret {
+        self.record_secret.derive_secret("tiwa/1/note-secret", shared_secret)
+    }
 }

@@ -4,6 +4,7 @@
 
 pub mod aead;
 pub mod encoding;
+pub mod envelope;
 pub mod erasure;
 pub mod hash;
 pub mod keys;

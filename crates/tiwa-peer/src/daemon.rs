@@ -23,6 +23,7 @@ use crate::{
     LogLevel, PeerConfig, PeerError,
     direct_links::DirectLinks,
     directory_driver::{DirectoryChannels, DirectoryCommand, run_directory},
+    feed_server::FeedServer,
     listener::Listener,
     monitor::{Monitor, publish_membership},
     overlay_driver::run_overlay,
@@ -129,7 +130,9 @@ async fn run_threads(
     let monitor = Monitor::new(context.clone(), config_path)?;
     let (direct_links, inboxes) = DirectLinks::new(context.clone());
     let (overlay_links, overlay_acceptor) = OverlayLinks::new(context.clone());
-    let listener = Listener::bind(context.clone(), overlay_acceptor, direct_links.clone())?;
+    let (feed_server, feed_queries) = FeedServer::new();
+    let listener =
+        Listener::bind(context.clone(), overlay_acceptor, direct_links.clone(), feed_server)?;
     tokio::spawn(listener.run());
     let directory_channels = DirectoryChannels {
         context: context.clone(),
@@ -147,6 +150,7 @@ async fn run_threads(
         seal_demands,
         requests,
         replies: reply_sender,
+        feed_queries,
     };
     let directory_commands = context.directory_commands.clone();
     tokio::spawn(async move {

@@ -11,6 +11,7 @@ mod dial_back;
 mod direct_links;
 mod directory_driver;
 mod error;
+mod feed_server;
 mod files;
 mod listener;
 mod metrics;

@@ -3,7 +3,11 @@
 //! Nothing here logs a connection or passes on its address, unless it asks for a dial-back, because
 //! it may be a client's.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{
@@ -17,7 +21,7 @@ use tokio::{
 
 use crate::{
     PeerError, daemon::PeerContext, dial_back::DialBackService, direct_links::DirectLinks,
-    overlay_links::LinkSpawner,
+    feed_server::FeedServer, overlay_links::LinkSpawner,
 };
 
 /// Most connections in a handshake or from parties that the directory does not list.
@@ -38,6 +42,7 @@ pub struct Listener {
     acceptor: Acceptor,
     overlay_links: LinkSpawner,
     direct_links: Arc<DirectLinks>,
+    feed_server: FeedServer,
     bootstrap_permits: Semaphore,
     dial_back: DialBackService,
 }
@@ -47,6 +52,7 @@ impl Listener {
         context: Arc<PeerContext>,
         overlay_links: LinkSpawner,
         direct_links: Arc<DirectLinks>,
+        feed_server: FeedServer,
     ) -> Result<Arc<Self>, PeerError> {
         let address = context.config.listen_address;
         let socket = bind_socket(address).map_err(|error| PeerError::Listen(address, error))?;
@@ -59,6 +65,7 @@ impl Listener {
             acceptor,
             overlay_links,
             direct_links,
+            feed_server,
             bootstrap_permits,
             dial_back: DialBackService::new(),
         }))
@@ -90,6 +97,11 @@ impl Listener {
                             .dial_back
                             .serve_request(&listener.context, connection, target)
                             .await
+                    }
+                    LinkPurpose::Feed
+                        if listener.context.accepts_clients.load(Ordering::Relaxed) =>
+                    {
+                        listener.feed_server.serve_connection(connection).await
                     }
                     _ => listener.overlay_links.serve_connection(connection).await,
                 }

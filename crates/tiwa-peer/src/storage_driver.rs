@@ -23,6 +23,7 @@ use crate::{
     daemon::PeerContext,
     direct_links::{DirectLinks, DirectMessage},
     directory_driver::DirectoryCommand,
+    feed_server::FeedQuery,
     peer_view::PeerView,
 };
 
@@ -40,6 +41,7 @@ pub struct StorageChannels {
     pub handoff_messages: mpsc::Receiver<DirectMessage>,
     pub repair_messages: mpsc::Receiver<DirectMessage>,
     pub seal_demands: mpsc::Receiver<ConfigurationId>,
+    pub feed_queries: mpsc::Receiver<FeedQuery>,
     pub requests: mpsc::Receiver<(CircuitHandle, IncomingRequest)>,
     pub replies: mpsc::Sender<(CircuitHandle, Vec<u8>)>,
 }
@@ -70,6 +72,7 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
             Some(message) = channels.handoff_messages.recv() => peer_message = Some(message),
             Some(message) = channels.repair_messages.recv() => peer_message = Some(message),
             Some(configuration) = channels.seal_demands.recv() => seal_demand = Some(configuration),
+            Some(query) = channels.feed_queries.recv() => query.answer_from(&mut host, clock.now()),
             _ = timer.tick() => is_tick = true,
         }
         // Clients go first, and do not wait for the sync of a handoff's writes.

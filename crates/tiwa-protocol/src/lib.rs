@@ -10,4 +10,5 @@ pub mod overlay;
 pub mod placement;
 pub mod rate_limit;
 pub mod register;
+pub mod release;
 pub mod time;

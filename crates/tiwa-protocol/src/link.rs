@@ -31,6 +31,8 @@ pub enum LinkPurpose {
         /// The TCP port to connect to.
         port: u16,
     },
+    /// Feed requests from an anonymous recipient to its guard.
+    Feed,
 }
 
 /// A class of direct messages. Each has its own connection, so none waits behind another.

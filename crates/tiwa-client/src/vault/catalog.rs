@@ -29,12 +29,28 @@ const CLAIM_LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 #[derive(Serialize, Deserialize)]
 enum EncodedEntry {
     V1 { base_version: Option<Version> },
+    End,
 }
 
 pub fn decode_catalog_entry(plaintext: &Plaintext) -> Result<CachedValue, VaultError> {
-    let EncodedEntry::V1 { base_version } =
-        decode(&plaintext.content).map_err(|_| VaultError::UnexpectedRecord)?;
-    Ok(CachedValue::CatalogEntry { name: plaintext.name.clone(), base_version })
+    Ok(match decode(&plaintext.content).map_err(|_| VaultError::UnexpectedRecord)? {
+        EncodedEntry::V1 { base_version } => {
+            CachedValue::CatalogEntry { name: plaintext.name.clone(), base_version }
+        }
+        EncodedEntry::End => CachedValue::CatalogEnd,
+    })
+}
+
+/// Returns `None` for a deletion.
+pub fn encode_catalog_entry(value: &CachedValue) -> Option<Plaintext> {
+    let (name, entry) = match *value {
+        CachedValue::CatalogEntry { ref name, base_version } => {
+            (name.clone(), EncodedEntry::V1 { base_version })
+        }
+        CachedValue::CatalogEnd => (String::new(), EncodedEntry::End),
+        _ => return None,
+    };
+    Some(Plaintext { name, content: encode(&entry) })
 }
 
 impl Vault {
@@ -44,9 +60,7 @@ impl Vault {
         name: &str,
         base_version: Option<Version>,
     ) -> Result<(), VaultError> {
-        let content = encode(&EncodedEntry::V1 { base_version });
-        let plaintext = Plaintext { name: name.to_owned(), content };
-        let value = decode_catalog_entry(&plaintext)?;
+        let value = CachedValue::CatalogEntry { name: name.to_owned(), base_version };
         let lock_file = self.state.open_lock_file(CLAIM_LOCK_FILE_NAME)?;
         let _ = tokio::time::timeout(CLAIM_LOCK_TIMEOUT, async {
             while matches!(lock_file.try_lock(), Err(TryLockError::WouldBlock)) {
@@ -59,8 +73,17 @@ impl Vault {
             return Ok(());
         }
         for _ in 0..MAX_WRITE_ATTEMPTS {
-            let claim = self.write_record(index.find_catalog_end(), Some(plaintext.clone()), None);
-            let Err(error) = claim.await else { return Ok(()) };
+            let end_index = index.find_catalog_end();
+            let end_marker = index.records.get(&end_index).map(|marker| marker.version);
+            let claim = self.write_record(end_index, encode_catalog_entry(&value), end_marker);
+            let Err(error) = claim.await else {
+                if end_marker.is_some() {
+                    // If this fails and the next index is unconfirmed, the next listing says so.
+                    let marker = encode_catalog_entry(&CachedValue::CatalogEnd);
+                    let _ = self.write_record(end_index + 1, marker, None).await;
+                }
+                return Ok(());
+            };
             match error.as_operation_error() {
                 Some(OperationError::Conflict(_) | OperationError::OutcomeUnknown(_)) => {
                     index = self.scan_new_entries().await?;
@@ -123,10 +146,19 @@ impl Vault {
             let batch = (index.find_catalog_end()..).take(batch_size);
             let results =
                 join_all(batch.map(|record_index| self.read_latest_version(&index, record_index)));
-            let records: Vec<_> =
-                results.await.into_iter().map_while(Result::transpose).collect::<Result<_, _>>()?;
+            let (mut records, mut has_end_marker) = (Vec::new(), false);
+            for result in results.await.into_iter().map_while(Result::transpose) {
+                if has_end_marker {
+                    break;
+                }
+                // A caller that continues after the error uses the entries before it.
+                let record =
+                    result.or_else(|error| self.cache_records(&records).and(Err(error)))?;
+                has_end_marker = record.1.value == CachedValue::CatalogEnd;
+                records.push(record);
+            }
             index = self.cache_records(&records)?;
-            if records.len() < batch_size {
+            if records.len() < batch_size || has_end_marker {
                 return Ok(index);
             }
             batch_size = (batch_size * 2).min(MAX_CONCURRENT_READS);

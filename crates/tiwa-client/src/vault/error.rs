@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tiwa_crypto::size_class::MAX_NAME_BYTES;
+use tiwa_crypto::{envelope::MAX_RECIPIENTS, size_class::MAX_NAME_BYTES};
 use tiwa_protocol::directory::GenesisError;
 
 use crate::{ClientError, OperationError, Version};
@@ -42,6 +42,24 @@ pub enum VaultError {
     /// A handoff could not establish a catalog entry, so a listing could be incomplete.
     #[error("the list of names is unconfirmed, because too many members are missing")]
     UnconfirmedCatalog,
+    /// The record's release has fired.
+    #[error("too late: the release has fired, and the record can no longer be changed or removed")]
+    Fired,
+    /// A release has this many distinct recipients.
+    #[error("a release needs 1 to {MAX_RECIPIENTS} recipients, not {0}")]
+    InvalidRecipientCount(usize),
+    /// The deadline is not after the network time. The release was not set.
+    #[error("the deadline has already passed, by the network's clock; nothing was changed")]
+    DeadlinePassed,
+    /// The deadline is too far ahead to be intended.
+    #[error("the deadline is over 10 years away; nothing was changed")]
+    DeadlineTooFar,
+    /// Another writer saved a version after [`super::Vault::plan_release`].
+    #[error("conflict: the record changed while the release was being set; nothing was changed")]
+    OutdatedPlan,
+    /// This many feeds are not proved complete, so a release may be missing from an inbox.
+    #[error("{0} feeds could not be read completely, so a release may be missing")]
+    IncompleteFeeds(usize),
     /// The network file has another genesis than the vault.
     #[error("the network file describes another network than this device uses")]
     OtherNetwork,
@@ -53,7 +71,7 @@ pub enum VaultError {
     UnexpectedRecord,
     /// The network did not complete a read or a write.
     #[error(transparent)]
-    Client(#[from] ClientError),
+    Client(ClientError),
     /// The genesis is invalid.
     #[error(transparent)]
     Genesis(#[from] GenesisError),
@@ -85,6 +103,15 @@ pub enum VaultError {
     },
 }
 
+impl From<ClientError> for VaultError {
+    fn from(error: ClientError) -> Self {
+        match error {
+            ClientError::Operation { error: OperationError::Fired(_), .. } => Self::Fired,
+            error => Self::Client(error),
+        }
+    }
+}
+
 impl VaultError {
     /// Whether the network refused or the outcome is unknown, so that repeating the same call is
     /// safe and may succeed.
@@ -92,10 +119,14 @@ impl VaultError {
         match self {
             Self::Client(
                 ClientError::TooLarge(_)
-                | ClientError::Operation { error: OperationError::InvalidDealing(_), .. },
+                | ClientError::Operation {
+                    error: OperationError::InvalidDealing(_) | OperationError::NotReleased,
+                    ..
+                },
             ) => false,
             Self::Client(_)
             | Self::Contention
+            | Self::IncompleteFeeds(_)
             | Self::Rollback
             | Self::Unconfirmed
             | Self::NoSurvivingVersion

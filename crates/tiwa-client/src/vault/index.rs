@@ -1,6 +1,6 @@
 //! A device's cache of what it has read from the network and written to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
@@ -10,7 +10,7 @@ use tiwa_crypto::{
 use unicode_normalization::UnicodeNormalization;
 
 use super::{RecordInfo, StoredProof, VaultError};
-use crate::{Secret, Version};
+use crate::{Policy, ReleaseNote, Secret, Version};
 
 /// Catalog entries have consecutive record indexes from 0. Named records have this bit set.
 pub const NAMED_RECORD_BIT: u64 = 1 << 63;
@@ -44,6 +44,24 @@ pub enum CachedValue {
         base_version: Option<Version>,
     },
     Content(ContentSummary),
+    ContentWithRelease(ContentSummary, CachedRelease),
+    /// Ends a repaired catalog, whose next index may be unconfirmed. A claim replaces it.
+    CatalogEnd,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct CachedRelease {
+    pub policy: Policy,
+    pub note: ReleaseNote,
+    pub firing: Firing,
+}
+
+/// What this device knows of a release's firing. It only increases.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Firing {
+    NotSeen,
+    Seen,
+    ReportedByCheckIn,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -83,16 +101,50 @@ pub fn hash_content(content: &[u8]) -> Digest {
     hash_value("tiwa/1/vault-content", content)
 }
 
+impl Intent {
+    /// Marks a release that may have been set, and that reads may not show yet.
+    pub fn for_release(record_index: u64) -> Self {
+        Self { record_index, content_digest: Some(Digest::default()) }
+    }
+}
+
 impl CachedRecord {
     pub fn as_content(&self) -> Option<&ContentSummary> {
         match &self.value {
-            CachedValue::Content(summary) => Some(summary),
+            CachedValue::Content(summary) | CachedValue::ContentWithRelease(summary, _) => {
+                Some(summary)
+            }
             _ => None,
         }
     }
 
+    pub fn as_release(&self) -> Option<&CachedRelease> {
+        let CachedValue::ContentWithRelease(_, release) = &self.value else { return None };
+        Some(release)
+    }
+
+    pub fn is_fired(&self) -> bool {
+        self.as_release().is_some_and(|release| release.firing > Firing::NotSeen)
+    }
+
+    pub fn record_firing(&mut self, firing: Firing) {
+        if let CachedValue::ContentWithRelease(_, release) = &mut self.value {
+            release.firing = firing.max(release.firing);
+        }
+    }
+
+    /// Returns the name that this record has or lists.
+    pub fn get_name(&self) -> Option<&str> {
+        match &self.value {
+            CachedValue::CatalogEntry { name, .. } => Some(name),
+            _ => self.as_content().map(|summary| summary.name.as_str()),
+        }
+    }
+
     pub fn mark_seen(&mut self) {
-        if let CachedValue::Content(summary) = &mut self.value {
+        if let CachedValue::Content(summary) | CachedValue::ContentWithRelease(summary, _) =
+            &mut self.value
+        {
             summary.is_seen = true;
         }
     }
@@ -104,6 +156,7 @@ impl CachedRecord {
             size_bytes: summary.size_bytes,
             version: self.version,
             proof: self.proof.clone(),
+            has_release: self.as_release().is_some(),
         })
     }
 }
@@ -115,6 +168,9 @@ impl Index {
         let mut lower = record.clone();
         if (lower.version, lower.proof.is_some()) > (cached.version, cached.proof.is_some()) {
             std::mem::swap(cached, &mut lower);
+        }
+        if let Some(release) = lower.as_release().filter(|_| lower.version == cached.version) {
+            cached.record_firing(release.firing);
         }
         if let (Some(lower), Some(higher)) = (lower.as_content(), cached.as_content())
             && lower.is_seen
@@ -136,10 +192,19 @@ impl Index {
         self.records.range(..NAMED_RECORD_BIT).map(|(&record_index, record)| (record_index, record))
     }
 
-    /// Returns the lowest catalog index that this device has not seen written.
+    /// Lists every name that has a catalog entry or cached content.
+    pub fn list_names(&self) -> BTreeSet<String> {
+        self.records.values().filter_map(CachedRecord::get_name).map(str::to_owned).collect()
+    }
+
+    /// Returns the lowest catalog index that this device has not seen claimed.
     pub fn find_catalog_end(&self) -> u64 {
         let pairs = self.iter_catalog().zip(0..);
-        pairs.take_while(|((record_index, _), position)| record_index == position).count() as u64
+        pairs
+            .take_while(|((record_index, record), position)| {
+                record_index == position && record.value != CachedValue::CatalogEnd
+            })
+            .count() as u64
     }
 }
 

@@ -4,10 +4,14 @@
 //! lists the names for a device that does not know them. The local index is only a cache.
 
 mod catalog;
+mod catalog_repair;
+mod check_in;
 mod checkpoint;
 mod error;
+mod inbox;
 mod index;
 mod phrase;
+mod release;
 mod remote;
 mod state;
 
@@ -18,15 +22,17 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
+pub use check_in::{ReleaseInfo, ReleaseReport, ReleaseState};
 pub use error::VaultError;
+pub use inbox::Inbox;
 use index::{
-    CachedRecord, CachedValue, ContentSummary, Index, Intent, derive_record_index, hash_content,
-    normalize_name,
+    CachedRecord, ContentSummary, Index, Intent, derive_record_index, hash_content, normalize_name,
 };
 pub use phrase::{
     PhraseError, RECOVERY_WORD_COUNT, format_recovery_phrase, parse_recovery_phrase,
     split_recovery_words,
 };
+pub use release::{Deadline, ReleasePlan};
 use serde::{Deserialize, Serialize};
 pub use state::write_private_file;
 use state::{Identity, StateDirectory};
@@ -74,6 +80,8 @@ pub struct RecordInfo {
     pub version: Version,
     /// The verified receipts, if this device saved the version.
     pub proof: Option<StoredProof>,
+    /// Whether the version has a release, fired or not.
+    pub has_release: bool,
 }
 
 /// Evidence of a saved write, which stays verifiable after its committee has been replaced.
@@ -143,6 +151,9 @@ impl Vault {
     }
 
     /// Saves `content` under `name`, and returns once 7 members have signed receipts.
+    ///
+    /// An overwrite keeps the latest version's release and its deadline. It drops the release of an
+    /// unconfirmed record, which a lost version may have cancelled.
     pub async fn put(
         &self,
         name: &str,
@@ -262,21 +273,24 @@ impl Vault {
     ) -> Result<CachedRecord, VaultError> {
         let mut conflicting_version = None;
         for _ in 0..MAX_WRITE_ATTEMPTS {
-            let (index, lost_version) = match self.refresh_records(vec![intent.record_index]).await
-            {
-                // The record is still unconfirmed after the conflict, so that version is unreadable.
-                Err(VaultError::Unconfirmed)
-                    if mode == PutMode::Overwrite && plaintext.is_some() =>
-                {
-                    let surviving = self.read_surviving_record(intent.record_index).await?;
-                    let surviving = surviving.map(|(record, _)| (intent.record_index, record));
-                    (self.cache_records(surviving.as_slice())?, conflicting_version)
-                }
-                result => (result?, None),
-            };
+            let (index, lost_version, is_confirmed) =
+                match self.refresh_records(vec![intent.record_index]).await {
+                    // The record is still unconfirmed after the conflict, so that version is unreadable.
+                    Err(VaultError::Unconfirmed)
+                        if mode == PutMode::Overwrite && plaintext.is_some() =>
+                    {
+                        let surviving = self.read_surviving_record(intent.record_index).await?;
+                        let surviving = surviving.map(|(record, _)| (intent.record_index, record));
+                        (self.cache_records(surviving.as_slice())?, conflicting_version, false)
+                    }
+                    result => (result?, None, true),
+                };
             let latest = index.records.get(&intent.record_index);
             let existing = latest.and_then(CachedRecord::as_content);
             check_name(existing, name)?;
+            if mode == PutMode::Overwrite && latest.is_some_and(CachedRecord::is_fired) {
+                return Err(VaultError::Fired);
+            }
             check_intent(intent, mode, existing, &index.intents)?;
             let base_version = latest.map(|record| record.version);
             if plaintext.is_some() && existing.is_none() {
@@ -284,8 +298,10 @@ impl Vault {
             }
             self.state.update_index(|index| index.add_intent(intent))?;
             let replaced_version = base_version.max(lost_version);
-            match self.write_record(intent.record_index, plaintext.cloned(), replaced_version).await
-            {
+            let release = latest.and_then(CachedRecord::as_release).filter(|_| is_confirmed);
+            let draft = release.map(|release| self.redraft_release(intent.record_index, release));
+            let content = plaintext.cloned().zip(Some(draft.transpose()?));
+            match self.write_version(intent.record_index, content, replaced_version, true).await {
                 Ok(record) => return Ok(record),
                 Err(error) => {
                     conflicting_version = Some(error.get_conflicting_version().ok_or(error)?)
@@ -296,15 +312,11 @@ impl Vault {
     }
 
     async fn refresh_all_records(&self) -> Result<Index, VaultError> {
-        let mut record_indexes = BTreeSet::new();
-        for record in self.refresh_catalog().await?.records.into_values() {
-            if let CachedValue::CatalogEntry { name, .. }
-            | CachedValue::Content(ContentSummary { name, .. }) = record.value
-            {
-                record_indexes.insert(derive_record_index(&self.seed, &name));
-            }
-        }
-        self.refresh_records(record_indexes.into_iter().collect()).await
+        let names = self.refresh_catalog().await?.list_names();
+        self.refresh_records(
+            names.iter().map(|name| derive_record_index(&self.seed, name)).collect(),
+        )
+        .await
     }
 
     fn lock_faults(&self) -> MutexGuard<'_, BTreeSet<MemberFault>> {

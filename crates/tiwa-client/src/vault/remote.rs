@@ -7,13 +7,13 @@ use super::{
     StoredProof, Vault, VaultError,
     catalog::decode_catalog_entry,
     index::{
-        CachedRecord, CachedValue, ContentSummary, Index, NAMED_RECORD_BIT, derive_record_index,
-        hash_content,
+        CachedRecord, CachedRelease, CachedValue, ContentSummary, Firing, Index, Intent,
+        NAMED_RECORD_BIT, derive_record_index, hash_content,
     },
 };
 use crate::{
     ClientError, CompletedRead, MemberFault, OperationError, Plaintext, Precondition, ReadHint,
-    ReadValue, RecordKeys, Version,
+    ReadValue, RecordKeys, ReleaseDraft, Version,
 };
 
 /// Most reads in flight during a listing or a catalog scan.
@@ -65,12 +65,21 @@ impl Vault {
         read: CompletedRead,
     ) -> Result<Option<(CachedRecord, Vec<u8>)>, VaultError> {
         let Some(version) = read.version else { return Ok(None) };
+        let is_fired = read.release.as_ref().is_some_and(|release| release.is_fired);
+        let firing = if is_fired { Firing::Seen } else { Firing::NotSeen };
         let plaintext = match read.value {
-            ReadValue::Unchanged => return Ok(cached.map(|record| (record.clone(), Vec::new()))),
+            ReadValue::Unchanged => {
+                let mut record = cached.cloned();
+                record.iter_mut().for_each(|record| record.record_firing(firing));
+                return Ok(record.map(|record| (record, Vec::new())));
+            }
             ReadValue::NotFound => None,
             ReadValue::Found(plaintext) => Some(plaintext),
         };
-        let value = self.summarize_plaintext(record_index, plaintext.as_ref())?;
+        let release = read.release.and_then(|release| {
+            Some(CachedRelease { policy: release.policy, note: release.note?, firing })
+        });
+        let value = self.summarize_plaintext(record_index, plaintext.as_ref(), release)?;
         let content = plaintext.map(|plaintext| plaintext.content).unwrap_or_default();
         Ok(Some((CachedRecord { version, value, proof: None }, content)))
     }
@@ -114,16 +123,41 @@ impl Vault {
         plaintext: Option<Plaintext>,
         base_version: Option<Version>,
     ) -> Result<CachedRecord, VaultError> {
-        let value = self.summarize_plaintext(record_index, plaintext.as_ref())?;
+        let content = plaintext.map(|plaintext| (plaintext, None));
+        self.write_version(record_index, content, base_version, true).await
+    }
+
+    /// Like [`Self::write_record`], with an optional release. Without `is_seen`, the user has not
+    /// seen the content, so this device still may not overwrite it.
+    pub(super) async fn write_version(
+        &self,
+        record_index: u64,
+        content: Option<(Plaintext, Option<ReleaseDraft>)>,
+        base_version: Option<Version>,
+        is_seen: bool,
+    ) -> Result<CachedRecord, VaultError> {
+        let (plaintext, draft) =
+            content.as_ref().map(|(plaintext, draft)| (plaintext, draft.as_ref())).unzip();
+        let release = draft.flatten().map(|draft| CachedRelease {
+            policy: draft.policy,
+            note: draft.note().clone(),
+            firing: Firing::NotSeen,
+        });
+        let value = self.summarize_plaintext(record_index, plaintext, release)?;
         let (keys, precondition) =
             (self.derive_keys(record_index), Precondition::NotNewerThan(base_version));
-        let result = self.client.write(&keys, plaintext, precondition).await;
+        let result = self.client.write_with_release(&keys, content, precondition).await;
         let saved = self.collect_faults(result, |saved| &saved.faults)?;
         let version = saved.version();
         let proof = StoredProof { save_proof: saved.proof, configuration: saved.configuration };
         let mut record = CachedRecord { version, value, proof: Some(proof) };
-        record.mark_seen();
-        self.cache_records(&[(record_index, record.clone())])?;
+        if is_seen {
+            record.mark_seen();
+        }
+        self.state.update_index(|index| {
+            index.merge_record(record_index, &record);
+            index.intents.retain(|intent| *intent != Intent::for_release(record_index));
+        })?;
         Ok(record)
     }
 
@@ -138,7 +172,7 @@ impl Vault {
         })
     }
 
-    fn derive_keys(&self, record_index: u64) -> RecordKeys {
+    pub(super) fn derive_keys(&self, record_index: u64) -> RecordKeys {
         let network_id = self.client.network().directory().network_id();
         RecordKeys::derive(&self.seed, &network_id, record_index)
     }
@@ -147,6 +181,7 @@ impl Vault {
         &self,
         record_index: u64,
         plaintext: Option<&Plaintext>,
+        release: Option<CachedRelease>,
     ) -> Result<CachedValue, VaultError> {
         match plaintext {
             None => Ok(CachedValue::Deleted),
@@ -154,19 +189,23 @@ impl Vault {
             Some(Plaintext { name, content })
                 if derive_record_index(&self.seed, name) == record_index =>
             {
-                Ok(CachedValue::Content(ContentSummary {
+                let summary = ContentSummary {
                     name: name.clone(),
                     size_bytes: content.len(),
                     digest: hash_content(content),
                     is_seen: false,
-                }))
+                };
+                Ok(match release {
+                    Some(release) => CachedValue::ContentWithRelease(summary, release),
+                    None => CachedValue::Content(summary),
+                })
             }
             Some(_) => Err(VaultError::UnexpectedRecord),
         }
     }
 
     /// Adds the member faults of `result` to those that [`Self::take_faults`] returns.
-    fn collect_faults<T>(
+    pub(super) fn collect_faults<T>(
         &self,
         result: Result<T, ClientError>,
         get_faults: impl Fn(&T) -> &[MemberFault],

@@ -120,6 +120,9 @@ impl WriteResult {
             OperationError::Refused
             | OperationError::Unconfirmed(_)
             | OperationError::NoCapacity(_)
+            | OperationError::Fired(_)
+            | OperationError::CheckInUnsaved
+            | OperationError::NotReleased
             | OperationError::InvalidDealing(_) => Self::Refused,
         }
     }

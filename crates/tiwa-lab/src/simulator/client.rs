@@ -248,7 +248,7 @@ impl ClientOperation {
 
 /// Converts `outcome`, and adds its version to those that `record`'s clients know.
 fn describe_read(
-    ReadOutcome { version, value }: ReadOutcome,
+    ReadOutcome { version, value, .. }: ReadOutcome,
     cached_hash: Option<Digest>,
     record: &mut SimulatedRecord,
 ) -> ReadResult {

@@ -160,7 +160,10 @@ impl Liar {
 impl ReceivedValues {
     fn record_request(&mut self, request: &Request) {
         match request {
-            Request::Read { .. } => {}
+            Request::Read { .. }
+            | Request::Collect { .. }
+            | Request::ReleaseStatus { .. }
+            | Request::CheckIn { .. } => {}
             Request::Store(store) => {
                 let version = store.authorization.proposal.version();
                 self.proposals.insert(version, store.authorization.clone());

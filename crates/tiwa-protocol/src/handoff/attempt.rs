@@ -261,7 +261,9 @@ impl Attempt {
     fn compute_size_bound(&self) -> usize {
         let seals = self.contributions.iter().map(|(_, contribution)| &contribution.signed.seal);
         let accused = self.complaints.iter().map(|complaint| &complaint.part.signed.seal);
-        compute_max_proposal_bytes(seals.chain(accused))
+        let evidence_hashes = seals.clone().flat_map(|seal| &seal.evidence_hashes);
+        self.commits.1.count_bytes(evidence_hashes.collect::<BTreeSet<_>>())
+            + compute_max_proposal_bytes(seals.chain(accused))
     }
 
     /// Drops the seals of earlier configurations, oldest first, until a proposal fits in a message.
@@ -345,6 +347,9 @@ impl Attempt {
                 }
             }
         }
+        let evidence_hashes: BTreeSet<_> = (contributions.clone())
+            .flat_map(|contribution| &contribution.signed.seal.evidence_hashes)
+            .collect();
         let get_part = |contribution: &Contribution| SealedPart {
             signed: contribution.signed.clone(),
             ciphertext: contribution.ciphertexts.get(&member_index).cloned().unwrap_or_default(),
@@ -354,6 +359,7 @@ impl Attempt {
             epoch: ballot.activation.proposal.epoch,
             parts: contributions.map(get_part).collect(),
             commits: hashes.into_iter().map(|hash| self.commits.0[hash].clone()).collect(),
+            evidence: self.commits.1.list_evidence(evidence_hashes),
             complaints: self.complaints.clone(),
             commitments: ballot.commitments.clone(),
             dealt_commitments: dealings

@@ -23,6 +23,7 @@ use crate::{
     directory::{Directory, PeerId},
     placement::{Configuration, ConfigurationId, get_shard},
     register::{Commit, MAX_RECORDS_PER_SHARD},
+    release::{Evidence, EvidenceTable, MAX_SEALED_EVIDENCE},
 };
 
 /// Most versions in one dealing: each record's highest commit, and some staged or superseded ones.
@@ -47,6 +48,8 @@ pub struct Seal {
     pub is_continuous: bool,
     /// The hash of each record's highest commit that names `source`.
     pub commit_hashes: Vec<Digest>,
+    /// The hashes of the member's release evidence, in ascending order.
+    pub evidence_hashes: Vec<Digest>,
     /// The hash of the old commitments of each dealt version.
     pub sharing_hashes: Vec<Digest>,
     /// The hash of the dealing's commitments.
@@ -70,6 +73,8 @@ pub struct Contribution {
     pub signed: SignedSeal,
     /// The sealed commits.
     pub commits: Vec<Commit>,
+    /// The sealed check-ins, certificates and feed entries.
+    pub evidence: Vec<Evidence>,
     /// The commitments to the dealer's polynomial for each dealt version.
     pub commitments: Vec<CoefficientCommitments>,
     /// Each new member's encrypted subshares.
@@ -95,9 +100,10 @@ pub struct Complaint {
     pub(super) evidence: Option<(Commitments, Vec<CoefficientCommitments>)>,
 }
 
-/// Commits whose owner signed them for the configuration that they name, by hash.
+/// Commits whose owner signed them for the configuration that they name, by hash, and the release
+/// evidence of the same seals.
 #[derive(Default)]
-pub(super) struct CommitTable(pub BTreeMap<Digest, Commit>);
+pub(super) struct CommitTable(pub BTreeMap<Digest, Commit>, pub EvidenceTable);
 
 impl Contribution {
     /// Checks the values that do not depend on the offers, and moves the commits to `table`.
@@ -112,6 +118,8 @@ impl Contribution {
         ignore_unless(Seal::hash_item(&self.commitments) == seal.commitments_hash)?;
         ignore_unless(self.commits.len() == seal.commit_hashes.len())?;
         table.insert_commits(std::mem::take(&mut self.commits), directory)?;
+        ignore_unless(self.evidence.len() == seal.evidence_hashes.len())?;
+        table.1.insert_evidence(std::mem::take(&mut self.evidence))?;
         ignore_unless(table.contains_commits(seal))
     }
 }
@@ -136,9 +144,10 @@ impl CommitTable {
     }
 
     pub fn contains_commits(&self, seal: &Seal) -> bool {
-        seal.commit_hashes.iter().all(|hash| {
-            self.0.get(hash).is_some_and(|commit| commit.proposal.configuration == seal.source)
-        })
+        self.1.contains_seal(&seal.evidence_hashes)
+            && seal.commit_hashes.iter().all(|hash| {
+                self.0.get(hash).is_some_and(|commit| commit.proposal.configuration == seal.source)
+            })
     }
 }
 
@@ -194,6 +203,7 @@ impl SignedSeal {
     ) -> StepResult<PeerId> {
         let (seal, seat) = (&self.seal, source.get_seat(self.seal.dealer));
         ignore_unless(seal.source == source.id && seal.commit_hashes.len() <= MAX_CONTENT_RECORDS)?;
+        ignore_unless(seal.evidence_hashes.len() <= MAX_SEALED_EVIDENCE)?;
         let value = (network_id, Seal::hash_item(seal));
         seat.identity_key.verify_value(SEAL_DOMAIN, &value, &self.signature)?;
         Ok(seat.peer_id)

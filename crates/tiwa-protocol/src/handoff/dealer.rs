@@ -20,6 +20,7 @@ use super::{
 use crate::{
     directory::PeerId,
     placement::{Configuration, QUORUM},
+    release::{Evidence, list_evidence},
     time::MonotonicTime,
 };
 
@@ -155,18 +156,20 @@ impl Shard {
             ciphertexts.insert(member_index, ciphertext);
         }
         let commits = scan.list_new_commits();
+        let (evidence, evidence_completeness) = list_evidence(context.store, source, &scan.states);
         let seal = Seal {
             source,
             dealer,
-            is_complete: tenure.is_some() && scan.error.is_none(),
+            is_complete: tenure.is_some() && scan.error.is_none() && evidence_completeness.is_ok(),
             is_continuous: tenure.is_some_and(|tenure| tenure.is_sealed_continuously),
             commit_hashes: commits.iter().map(Seal::hash_item).collect(),
+            evidence_hashes: evidence.iter().map(Evidence::compute_hash).collect(),
             sharing_hashes,
             commitments_hash: Seal::hash_item(&commitments),
             recipients,
         };
         let signed = seal.sign(context.directory.network_id(), &context.shared.identity_key);
-        Some(Contribution { signed, commits, commitments, ciphertexts })
+        Some(Contribution { signed, commits, evidence, commitments, ciphertexts })
     }
 }
 

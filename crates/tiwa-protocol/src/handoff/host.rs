@@ -19,6 +19,7 @@ use crate::{
     placement::{ConfigurationId, ShardId},
     rate_limit::RateLimit,
     register::{IncomingRequest, Member, RecordStore, Reply, StoreError},
+    release::ReleaseHost,
     time::MonotonicTime,
 };
 
@@ -87,10 +88,11 @@ type Shards = BTreeMap<ShardId, Shard>;
 ///
 /// The driver drains [`Self::poll_action`] after each call.
 pub struct ShardHost {
-    shared: SharedState,
+    pub(super) shared: SharedState,
     /// The latest directory, this peer's ID and its incarnation, once the directory has accepted it.
-    membership: Option<(Arc<Directory>, PeerId, u32)>,
-    shards: Shards,
+    pub(super) membership: Option<(Arc<Directory>, PeerId, u32)>,
+    pub(super) shards: Shards,
+    pub(super) releases: ReleaseHost,
 }
 
 impl ShardHost {
@@ -115,7 +117,7 @@ impl ShardHost {
             directory_advanced_at: MonotonicTime::default(),
             store_error: None,
         };
-        Self { shared, membership: None, shards: BTreeMap::new() }
+        Self { shared, membership: None, shards: BTreeMap::new(), releases: ReleaseHost::default() }
     }
 
     /// Returns one reply for each of `requests`, after one sync has made their writes durable.
@@ -164,6 +166,7 @@ impl ShardHost {
         let was_silent = self.membership.as_ref().is_some_and(|(directory, ..)| {
             directory.get_peer(peer_id).is_some_and(|peer| peer.status == PeerStatus::Silent)
         });
+        self.releases.handle_directory(&mut self.shared.member, &directory, peer_id, now);
         self.membership = Some((directory, peer_id, incarnation));
         self.run_step(store, now, rng, |shards, context| {
             let mut tracked: BTreeMap<_, BTreeSet<_>> = context
@@ -203,6 +206,9 @@ impl ShardHost {
         if message.len() <= MAX_PEER_MESSAGE_BYTES
             && let Ok(envelope) = decode(message)
         {
+            if let Envelope::V1 { message: Message::Release(batch), .. } = envelope {
+                return self.handle_release_batch(store, from, batch, now);
+            }
             self.run_step(store, now, rng, |shards, context| {
                 let result = dispatch_envelope(shards, context, from, envelope);
                 context.record_error(result);
@@ -218,6 +224,7 @@ impl ShardHost {
         rng: &mut impl CryptoRng,
     ) {
         self.shared.member.handle_timeout(store, now);
+        self.advance_releases(store, now);
         self.run_step(store, now, rng, advance_shards);
     }
 

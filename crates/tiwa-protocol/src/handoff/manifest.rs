@@ -18,6 +18,7 @@ use crate::{
     directory::{PeerId, PeerStatus},
     placement::{Configuration, QUORUM},
     register::{CarriedVersion, MAX_RECORDS_PER_SHARD},
+    release::ReleaseManifest,
 };
 
 /// Any 3 members include one of a saved version's 7 holders.
@@ -30,6 +31,7 @@ pub struct Manifest {
     pub(super) records: BTreeMap<RecordId, ManifestEntry>,
     /// Earlier configurations from which a late seal or dealing can still help, by number.
     pub(super) unresolved: BTreeMap<u64, SealedConfiguration>,
+    pub(super) releases: ReleaseManifest,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -85,7 +87,12 @@ impl SealedConfiguration {
 
 impl Manifest {
     pub(super) fn new(configuration: Configuration) -> Self {
-        Self { configuration, records: BTreeMap::new(), unresolved: BTreeMap::new() }
+        Self {
+            configuration,
+            records: BTreeMap::new(),
+            unresolved: BTreeMap::new(),
+            releases: ReleaseManifest::default(),
+        }
     }
 
     pub(super) fn compute_hash(&self) -> Digest {
@@ -161,11 +168,25 @@ impl Manifest {
         let holders = index_holders(seals, complaints);
         let mut manifest = Self::new(target.clone());
         manifest.unresolved = self.tally_seals(seals, complaints);
+        let evidence_hashes = seals.iter().flat_map(|seal| &seal.evidence_hashes);
+        manifest.releases = self.releases.merge_evidence(
+            &self.configuration,
+            evidence_hashes,
+            &commits.1,
+            context.directory,
+        );
         let (mut reshares, mut weights) = (Vec::new(), BTreeMap::new());
         let mut awaited_sources = BTreeSet::new();
-        for (record_id, candidates) in
+        for (record_id, mut candidates) in
             self.list_candidates(seals, commits, &mut manifest.unresolved)
         {
+            // A certificate outranks any later commit, which cannot have been saved.
+            let fired = manifest.releases.get_fired_version(&record_id);
+            let is_fired =
+                |sharing: &Sharing| Some(sharing.version.commit.proposal.version()) == fired;
+            if candidates.iter().any(is_fired) {
+                candidates.retain(is_fired);
+            }
             let entry = manifest.records.entry(record_id).or_default();
             for (rank, Sharing { source, version }) in candidates.into_iter().enumerate() {
                 if let Some((_, old_commitments)) = version.to_proposal().get_commitments() {
@@ -200,6 +221,7 @@ impl Manifest {
         manifest
             .unresolved
             .retain(|number, sealed| !sealed.is_trusted() || awaited_sources.contains(number));
+        manifest.releases.retain_records(|record_id| manifest.records.contains_key(record_id));
         Some(MergePlan { manifest, reshares, weights })
     }
 

@@ -19,10 +19,11 @@ use crate::{
     directory::PeerId,
     placement::{Configuration, ConfigurationId},
     register::{Commit, PieceKey, Proposal, Version},
+    release::{Evidence, ReleaseBatch},
 };
 
 /// Largest encoded [`Envelope`]. The `message_size` module checks it against the worst case.
-pub const MAX_PEER_MESSAGE_BYTES: usize = 15 << 20;
+pub const MAX_PEER_MESSAGE_BYTES: usize = 64 << 20;
 
 const OFFER_DOMAIN: &str = "tiwa/1/handoff-offer";
 
@@ -107,6 +108,8 @@ pub enum Message {
     GetNonSigners,
     /// The members that did not sign the sender's proposal, nor any since.
     NonSigners(BTreeSet<PeerId>),
+    /// Votes, deliveries and feed queries for any shards. The envelope's `active` is ignored.
+    Release(ReleaseBatch),
 }
 
 /// A new member's ephemeral keys for one handoff.
@@ -126,6 +129,8 @@ pub struct ManifestProposal {
     pub parts: Vec<SealedPart>,
     /// Every commit that a seal names. A first transmission omits those of the recipient's seals.
     pub commits: Vec<Commit>,
+    /// All release evidence that a seal names.
+    pub evidence: Vec<Evidence>,
     /// The accused dealers' seals count, but their dealings do not.
     pub complaints: Vec<Complaint>,
     /// The new commitments of each reshared record, in ID order.

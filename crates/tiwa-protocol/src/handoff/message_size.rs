@@ -8,11 +8,14 @@ use super::{
     MAX_PEER_MESSAGE_BYTES, Seal,
     contribution::{ENCODED_SHARE_BYTES, MAX_DEALT_SHARINGS},
 };
-use crate::register::MAX_RECORDS_PER_SHARD;
+use crate::{
+    register::MAX_RECORDS_PER_SHARD,
+    release::{MAX_CARRIED_BYTES, MAX_SEALED_BYTES, MAX_SEALED_EVIDENCE},
+};
 
 const HASH_BYTES: usize = 32;
 const COMMITMENTS_BYTES: usize = 32 * (THRESHOLD - 1);
-const MAX_COMMIT_BYTES: usize = 384;
+const MAX_COMMIT_BYTES: usize = 480;
 /// Covers a seal's recipients and signature, the encryption overhead and the envelope.
 const SEAL_OVERHEAD_BYTES: usize = 2048;
 /// A dealt version's hash, subshare and commitments, and a fifth of its combined commitments.
@@ -29,23 +32,28 @@ const MAX_PROPOSAL_COMMITS: usize =
     THRESHOLD * MAX_RECORDS_PER_SHARD + MAX_FAULTY_MEMBERS * MAX_CONTENT_RECORDS;
 /// Nine full seals of the active configuration, and a complaint about each faulty member.
 const MAX_PROPOSAL_BYTES: usize = MAX_PROPOSAL_COMMITS * MAX_COMMIT_BYTES
+    + SHARE_COUNT * MAX_SEALED_BYTES
     + (SHARE_COUNT + MAX_FAULTY_MEMBERS)
-        * compute_max_seal_bytes(MAX_CONTENT_RECORDS, MAX_CONTENT_RECORDS);
-const MAX_INVENTORY_BYTES: usize =
-    MAX_RECORDS_PER_SHARD * (SHARE_COUNT * MAX_MANIFEST_ENTRY_BYTES + MAX_COMMIT_BYTES);
+        * compute_max_seal_bytes(MAX_CONTENT_RECORDS + MAX_SEALED_EVIDENCE, MAX_CONTENT_RECORDS);
+const MAX_INVENTORY_BYTES: usize = MAX_RECORDS_PER_SHARD
+    * (SHARE_COUNT * MAX_MANIFEST_ENTRY_BYTES + MAX_COMMIT_BYTES)
+    + MAX_CARRIED_BYTES;
 
 const _: () = assert!(MAX_PROPOSAL_BYTES <= MAX_PEER_MESSAGE_BYTES);
 const _: () = assert!(MAX_INVENTORY_BYTES <= MAX_PEER_MESSAGE_BYTES);
 
-const fn compute_max_seal_bytes(commit_count: usize, sharing_count: usize) -> usize {
-    SEAL_OVERHEAD_BYTES + commit_count * HASH_BYTES + sharing_count * SHARING_BYTES
+const fn compute_max_seal_bytes(hash_count: usize, sharing_count: usize) -> usize {
+    SEAL_OVERHEAD_BYTES + hash_count * HASH_BYTES + sharing_count * SHARING_BYTES
 }
 
 /// Bounds a proposal whose parts and complaints contain `seals`, with its dealt commitments.
 pub(super) fn compute_max_proposal_bytes<'a>(seals: impl Iterator<Item = &'a Seal>) -> usize {
     let (mut seal_bytes, mut commit_hashes) = (0, BTreeSet::new());
     for seal in seals {
-        seal_bytes += compute_max_seal_bytes(seal.commit_hashes.len(), seal.sharing_hashes.len());
+        seal_bytes += compute_max_seal_bytes(
+            seal.commit_hashes.len() + seal.evidence_hashes.len(),
+            seal.sharing_hashes.len(),
+        );
         commit_hashes.extend(seal.commit_hashes.iter().copied());
     }
     seal_bytes + commit_hashes.len() * MAX_COMMIT_BYTES

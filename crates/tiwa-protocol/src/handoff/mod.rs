@@ -11,6 +11,7 @@ mod coordinator;
 mod dealer;
 mod durable;
 mod host;
+mod host_releases;
 mod manifest;
 mod message;
 mod message_size;

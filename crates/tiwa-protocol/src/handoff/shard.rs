@@ -347,6 +347,7 @@ impl Shard {
             (shares.unwrap_or_default(), load_ledger(context.store, configuration));
         for (&record_id, entry) in &manifest.records {
             let mut state = RecordState::default();
+            state.release = manifest.releases.build_state(&record_id);
             state.is_unconfirmed = manifest.is_unconfirmed(entry);
             state.pending = entry.pending.as_ref().map(|sharing| sharing.version.commit.clone());
             if let Some(surviving) = &entry.surviving {
@@ -363,6 +364,7 @@ impl Shard {
             }
             state.save(context.store, &RecordKey { configuration, record_id });
         }
+        manifest.releases.install_feeds(context.store, configuration);
         Row::Tenure.save(
             context.store,
             configuration,

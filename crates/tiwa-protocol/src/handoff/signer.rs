@@ -241,8 +241,15 @@ impl Shard {
         target: &Configuration,
         proposal: ManifestProposal,
     ) -> StepResult<Result<Digest, Message>> {
-        let ManifestProposal { parts, commits, complaints, commitments, dealt_commitments, .. } =
-            proposal;
+        let ManifestProposal {
+            parts,
+            commits,
+            evidence,
+            complaints,
+            commitments,
+            dealt_commitments,
+            ..
+        } = proposal;
         let (recipient, base) =
             context.find_seat(target).zip(self.base.clone()).ok_or(StepError::Ignored)?;
         let network_id = context.directory.network_id();
@@ -255,6 +262,7 @@ impl Shard {
         }
         let mut table = self.dealer.collect_sealed_commits();
         table.insert_commits(commits, context.directory)?;
+        table.1.insert_evidence(evidence)?;
         let seals: Vec<_> = parts.iter().map(|part| &part.signed.seal).collect();
         let mut plan = base
             .merge_seals(context, target, &seals, &table, &complaints)

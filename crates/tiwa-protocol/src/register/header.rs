@@ -9,7 +9,7 @@ use tiwa_crypto::{
     vss::{CoefficientCommitments, Commitments},
 };
 
-use crate::placement::ConfigurationId;
+use crate::{placement::ConfigurationId, release::Policy};
 
 const PROPOSAL_DOMAIN: &str = "tiwa/1/proposal";
 const COMMIT_DOMAIN: &str = "tiwa/1/commit";
@@ -34,6 +34,15 @@ pub enum Body {
         pieces: PieceCommitment,
         /// `g^s`, which resharing does not change.
         secret_commitment: [u8; 32],
+    },
+    /// The record has content and a release. The pieces' attachment holds the envelope.
+    ContentWithRelease {
+        /// The size class and the Merkle root.
+        pieces: PieceCommitment,
+        /// `g^s`, which resharing does not change.
+        secret_commitment: [u8; 32],
+        /// When the release fires.
+        policy: Box<Policy>,
     },
 }
 
@@ -129,6 +138,12 @@ impl Proposal {
         self.get_commitments().map(|(pieces, _)| pieces.size_class)
     }
 
+    /// The version's release, if it has one.
+    pub fn policy(&self) -> Option<&Policy> {
+        let Body::ContentWithRelease { policy, .. } = &self.header.body else { return None };
+        Some(policy)
+    }
+
     /// The number of pieces that each member holds.
     pub fn stripe_count(&self) -> u8 {
         self.size_class().map_or(0, SizeClass::stripe_count)
@@ -136,7 +151,11 @@ impl Proposal {
 
     /// Returns the commitments to the pieces and to the shares, or `None` for a deletion.
     pub fn get_commitments(&self) -> Option<(PieceCommitment, Commitments)> {
-        let Body::Content { pieces, secret_commitment } = self.header.body else { return None };
+        let (Body::Content { pieces, secret_commitment }
+        | Body::ContentWithRelease { pieces, secret_commitment, .. }) = self.header.body
+        else {
+            return None;
+        };
         Some((pieces, Commitments::from_parts(secret_commitment, self.coefficient_commitments)))
     }
 

@@ -14,14 +14,15 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Commit, Part, Proposal, ReadRequest, Receipt, RecordKey, RecordStore, Refusal, Reply,
+    Commit, Part, Proposal, ReadKind, ReadRequest, Receipt, RecordKey, RecordStore, Refusal, Reply,
     ReplyBody, Request, SignedProposal, StoreError, StoreRequest, Version,
+    member_release::{ReleaseSchedule, build_fired_reply},
     record_state::RecordState,
 };
 use crate::{
     placement::{ConfigurationId, ShardId, compute_shard},
     rate_limit::{RateLimit, TokenBucket},
-    time::MonotonicTime,
+    time::{MonotonicTime, NetworkClock},
 };
 
 /// Most records that a member accepts in one shard. It bounds the messages of a handoff.
@@ -45,20 +46,21 @@ pub struct IncomingRequest {
 
 /// The state machine of a storage peer's seats.
 pub struct Member {
-    identity_key: SigningKey,
+    pub(super) identity_key: SigningKey,
+    pub(super) clock: NetworkClock,
     shard_count: u32,
-    seats: BTreeMap<ShardId, ServedSeat>,
+    pub(super) seats: BTreeMap<ShardId, ServedSeat>,
     rate_limits: BTreeMap<RecordId, TokenBucket>,
     /// Kept in memory only, because a stored time would date a write.
     cleanups: VecDeque<Cleanup>,
     store_error: Option<StoreError>,
 }
 
-#[derive(Clone, Copy)]
-struct ServedSeat {
-    configuration: ConfigurationId,
-    member_index: MemberIndex,
-    is_absence_unconfirmed: bool,
+pub(super) struct ServedSeat {
+    pub configuration: ConfigurationId,
+    pub member_index: MemberIndex,
+    pub is_absence_unconfirmed: bool,
+    pub schedule: ReleaseSchedule,
 }
 
 struct Cleanup {
@@ -69,11 +71,11 @@ struct Cleanup {
 }
 
 /// The record that a request addresses.
-struct OpenRecord {
-    key: RecordKey,
+pub(super) struct OpenRecord {
+    pub key: RecordKey,
     member_index: MemberIndex,
-    is_absence_unconfirmed: bool,
-    state: RecordState,
+    pub is_absence_unconfirmed: bool,
+    pub state: RecordState,
 }
 
 impl Member {
@@ -81,6 +83,7 @@ impl Member {
     pub fn new(identity_key: SigningKey) -> Self {
         Self {
             identity_key,
+            clock: NetworkClock::default(),
             shard_count: 1,
             seats: BTreeMap::new(),
             rate_limits: BTreeMap::new(),
@@ -101,7 +104,12 @@ impl Member {
         self.shard_count = shard_count;
         self.seats.insert(
             configuration.shard,
-            ServedSeat { configuration, member_index, is_absence_unconfirmed },
+            ServedSeat {
+                configuration,
+                member_index,
+                is_absence_unconfirmed,
+                schedule: Default::default(),
+            },
         );
     }
 
@@ -172,29 +180,51 @@ impl Member {
         now: MonotonicTime,
     ) -> Result<Reply, Refusal> {
         let request: Request = decode(&incoming.message).map_err(|_| Refusal::Malformed)?;
-        let record_id = request.record_id();
+        let record = self.open_record(store, request.record_id())?;
+        let (configuration, binding) = (record.key.configuration, &incoming.binding);
+        if request.get_proposal().is_some_and(|proposal| proposal.configuration != configuration) {
+            return Err(Refusal::NotServing);
+        }
+        let body = match request {
+            _ if record.is_frozen_against(&request)? => build_fired_reply(&record.state, None),
+            Request::Read { request, proof } => {
+                record.verify_read_proof(ReadKind::Read, &request, &proof, binding)?;
+                self.handle_read(store, record, &request, now)
+            }
+            Request::Store(request) => self.handle_store(store, record, request, now),
+            Request::Commit(request) => self.handle_commit(store, record, request, now),
+            Request::Collect { request, proof }
+                if record.is_released_to(&request, &proof, binding)? =>
+            {
+                self.handle_read(store, record, &request, now)
+            }
+            Request::Collect { .. } => Ok(ReplyBody::NotReleased),
+            Request::ReleaseStatus { request, proof } => {
+                record.verify_read_proof(ReadKind::ReleaseStatus, &request, &proof, binding)?;
+                self.handle_status_query(&record, now)
+            }
+            Request::CheckIn { check_in, extension_ms } => {
+                self.handle_check_in(store, record, (check_in, extension_ms), now)
+            }
+        }?;
+        Ok(Reply::Served { configuration, body: Box::new(body) })
+    }
+
+    pub(super) fn open_record(
+        &mut self,
+        store: &mut dyn RecordStore,
+        record_id: RecordId,
+    ) -> Result<OpenRecord, Refusal> {
         let seat = self.seats.get(&compute_shard(self.shard_count, &record_id));
-        let &ServedSeat { configuration, member_index, is_absence_unconfirmed } =
+        let &ServedSeat { configuration, member_index, is_absence_unconfirmed, .. } =
             seat.ok_or(Refusal::NotServing)?;
         let key = RecordKey { configuration, record_id };
         if key.is_metadata() {
             return Err(Refusal::Malformed);
         }
-        if request.get_proposal().is_some_and(|proposal| proposal.configuration != configuration) {
-            return Err(Refusal::NotServing);
-        }
         let state =
             RecordState::load(store, &key).map_err(|error| self.record_store_error(error))?;
-        let record = OpenRecord { key, member_index, is_absence_unconfirmed, state };
-        let body = match request {
-            Request::Read { request, proof } => {
-                record.verify_read_proof(&request, &proof, &incoming.binding)?;
-                self.handle_read(store, record, &request, now)
-            }
-            Request::Store(request) => self.handle_store(store, record, request, now),
-            Request::Commit(request) => self.handle_commit(store, record, request, now),
-        }?;
-        Ok(Reply::Served { configuration, body: Box::new(body) })
+        Ok(OpenRecord { key, member_index, is_absence_unconfirmed, state })
     }
 
     fn handle_read(
@@ -206,6 +236,8 @@ impl Member {
     ) -> Result<ReplyBody, Refusal> {
         let commit = record.state.get_highest_commit();
         let version = request.version.or(commit.as_ref().map(|commit| commit.proposal.version()));
+        let fired = record.state.release.fired_version;
+        let version = version.filter(|&version| fired.is_none_or(|fired| fired == version));
         let part = match (
             version.and_then(|version| record.state.find_version(version)),
             request.stripe_index,
@@ -216,6 +248,9 @@ impl Member {
             _ => None,
         };
         self.apply_rate_limit(&record, part.as_ref(), now)?;
+        if fired.is_some() {
+            return build_fired_reply(&record.state, part);
+        }
         Ok(match record.state.get_carried_record(record.is_absence_unconfirmed) {
             Some(carried) => ReplyBody::CarriedState { record: Box::new(carried), part },
             None => ReplyBody::State { commit, part },
@@ -270,7 +305,7 @@ impl Member {
             return Err(Refusal::StagingFull);
         }
         self.apply_rate_limit(&record, part.as_ref(), now)?;
-        record.verify_capacity(store, proposal)?;
+        record.verify_capacity(store, Some(proposal))?;
         let held = record.state.get_or_insert_version(store, proposal, record.member_index);
         held.proposal_signature = Some(signed.signature);
         if let Some(part) = part {
@@ -281,9 +316,9 @@ impl Member {
         Ok(body)
     }
 
-    fn handle_commit(
+    pub(super) fn handle_commit(
         &mut self,
-        store: &mut impl RecordStore,
+        store: &mut dyn RecordStore,
         mut record: OpenRecord,
         request: StoreRequest<Commit>,
         now: MonotonicTime,
@@ -306,7 +341,7 @@ impl Member {
                 if part.is_none() && proposal.stripe_count() > 0 && !is_staged {
                     return Ok(ReplyBody::Incomplete);
                 }
-                record.verify_capacity(store, proposal)?;
+                record.verify_capacity(store, Some(proposal))?;
                 let held = record.state.get_or_insert_version(store, proposal, record.member_index);
                 if let Some(part) = part {
                     held.put_part(store, part);
@@ -319,6 +354,9 @@ impl Member {
                 record.state.save(store, &record.key);
                 if !is_complete {
                     return Ok(ReplyBody::Incomplete);
+                }
+                if let Some(policy) = proposal.policy() {
+                    self.schedule_release(&record.key, policy.first_deadline_ms);
                 }
                 self.cleanups.push_back(Cleanup {
                     due_at: now + SUPERSEDED_RETENTION,
@@ -364,16 +402,22 @@ impl Member {
 impl OpenRecord {
     /// Bounds the shard's records, and the commits and shares in this member's seal. The second
     /// bound matters after a merge has put more than [`MAX_RECORDS_PER_SHARD`] in the manifest.
-    fn verify_capacity(
+    ///
+    /// `proposal` is `None` for a check-in. A full store still accepts the cancellation of a release.
+    pub fn verify_capacity(
         &self,
-        store: &mut impl RecordStore,
-        proposal: &Proposal,
+        store: &mut dyn RecordStore,
+        proposal: Option<&Proposal>,
     ) -> Result<(), Refusal> {
         let is_new = self.state.versions().is_empty() && self.state.pending.is_none();
-        if store.is_full()
-            && (is_new || proposal.stripe_count() > 1)
-            && self.state.find_version(proposal.version()).is_none()
-        {
+        let needs_space = |proposal: &Proposal| {
+            let is_cancellation =
+                proposal.policy().is_none() && self.state.get_deadline_ms().is_some();
+            proposal.stripe_count() > 1
+                && !is_cancellation
+                && self.state.find_version(proposal.version()).is_none()
+        };
+        if store.is_full() && (is_new || proposal.is_some_and(needs_space)) {
             return Err(Refusal::StoreFull);
         }
         let configuration = self.key.configuration;
@@ -386,10 +430,10 @@ impl OpenRecord {
             return Ok(());
         }
         let (mut keys, _) = store.list_configuration(configuration);
+        keys.retain(|key| !key.is_metadata());
         if !is_new && keys.len() >= MAX_RECORDS_PER_SHARD {
             keys.retain(|key| {
-                !key.is_metadata()
-                    && RecordState::load(store, key).ok().is_none_or(|state| is_in_seal(&state))
+                RecordState::load(store, key).ok().is_none_or(|state| is_in_seal(&state))
             });
         }
         (keys.len() < MAX_RECORDS_PER_SHARD).then_some(()).ok_or(Refusal::ShardFull)
@@ -398,6 +442,7 @@ impl OpenRecord {
     /// A record with no versions has no read key, and its reply is empty.
     fn verify_read_proof(
         &self,
+        kind: ReadKind,
         request: &ReadRequest,
         proof: &Signature,
         binding: &CircuitBinding,
@@ -408,7 +453,7 @@ impl OpenRecord {
             return Ok(());
         };
         request
-            .verify_proof(proof, &proposal.header.read_key, binding)
+            .verify_proof(kind, proof, &proposal.header.read_key, binding)
             .map_err(|_| Refusal::Unauthorized)
     }
 

@@ -11,10 +11,8 @@ use tiwa_crypto::{
     vss::Share,
 };
 
-use super::{CarriedRecord, Commit, Proposal, Receipt, SignedProposal, Version};
-use crate::placement::ConfigurationId;
-
-const READ_PROOF_DOMAIN: &str = "tiwa/1/read-proof";
+use super::{CarriedRecord, CarriedVersion, Commit, Proposal, Receipt, SignedProposal, Version};
+use crate::{placement::ConfigurationId, release::CheckIn};
 
 /// One member's share of a version, and its piece of one stripe.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +34,17 @@ pub struct ReadRequest {
     pub version: Option<Version>,
     /// The stripe of the requested part, or `None` for no part.
     pub stripe_index: Option<u8>,
+}
+
+/// Which [`Request`] carries a [`ReadRequest`].
+#[derive(Clone, Copy, Debug)]
+pub enum ReadKind {
+    /// [`Request::Read`].
+    Read,
+    /// [`Request::Collect`].
+    Collect,
+    /// [`Request::ReleaseStatus`].
+    ReleaseStatus,
 }
 
 /// Delivers one part of a version. Every request is verifiable alone, so the parts of a large
@@ -64,6 +73,27 @@ pub enum Request {
     /// The second phase of a write, or a reader's write-back. Answered by
     /// [`ReplyBody::Committed`], [`ReplyBody::Incomplete`] or [`ReplyBody::Conflict`].
     Commit(StoreRequest<Commit>),
+    /// A recipient's read. Answered by [`ReplyBody::Fired`] or [`ReplyBody::NotReleased`].
+    Collect {
+        /// What to read.
+        request: ReadRequest,
+        /// By the collection key, over the request and the circuit's binding.
+        proof: Signature,
+    },
+    /// Answered by [`ReplyBody::ReleaseStatus`]. It changes nothing.
+    ReleaseStatus {
+        /// Names the record.
+        request: ReadRequest,
+        /// By the read key, over the request and the circuit's binding.
+        proof: Signature,
+    },
+    /// Answered by [`ReplyBody::CheckedIn`].
+    CheckIn {
+        /// The owner's statement.
+        check_in: CheckIn,
+        /// The random part of its time, which is not stored.
+        extension_ms: u64,
+    },
 }
 
 /// A member's reply. The circuit authenticates its sender.
@@ -109,6 +139,29 @@ pub enum ReplyBody {
     },
     /// A handoff carried the version that a `Store` proposes, so it needs no further commit.
     Carried(Option<Receipt>),
+    /// The record's release has fired. This answers any authorized request.
+    Fired {
+        /// The fired version, with its current commitments. A client believes 5 equal reports.
+        version: Box<CarriedVersion>,
+        /// The requested part of it, if the member holds that.
+        part: Option<Part>,
+    },
+    /// The member has fired no release that has the request's collection key.
+    NotReleased,
+    /// The member's view of a release that it has not voted on.
+    ReleaseStatus {
+        /// Its network time.
+        time_ms: u64,
+        /// The time of the record's highest check-in.
+        check_in_ms: Option<u64>,
+    },
+    /// The result of a check-in.
+    CheckedIn {
+        /// The member's network time.
+        time_ms: u64,
+        /// Present if the check-in is on disk. A check-in with a wrong time gets none.
+        receipt: Option<Signature>,
+    },
 }
 
 /// Why a member did not act on a request.
@@ -146,24 +199,45 @@ pub enum Refusal {
     /// The member's store is full, and the record is new or has more than one stripe.
     #[error("the stores of the record's members are full; ask the operators to add capacity")]
     StoreFull,
+    /// The member has voted for the record's release, and has not yet fired. The client retries.
+    #[error("the record's release is being decided")]
+    Firing,
+}
+
+impl ReadKind {
+    fn get_domain(self) -> &'static str {
+        match self {
+            Self::Read => "tiwa/1/read-proof",
+            Self::Collect => "tiwa/1/collection-proof",
+            Self::ReleaseStatus => "tiwa/1/status-proof",
+        }
+    }
 }
 
 impl ReadRequest {
     /// Adds a proof that is valid only on the circuit that has `binding`, and so for one member.
     pub fn sign(self, read_key: &SigningKey, binding: &CircuitBinding) -> Request {
-        Request::Read {
-            proof: read_key.sign_value(READ_PROOF_DOMAIN, &(&self, binding)),
-            request: self,
+        self.sign_as(ReadKind::Read, read_key, binding)
+    }
+
+    /// Like [`Self::sign`], for any `kind` of request.
+    pub fn sign_as(self, kind: ReadKind, key: &SigningKey, binding: &CircuitBinding) -> Request {
+        let (proof, request) = (key.sign_value(kind.get_domain(), &(&self, binding)), self);
+        match kind {
+            ReadKind::Read => Request::Read { request, proof },
+            ReadKind::Collect => Request::Collect { request, proof },
+            ReadKind::ReleaseStatus => Request::ReleaseStatus { request, proof },
         }
     }
 
     pub(super) fn verify_proof(
         &self,
+        kind: ReadKind,
         proof: &Signature,
         read_key: &VerifyingKey,
         binding: &CircuitBinding,
     ) -> Result<(), InvalidSignature> {
-        read_key.verify_value(READ_PROOF_DOMAIN, &(self, binding), proof)
+        read_key.verify_value(kind.get_domain(), &(self, binding), proof)
     }
 }
 
@@ -171,7 +245,10 @@ impl Request {
     /// Returns the version that the request writes.
     pub fn get_proposal(&self) -> Option<&Proposal> {
         match self {
-            Self::Read { .. } => None,
+            Self::Read { .. }
+            | Self::Collect { .. }
+            | Self::ReleaseStatus { .. }
+            | Self::CheckIn { .. } => None,
             Self::Store(request) => Some(&request.authorization.proposal),
             Self::Commit(request) => Some(&request.authorization.proposal),
         }
@@ -180,7 +257,10 @@ impl Request {
     /// The record that the request is for.
     pub fn record_id(&self) -> RecordId {
         match self {
-            Self::Read { request, .. } => request.record_id,
+            Self::Read { request, .. }
+            | Self::Collect { request, .. }
+            | Self::ReleaseStatus { request, .. } => request.record_id,
+            Self::CheckIn { check_in, .. } => check_in.record_id(),
             Self::Store(request) => request.authorization.proposal.record_id(),
             Self::Commit(request) => request.authorization.proposal.record_id(),
         }

@@ -6,9 +6,11 @@ mod carried_tally;
 mod header;
 mod hedge_budget;
 mod member;
+mod member_release;
 mod message;
 mod operation;
 mod read;
+mod reader;
 mod receipt;
 mod record_state;
 mod replication;
@@ -22,13 +24,15 @@ pub use header::{
     Version,
 };
 pub use member::{IncomingRequest, MAX_RECORDS_PER_SHARD, Member};
-pub use message::{Part, ReadRequest, Refusal, Reply, ReplyBody, Request, StoreRequest};
+pub use message::{Part, ReadKind, ReadRequest, Refusal, Reply, ReplyBody, Request, StoreRequest};
+pub(crate) use operation::RequestTemplate;
 pub use operation::{
     FaultKind, MemberFault, Operation, OperationError, OutgoingRequest, RequestEvent, RequestId,
 };
-pub use read::{ReadHint, ReadOperation, ReadOutcome, ReadValue};
+pub use read::{ReadHint, ReadOperation, ReadOutcome, ReadValue, StoredRelease};
 pub use receipt::{Receipt, SaveProof, SaveProofError};
 pub(crate) use record_state::RecordState;
 pub use replication::EncodedVersion;
+pub(crate) use request_tracker::{RequestTracker, Task, TaskKind};
 pub use store::{MemoryStore, PieceKey, RecordKey, RecordStore, StoreError};
 pub use write::{Precondition, WriteOperation, WriteOutcome};

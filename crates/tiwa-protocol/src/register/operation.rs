@@ -6,7 +6,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{onion::CircuitBinding, signature::SigningKey, vss::MemberIndex};
 
-use super::{Commit, ReadRequest, Refusal, Request, StoreRequest, Version};
+use super::{Commit, ReadKind, ReadRequest, Refusal, Request, StoreRequest, Version};
 use crate::{directory::PeerId, placement::Configuration, time::MonotonicTime};
 
 /// Identifies one request of one operation.
@@ -23,8 +23,8 @@ pub struct OutgoingRequest {
 }
 
 /// A request before its circuit is known.
-pub(super) enum RequestTemplate {
-    Read(ReadRequest, SigningKey),
+pub(crate) enum RequestTemplate {
+    Read(ReadKind, ReadRequest, SigningKey),
     Complete(Box<Request>),
 }
 
@@ -42,7 +42,7 @@ impl OutgoingRequest {
     /// Returns the request for the circuit whose last hop has `binding`.
     pub fn into_request(self, binding: &CircuitBinding) -> Request {
         match self.template {
-            RequestTemplate::Read(request, read_key) => request.sign(&read_key, binding),
+            RequestTemplate::Read(kind, request, key) => request.sign_as(kind, &key, binding),
             RequestTemplate::Complete(request) => *request,
         }
     }
@@ -134,6 +134,15 @@ pub enum OperationError {
     /// Three or more members have no room for the write, for this reason. It did not take effect.
     #[error("{0}; nothing was changed")]
     NoCapacity(Refusal),
+    /// The record's release has fired, so the record can no longer change.
+    #[error("too late: the record's release has fired")]
+    Fired(Version),
+    /// Under 7 members signed receipts for a check-in. It may or may not postpone the release.
+    #[error("fewer than 7 members saved the check-in, so the previous deadline may still apply")]
+    CheckInUnsaved,
+    /// Seven members deny that a release with this collection key has fired.
+    #[error("the record's members have not released it to this envelope")]
+    NotReleased,
 }
 
 /// A client's state machine for one read or write.

@@ -4,22 +4,27 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use rand::{CryptoRng, seq::SliceRandom};
 use tiwa_crypto::{
-    keys::RecordKeys,
+    envelope::Grant,
+    keys::{RecordId, RecordKeys},
     record::Plaintext,
+    signature::SigningKey,
     size_class::SizeClass,
     vss::{MemberIndex, SHARE_COUNT, THRESHOLD},
 };
 
 use super::{
-    Commit, EncodedVersion, FaultKind, MemberFault, Operation, OperationError, OutgoingRequest,
-    ReadRequest, ReplyBody, Request, RequestEvent, RequestId, StoreRequest, Version,
+    CarriedRecord, Commit, EncodedVersion, FaultKind, MemberFault, Operation, OperationError,
+    OutgoingRequest, ReadRequest, ReplyBody, Request, RequestEvent, RequestId, StoreRequest,
+    Version,
     carried_tally::CarriedTally,
     operation::RequestTemplate,
+    reader::Reader,
     request_tracker::{RequestTracker, Task, TaskKind, TaskStatus},
     version_collector::VersionCollector,
 };
 use crate::{
     placement::{Configuration, QUORUM},
+    release::{Policy, ReleaseNote},
     time::MonotonicTime,
 };
 
@@ -56,6 +61,19 @@ pub struct ReadOutcome {
     pub version: Option<Version>,
     /// Its content.
     pub value: ReadValue,
+    /// Its release, if it has one.
+    pub release: Option<StoredRelease>,
+}
+
+/// The release of a version that was read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredRelease {
+    /// When it fires.
+    pub policy: Policy,
+    /// Its recipients. Present only for the owner, with [`ReadValue::Found`].
+    pub note: Option<ReleaseNote>,
+    /// Whether 5 members reported that it has fired.
+    pub is_fired: bool,
 }
 
 /// The state machine of one read.
@@ -64,7 +82,7 @@ pub struct ReadOutcome {
 /// returns it when it is rebuilt and 7 members hold it or a higher commit, writing it back if
 /// necessary, so no later read returns an older version.
 pub struct ReadOperation {
-    keys: RecordKeys,
+    reader: Reader,
     hint: ReadHint,
     tracker: RequestTracker,
     /// A random order, rotated for each stripe, that spreads the stripes over the members.
@@ -74,6 +92,8 @@ pub struct ReadOperation {
     collectors: BTreeMap<Version, VersionCollector>,
     carried: CarriedTally,
     accepts_unconfirmed: bool,
+    /// The members that answered a recipient with `NotReleased`.
+    denying_members: BTreeSet<MemberIndex>,
     target: Option<Target>,
     result: Option<Result<ReadOutcome, OperationError>>,
     is_ended: bool,
@@ -101,17 +121,44 @@ impl ReadOperation {
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) -> Self {
+        Self::start(keys.record_id(), Reader::Owner(keys), configuration, hint, now, rng)
+    }
+
+    /// Starts collecting the version that `grant` opens. It writes nothing back, and fails with
+    /// [`OperationError::NotReleased`] unless that version's release has fired.
+    pub fn for_recipient(
+        grant: &Grant,
+        configuration: Configuration,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        let reader = Reader::Recipient {
+            collection_key: SigningKey::from_secret(&grant.collection_seed),
+            inner_secret: grant.inner_secret.clone(),
+        };
+        Self::start(grant.record_id, reader, configuration, ReadHint::None, now, rng)
+    }
+
+    fn start(
+        record_id: RecordId,
+        reader: Reader,
+        configuration: Configuration,
+        hint: ReadHint,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
         let mut member_order = MemberIndex::ALL;
         member_order.shuffle(rng);
         Self {
-            tracker: RequestTracker::new(keys.record_id(), configuration, now),
-            keys,
+            tracker: RequestTracker::new(record_id, configuration, now),
+            reader,
             hint,
             member_order,
             member_versions: BTreeMap::new(),
             collectors: BTreeMap::new(),
             carried: CarriedTally::default(),
             accepts_unconfirmed: false,
+            denying_members: BTreeSet::new(),
             target: None,
             result: None,
             is_ended: false,
@@ -148,15 +195,29 @@ impl ReadOperation {
         Ok(())
     }
 
-    /// Whether every later read sees `version`: the manifest has it, or 7 members have committed it.
+    /// Whether every later read sees `version`: it is carried, fired or committed by 7 members.
     fn is_stable(&self, version: Version) -> bool {
         self.carried.get_agreed_version() == Some(version)
+            || self.tracker.get_fired_version() == Some(version)
             || self.member_versions.values().filter(|&&held| held >= Some(version)).count()
                 >= QUORUM
     }
 
     fn handle_reply(&mut self, task: Task, body: ReplyBody) -> Result<(), FaultKind> {
         match (task.kind, body) {
+            (_, ReplyBody::Fired { version, part }) => {
+                let body = if version.commit.proposal.configuration == self.tracker.configuration.id
+                {
+                    ReplyBody::State { commit: Some(version.commit), part }
+                } else {
+                    let record = CarriedRecord { surviving: Some(*version), is_unconfirmed: false };
+                    ReplyBody::CarriedState { record: Box::new(record), part }
+                };
+                self.handle_reply(Task { kind: TaskKind::Read, ..task }, body)?;
+            }
+            (_, ReplyBody::NotReleased) if matches!(self.reader, Reader::Recipient { .. }) => {
+                self.denying_members.insert(task.member_index);
+            }
             (TaskKind::Read, ReplyBody::State { commit, part }) => {
                 let committed = commit.map(|commit| self.add_commit(commit)).transpose()?;
                 self.raise_member_version(task.member_index, committed);
@@ -220,7 +281,16 @@ impl ReadOperation {
 
     /// Returns the result if the replies so far decide it.
     fn compute_result(&mut self) -> Result<Option<ReadOutcome>, OperationError> {
-        if self.member_versions.len() < QUORUM {
+        // A fired version outranks any later commit, which cannot have been saved or read.
+        if let Some(fired) = self.tracker.get_fired_version() {
+            self.target.take_if(|target| target.version != fired);
+            let is_known = self.collectors.contains_key(&fired);
+            return if is_known { self.rebuild_target(fired) } else { Ok(None) };
+        }
+        if self.denying_members.len() >= QUORUM {
+            return Err(OperationError::NotReleased);
+        }
+        if self.member_versions.len() < QUORUM || matches!(self.reader, Reader::Recipient { .. }) {
             return Ok(None);
         }
         let committed = self.member_versions.values().flatten().max().copied();
@@ -236,8 +306,17 @@ impl ReadOperation {
             _ => {}
         }
         let Some(highest) = committed.max(carried) else {
-            return Ok(Some(ReadOutcome { version: None, value: ReadValue::NotFound }));
+            return Ok(Some(ReadOutcome {
+                version: None,
+                value: ReadValue::NotFound,
+                release: None,
+            }));
         };
+        self.rebuild_target(highest)
+    }
+
+    /// Makes `highest` the target unless there is one, and returns it once it is stable and rebuilt.
+    fn rebuild_target(&mut self, highest: Version) -> Result<Option<ReadOutcome>, OperationError> {
         let is_stable =
             self.is_stable(self.target.as_ref().map_or(highest, |target| target.version));
         let target = self.target.get_or_insert_with(|| Target::new(highest));
@@ -250,21 +329,20 @@ impl ReadOperation {
         if !is_stable {
             return Ok(None);
         }
-        let value = match target.rebuilt.as_ref().map(|rebuilt| &rebuilt.content) {
-            Some(None) => ReadValue::NotFound,
-            _ if self.hint == ReadHint::KnownVersion(version) => ReadValue::Unchanged,
-            Some(Some((polynomial, codeword))) => {
-                let inner_secret = self.keys.derive_inner_secret(&version);
-                let plaintext = Plaintext::decrypt(
-                    codeword.to_ciphertext(),
-                    &polynomial.to_secret(),
-                    &inner_secret,
-                );
-                ReadValue::Found(plaintext.map_err(|_| invalid_dealing)?)
+        let (value, note) = match &target.rebuilt {
+            Some(EncodedVersion { content: None, .. }) => (ReadValue::NotFound, None),
+            _ if self.hint == ReadHint::KnownVersion(version) => (ReadValue::Unchanged, None),
+            Some(rebuilt) => {
+                let (plaintext, note) =
+                    self.reader.decrypt_version(rebuilt).ok_or(invalid_dealing)?;
+                (ReadValue::Found(plaintext), note)
             }
             None => return Ok(None),
         };
-        Ok(Some(ReadOutcome { version: Some(version), value }))
+        let is_fired = self.tracker.get_fired_version() == Some(version);
+        let policy = collector.commit.proposal.policy();
+        let release = policy.map(|&policy| StoredRelease { policy, note, is_fired });
+        Ok(Some(ReadOutcome { version: Some(version), value, release }))
     }
 
     fn send_read(&mut self, task: Task) {
@@ -273,8 +351,7 @@ impl ReadOperation {
             version: task.version,
             stripe_index: task.stripe_index,
         };
-        self.tracker
-            .send_if_ready(task, || RequestTemplate::Read(request, self.keys.read_key.clone()));
+        self.tracker.send_if_ready(task, || self.reader.build_request(request));
     }
 
     /// Asks every member for its highest commit, and for the stripes that the hint predicts.
@@ -409,6 +486,7 @@ impl Operation for ReadOperation {
         if !self.is_ended && self.tracker.restart_in(configuration, now) {
             self.member_versions.clear();
             self.collectors.clear();
+            self.denying_members.clear();
             self.carried = CarriedTally::default();
             self.target = None;
         }

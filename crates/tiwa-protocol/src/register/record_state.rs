@@ -13,6 +13,7 @@ use super::{
     CarriedRecord, CarriedVersion, Commit, Part, PieceKey, Proposal, RecordKey, RecordStore,
     SignedProposal, StoreError, Version,
 };
+use crate::release::ReleaseState;
 
 /// Most complete versions, and most incomplete ones, above the highest commit.
 const MAX_STAGED_VERSIONS: usize = 8;
@@ -43,6 +44,7 @@ pub(crate) struct RecordState {
     pub is_unconfirmed: bool,
     /// That version's commit, if it is known.
     pub pending: Option<Commit>,
+    pub release: ReleaseState,
 }
 
 /// The disk format.
@@ -106,6 +108,28 @@ impl HeldVersion {
             .and_then(|bytes| decode(&bytes).ok())
             .ok_or_else(|| StoreError::Damaged("a piece is missing or malformed".to_owned()))?;
         Ok(Some(Part { share, stripe_index, piece }))
+    }
+
+    /// Joins the attachment from the pieces. Returns `None` while the member lacks one.
+    pub fn get_attachment(
+        &self,
+        store: &mut dyn RecordStore,
+    ) -> Result<Option<Vec<u8>>, StoreError> {
+        let mut attachment = Vec::new();
+        for stripe_index in 0..self.proposal.stripe_count() {
+            let Some(part) = self.get_part(store, stripe_index)? else { return Ok(None) };
+            attachment.extend(part.piece.attachment);
+        }
+        Ok(Some(attachment))
+    }
+
+    /// Returns the commit with the commitments of the serving configuration.
+    pub fn to_carried_version(&self) -> Option<CarriedVersion> {
+        let dealt = self.proposal.coefficient_commitments;
+        Some(CarriedVersion {
+            commit: Commit { proposal: self.proposal.clone(), signature: self.commit_signature? },
+            coefficient_commitments: self.reshared_commitments.unwrap_or(dealt),
+        })
     }
 
     fn get_piece_key(&self, stripe_index: u8) -> PieceKey {
@@ -212,6 +236,23 @@ impl RecordState {
     pub fn get_highest_commit(&self) -> Option<Commit> {
         let held = &self.versions[self.find_committed_index()?];
         Some(Commit { proposal: held.proposal.clone(), signature: held.commit_signature? })
+    }
+
+    /// Returns the deadline of the release of the highest commit.
+    pub fn get_deadline_ms(&self) -> Option<u64> {
+        let policy = self.versions[self.find_committed_index()?].proposal.policy()?;
+        Some(policy.compute_deadline_ms(self.release.get_check_in_ms()))
+    }
+
+    pub fn get_fired_version(&self) -> Option<&HeldVersion> {
+        self.find_version(self.release.fired_version?)
+    }
+
+    /// Makes `version` final. No later one was saved, or the members could not have certified it.
+    pub fn fire_version(&mut self, store: &mut dyn RecordStore, version: Version) {
+        self.release.fired_version = Some(version);
+        let kept_count = self.versions.partition_point(|held| held.proposal.version() <= version);
+        self.remove_versions(store, kept_count..self.versions.len());
     }
 
     /// Returns the highest proposal above `version` for which the member accepted a `Store`.

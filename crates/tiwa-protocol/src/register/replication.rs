@@ -11,9 +11,10 @@ use tiwa_crypto::{
 use super::{
     Body, Header, Part, Proposal, Request, Version,
     operation::RequestTemplate,
+    reader::derive_inner_secret,
     request_tracker::{RequestTracker, Task, TaskKind, TaskStatus},
 };
-use crate::placement::ConfigurationId;
+use crate::{placement::ConfigurationId, release::ReleaseDraft};
 
 /// Consecutive failed requests after which a member seems to be down.
 const PROBE_AFTER_FAILURE_COUNT: u32 = 32;
@@ -36,6 +37,19 @@ impl EncodedVersion {
         configuration: ConfigurationId,
         rng: &mut impl CryptoRng,
     ) -> Result<Self, SizeError> {
+        let content = plaintext.map(|plaintext| (plaintext, None));
+        Self::deal_with_release(keys, content, version, replaces, configuration, rng)
+    }
+
+    /// Like [`Self::deal`], with an optional release of the plaintext.
+    pub fn deal_with_release(
+        keys: &RecordKeys,
+        content: Option<(&Plaintext, Option<&ReleaseDraft>)>,
+        version: Version,
+        replaces: Option<Version>,
+        configuration: ConfigurationId,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Self, SizeError> {
         let header = Header {
             owner_key: keys.owner_key.verifying_key(),
             read_key: keys.read_key.verifying_key(),
@@ -45,14 +59,25 @@ impl EncodedVersion {
         };
         let mut proposal =
             Proposal { header, configuration, coefficient_commitments: Default::default() };
-        let Some(plaintext) = plaintext else { return Ok(Self { proposal, content: None }) };
+        let Some((plaintext, release)) = content else {
+            return Ok(Self { proposal, content: None });
+        };
         let polynomial = Polynomial::generate(rng);
-        let ciphertext =
-            plaintext.encrypt(&polynomial.to_secret(), &keys.derive_inner_secret(&version))?;
-        let codeword = Codeword::from_ciphertext(plaintext.get_size_class()?, &ciphertext);
+        let (secret, policy) = (polynomial.to_secret(), release.map(|release| &release.policy));
+        let ciphertext = plaintext.encrypt(&secret, &derive_inner_secret(keys, version, policy))?;
+        let attachment = release.map(|release| release.seal_attachment(keys, &secret));
+        let codeword = Codeword::with_attachment(
+            plaintext.get_size_class()?,
+            &ciphertext,
+            &attachment.unwrap_or_default(),
+        );
         let Commitments([secret_commitment, coefficient_commitments @ ..]) =
             polynomial.compute_commitments();
-        proposal.header.body = Body::Content { pieces: codeword.commitment(), secret_commitment };
+        let pieces = codeword.commitment();
+        proposal.header.body = match policy.copied().map(Box::new) {
+            Some(policy) => Body::ContentWithRelease { pieces, secret_commitment, policy },
+            None => Body::Content { pieces, secret_commitment },
+        };
         proposal.coefficient_commitments = coefficient_commitments;
         Ok(Self { proposal, content: Some((polynomial, codeword)) })
     }

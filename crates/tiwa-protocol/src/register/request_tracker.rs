@@ -8,12 +8,13 @@ use std::{
 use tiwa_crypto::{
     encoding::decode,
     keys::RecordId,
-    vss::{MemberIndex, SHARE_COUNT},
+    vss::{MemberIndex, SHARE_COUNT, THRESHOLD},
 };
 
 use super::{
-    Commit, FaultKind, MemberFault, OutgoingRequest, Refusal, Reply, ReplyBody, RequestEvent,
-    RequestId, VerifiedCommit, Version, hedge_budget::HedgeBudget, operation::RequestTemplate,
+    Commit, FaultKind, MemberFault, OperationError, OutgoingRequest, Refusal, Reply, ReplyBody,
+    RequestEvent, RequestId, VerifiedCommit, Version, hedge_budget::HedgeBudget,
+    operation::RequestTemplate,
 };
 use crate::{
     placement::{Configuration, QUORUM},
@@ -40,7 +41,7 @@ const OVERLOAD_BUDGET_PER_TASK: i32 = 2;
 
 /// A request that is repeated until its member answers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Task {
+pub(crate) struct Task {
     pub member_index: MemberIndex,
     pub kind: TaskKind,
     /// `None` reads the member's highest commit.
@@ -49,14 +50,16 @@ pub(super) struct Task {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum TaskKind {
+pub(crate) enum TaskKind {
     Read,
     Store,
     Commit,
+    /// The value is the index of the attempt.
+    CheckIn(u8),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum TaskStatus {
+pub(crate) enum TaskStatus {
     /// Never sent, or all its requests have failed and it may be retried.
     Ready,
     /// Its latest request is in flight and not overdue.
@@ -78,7 +81,7 @@ struct TaskState {
     retry_at: MonotonicTime,
 }
 
-pub(super) struct RequestTracker {
+pub(crate) struct RequestTracker {
     pub record_id: RecordId,
     pub configuration: Configuration,
     pub faults: BTreeSet<MemberFault>,
@@ -86,6 +89,8 @@ pub(super) struct RequestTracker {
     faulty_members: BTreeSet<MemberIndex>,
     /// Honest members send these too, so they are not listed in `faults`.
     pub capacity_refusals: BTreeMap<MemberIndex, Refusal>,
+    /// The version that each member reports as fired.
+    fired_reports: BTreeMap<MemberIndex, Version>,
     tasks: BTreeMap<Task, TaskState>,
     requests: BTreeMap<RequestId, Task>,
     next_request_id: RequestId,
@@ -109,6 +114,7 @@ impl RequestTracker {
             faults: BTreeSet::new(),
             faulty_members: BTreeSet::new(),
             capacity_refusals: BTreeMap::new(),
+            fired_reports: BTreeMap::new(),
             tasks: BTreeMap::new(),
             requests: BTreeMap::new(),
             next_request_id: RequestId::default(),
@@ -144,6 +150,23 @@ impl RequestTracker {
     pub fn is_stalled(&self) -> bool {
         self.now >= self.progressed_at + STALL_TIMEOUT
             || self.overload_budgets.iter().filter(|&&budget| budget >= 0).count() < QUORUM
+    }
+
+    /// Returns the version that 5 members, and so an honest one, report as fired.
+    pub fn get_fired_version(&self) -> Option<Version> {
+        let reports = self.fired_reports.values();
+        let count_reports = |version| reports.clone().filter(|&&other| other == version).count();
+        reports.clone().copied().find(|&version| count_reports(version) >= THRESHOLD)
+    }
+
+    pub fn has_reported_firing(&self, member_index: MemberIndex) -> bool {
+        self.fired_reports.contains_key(&member_index)
+    }
+
+    /// Returns why an operation that needs an unfired record must end.
+    pub fn find_error(&self) -> Option<OperationError> {
+        let fired = self.get_fired_version().map(OperationError::Fired);
+        fired.or(self.is_stalled().then_some(OperationError::Refused))
     }
 
     pub fn get_next_timeout(&self) -> MonotonicTime {
@@ -247,7 +270,7 @@ impl RequestTracker {
                     .get_or_insert(now + HANDOFF_RETRY_DELAY);
                 return None;
             }
-            None | Some(Ok(Reply::Refused(Refusal::RateLimited))) => {
+            None | Some(Ok(Reply::Refused(Refusal::RateLimited | Refusal::Firing))) => {
                 state.in_flight.take_if(|latest| *latest == request_id)?;
                 *failure_count += 1;
                 if event != RequestEvent::Overdue {
@@ -261,6 +284,9 @@ impl RequestTracker {
             Some(Ok(Reply::Served { configuration, body }))
                 if configuration == self.configuration.id =>
             {
+                if let ReplyBody::Fired { version, .. } = &*body {
+                    self.fired_reports.insert(task.member_index, version.commit.proposal.version());
+                }
                 Ok(*body)
             }
             Some(Ok(Reply::Refused(refusal))) => Err(FaultKind::Refused(refusal)),

@@ -21,6 +21,7 @@ use super::{
 };
 use crate::{
     placement::{Configuration, QUORUM},
+    release::ReleaseDraft,
     time::MonotonicTime,
 };
 
@@ -53,7 +54,7 @@ pub struct WriteOutcome {
 /// commit could make one write visible twice, with another writer's content in between.
 pub struct WriteOperation {
     keys: RecordKeys,
-    plaintext: Option<Plaintext>,
+    content: Option<Content>,
     precondition: Precondition,
     tracker: RequestTracker,
     attempt: Attempt,
@@ -66,6 +67,8 @@ pub struct WriteOperation {
     phase: Phase,
     result: Option<Result<WriteOutcome, OperationError>>,
 }
+
+type Content = (Plaintext, Option<ReleaseDraft>);
 
 struct Attempt {
     encoded: EncodedVersion,
@@ -98,7 +101,7 @@ enum Phase {
 impl Attempt {
     fn new(
         keys: &RecordKeys,
-        plaintext: Option<&Plaintext>,
+        content: Option<&Content>,
         above: Option<Version>,
         replaces: Option<Version>,
         configuration: &Configuration,
@@ -106,8 +109,15 @@ impl Attempt {
     ) -> Result<Self, SizeError> {
         let counter = above.map_or(0, |version| version.counter).saturating_add(1);
         let version = Version { counter, random: rng.random() };
-        let encoded =
-            EncodedVersion::deal(keys, plaintext, version, replaces, configuration.id, rng)?;
+        let content = content.map(|(plaintext, release)| (plaintext, release.as_ref()));
+        let encoded = EncodedVersion::deal_with_release(
+            keys,
+            content,
+            version,
+            replaces,
+            configuration.id,
+            rng,
+        )?;
         let signed = encoded.proposal.clone().sign_proposal(&keys.owner_key);
         Ok(Self {
             encoded,
@@ -127,11 +137,24 @@ impl Attempt {
 }
 
 impl WriteOperation {
-    /// Starts writing `plaintext`, or deleting the record if it is `None`.
+    /// Starts writing `plaintext`, or deleting the record if it is `None`. Either cancels a release.
     pub fn new(
         keys: RecordKeys,
         configuration: Configuration,
         plaintext: Option<Plaintext>,
+        precondition: Precondition,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Self, SizeError> {
+        let content = plaintext.map(|plaintext| (plaintext, None));
+        Self::with_release(keys, configuration, content, precondition, now, rng)
+    }
+
+    /// Like [`Self::new`], with an optional release of the plaintext, which replaces any other.
+    pub fn with_release(
+        keys: RecordKeys,
+        configuration: Configuration,
+        content: Option<(Plaintext, Option<ReleaseDraft>)>,
         precondition: Precondition,
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
@@ -141,7 +164,7 @@ impl WriteOperation {
         Ok(Self {
             attempt: Attempt::new(
                 &keys,
-                plaintext.as_ref(),
+                content.as_ref(),
                 replaces,
                 replaces,
                 &configuration,
@@ -149,7 +172,7 @@ impl WriteOperation {
             )?,
             tracker: RequestTracker::new(keys.record_id(), configuration, now),
             keys,
-            plaintext,
+            content,
             precondition,
             attempt_count: 1,
             commit: None,
@@ -242,7 +265,7 @@ impl WriteOperation {
             (TaskKind::Commit, ReplyBody::Committed(Some(receipt))) => {
                 self.add_receipt(task.member_index, receipt)?
             }
-            (_, ReplyBody::Incomplete)
+            (_, ReplyBody::Incomplete | ReplyBody::Fired { .. })
             | (TaskKind::Commit, ReplyBody::Committed(None) | ReplyBody::Conflict(_)) => {}
             _ => return Err(FaultKind::MalformedReply),
         }
@@ -282,7 +305,7 @@ impl WriteOperation {
         };
         self.attempt = Attempt::new(
             &self.keys,
-            self.plaintext.as_ref(),
+            self.content.as_ref(),
             above,
             replaces,
             &self.tracker.configuration,
@@ -302,6 +325,10 @@ impl WriteOperation {
     /// Counts the members that have signed no receipt and still may.
     fn count_undecided_members(&self) -> usize {
         let is_undecided = |&member_index: &MemberIndex| {
+            // Further reports of the firing will decide the result.
+            if self.tracker.has_reported_firing(member_index) {
+                return true;
+            }
             let (is_faulty, _) = self.tracker.get_suspicion_rank(member_index);
             let may_stage = !is_faulty || self.attempt.staged_members.contains(&member_index);
             let is_rejected = self.has_committed
@@ -325,6 +352,8 @@ impl WriteOperation {
             if let Some(proof) = self.get_proof() {
                 self.result = Some(Ok(WriteOutcome { proof }));
                 self.phase = Phase::Completing { until: now + COMPLETION_TIMEOUT };
+            } else if let Some(fired) = self.tracker.get_fired_version() {
+                self.end_with_error(OperationError::Fired(fired));
             } else if self.tracker.is_stalled() || self.receipts.len() + undecided_count < QUORUM {
                 self.end_with_error(if self.has_committed {
                     OperationError::OutcomeUnknown(self.version())

@@ -10,6 +10,7 @@ use tiwa_protocol::{
     directory::PeerId,
     handoff::{Contribution, Envelope, ManifestProposal, MemberStatus, Message, Offer, Seal},
     register::*,
+    release::{CheckIn, Evidence, ReleaseMessage, RoundMessage},
 };
 
 use crate::committee::*;
@@ -29,7 +30,7 @@ fn build_snapshot() -> String {
     add_line("key.record_id", record_id.expose_bytes());
     add_line("key.inner_secret", keys.derive_inner_secret(&proposal.version()).expose_bytes());
 
-    let piece = Piece { data: vec![4; 3], proof: vec![[5; 32]] };
+    let piece = Piece { data: vec![4; 3], proof: vec![[5; 32]], attachment: vec![6] };
     let part = Some(Part { piece, ..version.get_part(0, MemberIndex::ALL[0]).unwrap() });
     let mut deletion = proposal.clone();
     deletion.header.body = Body::Deleted;
@@ -48,6 +49,7 @@ fn build_snapshot() -> String {
     let receipt = Receipt::sign(proposal, MemberIndex::ALL[8], &identity_key);
     let surviving =
         CarriedVersion { commit: commit.clone(), coefficient_commitments: [[7; 32]; 4] };
+    let fired = Box::new(surviving.clone());
     let record = Box::new(CarriedRecord { surviving: Some(surviving), is_unconfirmed: true });
     for (name, body) in [
         ("reply.state", ReplyBody::State { commit: Some(commit.clone()), part }),
@@ -57,6 +59,10 @@ fn build_snapshot() -> String {
         ("reply.preempted", ReplyBody::Preempted(proposal.clone().sign_proposal(&keys.owner_key))),
         ("reply.committed", ReplyBody::Committed(Some(receipt))),
         ("reply.carried_state", ReplyBody::CarriedState { record, part: None }),
+        ("reply.fired", ReplyBody::Fired { version: fired, part: None }),
+        ("reply.not_released", ReplyBody::NotReleased),
+        ("reply.release_status", ReplyBody::ReleaseStatus { time_ms: 1, check_in_ms: Some(2) }),
+        ("reply.checked_in", ReplyBody::CheckedIn { time_ms: 1, receipt: Some(receipt.signature) }),
         ("reply.carried", ReplyBody::Carried(Some(receipt))),
     ] {
         add_line(name, &encode(&Reply::Served { configuration, body: Box::new(body) }));
@@ -104,12 +110,17 @@ fn build_handoff_messages(
     let (index, key, commitments) =
         (MemberIndex::ALL[2], OnionPublicKey([3; 32]), vec![[[4; 32]; 4]]);
     let offer = Offer::sign([(PeerId(5), key)].into(), network_id, source, 6, identity_key);
+    let check_in = CheckIn::sign(identity_key, 17);
+    let evidence = Evidence::CheckIn(check_in);
+    let release =
+        ReleaseMessage::Round(commit.proposal.record_id(), RoundMessage::CheckIn(check_in));
     let seal = Seal {
         source,
         dealer: MemberIndex::ALL[7],
         is_complete: true,
         is_continuous: false,
         commit_hashes: vec![Seal::hash_item(&commit)],
+        evidence_hashes: vec![evidence.compute_hash()],
         sharing_hashes: vec![Digest([8; 32])],
         commitments_hash: Digest([9; 32]),
         recipients: [(index, (key, Digest([10; 32])))].into(),
@@ -117,6 +128,7 @@ fn build_handoff_messages(
     let contribution = Contribution {
         signed: seal.sign(network_id, identity_key),
         commits: vec![commit.clone()],
+        evidence: vec![evidence.clone()],
         commitments: commitments.clone(),
         ciphertexts: [(index, vec![11].into())].into(),
     };
@@ -124,6 +136,7 @@ fn build_handoff_messages(
         epoch: 12,
         parts: Vec::new(),
         commits: vec![commit.clone()],
+        evidence: vec![evidence],
         complaints: Vec::new(),
         commitments,
         dealt_commitments: vec![Vec::new()],
@@ -146,6 +159,7 @@ fn build_handoff_messages(
         ("request_handoff", Message::RequestHandoff),
         ("probe", Message::Probe),
         ("probe_reply", Message::ProbeReply),
+        ("release", Message::Release(vec![(source, release)])),
     ]
 }
 
@@ -185,7 +199,13 @@ fn mutated_requests_neither_change_nor_reveal_a_record() {
         let mut message = encode(request);
         mutate_bytes(&mut message, &mut ChaCha8Rng::seed_from_u64(seed));
         if let Reply::Served { body, .. } = committee.send_bytes(0, message, build_binding(0)) {
-            assert!(matches!(*body, ReplyBody::State { commit: None, part: None }), "seed {seed}");
+            assert!(
+                matches!(
+                    *body,
+                    ReplyBody::State { commit: None, part: None } | ReplyBody::NotReleased
+                ),
+                "seed {seed}"
+            );
         }
     }
     assert_eq!([1, 2].map(|counter| committee.has_part(0, counter)), [true, false]);

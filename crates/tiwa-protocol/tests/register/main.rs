@@ -5,3 +5,4 @@ mod dealer;
 mod encoding;
 mod member;
 mod operations;
+mod release;

@@ -104,9 +104,9 @@ fn overfull_shard_accepts_only_writes_that_fit_in_a_seal() {
     };
     committee.stage_version(&version, 8..9);
     let with_content = committee.stores[8].get_record(&key).unwrap().unwrap();
-    // Format 1, no versions, unconfirmed, and a pending commit.
+    // Format 1, no versions, unconfirmed, a pending commit and no release state.
     let commit = version.proposal.clone().sign_commit(&committee.keys.owner_key);
-    let pending = tiwa_crypto::encoding::encode(&(0u8, 0u8, true, Some(commit)));
+    let pending = tiwa_crypto::encoding::encode(&(0u8, 0u8, true, Some(commit), [0u8; 7]));
     for (index, other_state, expected) in
         [(0, &pending, None), (1, &with_content, Some(Refusal::ShardFull))]
     {

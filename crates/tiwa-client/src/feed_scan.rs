@@ -1,0 +1,195 @@
+//! Reads the feeds through a guard, and tries each new envelope.
+
+use std::{collections::BTreeMap, num::NonZero, sync::Arc, time::Duration};
+
+use futures_util::future::join_all;
+use tiwa_crypto::{
+    encoding::{decode, encode},
+    envelope::{Envelope, Identity},
+};
+use tiwa_protocol::{
+    directory::{PeerInfo, PeerStatus},
+    link::LinkPurpose,
+    overlay::select_guards,
+    release::feed::{
+        FeedCursor, FeedId, FeedReply, FeedRequest, MAX_FEED_MESSAGE_BYTES,
+        MAX_REQUESTED_ENVELOPES, MAX_REQUESTED_PAGES,
+    },
+    time::NetworkClock,
+};
+use tiwa_transport::{Connector, Link, LinkOptions, LinkSender};
+use tokio::{sync::Mutex, task::JoinSet};
+
+use crate::{Client, ClientError, OpenedEnvelope, stopwatch::Stopwatch};
+
+const FEED_LINK: LinkOptions = LinkOptions {
+    max_message_bytes: MAX_FEED_MESSAGE_BYTES,
+    max_queued_bytes: 1 << 20,
+    silence_timeout: Duration::from_secs(15),
+    heartbeat_interval: None,
+};
+/// Covers one whole reply, because single bytes reset the silence timeout.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// Scans reuse a committee's time for this long, so that polling takes few circuits.
+const MAX_CLOCK_AGE: Duration = Duration::from_secs(600);
+
+/// The latest time that a scan got from a committee.
+pub(crate) type ScanClock = Arc<Mutex<Option<(NetworkClock, Stopwatch)>>>;
+
+/// The result of reading the feeds once.
+#[derive(Clone, Debug, Default)]
+pub struct FeedScan {
+    /// For the next scan. It must be stored together with `opened`, which no later scan repeats.
+    pub cursor: FeedCursor,
+    /// The new envelopes for the caller. One that was delivered on two days occurs in two scans.
+    pub opened: Vec<OpenedEnvelope>,
+    /// The number of new envelopes, for anyone.
+    pub envelope_count: usize,
+    /// The feeds that no guard proved to be complete. Unless this is 0, an envelope may be missing.
+    pub unread_feed_count: usize,
+    /// The feeds that have lost too many members to confirm their content.
+    pub unconfirmed_feed_count: usize,
+}
+
+struct Scanner<'a> {
+    client: &'a Client,
+    identities: Arc<[Identity]>,
+    /// From a committee, before the scan.
+    time_ms: u64,
+    scan: FeedScan,
+}
+
+impl Client {
+    /// Fetches every envelope after `cursor`, and opens those for `identities`. A scan with no
+    /// unread feed has every envelope that was delivered a minute before it.
+    pub async fn scan_feeds(
+        &self,
+        cursor: FeedCursor,
+        identities: &[Identity],
+    ) -> Result<FeedScan, ClientError> {
+        let mut scanner = Scanner {
+            client: self,
+            identities: identities.into(),
+            time_ms: self.get_scan_time_ms().await?,
+            scan: FeedScan { cursor, ..FeedScan::default() },
+        };
+        let network = self.network();
+        scanner.scan.cursor.open_feeds_until(network.directory().log_time_ms());
+        scanner.scan.unread_feed_count = scanner.scan.cursor.iter_open_feeds(None).count();
+        let guard_ids = select_guards(network.directory(), &self.seed).into_iter();
+        let mut guards: Vec<_> =
+            guard_ids.filter_map(|id| network.directory().get_peer(id)).collect();
+        guards.sort_by_key(|guard| guard.status != PeerStatus::Active);
+        for guard in guards {
+            if let Some(unread_count) = scanner.scan_through_guard(guard).await {
+                scanner.scan.unread_feed_count = unread_count;
+            }
+            if scanner.scan.unread_feed_count == 0 {
+                break;
+            }
+        }
+        Ok(scanner.scan)
+    }
+
+    async fn get_scan_time_ms(&self) -> Result<u64, ClientError> {
+        // This also asks for the latest configurations, which verify the pages.
+        self.connect().await?;
+        let mut cached = self.scan_clock.lock().await;
+        if let Some((clock, _)) = cached.filter(|(_, age)| age.is_within(MAX_CLOCK_AGE)) {
+            return Ok(clock.get_time_ms(self.clock.now()));
+        }
+        let time_ms = self.get_network_time_ms().await?;
+        *cached = Some((NetworkClock::new(time_ms, self.clock.now()), Stopwatch::start()));
+        Ok(time_ms)
+    }
+}
+
+impl Scanner<'_> {
+    /// Returns the number of unread feeds, or `None` if the connection fails.
+    async fn scan_through_guard(&mut self, guard: &PeerInfo) -> Option<usize> {
+        let connector = Connector::for_client(self.client.network().directory().network_id());
+        let connection =
+            connector.connect(guard.address, Some(guard.identity_key), LinkPurpose::Feed);
+        let (link, sender, writer) = connection.await.ok()?.into_link(FEED_LINK);
+        // A failed write must not cancel the scan between marking an envelope and trying it.
+        let mut writer_task = JoinSet::new();
+        writer_task.spawn(writer.run());
+        let (mut link, mut last_feed, mut unread_count) = ((link, sender), None, 0);
+        self.scan.unconfirmed_feed_count = 0;
+        loop {
+            let feeds: Vec<_> =
+                self.scan.cursor.iter_open_feeds(last_feed).take(MAX_REQUESTED_PAGES).collect();
+            let Some(&feed) = feeds.last() else { return Some(unread_count) };
+            last_feed = Some(feed);
+            unread_count += feeds.len() - self.read_feeds(&mut link, &feeds).await?;
+        }
+    }
+
+    /// Returns how many of `feeds` were read completely.
+    async fn read_feeds(
+        &mut self,
+        link: &mut (Link, LinkSender),
+        feeds: &[FeedId],
+    ) -> Option<usize> {
+        let request = self.scan.cursor.create_request(feeds);
+        let FeedReply::Pages(pages) = send_request(link, &request).await? else { return None };
+        let (network, cursor) = (self.client.network(), &self.scan.cursor);
+        let pages: Vec<_> = (feeds.iter().zip(&pages))
+            .filter_map(|(&feed, page)| {
+                cursor.verify_page(network.directory(), feed, page, self.time_ms).ok()
+            })
+            .collect();
+        let missing: Vec<_> =
+            pages.iter().flat_map(|page| cursor.list_new_envelopes(page)).collect();
+        for items in missing.chunks(MAX_REQUESTED_ENVELOPES) {
+            let request = FeedRequest::Envelopes(items.to_vec());
+            let FeedReply::Envelopes(envelopes) = send_request(link, &request).await? else {
+                return None;
+            };
+            let received: BTreeMap<_, _> =
+                envelopes.into_iter().map(|envelope| (envelope.compute_hash(), envelope)).collect();
+            let mut new_envelopes = Vec::new();
+            for &(feed, hash) in items {
+                if let Some(envelope) = received.get(&hash)
+                    && self.scan.cursor.insert_envelope(feed, hash)
+                {
+                    new_envelopes.push(envelope.clone());
+                }
+            }
+            self.scan.envelope_count += new_envelopes.len();
+            self.scan.opened.extend(open_envelopes(&new_envelopes, &self.identities).await);
+        }
+        self.scan.unconfirmed_feed_count += pages.iter().filter(|page| page.is_unconfirmed).count();
+        Some(pages.iter().filter(|page| self.scan.cursor.finish_page(page)).count())
+    }
+}
+
+async fn send_request(
+    (link, sender): &mut (Link, LinkSender),
+    request: &FeedRequest,
+) -> Option<FeedReply> {
+    sender.send_message(encode(request));
+    decode(&tokio::time::timeout(REPLY_TIMEOUT, link.receive_message()).await.ok()?.ok()?).ok()
+}
+
+/// Tries `envelopes` on all cores.
+async fn open_envelopes(
+    envelopes: &[Envelope],
+    identities: &Arc<[Identity]>,
+) -> Vec<OpenedEnvelope> {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let mut tasks = Vec::new();
+    for chunk in envelopes.chunks(envelopes.len().div_ceil(core_count).max(64)) {
+        let (chunk, identities) = (chunk.to_vec(), identities.clone());
+        tasks.push(tokio::task::spawn_blocking(move || {
+            let open_envelope = |envelope: &Envelope| {
+                let grant = envelope.open(&identities)?;
+                Some(OpenedEnvelope { hash: envelope.compute_hash(), grant })
+            };
+            chunk.iter().filter_map(open_envelope).collect::<Vec<_>>()
+        }));
+    }
+    let results = join_all(tasks).await.into_iter();
+    results.flat_map(|result| result.expect("opening an envelope does not panic")).collect()
+}

@@ -1,0 +1,132 @@
+//! Listing and repair of a catalog that has unconfirmed entries.
+
+use std::{collections::BTreeSet, pin::pin};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use super::{
+    MAX_WRITE_ATTEMPTS, RecordInfo, Vault, VaultError,
+    catalog::encode_catalog_entry,
+    index::{CachedRecord, CachedValue, Index, derive_record_index},
+    remote::MAX_CONCURRENT_READS,
+};
+
+/// A scan ends after this many consecutive unconfirmed indexes of which nothing survives.
+const MAX_LOST_RUN: usize = 16;
+
+/// The best known version of one record.
+struct Survivor {
+    record_index: u64,
+    record: Option<CachedRecord>,
+    is_unconfirmed: bool,
+}
+
+impl Vault {
+    /// Like [`Self::list`], but uses the surviving version of whatever is unconfirmed, so the list
+    /// may be incomplete or out of date. Each record comes with whether it is unconfirmed.
+    pub async fn list_surviving(&self) -> Result<Vec<(RecordInfo, bool)>, VaultError> {
+        let index = &self.state.load_index()?;
+        let mut names = index.list_names();
+        for entry in self.scan_surviving_entries(index).await? {
+            names.extend(entry.record.as_ref().and_then(CachedRecord::get_name).map(str::to_owned));
+        }
+        let reads = stream::iter(names)
+            .map(|name| self.read_survivor(index, derive_record_index(&self.seed, &name)));
+        let survivors: Vec<_> = reads.buffered(MAX_CONCURRENT_READS).try_collect().await?;
+        let describe =
+            |survivor: Survivor| Some((survivor.record?.to_info()?, survivor.is_unconfirmed));
+        Ok(survivors.into_iter().filter_map(describe).collect())
+    }
+
+    /// Overwrites each unconfirmed catalog entry with its best known version, and adds the names that
+    /// only this device knows. Returns the number of indexes of which nothing was known: if one listed
+    /// a name, that record stays readable but unlisted until a device that knows it repairs too.
+    pub async fn repair_catalog(&self) -> Result<usize, VaultError> {
+        let index = self.state.load_index()?;
+        let entries = self.scan_surviving_entries(&index).await?;
+        let is_lost = |entry: &&Survivor| entry.is_unconfirmed && entry.record.is_none();
+        let lost_count = entries.iter().filter(is_lost).count();
+        let mut listed_names = BTreeSet::new();
+        for entry in &entries {
+            let is_last = entry.record_index + 1 == entries.len() as u64;
+            let value = match &entry.record {
+                Some(record) => &record.value,
+                None if is_last => &CachedValue::CatalogEnd,
+                None => &CachedValue::Deleted,
+            };
+            listed_names.extend(entry.record.as_ref().and_then(CachedRecord::get_name));
+            if entry.is_unconfirmed || (entry.record.is_none() && lost_count > 0) {
+                self.overwrite_entry(&index, entry, value).await?;
+            }
+        }
+        for summary in index.records.values().filter_map(CachedRecord::as_content) {
+            if !listed_names.contains(summary.name.as_str()) {
+                self.add_catalog_entry(&summary.name, None).await?;
+            }
+        }
+        Ok(lost_count)
+    }
+
+    /// Reads every index from 0, up to and including the one that ends the catalog.
+    async fn scan_surviving_entries(&self, index: &Index) -> Result<Vec<Survivor>, VaultError> {
+        let reads = stream::iter(0..).map(|record_index| self.read_survivor(index, record_index));
+        let mut reads = pin!(reads.buffered(MAX_CONCURRENT_READS));
+        let (mut entries, mut confirmed, mut lost_run) = (Vec::new(), Vec::new(), 0);
+        while let Some(entry) = reads.try_next().await? {
+            lost_run = if entry.record.is_none() { lost_run + 1 } else { 0 };
+            let is_last = match &entry.record {
+                Some(record) => record.value == CachedValue::CatalogEnd,
+                None => !entry.is_unconfirmed || lost_run == MAX_LOST_RUN,
+            };
+            let record = entry.record.clone().filter(|_| !entry.is_unconfirmed);
+            confirmed.extend(record.map(|record| (entry.record_index, record)));
+            entries.push(entry);
+            if is_last {
+                break;
+            }
+        }
+        self.cache_records(&confirmed)?;
+        Ok(entries)
+    }
+
+    async fn read_survivor(
+        &self,
+        index: &Index,
+        record_index: u64,
+    ) -> Result<Survivor, VaultError> {
+        let (record, is_unconfirmed) = match self.read_latest_version(index, record_index).await {
+            Ok(latest) => (latest.map(|(_, record)| record), false),
+            // Another device's repair of an entry that it did not know looks like a rollback.
+            Err(
+                VaultError::Unconfirmed | VaultError::UnconfirmedCatalog | VaultError::Rollback,
+            ) => {
+                let surviving = self.read_surviving_record(record_index).await?;
+                let cached = index.records.get(&record_index).cloned();
+                let known = surviving.map(|(record, _)| record).into_iter().chain(cached);
+                (known.max_by_key(|record| record.version), true)
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(Survivor { record_index, record, is_unconfirmed })
+    }
+
+    /// Stops if another device has written the entry meanwhile, which confirms it too.
+    async fn overwrite_entry(
+        &self,
+        index: &Index,
+        entry: &Survivor,
+        value: &CachedValue,
+    ) -> Result<(), VaultError> {
+        let mut base_version = entry.record.as_ref().map(|record| record.version);
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            let write =
+                self.write_record(entry.record_index, encode_catalog_entry(value), base_version);
+            let Err(error) = write.await else { return Ok(()) };
+            base_version = Some(error.get_conflicting_version().ok_or(error)?);
+            if !self.read_survivor(index, entry.record_index).await?.is_unconfirmed {
+                return Ok(());
+            }
+        }
+        Err(VaultError::Contention)
+    }
+}

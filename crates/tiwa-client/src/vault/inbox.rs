@@ -1,0 +1,71 @@
+//! The envelopes that this user has found in the feeds.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Vault, VaultError};
+use crate::{CollectedRelease, FeedCursor, Identity, OpenedEnvelope, Recipient};
+
+const INBOX_FILE_NAME: &str = "inbox";
+
+/// Everything that was released to a user.
+#[derive(Clone, Debug)]
+pub struct Inbox {
+    /// Each envelope once, in order of discovery, those of earlier scans included.
+    pub envelopes: Vec<OpenedEnvelope>,
+    /// The feeds that no guard proved to be complete. Unless this is 0, an envelope may be missing,
+    /// and the next scan looks for it again.
+    pub unread_feed_count: usize,
+    /// The feeds that have lost too many members to confirm their content.
+    pub unconfirmed_feed_count: usize,
+}
+
+/// The inbox file, a cache with one entry for each sorted set of addresses that was scanned for.
+type InboxFile = BTreeMap<Vec<Recipient>, Mailbox>;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Mailbox {
+    cursor: FeedCursor,
+    envelopes: Vec<OpenedEnvelope>,
+}
+
+impl Vault {
+    /// Returns the `age` recipient that owners name in order to release to this user.
+    pub fn get_address(&self) -> Recipient {
+        Identity::derive(&self.seed).to_recipient()
+    }
+
+    /// Reads what the feeds have gained since this device's last scan, or since genesis. It opens
+    /// envelopes for this user's address and for `other_identities`, which are not stored.
+    pub async fn scan_inbox(&self, other_identities: &[Identity]) -> Result<Inbox, VaultError> {
+        let identities = [&[Identity::derive(&self.seed)], other_identities].concat();
+        let mut addresses: Vec<_> = identities.iter().map(Identity::to_recipient).collect();
+        addresses.sort_unstable();
+        addresses.dedup();
+        let mut file: InboxFile = self.state.load_cache(INBOX_FILE_NAME)?;
+        let cursor = file.remove(&addresses).unwrap_or_default().cursor;
+        let scan = self.client.scan_feeds(cursor, &identities).await?;
+        // A concurrent scan can set the cursor back, but envelopes are only added.
+        let mut file = self.state.update_cache(INBOX_FILE_NAME, |file: &mut InboxFile| {
+            let mailbox = file.entry(addresses.clone()).or_default();
+            mailbox.cursor = scan.cursor.clone();
+            for envelope in &scan.opened {
+                if !mailbox.envelopes.contains(envelope) {
+                    mailbox.envelopes.push(envelope.clone());
+                }
+            }
+        })?;
+        Ok(Inbox {
+            envelopes: file.remove(&addresses).unwrap_or_default().envelopes,
+            unread_feed_count: scan.unread_feed_count,
+            unconfirmed_feed_count: scan.unconfirmed_feed_count,
+        })
+    }
+
+    /// Downloads the record that `envelope` releases. It can be collected any number of times.
+    pub async fn collect(&self, envelope: &OpenedEnvelope) -> Result<CollectedRelease, VaultError> {
+        let result = self.client.collect(envelope).await;
+        Ok(self.collect_faults(result, |collected| &collected.faults)?)
+    }
+}

@@ -1,0 +1,202 @@
+//! Setting and cancelling the release of a named record.
+
+use std::time::Duration;
+
+use tiwa_crypto::{envelope::MAX_RECIPIENTS, signature::SigningKey};
+
+use super::{
+    MAX_WRITE_ATTEMPTS, RecordInfo, Vault, VaultError, check_name,
+    index::{CachedRecord, CachedRelease, Intent, derive_record_index, normalize_name},
+};
+use crate::{
+    Fingerprint, Plaintext, ReadHint, Recipient, ReleaseDraft, ReleaseNote, ReleaseStatus,
+    stopwatch::Stopwatch,
+};
+
+const MAX_INTERVAL_MS: u64 = 3653 * 24 * 3_600_000;
+/// The deadline of an older plan is checked again before it is set.
+const MAX_PLAN_AGE: Duration = Duration::from_secs(1);
+
+/// When a release first fires. The time until then is also the interval of its check-ins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deadline {
+    /// This long from now, by the network's clock.
+    After(Duration),
+    /// At this Unix time in milliseconds.
+    At(u64),
+}
+
+/// Exactly what [`Vault::set_release`] will save, for the owner to confirm.
+pub struct ReleasePlan {
+    /// The version whose content is released.
+    pub record: RecordInfo,
+    /// The Unix time at which it fires without a check-in.
+    pub deadline_ms: u64,
+    /// The recipients of the release that this one replaces.
+    pub replaced_recipients: Vec<Recipient>,
+    plaintext: Plaintext,
+    draft: ReleaseDraft,
+    age: Stopwatch,
+}
+
+impl ReleasePlan {
+    /// The content that the recipients will get, unless it is overwritten.
+    pub fn content(&self) -> &[u8] {
+        &self.plaintext.content
+    }
+
+    /// The distinct recipients, and whether they will see the sender.
+    pub fn note(&self) -> &ReleaseNote {
+        self.draft.note()
+    }
+
+    /// The time from a check-in to the next deadline.
+    pub fn interval_ms(&self) -> u64 {
+        self.draft.policy.interval_ms
+    }
+}
+
+impl Vault {
+    /// Returns the fingerprint that recipients see as the sender of this owner's releases.
+    pub fn get_fingerprint(&self) -> Fingerprint {
+        Fingerprint::from_key(&self.derive_sender_key().verifying_key())
+    }
+
+    /// Reads `name` and the network's time, and changes nothing. This device must have read or
+    /// written the content. With `is_anonymous`, recipients see no sender.
+    pub async fn plan_release(
+        &self,
+        name: &str,
+        recipients: &[Recipient],
+        deadline: Deadline,
+        is_anonymous: bool,
+    ) -> Result<ReleasePlan, VaultError> {
+        let mut note = ReleaseNote { recipients: Vec::new(), is_anonymous };
+        for recipient in recipients {
+            if !note.recipients.contains(recipient) {
+                note.recipients.push(*recipient);
+            }
+        }
+        if !(1..=MAX_RECIPIENTS).contains(&note.recipients.len()) {
+            return Err(VaultError::InvalidRecipientCount(note.recipients.len()));
+        }
+        let (record_index, record, plaintext) = self.read_unfired_content(name).await?;
+        if !record.as_content().is_some_and(|summary| summary.is_seen) {
+            return Err(VaultError::UnseenVersion);
+        }
+        let status = self.query_status(record_index).await?;
+        let interval_ms = match deadline {
+            Deadline::After(duration) => duration.as_millis().try_into().unwrap_or(u64::MAX),
+            Deadline::At(time_ms) => time_ms.saturating_sub(status.time_ms),
+        };
+        match interval_ms {
+            0 => return Err(VaultError::DeadlinePassed),
+            1..=MAX_INTERVAL_MS => {}
+            _ => return Err(VaultError::DeadlineTooFar),
+        }
+        let draft =
+            self.draft_release(record_index, &note, status.time_ms + interval_ms, interval_ms)?;
+        Ok(ReleasePlan {
+            record: record.to_info().ok_or(VaultError::NotFound)?,
+            deadline_ms: draft.policy.compute_deadline_ms(status.check_in_ms),
+            replaced_recipients: (record.as_release())
+                .map_or(Vec::new(), |release| release.note.recipients.clone()),
+            plaintext,
+            draft,
+            age: Stopwatch::start(),
+        })
+    }
+
+    /// Saves the planned release as a new version, and returns once 7 members have signed receipts.
+    pub async fn set_release(&self, plan: ReleasePlan) -> Result<RecordInfo, VaultError> {
+        let record_index = derive_record_index(&self.seed, &plan.plaintext.name);
+        if !plan.age.is_within(MAX_PLAN_AGE)
+            && self.query_status(record_index).await?.time_ms >= plan.deadline_ms
+        {
+            return Err(VaultError::DeadlinePassed);
+        }
+        let content = Some((plan.plaintext, Some(plan.draft)));
+        self.state.update_index(|index| index.add_intent(Intent::for_release(record_index)))?;
+        match self.write_version(record_index, content, Some(plan.record.version), true).await {
+            Err(error) if error.get_conflicting_version().is_some() => {
+                Err(VaultError::OutdatedPlan)
+            }
+            result => Ok(result?.to_info().expect("the saved version has content")),
+        }
+    }
+
+    /// Saves the content of `name` again without a release, and returns whether it had one. It
+    /// writes even if it sees none, so that an interrupted [`Self::set_release`] cannot surface.
+    pub async fn cancel_release(&self, name: &str) -> Result<bool, VaultError> {
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            let (record_index, record, plaintext) = self.read_unfired_content(name).await?;
+            let is_seen = record.as_content().is_some_and(|summary| summary.is_seen);
+            let content = Some((plaintext, None));
+            match self.write_version(record_index, content, Some(record.version), is_seen).await {
+                Err(error) if error.get_conflicting_version().is_some() => {}
+                result => return result.map(|_| record.as_release().is_some()),
+            }
+        }
+        Err(VaultError::Contention)
+    }
+
+    /// Drafts `release` again for a new version, with fresh keys and the same deadline.
+    pub(super) fn redraft_release(
+        &self,
+        record_index: u64,
+        release: &CachedRelease,
+    ) -> Result<ReleaseDraft, VaultError> {
+        let CachedRelease { policy, note, .. } = release;
+        self.draft_release(record_index, note, policy.first_deadline_ms, policy.interval_ms)
+    }
+
+    pub(super) async fn query_status(
+        &self,
+        record_index: u64,
+    ) -> Result<ReleaseStatus, VaultError> {
+        let result = self.client.get_release_status(&self.derive_keys(record_index)).await;
+        Ok(self.collect_faults(result, |status| &status.faults)?)
+    }
+
+    fn draft_release(
+        &self,
+        record_index: u64,
+        note: &ReleaseNote,
+        first_deadline_ms: u64,
+        interval_ms: u64,
+    ) -> Result<ReleaseDraft, VaultError> {
+        let draft = ReleaseDraft::new(
+            &self.derive_keys(record_index),
+            &note.recipients,
+            (!note.is_anonymous).then(|| self.derive_sender_key()).as_ref(),
+            first_deadline_ms,
+            interval_ms,
+            &mut rand::rng(),
+        );
+        draft.ok_or(VaultError::InvalidRecipientCount(note.recipients.len()))
+    }
+
+    /// Downloads the latest version of `name`, without counting it as seen.
+    async fn read_unfired_content(
+        &self,
+        name: &str,
+    ) -> Result<(u64, CachedRecord, Plaintext), VaultError> {
+        let name = normalize_name(name)?;
+        let record_index = derive_record_index(&self.seed, &name);
+        let cached = self.state.load_index()?.records.remove(&record_index);
+        let latest = self.read_record(record_index, cached.as_ref(), ReadHint::None).await?;
+        let (record, content) = latest.ok_or(VaultError::NotFound)?;
+        let mut index = self.cache_records(&[(record_index, record.clone())])?;
+        let merged = index.records.remove(&record_index);
+        let record = merged.filter(|merged| merged.version == record.version).unwrap_or(record);
+        check_name(Some(record.as_content().ok_or(VaultError::NotFound)?), &name)?;
+        if record.is_fired() {
+            return Err(VaultError::Fired);
+        }
+        Ok((record_index, record, Plaintext { name, content }))
+    }
+
+    fn derive_sender_key(&self) -> SigningKey {
+        SigningKey::from_secret(&self.seed.derive_secret("tiwa/1/sender-key", &()))
+    }
+}

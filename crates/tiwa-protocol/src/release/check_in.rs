@@ -1,0 +1,249 @@
+//! An owner's check-in, and the client's side of saving it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::{CryptoRng, RngExt};
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::{
+    keys::{RecordId, RecordKeys},
+    signature::{InvalidSignature, Signature, SigningKey, VerifyingKey},
+    vss::MemberIndex,
+};
+
+use super::time_tally::TimeTally;
+use crate::{
+    placement::{Configuration, ConfigurationId, QUORUM},
+    register::{
+        FaultKind, MemberFault, Operation, OperationError, OutgoingRequest, ReplyBody, Request,
+        RequestEvent, RequestId, RequestTemplate, RequestTracker, Task, TaskKind,
+    },
+    time::{MonotonicTime, NetworkClock},
+};
+
+const CHECK_IN_DOMAIN: &str = "tiwa/1/check-in";
+const RECEIPT_DOMAIN: &str = "tiwa/1/check-in-receipt";
+/// Most difference between a member's time and a check-in's time without its extension.
+const MAX_CLOCK_ERROR_MS: u64 = 15_000;
+/// The random extension is up to 1% of the interval, and at most this.
+const MAX_EXTENSION_MS: u64 = 3_600_000;
+const MAX_ATTEMPT_COUNT: u8 = 8;
+
+/// The owner's statement that it was active at a time. It names no version, so it postpones any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckIn {
+    /// Hashes to the record ID.
+    pub owner_key: VerifyingKey,
+    /// Unix time, with a random extension that unlinks the check-ins of one owner.
+    pub time_ms: u64,
+    signature: Signature,
+}
+
+/// A check-in that 7 members have synced to disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SavedCheckIn {
+    /// The check-in.
+    pub check_in: CheckIn,
+    /// Each verifies with [`CheckIn::verify_receipt`] in the operation's configuration.
+    pub receipts: BTreeMap<MemberIndex, Signature>,
+}
+
+/// The state machine of one check-in. It fails with [`OperationError::Fired`] after firing.
+///
+/// Members refuse a wrong time and report their own, with which the operation signs again.
+pub struct CheckInOperation {
+    owner_key: SigningKey,
+    clock: NetworkClock,
+    extension_ms: u64,
+    tracker: RequestTracker,
+    attempt: SavedCheckIn,
+    attempt_index: u8,
+    /// The members that have answered this attempt, with or without a receipt.
+    answered_members: BTreeSet<MemberIndex>,
+    times: TimeTally,
+    result: Option<Result<SavedCheckIn, OperationError>>,
+    is_ended: bool,
+}
+
+impl CheckIn {
+    /// Signs a check-in at `time_ms`.
+    pub fn sign(owner_key: &SigningKey, time_ms: u64) -> Self {
+        let signature = owner_key.sign_value(CHECK_IN_DOMAIN, &time_ms);
+        Self { owner_key: owner_key.verifying_key(), time_ms, signature }
+    }
+
+    /// Checks the owner's signature.
+    pub fn verify(&self) -> Result<(), InvalidSignature> {
+        self.owner_key.verify_value(CHECK_IN_DOMAIN, &self.time_ms, &self.signature)
+    }
+
+    /// The record that this is a check-in for.
+    pub fn record_id(&self) -> RecordId {
+        RecordId::from_owner_key(&self.owner_key)
+    }
+
+    /// Signs a member's statement that it has synced this check-in or a later one, and not voted.
+    pub fn sign_receipt(&self, configuration: ConfigurationId, key: &SigningKey) -> Signature {
+        key.sign_value(RECEIPT_DOMAIN, &(configuration, self))
+    }
+
+    /// Checks the receipt of the member of `configuration` at `member_index`.
+    pub fn verify_receipt(
+        &self,
+        configuration: &Configuration,
+        member_index: MemberIndex,
+        receipt: &Signature,
+    ) -> Result<(), InvalidSignature> {
+        let key = configuration.get_seat(member_index).identity_key;
+        key.verify_value(RECEIPT_DOMAIN, &(configuration.id, self), receipt)
+    }
+
+    pub(crate) fn is_current(&self, extension_ms: u64, network_time_ms: u64) -> bool {
+        extension_ms <= MAX_EXTENSION_MS
+            && self.time_ms.abs_diff(network_time_ms + extension_ms) <= MAX_CLOCK_ERROR_MS
+    }
+}
+
+impl CheckInOperation {
+    /// Starts a check-in. `interval_ms` only scales the extension. `clock` is an estimate: if it
+    /// is over 15 s wrong, the check-in takes a second round trip.
+    pub fn new(
+        keys: RecordKeys,
+        configuration: Configuration,
+        interval_ms: u64,
+        clock: NetworkClock,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        let extension_ms = rng.random_range(0..=MAX_EXTENSION_MS.min(interval_ms / 100));
+        let time_ms = clock.get_time_ms(now).saturating_add(extension_ms);
+        let check_in = CheckIn::sign(&keys.owner_key, time_ms);
+        Self {
+            tracker: RequestTracker::new(keys.record_id(), configuration, now),
+            owner_key: keys.owner_key,
+            clock,
+            extension_ms,
+            attempt: SavedCheckIn { check_in, receipts: BTreeMap::new() },
+            attempt_index: 0,
+            answered_members: BTreeSet::new(),
+            times: TimeTally::default(),
+            result: None,
+            is_ended: false,
+        }
+    }
+
+    fn restart_attempt(&mut self, now: MonotonicTime) {
+        let time_ms = self.clock.get_time_ms(now).saturating_add(self.extension_ms);
+        self.attempt.check_in = CheckIn::sign(&self.owner_key, time_ms);
+        self.attempt.receipts.clear();
+        self.answered_members.clear();
+        self.times = TimeTally::default();
+    }
+
+    fn handle_reply(
+        &mut self,
+        member_index: MemberIndex,
+        body: ReplyBody,
+        now: MonotonicTime,
+    ) -> Result<(), FaultKind> {
+        let (time_ms, receipt) = match body {
+            ReplyBody::CheckedIn { time_ms, receipt } => (time_ms, receipt),
+            ReplyBody::Fired { .. } => return Ok(()),
+            _ => return Err(FaultKind::MalformedReply),
+        };
+        if let Some(receipt) = receipt {
+            let check_in = self.attempt.check_in;
+            check_in
+                .verify_receipt(&self.tracker.configuration, member_index, &receipt)
+                .map_err(|_| FaultKind::InvalidReceipt)?;
+            self.attempt.receipts.insert(member_index, receipt);
+        }
+        self.answered_members.insert(member_index);
+        self.times.add_reading(member_index, time_ms, now);
+        Ok(())
+    }
+
+    /// Signs again once the remaining members would refuse the time too, or 3 have refused it.
+    fn restart_if_outdated(&mut self, now: MonotonicTime) {
+        let Some(time_ms) = self.times.find_agreed_time_ms(now) else { return };
+        let refusal_count = self.answered_members.len() - self.attempt.receipts.len();
+        let is_outdated = refusal_count > MemberIndex::ALL.len() - QUORUM
+            || (refusal_count > 0 && !self.attempt.check_in.is_current(self.extension_ms, time_ms));
+        if is_outdated && self.attempt_index + 1 < MAX_ATTEMPT_COUNT {
+            self.attempt_index += 1;
+            self.clock = NetworkClock::new(time_ms, now);
+            self.restart_attempt(now);
+        }
+    }
+}
+
+impl Operation for CheckInOperation {
+    type Output = SavedCheckIn;
+
+    fn handle_event(
+        &mut self,
+        request_id: RequestId,
+        event: RequestEvent,
+        now: MonotonicTime,
+        _rng: &mut impl CryptoRng,
+    ) {
+        if let Some((task, body)) = self.tracker.handle_event(request_id, event, now)
+            && task.kind == TaskKind::CheckIn(self.attempt_index)
+        {
+            let result = self.handle_reply(task.member_index, body, now);
+            self.tracker.record_fault(task.member_index, result);
+        }
+    }
+
+    fn handle_configuration(
+        &mut self,
+        configuration: Configuration,
+        now: MonotonicTime,
+        _rng: &mut impl CryptoRng,
+    ) {
+        if self.attempt.receipts.len() < QUORUM && self.tracker.restart_in(configuration, now) {
+            self.restart_attempt(now);
+        }
+    }
+
+    fn configuration(&self) -> &Configuration {
+        &self.tracker.configuration
+    }
+
+    fn poll_requests(&mut self, now: MonotonicTime) -> Vec<OutgoingRequest> {
+        if self.is_ended {
+            return Vec::new();
+        }
+        self.tracker.set_time(now);
+        self.result = match self.tracker.find_error() {
+            _ if self.attempt.receipts.len() >= QUORUM => Some(Ok(self.attempt.clone())),
+            Some(OperationError::Refused) => Some(Err(OperationError::CheckInUnsaved)),
+            error => error.map(Err),
+        };
+        self.is_ended = self.result.is_some();
+        if self.is_ended {
+            return Vec::new();
+        }
+        self.restart_if_outdated(now);
+        let (check_in, extension_ms) = (self.attempt.check_in, self.extension_ms);
+        for member_index in MemberIndex::ALL {
+            let kind = TaskKind::CheckIn(self.attempt_index);
+            let task = Task { member_index, kind, version: None, stripe_index: None };
+            self.tracker.send_if_ready(task, || {
+                RequestTemplate::Complete(Box::new(Request::CheckIn { check_in, extension_ms }))
+            });
+        }
+        self.tracker.take_requests()
+    }
+
+    fn poll_result(&mut self) -> Option<Result<SavedCheckIn, OperationError>> {
+        self.result.take()
+    }
+
+    fn poll_timeout(&self) -> Option<MonotonicTime> {
+        (!self.is_ended).then(|| self.tracker.get_next_timeout())
+    }
+
+    fn faults(&self) -> &BTreeSet<MemberFault> {
+        &self.tracker.faults
+    }
+}

@@ -1,0 +1,192 @@
+//! A member's copy of the feeds of one shard.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tiwa_crypto::{
+    encoding::{decode, encode},
+    envelope::Envelope,
+    hash::{Digest, hash_value},
+};
+
+use super::{
+    FeedAttestation, FeedEntry, FeedId, FiringProof, MAX_ACCEPTED_ENTRIES, MAX_NEW_ENTRIES,
+    MAX_REQUESTED_ENVELOPES,
+};
+use crate::{
+    directory::PeerId,
+    placement::ConfigurationId,
+    register::{RecordKey, RecordStore, StoreError},
+    release::{ReleaseMessage, context::Context},
+};
+
+/// Only the hashes are in memory. Each entry has its own row.
+pub(crate) struct FeedSet {
+    configuration: ConfigurationId,
+    index: StoredIndex,
+    hashes: BTreeMap<FeedId, BTreeSet<Digest>>,
+    is_index_modified: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct StoredIndex {
+    /// The manifest's entries, and then the others in order of arrival.
+    entries: Vec<(FeedId, Digest)>,
+    carried_count: usize,
+}
+
+/// Names a row. A new format of a row gets a new variant, at the end.
+#[derive(Serialize)]
+enum Row {
+    Index,
+    Entry(FeedId, Digest),
+}
+
+impl FeedSet {
+    fn new(configuration: ConfigurationId, index: StoredIndex) -> Self {
+        let mut hashes = BTreeMap::<_, BTreeSet<_>>::new();
+        for &(feed, hash) in &index.entries {
+            hashes.entry(feed).or_default().insert(hash);
+        }
+        Self { configuration, index, hashes, is_index_modified: false }
+    }
+
+    pub fn load(
+        store: &mut dyn RecordStore,
+        configuration: ConfigurationId,
+    ) -> Result<Self, StoreError> {
+        Ok(Self::new(configuration, Row::Index.load(store, configuration)?.unwrap_or_default()))
+    }
+
+    /// Writes a manifest's entries. The manifest replaces their proofs.
+    pub fn install(
+        store: &mut dyn RecordStore,
+        configuration: ConfigurationId,
+        entries: &BTreeMap<(FeedId, Digest), Envelope>,
+    ) {
+        let mut set = Self::new(configuration, StoredIndex::default());
+        for (&(feed, hash), envelope) in entries {
+            let (envelope, proof) = (envelope.clone(), FiringProof::default());
+            set.insert_entry(store, hash, &FeedEntry { feed, envelope, proof });
+        }
+        set.index.carried_count = entries.len();
+        set.save_index(store);
+    }
+
+    /// The caller does this once before each sync.
+    pub fn save_index(&mut self, store: &mut dyn RecordStore) {
+        if std::mem::take(&mut self.is_index_modified) {
+            store.put_record(&Row::Index.get_key(self.configuration), &encode(&self.index));
+        }
+    }
+
+    pub fn load_new_entries(
+        &self,
+        store: &mut dyn RecordStore,
+    ) -> Vec<Result<FeedEntry, StoreError>> {
+        let new_entries = self.index.entries[self.index.carried_count..].iter();
+        new_entries.map(|&(feed, hash)| self.load_entry(store, feed, hash)).collect()
+    }
+
+    /// Whether the member's seal has no room for another entry.
+    pub fn needs_handoff(&self) -> bool {
+        self.index.entries.len() - self.index.carried_count >= MAX_NEW_ENTRIES
+    }
+
+    /// Answers a delivering member or a guard, and returns the approximate length of the answer.
+    pub(in crate::release) fn handle_request(
+        &mut self,
+        context: &mut Context,
+        from: PeerId,
+        is_guard: bool,
+        request: ReleaseMessage,
+    ) -> Result<usize, StoreError> {
+        let mut reply_bytes = 0;
+        let reply = match request {
+            ReleaseMessage::Deliver(entry) => {
+                let (feed, hash) = (entry.feed, entry.envelope.compute_hash());
+                if !self.contains(feed, hash) {
+                    // Otherwise any peer that has seen entries could replay them to fill every feed.
+                    if !entry.proof.0.contains_key(&from) || !self.is_admissible(context, &entry) {
+                        return Ok(0);
+                    }
+                    self.insert_entry(context.store, hash, &entry);
+                }
+                ReleaseMessage::Held(feed, hash)
+            }
+            ReleaseMessage::Confirm(feed, hash) if self.contains(feed, hash) => {
+                ReleaseMessage::Held(feed, hash)
+            }
+            ReleaseMessage::Confirm(feed, hash) => ReleaseMessage::Missing(feed, hash),
+            ReleaseMessage::GetIndex(feed, offset) if is_guard => {
+                let listed = self.index.entries.iter().filter(|(listed, _)| *listed == feed);
+                let hashes: Vec<_> = listed.skip(offset).map(|&(_, hash)| hash).collect();
+                reply_bytes = size_of_val(hashes.as_slice());
+                let attestation = FeedAttestation::sign(
+                    context,
+                    self.configuration,
+                    feed,
+                    self.hashes.get(&feed).unwrap_or(&BTreeSet::new()),
+                );
+                ReleaseMessage::Index { feed, offset, hashes, attestation }
+            }
+            ReleaseMessage::GetEnvelopes(feed, hashes) if is_guard => {
+                let mut envelopes = Vec::new();
+                for hash in hashes.into_iter().take(MAX_REQUESTED_ENVELOPES) {
+                    if self.contains(feed, hash) {
+                        envelopes.push(self.load_entry(context.store, feed, hash)?.envelope);
+                    }
+                }
+                reply_bytes = envelopes.iter().map(|envelope| envelope.0.len()).sum();
+                ReleaseMessage::Envelopes(feed, envelopes)
+            }
+            _ => return Ok(0),
+        };
+        context.outbox.send_message(from, self.configuration, reply);
+        Ok(reply_bytes)
+    }
+
+    fn is_admissible(&self, context: &Context, entry: &FeedEntry) -> bool {
+        !self.needs_handoff()
+            && self.index.entries.len() < MAX_ACCEPTED_ENTRIES
+            && entry.feed.get_shard(context.directory) == self.configuration.shard
+            && entry.feed.is_open(context.directory.log_time_ms())
+            && entry.is_valid(context.directory)
+    }
+
+    fn contains(&self, feed: FeedId, hash: Digest) -> bool {
+        self.hashes.get(&feed).is_some_and(|hashes| hashes.contains(&hash))
+    }
+
+    fn insert_entry(&mut self, store: &mut dyn RecordStore, hash: Digest, entry: &FeedEntry) {
+        store.put_record(&Row::Entry(entry.feed, hash).get_key(self.configuration), &encode(entry));
+        self.hashes.entry(entry.feed).or_default().insert(hash);
+        self.index.entries.push((entry.feed, hash));
+        self.is_index_modified = true;
+    }
+
+    fn load_entry(
+        &self,
+        store: &mut dyn RecordStore,
+        feed: FeedId,
+        hash: Digest,
+    ) -> Result<FeedEntry, StoreError> {
+        let entry = Row::Entry(feed, hash).load(store, self.configuration)?;
+        entry.ok_or_else(|| StoreError::Damaged("a feed entry is missing".to_owned()))
+    }
+}
+
+impl Row {
+    fn get_key(&self, configuration: ConfigurationId) -> RecordKey {
+        RecordKey::for_metadata(configuration, hash_value("tiwa/1/feed-row", self))
+    }
+
+    fn load<T: DeserializeOwned>(
+        &self,
+        store: &mut dyn RecordStore,
+        configuration: ConfigurationId,
+    ) -> Result<Option<T>, StoreError> {
+        let value = store.get_record(&self.get_key(configuration))?.map(|bytes| decode(&bytes));
+        value.transpose().map_err(|error| StoreError::Damaged(format!("feed state: {error}")))
+    }
+}

@@ -1,0 +1,204 @@
+//! Runs the releases and the feeds of all of a peer's seats, and batches their messages.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use super::{
+    ReleaseBatch, ReleaseMessage,
+    context::{Context, MAX_BATCH_MESSAGES, Outbox, Position},
+    delivery::Deliveries,
+    feed::{FeedCache, FeedReply, FeedRequest},
+    grace::{OutageTracker, has_live_quorum},
+    seat::ReleaseSeat,
+};
+use crate::{
+    directory::{Directory, PeerId, Role},
+    placement::{ConfigurationId, ShardId},
+    rate_limit::{RateLimit, TokenBucket},
+    register::{Member, RecordStore, StoreError},
+    time::MonotonicTime,
+};
+
+/// What one peer can make this one read and send: 4,096 messages a second, or 4 MiB of replies.
+const SENDER_RATE_LIMIT: RateLimit =
+    RateLimit { bytes_per_s: 4 << 20, burst: Duration::from_secs(1) };
+const MESSAGE_COST_BYTES: usize = 1024;
+/// After this long without an epoch, the directory says nothing about a committee's availability.
+const DIRECTORY_STALL_TIMEOUT: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub(crate) struct ReleaseHost {
+    /// `None` after a store error, which may have lost writes that the seat's memory depends on.
+    seats: BTreeMap<ConfigurationId, Option<ReleaseSeat>>,
+    outages: BTreeMap<ShardId, OutageTracker>,
+    deliveries: Deliveries,
+    feed_cache: FeedCache,
+    outbox: Outbox,
+    /// Only the buckets that were not full at the latest tick.
+    sender_buckets: BTreeMap<PeerId, TokenBucket>,
+    /// The latest epoch, and when it arrived.
+    latest_epoch: Option<(u64, MonotonicTime)>,
+}
+
+impl ReleaseHost {
+    /// Applies a directory that lists this process.
+    pub fn handle_directory(
+        &mut self,
+        member: &mut Member,
+        directory: &Directory,
+        peer_id: PeerId,
+        now: MonotonicTime,
+    ) {
+        member.observe_network_time(directory.time_ms(), now);
+        if self.latest_epoch.is_none() {
+            for shard in directory.iter_seated_shards(peer_id) {
+                if !has_live_quorum(directory, &directory.get_configuration(shard)) {
+                    self.outages.insert(shard, OutageTracker::after_restart_in_outage());
+                }
+            }
+        }
+        if self.latest_epoch.is_none_or(|(epoch, _)| epoch < directory.epoch()) {
+            self.latest_epoch = Some((directory.epoch(), now));
+        }
+        self.outages.retain(|&shard, _| {
+            directory.get_configuration(shard).find_member_index(peer_id).is_some()
+        });
+    }
+
+    /// Handles a batch with one sync. The answers leave at the next tick.
+    pub fn handle_batch(
+        &mut self,
+        member: &mut Member,
+        store: &mut dyn RecordStore,
+        directory: &Directory,
+        (from, batch): (PeerId, ReleaseBatch),
+        now: MonotonicTime,
+    ) -> Result<(), StoreError> {
+        self.remove_sealed_seats(member);
+        let (time_ms, outbox) = (member.get_network_time_ms(now), &mut self.outbox);
+        let context = &mut Context { member, store, directory, outbox, now, time_ms };
+        let is_guard = directory.get_peer(from).is_some_and(|peer| peer.role == Role::Guard);
+        let bucket = self.sender_buckets.entry(from).or_default();
+        let (mut used_seats, mut result) = (Vec::new(), Ok(()));
+        for (about, message) in batch.into_iter().take(MAX_BATCH_MESSAGES) {
+            if bucket.is_empty(SENDER_RATE_LIMIT, now) {
+                break;
+            }
+            let mut reply_bytes = 0;
+            match (message, self.seats.get_mut(&about).and_then(Option::as_mut)) {
+                (ReleaseMessage::Held(feed, hash), _) => {
+                    self.deliveries.handle_answer(context, from, about, (feed, hash), true)
+                }
+                (ReleaseMessage::Missing(feed, hash), _) => {
+                    self.deliveries.handle_answer(context, from, about, (feed, hash), false)
+                }
+                (reply @ (ReleaseMessage::Index { .. } | ReleaseMessage::Envelopes(..)), _) => self
+                    .feed_cache
+                    .handle_reply(directory, context.outbox, (from, about), reply, now),
+                (ReleaseMessage::Round(record_id, message), Some(seat)) => {
+                    if let Some(sender) = seat.position.configuration.find_member_index(from) {
+                        let outages = self.outages.entry(about.shard).or_default();
+                        used_seats.push(about);
+                        result = seat
+                            .handle_message(context, outages, sender, record_id, message)
+                            .and(result);
+                    }
+                }
+                (request, Some(seat)) => {
+                    used_seats.push(about);
+                    match seat.feeds.handle_request(context, from, is_guard, request) {
+                        Ok(byte_count) => reply_bytes = byte_count,
+                        Err(error) => (seat.needs_handoff, result) = (true, Err(error)),
+                    }
+                }
+                (_, None) => {}
+            }
+            bucket.consume_bytes(MESSAGE_COST_BYTES + reply_bytes, SENDER_RATE_LIMIT, now);
+        }
+        self.sync_writes(store, used_seats).and(result)
+    }
+
+    /// Advances every round and delivery with one sync.
+    pub fn handle_timeout(
+        &mut self,
+        member: &mut Member,
+        store: &mut dyn RecordStore,
+        directory: &Directory,
+        peer_id: PeerId,
+        now: MonotonicTime,
+    ) -> Result<(), StoreError> {
+        self.remove_sealed_seats(member);
+        self.sender_buckets.retain(|_, bucket| !bucket.is_full(now));
+        let own_batch = self.outbox.0.remove_entry(&peer_id);
+        let mut result =
+            own_batch.map_or(Ok(()), |own| self.handle_batch(member, store, directory, own, now));
+        let (time_ms, outbox) = (member.get_network_time_ms(now), &mut self.outbox);
+        let context = &mut Context { member, store, directory, outbox, now, time_ms };
+        for (id, member_index) in context.member.list_seats() {
+            self.seats.entry(id).or_insert_with(|| {
+                let configuration = directory.get_configuration(id.shard);
+                let seat = ReleaseSeat::load(context, Position { configuration, member_index });
+                seat.map_err(|error| result = Err(error)).ok()
+            });
+        }
+        let is_advancing =
+            self.latest_epoch.is_some_and(|(_, time)| now < time + DIRECTORY_STALL_TIMEOUT);
+        for (id, slot) in &mut self.seats {
+            let Some(seat) = slot else { continue };
+            let outages = self.outages.entry(id.shard).or_default();
+            if is_advancing && has_live_quorum(directory, &seat.position.configuration) {
+                outages.record_availability(now, time_ms);
+            }
+            if let Err(error) = seat.handle_timeout(context, outages, &mut self.deliveries) {
+                (*slot, result) = (None, Err(error));
+            }
+        }
+        result = self.deliveries.handle_timeout(context).and(result);
+        self.sync_writes(store, self.seats.keys().copied().collect()).and(result)
+    }
+
+    /// A sealed member must neither vote nor acknowledge, since its seal would not show it.
+    fn remove_sealed_seats(&mut self, member: &Member) {
+        self.seats.retain(|&configuration, _| member.is_serving(configuration));
+    }
+
+    /// Answers from a guard's cache. Returns `None` while the cache is being filled.
+    pub fn handle_feed_request(
+        &mut self,
+        directory: &Directory,
+        request: &FeedRequest,
+        may_wait: bool,
+        now: MonotonicTime,
+    ) -> Option<FeedReply> {
+        self.feed_cache.handle_request(directory, &mut self.outbox, request, may_wait, now)
+    }
+
+    /// Returns the messages for each peer but `own_id`. Their writes are synced.
+    pub fn take_batches(&mut self, own_id: PeerId) -> Vec<(PeerId, ReleaseBatch)> {
+        self.outbox.0.extract_if(.., |&peer_id, _| peer_id != own_id).collect()
+    }
+
+    /// Iterates over the configurations that only a handoff can repair.
+    pub fn iter_stalled_configurations(&self) -> impl Iterator<Item = ConfigurationId> {
+        let stalled = self.seats.iter().filter(|(_, seat)| {
+            seat.as_ref().is_none_or(|seat| seat.needs_handoff || seat.feeds.needs_handoff())
+        });
+        stalled.map(|(&configuration, _)| configuration)
+    }
+
+    /// After a failure, `used_seats` stop and no message about their lost writes is sent.
+    fn sync_writes(
+        &mut self,
+        store: &mut dyn RecordStore,
+        used_seats: Vec<ConfigurationId>,
+    ) -> Result<(), StoreError> {
+        for id in &used_seats {
+            if let Some(Some(seat)) = self.seats.get_mut(id) {
+                seat.feeds.save_index(store);
+            }
+        }
+        store.sync().inspect_err(|_| {
+            self.outbox.0.clear();
+            self.seats.extend(used_seats.into_iter().map(|configuration| (configuration, None)));
+        })
+    }
+}

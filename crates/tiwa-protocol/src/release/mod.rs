@@ -1,0 +1,33 @@
+//! Dead-man releases. `docs/release.md` describes the protocol.
+//!
+//! A client sets, changes or cancels a release with a [`crate::register::WriteOperation`], postpones
+//! it with a [`CheckInOperation`], and collects it with a [`crate::register::ReadOperation`]. A
+//! peer's [`crate::handoff::ShardHost`] votes, fires, delivers and serves the [`feed`]s.
+
+mod certificate;
+mod check_in;
+mod context;
+mod delivery;
+mod evidence;
+pub mod feed;
+mod grace;
+mod host;
+mod message;
+mod policy;
+mod round;
+mod seat;
+mod status;
+mod time_tally;
+
+pub use certificate::{Ballot, Certificate};
+pub use check_in::{CheckIn, CheckInOperation, SavedCheckIn};
+pub use evidence::Evidence;
+pub(crate) use evidence::{
+    EvidenceTable, MAX_CARRIED_BYTES, MAX_SEALED_BYTES, MAX_SEALED_EVIDENCE, ReleaseManifest,
+    ReleaseState, list_evidence,
+};
+pub(crate) use host::ReleaseHost;
+pub use message::{ReleaseBatch, ReleaseMessage, RoundMessage};
+pub(crate) use policy::open_note;
+pub use policy::{Policy, ReleaseDraft, ReleaseNote};
+pub use status::{CommitteeStatus, StatusOperation};

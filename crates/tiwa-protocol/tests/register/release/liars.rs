@@ -1,0 +1,88 @@
+//! Messages that 4 lying members can send.
+
+use tiwa_crypto::vss::MemberIndex;
+use tiwa_protocol::release::{Ballot, Certificate, CheckIn, ReleaseMessage, RoundMessage};
+
+use super::network::Network;
+
+const LIAR_COUNT: usize = 4;
+
+fn build_certificate(network: &mut Network, voter_count: usize) -> Certificate {
+    let version = network.read_record().unwrap().version.unwrap();
+    let (configuration, record_id) = (network.get_configuration().id, network.keys.record_id());
+    let ballot = Ballot { configuration, record_id, version, check_in_ms: None };
+    let votes = network.list_members().map(|id| ballot.sign(&network.peers[id.0 as usize].key));
+    Certificate {
+        ballot,
+        votes: MemberIndex::ALL.into_iter().zip(votes).take(voter_count).collect(),
+    }
+}
+
+/// Each liar sends every member all the messages of a complete round.
+fn push_certificate(network: &mut Network, certificate: &Certificate) {
+    let (members, ballot) = (network.list_members(), certificate.ballot);
+    for (&liar, &vote) in members[..LIAR_COUNT].iter().zip(certificate.votes.values()) {
+        for message in [
+            RoundMessage::Due(ballot),
+            RoundMessage::Vote(ballot, vote),
+            RoundMessage::Certificate(certificate.clone()),
+            RoundMessage::Acknowledge,
+            RoundMessage::Poll,
+        ] {
+            for to in members {
+                network.inject_message(
+                    liar,
+                    to,
+                    ReleaseMessage::Round(ballot.record_id, message.clone()),
+                );
+            }
+        }
+    }
+    network.run_seconds(1);
+    let is_share = |message| matches!(message, &ReleaseMessage::Round(_, RoundMessage::Fired(..)));
+    assert!(!network.sent_messages.iter().any(|(_, message)| is_share(message)));
+}
+
+#[test]
+fn four_liars_can_neither_fire_early_nor_block_a_check_in() {
+    let mut network = Network::start(1);
+    let draft = network.set_release("notes", 3);
+    let mut certificate = build_certificate(&mut network, LIAR_COUNT);
+    push_certificate(&mut network, &certificate);
+    let first_vote = certificate.votes[&MemberIndex::ALL[0]];
+    certificate
+        .votes
+        .extend(MemberIndex::ALL[LIAR_COUNT..].iter().map(|&index| (index, first_vote)));
+    push_certificate(&mut network, &certificate);
+    network.check_in(0).unwrap();
+    network.assert_released(&draft, None);
+}
+
+#[test]
+fn certificate_that_is_withheld_until_a_later_configuration_does_not_count() {
+    let mut network = Network::start(2);
+    let draft = network.set_release("notes", 100);
+    let certificate = build_certificate(&mut network, 7);
+    assert!(certificate.verify(&network.get_configuration()).is_ok());
+    network.run_handoff();
+    network.check_in(0).unwrap();
+    push_certificate(&mut network, &certificate);
+    network.run_handoff();
+    network.assert_released(&draft, None);
+}
+
+#[test]
+fn check_in_that_the_owner_did_not_sign_postpones_nothing() {
+    let mut network = Network::start(3);
+    let draft = network.set_release("notes", 3);
+    let members = network.list_members();
+    let mut modified = CheckIn::sign(&network.keys.owner_key, 0);
+    modified.time_ms = u64::MAX;
+    for check_in in [modified, CheckIn::sign(&network.peers[members[0].0 as usize].key, u64::MAX)] {
+        let message =
+            ReleaseMessage::Round(network.keys.record_id(), RoundMessage::CheckIn(check_in));
+        members.into_iter().for_each(|to| network.inject_message(members[0], to, message.clone()));
+    }
+    network.run_seconds(7);
+    network.assert_released(&draft, Some("notes"));
+}

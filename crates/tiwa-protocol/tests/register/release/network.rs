@@ -1,0 +1,348 @@
+//! Shard hosts that exchange their messages once a tick, and a directory without consensus.
+
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tiwa_crypto::{
+    encoding::{decode, encode},
+    envelope::{Envelope, Identity},
+    keys::RecordKeys,
+    onion::{CircuitBinding, OnionPublicKey},
+    record::Plaintext,
+    secret::Secret,
+    signature::SigningKey,
+};
+use tiwa_protocol::{
+    directory::{
+        Directory, Entry, LinkRate, PeerId, PeerKeys, Statement, StatementKind,
+        generate_local_network,
+    },
+    handoff::{self, DEFAULT_REPAIR_BYTES_PER_S, HostAction, Message, ShardHost},
+    placement::{Configuration, get_shard},
+    register::{
+        IncomingRequest, MemoryStore, Operation, OperationError, Precondition, ReadHint,
+        ReadOperation, ReadOutcome, ReadValue, Request, RequestEvent, Version, WriteOperation,
+    },
+    release::{
+        CheckInOperation, ReleaseBatch, ReleaseDraft, ReleaseMessage,
+        feed::{FeedCursor, FeedReply, FeedRequest},
+    },
+    time::{MonotonicTime, NetworkClock},
+};
+
+pub const GUARD: PeerId = PeerId(0);
+const TICK: Duration = Duration::from_millis(100);
+const START_TIME_MS: u64 = 1_900_000_000_000;
+
+type MessageFilter = Box<dyn Fn(PeerId, &ReleaseMessage) -> bool>;
+type RequestFilter = Box<dyn Fn(PeerId, &Request) -> bool>;
+
+pub struct Peer {
+    pub key: SigningKey,
+    pub store: MemoryStore,
+    host: ShardHost,
+}
+
+pub struct Network {
+    pub rng: ChaCha8Rng,
+    pub now: MonotonicTime,
+    pub directory: Arc<Directory>,
+    pub peers: Vec<Peer>,
+    /// The record that the methods use.
+    pub keys: RecordKeys,
+    /// These peers run no step and receive nothing.
+    pub paused_peers: BTreeSet<PeerId>,
+    /// Decides by recipient whether a release message arrives.
+    pub message_filter: MessageFilter,
+    /// Decides by recipient whether a client's request arrives.
+    pub request_filter: RequestFilter,
+    /// Every release message with its sender, dropped ones included.
+    pub sent_messages: Vec<(PeerId, ReleaseMessage)>,
+    pub sent_bytes: usize,
+    entries: Vec<Entry>,
+}
+
+pub fn build_identity() -> Identity {
+    Identity::derive(&Secret::from_bytes([5; 32]))
+}
+
+impl Network {
+    pub fn start(seed: u64) -> Self {
+        Self::start_with_size(seed, 12, 1)
+    }
+
+    pub fn start_with_size(seed: u64, peer_count: u16, shard_count: u32) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        // The directory requires addresses. No socket is opened.
+        let addresses: Vec<_> =
+            (1..=peer_count).map(|port| SocketAddr::from(([127, 0, 0, 1], port))).collect();
+        let mut local = generate_local_network(&addresses, LinkRate::default(), &mut rng);
+        local.genesis.genesis.shard_count = shard_count;
+        let group_keys: Vec<_> = local.group_seeds.iter().map(SigningKey::from_secret).collect();
+        let directory = Arc::new(local.genesis.genesis.sign(&group_keys).verify().unwrap());
+        let build_peer = |seed| {
+            let key = PeerKeys::from_seed(seed).identity_key;
+            let host = ShardHost::new(key.clone(), DEFAULT_REPAIR_BYTES_PER_S);
+            Peer { key, store: MemoryStore::default(), host }
+        };
+        let mut network = Self {
+            keys: RecordKeys::derive(&Secret::generate(&mut rng), &directory.network_id(), 0),
+            rng,
+            now: MonotonicTime::default(),
+            directory,
+            peers: local.peer_seeds.iter().map(build_peer).collect(),
+            paused_peers: BTreeSet::new(),
+            message_filter: Box::new(|_, _| true),
+            request_filter: Box::new(|_, _| true),
+            sent_messages: Vec::new(),
+            sent_bytes: 0,
+            entries: Vec::new(),
+        };
+        network.restart_peers(&(0..peer_count.into()).map(PeerId).collect::<Vec<_>>());
+        network.run_seconds(1);
+        network
+    }
+
+    pub fn get_time_ms(&self) -> u64 {
+        START_TIME_MS + self.now.0.as_millis() as u64
+    }
+
+    pub fn get_configuration(&self) -> Configuration {
+        self.directory.get_configuration(get_shard(&self.directory, &self.keys.record_id()))
+    }
+
+    pub fn list_members(&self) -> [PeerId; 9] {
+        self.get_configuration().seats.map(|seat| seat.peer_id)
+    }
+
+    pub fn restart_peers(&mut self, peer_ids: &[PeerId]) {
+        for &peer_id in peer_ids {
+            let peer = &mut self.peers[peer_id.0 as usize];
+            peer.host = ShardHost::new(peer.key.clone(), DEFAULT_REPAIR_BYTES_PER_S);
+            let address = self.directory.get_peer(peer_id).unwrap().address;
+            let kind = StatementKind::Announce {
+                onion_key: OnionPublicKey([9; 32]),
+                address,
+                credential: None,
+            };
+            self.entries.push(Entry::Statement(Statement::sign(&self.directory, kind, &peer.key)));
+        }
+    }
+
+    /// Restarts one member, which starts a handoff, and waits for it.
+    pub fn run_handoff(&mut self) {
+        let previous = self.get_configuration().id;
+        self.restart_peers(&self.list_members()[8..]);
+        self.run_seconds(3);
+        assert!(self.get_configuration().id > previous);
+    }
+
+    pub fn run_seconds(&mut self, second_count: u64) {
+        self.run_until(self.get_time_ms() + second_count * 1000);
+    }
+
+    pub fn run_until(&mut self, time_ms: u64) {
+        while self.get_time_ms() < time_ms {
+            self.run_tick();
+        }
+    }
+
+    fn run_tick(&mut self) {
+        self.now = self.now + TICK;
+        let (time_ms, previous_epoch) = (self.get_time_ms(), self.directory.epoch());
+        let idle_epoch = time_ms.is_multiple_of(3000).then(Vec::new);
+        for entries in
+            std::mem::take(&mut self.entries).into_iter().map(|entry| vec![entry]).chain(idle_epoch)
+        {
+            if let Ok(next) = self.directory.apply_entries(&entries, time_ms) {
+                self.directory = Arc::new(next);
+            }
+        }
+        let mut actions = Vec::new();
+        for (peer_id, Peer { host, store, .. }) in (0..).map(PeerId).zip(&mut self.peers) {
+            if self.paused_peers.contains(&peer_id) {
+                continue;
+            }
+            if self.directory.epoch() > previous_epoch {
+                let incarnation = self.directory.get_peer(peer_id).map(|peer| peer.incarnation);
+                host.handle_directory(
+                    store,
+                    self.directory.clone(),
+                    incarnation,
+                    self.now,
+                    &mut self.rng,
+                );
+            }
+            host.handle_timeout(store, self.now, &mut self.rng);
+            actions.extend(std::iter::from_fn(|| Some((peer_id, host.poll_action()?))));
+        }
+        for (from, action) in actions {
+            match action {
+                HostAction::Send { to, message, .. } => self.deliver_message(from, to, &message),
+                HostAction::SubmitActivation(activation) => {
+                    self.entries.push(Entry::Activation(*activation))
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Delivers `message` about the record's configuration as if `from` had sent it.
+    pub fn inject_message(&mut self, from: PeerId, to: PeerId, message: ReleaseMessage) {
+        let active = self.get_configuration().id;
+        let message = Message::Release(ReleaseBatch::from([(active, message)]));
+        let message = encode(&handoff::Envelope::V1 { active, skipped: Vec::new(), message });
+        let Peer { host, store, .. } = &mut self.peers[to.0 as usize];
+        host.handle_peer_message(store, from, &message, self.now, &mut self.rng);
+    }
+
+    fn deliver_message(&mut self, from: PeerId, to: PeerId, bytes: &[u8]) {
+        let mut envelope = decode(bytes).unwrap();
+        self.sent_bytes += bytes.len();
+        if let handoff::Envelope::V1 { message: Message::Release(batch), .. } = &mut envelope {
+            self.sent_messages.extend(batch.iter().map(|(_, message)| (from, message.clone())));
+            batch.retain(|(_, message)| (self.message_filter)(to, message));
+        }
+        if !self.paused_peers.contains(&to) {
+            let Peer { host, store, .. } = &mut self.peers[to.0 as usize];
+            host.handle_peer_message(store, from, &encode(&envelope), self.now, &mut self.rng);
+        }
+    }
+
+    /// Requests that arrive are answered within the same tick.
+    pub fn run_operation<O: Operation>(
+        &mut self,
+        mut operation: O,
+    ) -> Result<O::Output, OperationError> {
+        let mut result = None;
+        while operation.poll_timeout().is_some() {
+            operation.handle_configuration(self.get_configuration(), self.now, &mut self.rng);
+            let requests = operation.poll_requests(self.now);
+            result = result.or(operation.poll_result());
+            if requests.is_empty() && operation.poll_timeout().is_some() {
+                self.run_tick();
+            }
+            for outgoing in requests {
+                let (request_id, peer_id) = (outgoing.request_id, outgoing.peer_id);
+                let binding = CircuitBinding(Secret::generate(&mut self.rng));
+                let request = outgoing.into_request(&binding);
+                let mut event = RequestEvent::Failed;
+                if !self.paused_peers.contains(&peer_id) && (self.request_filter)(peer_id, &request)
+                {
+                    let Peer { host, store, .. } = &mut self.peers[peer_id.0 as usize];
+                    let incoming = IncomingRequest { message: encode(&request), binding };
+                    event = RequestEvent::Reply(encode(
+                        &host.handle_requests(store, &[incoming], self.now)[0],
+                    ));
+                }
+                operation.handle_event(request_id, event, self.now, &mut self.rng);
+            }
+        }
+        assert_eq!(operation.faults(), &BTreeSet::new());
+        result.unwrap()
+    }
+
+    pub fn draft_release(&mut self, interval_s: u64) -> ReleaseDraft {
+        let (recipients, interval_ms) = ([build_identity().to_recipient()], interval_s * 1000);
+        let deadline_ms = self.get_time_ms() + interval_ms;
+        ReleaseDraft::new(&self.keys, &recipients, None, deadline_ms, interval_ms, &mut self.rng)
+            .unwrap()
+    }
+
+    pub fn set_release(&mut self, content: &str, interval_s: u64) -> ReleaseDraft {
+        let draft = self.draft_release(interval_s);
+        self.write_version(Some(content), Some(&draft)).unwrap();
+        draft
+    }
+
+    pub fn write_version(
+        &mut self,
+        content: Option<&str>,
+        draft: Option<&ReleaseDraft>,
+    ) -> Result<Version, OperationError> {
+        let plaintext =
+            content.map(|content| Plaintext { name: String::new(), content: content.into() });
+        let operation = WriteOperation::with_release(
+            self.keys.clone(),
+            self.get_configuration(),
+            plaintext.map(|plaintext| (plaintext, draft.cloned())),
+            Precondition::Overwrite(None),
+            self.now,
+            &mut self.rng,
+        );
+        Ok(self.run_operation(operation.unwrap())?.proof.commit.proposal.version())
+    }
+
+    pub fn read_record(&mut self) -> Result<ReadOutcome, OperationError> {
+        let (keys, configuration) = (self.keys.clone(), self.get_configuration());
+        let operation =
+            ReadOperation::new(keys, configuration, ReadHint::None, self.now, &mut self.rng);
+        self.run_operation(operation)
+    }
+
+    /// Checks in with a clock that is wrong by `error_ms`, and returns the saved time.
+    pub fn check_in(&mut self, error_ms: i64) -> Result<u64, OperationError> {
+        let clock = NetworkClock::new(self.get_time_ms().strict_add_signed(error_ms), self.now);
+        let (keys, configuration) = (self.keys.clone(), self.get_configuration());
+        let operation =
+            CheckInOperation::new(keys, configuration, 0, clock, self.now, &mut self.rng);
+        Ok(self.run_operation(operation)?.check_in.time_ms)
+    }
+
+    /// Collects as a recipient who has obtained the envelope, whether or not it was delivered.
+    pub fn collect(&mut self, draft: &ReleaseDraft) -> Result<String, OperationError> {
+        let grant = draft.envelope.open(&[build_identity()]).unwrap();
+        let operation =
+            ReadOperation::for_recipient(&grant, self.get_configuration(), self.now, &mut self.rng);
+        let ReadValue::Found(plaintext) = self.run_operation(operation)?.value else {
+            unreachable!()
+        };
+        Ok(String::from_utf8(plaintext.content).unwrap())
+    }
+
+    pub fn ask_guard(&mut self, request: &FeedRequest) -> FeedReply {
+        let deadline = self.now + Duration::from_secs(5);
+        loop {
+            let host = &mut self.peers[GUARD.0 as usize].host;
+            match host.handle_feed_request(request, self.now < deadline, self.now) {
+                Some(reply) => return reply,
+                None => self.run_tick(),
+            }
+        }
+    }
+
+    /// Returns the envelopes after `cursor`, one for each feed that has it.
+    pub fn read_feeds(&mut self, cursor: &mut FeedCursor) -> Vec<Envelope> {
+        cursor.open_feeds_until(self.directory.log_time_ms());
+        let (feeds, mut envelopes): (Vec<_>, _) =
+            (cursor.iter_open_feeds(None).collect(), Vec::new());
+        let FeedReply::Pages(pages) = self.ask_guard(&cursor.create_request(&feeds)) else {
+            unreachable!()
+        };
+        for (feed, page) in feeds.into_iter().zip(pages) {
+            let page =
+                cursor.verify_page(&self.directory, feed, &page, self.get_time_ms()).unwrap();
+            let request = FeedRequest::Envelopes(cursor.list_new_envelopes(&page));
+            let FeedReply::Envelopes(received) = self.ask_guard(&request) else { unreachable!() };
+            for envelope in received {
+                cursor.insert_envelope(feed, envelope.compute_hash());
+                envelopes.push(envelope);
+            }
+            assert!(cursor.finish_page(&page));
+        }
+        envelopes
+    }
+
+    /// Asserts that exactly the `expected` release, with its content, is in the feeds and collectable.
+    #[track_caller]
+    pub fn assert_released(&mut self, draft: &ReleaseDraft, expected: Option<&str>) {
+        assert_eq!(
+            self.collect(draft),
+            expected.map(str::to_owned).ok_or(OperationError::NotReleased)
+        );
+        let envelopes = self.read_feeds(&mut FeedCursor::default());
+        let count = envelopes.iter().filter(|&envelope| *envelope == draft.envelope).count();
+        assert_eq!(count, usize::from(expected.is_some()));
+    }
+}
