@@ -259,10 +259,10 @@ impl fmt::Display for Report {
             format_value(usage.emulator_cpu_s, 1),
         )?;
         if let Some(churn) = &self.churn {
-            let rates = churn.link_rates.iter().map(|change| change.link_rate.cells_per_frame);
+            let rates = churn.link_rates.iter().map(|change| change.link_rate.cells_per_s());
             writeln!(
                 formatter,
-                "departures: {}, removals: {}, handoffs: {}, repair MB: {}, cells per frame: {:?}",
+                "departures: {}, removals: {}, handoffs: {}, repair MB: {}, cells a second: {:?}",
                 self.departures.len(),
                 churn.removal_count,
                 churn.handoff_count,

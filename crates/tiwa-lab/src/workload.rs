@@ -146,6 +146,8 @@ pub enum FaultKind {
     Rollback,
     /// Bytes are flipped in the files of the running peer, which restarts when the fault ends.
     Corrupt,
+    /// The storage peer sends at a quarter of the link rate on each connection.
+    Slow,
 }
 
 impl FaultKind {
@@ -191,6 +193,21 @@ impl Workload {
         }
         self.check_limits().with_context(|| format!("the workload is invalid at scale {scale}"))?;
         Ok(self)
+    }
+
+    /// Returns the content bytes a second that clients read and write at the start.
+    pub fn get_initial_bytes_per_s(&self) -> f64 {
+        let get_mean_bytes = |bucket: &SizeBucket| {
+            let (min, max) = (bucket.min_bytes as f64, bucket.max_bytes as f64 + 1.0);
+            (max - min) / (max.ln_1p() - min.ln_1p())
+        };
+        let buckets = self.size_buckets.iter();
+        let total_weight: f64 = buckets.clone().map(|bucket| bucket.weight).sum();
+        let weighted_bytes: f64 =
+            buckets.map(|bucket| bucket.weight * get_mean_bytes(bucket)).sum();
+        let first_phase = self.list_phases().find(|&(_, end_s)| end_s > 0.0);
+        let multiplier = first_phase.map_or(1.0, |(phase, _)| phase.multiplier);
+        multiplier * (self.rate_per_s.read + self.rate_per_s.write) * weighted_bytes / total_weight
     }
 
     /// Returns consecutive phases that cover the timed part, each with its end time in seconds.

@@ -178,7 +178,7 @@ fn handle_command(node: &mut DirectoryNode, command: DirectoryCommand, now: Mono
                 node.handle_bytes_received(peer_id, received_at);
             }
             if let Some(report) = report {
-                node.set_link_utilization(report.link_rate, report.utilization_percent);
+                node.set_link_utilization(report.link_rate, report.utilization);
                 node.set_slow_peers(report.slow_peers);
             }
         }

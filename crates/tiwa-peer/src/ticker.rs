@@ -6,7 +6,7 @@ use tiwa_protocol::directory::LinkRate;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 /// A relay processes its input this long before it sends, so that the work does not delay the tick.
-const PROCESSING_LEAD: Duration = Duration::from_micros(1500);
+const PROCESSING_LEAD: Duration = Duration::from_millis(3);
 /// Bounds the delay that batching adds to the direct links, which share the thread.
 const MAX_SUSPENSION: Duration = Duration::from_millis(20);
 

@@ -55,6 +55,11 @@ impl DelayQueue {
         }
     }
 
+    /// Replaces the rate, for the bytes that are sent from now on.
+    pub fn set_rate(&mut self, bits_per_s: Option<u64>) {
+        self.bits_per_s = bits_per_s;
+    }
+
     /// Draws the time that a SYN or a SYN-ACK takes in this direction.
     pub fn draw_handshake_delay(&mut self) -> Duration {
         self.draw_one_way_delay() + self.draw_backoff_delay(SYN_TIMEOUT)

@@ -105,6 +105,14 @@ impl Emulator {
         peers[&self.get_peer_ip(peer_index)].partition_id.store(partition_id, Ordering::Relaxed);
     }
 
+    /// Limits what a peer sends on each of its connections. `None` removes the limit.
+    pub fn limit_send_rate(&self, peer_index: usize, bits_per_s: Option<u64>) {
+        let peers = self.network.lock_peers();
+        peers[&self.get_peer_ip(peer_index)]
+            .slow_bits_per_s
+            .store(bits_per_s.unwrap_or(0), Ordering::Relaxed);
+    }
+
     /// While `is_suspended`, bytes that are sent have no delay, loss or rate limit.
     pub fn suspend_delay(&self, is_suspended: bool) {
         self.network.is_delay_suspended.store(is_suspended, Ordering::Relaxed);
@@ -165,6 +173,7 @@ impl Network {
                             sender,
                             receiver,
                             queue,
+                            bits_per_s,
                             is_delay_suspended: &network.is_delay_suspended,
                         }
                     });

@@ -37,6 +37,8 @@ pub(super) struct Host {
     /// Hosts reach each other only if this is equal.
     pub partition_id: AtomicUsize,
     pub sent_bytes: AtomicU64,
+    /// The rate at which a slow host sends on each connection, or 0.
+    pub slow_bits_per_s: AtomicU64,
 }
 
 /// One direction of a connection.
@@ -44,6 +46,8 @@ pub(super) struct Direction<'a> {
     pub sender: &'a Host,
     pub receiver: &'a Host,
     pub queue: DelayQueue,
+    /// The rate while the sender is not slow.
+    pub bits_per_s: Option<u64>,
     pub is_delay_suspended: &'a AtomicBool,
 }
 
@@ -117,8 +121,14 @@ impl Direction<'_> {
                 }
                 bytes = poll_fn(|context| poll_bytes(&mut reader, context)), if may_read => {
                     is_reader_open = !bytes.is_empty();
+                    let slow_bits_per_s = self.sender.slow_bits_per_s.load(Ordering::Relaxed);
+                    self.queue.set_rate((slow_bits_per_s > 0).then_some(slow_bits_per_s).or(self.bits_per_s));
                     self.sender.sent_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-                    if self.is_delay_suspended.load(Ordering::Relaxed) { self.queue.push_undelayed_bytes(bytes, origin.elapsed()); } else { self.queue.push_bytes(bytes, origin.elapsed()); }
+                    if self.is_delay_suspended.load(Ordering::Relaxed) {
+                        self.queue.push_undelayed_bytes(bytes, origin.elapsed());
+                    } else {
+                        self.queue.push_bytes(bytes, origin.elapsed());
+                    }
                 }
                 () = &mut timer, if wake_time.is_some() => {}
             }

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::select_all;
-use tiwa_protocol::directory::LinkRate;
+
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
@@ -56,12 +56,12 @@ pub struct RunOptions {
     /// Where to write every operation, for `tiwa-lab check`.
     #[arg(long, value_name = "HISTORY.jsonl")]
     pub history: Option<PathBuf>,
-    /// Cells in each frame of a constant-rate link.
-    #[arg(long, value_name = "COUNT", default_value_t = LinkRate::default().cells_per_frame)]
-    pub cells_per_frame: u16,
-    /// Time between frames of a constant-rate link.
-    #[arg(long, value_name = "MS", default_value_t = LinkRate::default().tick_ms)]
-    pub tick_ms: u16,
+    /// Cells in each frame at the initial and lowest link rate [default: fits the initial load].
+    #[arg(long, value_name = "COUNT")]
+    pub cells_per_frame: Option<u16>,
+    /// Time between frames at that rate [default: fits the initial load].
+    #[arg(long, value_name = "MS")]
+    pub tick_ms: Option<u16>,
     /// Drives the running cluster of this network.toml, without emulation or faults.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["cells_per_frame", "tick_ms", "shards", "keep_dir"])]
     pub network: Option<PathBuf>,

@@ -10,7 +10,10 @@ use anyhow::{Context, Result};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tiwa::cluster::{ClusterPeer, Signal};
-use tiwa_protocol::directory::{GroupId, Role};
+use tiwa_protocol::{
+    directory::{GroupId, Role},
+    overlay::CELL_BYTES,
+};
 
 use super::{disk_faults::corrupt_files, monitor::Monitor, testbed::Testbed};
 use crate::{
@@ -160,7 +163,7 @@ impl FaultInjector {
     fn choose_peers(&mut self, testbed: &Testbed, fault_index: usize) -> Result<Vec<ClusterPeer>> {
         let Fault { at_s, kind, peer_fraction, group, duration_s } = self.faults[fault_index];
         let is_target = |peer: &ClusterPeer| {
-            (peer.role == Role::Storage || !kind.is_disk_fault())
+            (peer.role == Role::Storage || !(kind.is_disk_fault() || kind == FaultKind::Slow))
                 && group.is_none_or(|group| peer.group == group)
         };
         let target_count = match peer_fraction {
@@ -206,6 +209,11 @@ impl FaultInjector {
                 }
                 FaultKind::Partition => testbed.emulator.set_partition(peer.index, fault_index + 1),
                 FaultKind::Corrupt => corrupt_files(&peer.data_dir)?,
+                FaultKind::Slow => {
+                    let cells_per_s = testbed.cluster.genesis().genesis.link_rate.cells_per_s();
+                    let bits_per_s = 8 * CELL_BYTES as u64 * u64::from(cells_per_s);
+                    testbed.emulator.limit_send_rate(peer.index, Some(bits_per_s / 4));
+                }
             }
         }
         self.active.insert(fault_index, Targets { time, peers });
@@ -229,6 +237,7 @@ impl FaultInjector {
             match kind {
                 FaultKind::Pause => drop(testbed.cluster.signal_peer(peer.index, Signal::SIGCONT)?),
                 FaultKind::Partition => testbed.emulator.set_partition(peer.index, 0),
+                FaultKind::Slow => testbed.emulator.limit_send_rate(peer.index, None),
                 FaultKind::Kill => {}
                 // The restart discards the cache that hides the damage.
                 FaultKind::Corrupt => testbed.cluster.kill_peer(peer.index)?,

@@ -71,7 +71,7 @@ async fn run_workload(
         Some(network) => (network, None),
         None => {
             let emulator = Emulator::new(workload.network, emulator_runtime.clone());
-            let testbed = Testbed::create(emulator, peer_count, options)?;
+            let testbed = Testbed::create(emulator, peer_count, &workload, options)?;
             (Arc::new(NetworkView::from_genesis(testbed.cluster.genesis())?), Some(testbed))
         }
     };

@@ -14,10 +14,12 @@ use tiwa::cluster::{ClusterPeer, LocalCluster, PeerState, Signal};
 use tiwa_protocol::directory::{GroupId, LinkRate};
 
 use super::{RunOptions, disk_faults::copy_files};
-use crate::emulator::Emulator;
+use crate::{emulator::Emulator, workload::Workload};
 
-/// The untimed `cells_per_frame`, for each core a peer. More cells would only take CPU time.
-const UNTIMED_CELLS_PER_CORE: usize = 96;
+/// The untimed cells a second on a link, for each core a peer. More would only take CPU time.
+const UNTIMED_CELL_RATE_PER_CORE: usize = 1600;
+/// The cells a second at which the directory settles, for each content byte a second and peer.
+const CELL_RATE_PER_BYTE_RATE: f64 = 8.3e-4;
 
 /// Dropping it kills the peers and then removes their files, in the order of the fields.
 pub struct Testbed {
@@ -37,7 +39,12 @@ pub struct ExitedPeer {
 
 impl Testbed {
     /// Creates `peer_count` peers that run the current executable, without starting them.
-    pub fn create(mut emulator: Emulator, peer_count: usize, options: &RunOptions) -> Result<Self> {
+    pub fn create(
+        mut emulator: Emulator,
+        peer_count: usize,
+        workload: &Workload,
+        options: &RunOptions,
+    ) -> Result<Self> {
         let mut temporary_directory = None;
         let directory = match &options.keep_dir {
             Some(path) => {
@@ -54,7 +61,12 @@ impl Testbed {
         let addresses = (0..peer_count).map(|_| emulator.add_peer()).collect::<Result<Vec<_>>>()?;
         let executable = std::env::current_exe().context("cannot find this executable")?;
         let RunOptions { tick_ms, cells_per_frame, shards, .. } = *options;
-        let link_rate = LinkRate { tick_ms, cells_per_frame };
+        let bytes_per_s = workload.get_initial_bytes_per_s() / peer_count as f64;
+        let step = LinkRate::select_step((CELL_RATE_PER_BYTE_RATE * bytes_per_s) as u32);
+        let link_rate = LinkRate {
+            tick_ms: tick_ms.unwrap_or(step.tick_ms),
+            cells_per_frame: cells_per_frame.unwrap_or(step.cells_per_frame),
+        };
         let cluster = LocalCluster::create_with_shard_count(
             directory,
             &executable,
@@ -68,10 +80,9 @@ impl Testbed {
     /// Suspends the emulated delay, and raises the link rate as far as the cores allow.
     pub async fn enter_untimed_mode(&self) -> Result<()> {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let cell_count = (UNTIMED_CELLS_PER_CORE * core_count / self.cluster.peer_count())
-            .min(LinkRate::MAX_CELLS_PER_FRAME.into());
-        let mut link_rate = self.cluster.genesis().genesis.link_rate;
-        link_rate.cells_per_frame = link_rate.cells_per_frame.max(cell_count as u16);
+        let cells_per_s = UNTIMED_CELL_RATE_PER_CORE * core_count / self.cluster.peer_count();
+        let initial_rate = self.cluster.genesis().genesis.link_rate;
+        let link_rate = LinkRate::select_step(initial_rate.cells_per_s().max(cells_per_s as u32));
         self.emulator.suspend_delay(true);
         self.cluster.set_link_rate(link_rate).await
     }

@@ -105,6 +105,7 @@ fn run_with_churn_and_every_fault_keeps_every_promise() {
     let fixture = Fixture::new(json!({"preload_records": 500, "faults": faults}));
     let lab = fixture.spawn_lab(
         "run workload.json --peers 16 --shards 8 --scale 0.02 --duration-s 22 --cells-per-frame 6 \
+         --tick-ms 50 \
          --report report.json --history history.jsonl --keep-dir kept --json",
     );
     let output = fixture.wait_for_exit(lab, 0);

@@ -10,7 +10,9 @@ use tiwa_crypto::{
     vss::{MemberIndex, SHARE_COUNT},
 };
 
-use super::{Directory, Group, GroupId, LinkRate, PROTOCOL_VERSION, PeerId, Revocation};
+use super::{
+    Directory, Group, GroupId, LinkRate, PROTOCOL_VERSION, PeerId, Revocation, Utilization,
+};
 use crate::placement::{Configuration, ConfigurationId};
 
 pub(super) const ACTIVATION_DOMAIN: &str = "tiwa/1/activation";
@@ -167,10 +169,8 @@ pub enum Finding {
     Slow(PeerId),
     /// The peer supplies no seal for this active configuration.
     SealWithheld(PeerId, ConfigurationId),
-    /// Links need more than this `cells_per_frame`.
-    HighUtilization(u16),
-    /// Links would carry their load at half this `cells_per_frame`.
-    LowUtilization(u16),
+    /// The links have this utilization at this rate.
+    Utilization(LinkRate, Utilization),
 }
 
 /// One authority's confirmation of a finding.

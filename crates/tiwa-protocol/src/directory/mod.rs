@@ -9,6 +9,7 @@ mod entry;
 mod epoch;
 mod founding;
 mod genesis;
+mod link_rate;
 mod maintenance;
 mod node;
 mod parameters;
@@ -34,11 +35,12 @@ pub use founding::{
 pub use genesis::{
     BootstrapPeer, Genesis, GenesisError, GenesisPeer, MAX_NETWORK_FILE_BYTES, SignedGenesis,
 };
+pub use link_rate::{LinkRate, Utilization};
 pub use node::{
     Block, ClockReading, ConsensusMessage, DirectoryAction, DirectoryNode, Envelope,
     MAX_MESSAGE_BYTES, Membership, Message, NodeConfig, Proposal, UpdateChunk, Vote,
 };
-pub use parameters::{Group, GroupId, LinkRate, PROTOCOL_VERSION};
+pub use parameters::{Group, GroupId, PROTOCOL_VERSION};
 pub use peer::{DrainReason, PeerId, PeerInfo, PeerStatus, Role};
 pub use revocation::Revocation;
 pub use state::{ActivationRecord, Directory};

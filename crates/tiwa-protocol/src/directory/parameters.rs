@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::signature::VerifyingKey;
 
+use super::LinkRate;
+
 /// The protocol version of this build.
 pub const PROTOCOL_VERSION: u32 = 1;
 
@@ -26,32 +28,6 @@ pub struct Group {
     pub quota: u32,
 }
 
-/// The traffic on every link between storage peers, in each direction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct LinkRate {
-    /// Time between frames.
-    pub tick_ms: u16,
-    /// Cells in every frame, dummies included.
-    pub cells_per_frame: u16,
-}
-
-impl LinkRate {
-    /// Largest `cells_per_frame`.
-    pub const MAX_CELLS_PER_FRAME: u16 = 48;
-
-    /// Cells a second on one link, in each direction.
-    pub fn cells_per_s(self) -> u32 {
-        1000 * u32::from(self.cells_per_frame) / u32::from(self.tick_ms)
-    }
-}
-
-impl Default for LinkRate {
-    fn default() -> Self {
-        Self { tick_ms: 50, cells_per_frame: 14 }
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Parameters {
     pub shard_count: u32,
@@ -61,7 +37,7 @@ pub(super) struct Parameters {
     pub min_protocol_version: u32,
     pub link_rate: LinkRate,
     /// The rate that the groups set. Low utilization never takes the rate below it.
-    pub min_cells_per_frame: u16,
+    pub min_link_rate: LinkRate,
     /// The log time of the last change of `link_rate`.
     pub link_rate_changed_ms: u64,
 }

@@ -105,8 +105,13 @@ impl Directory {
 
     /// Returns the lowest and the highest rate that the log can select without a group decision.
     pub fn get_link_rate_range(&self) -> [LinkRate; 2] {
-        [self.get_parameters().min_cells_per_frame, LinkRate::MAX_CELLS_PER_FRAME]
-            .map(|cells_per_frame| LinkRate { cells_per_frame, ..self.link_rate() })
+        let lowest = self.get_parameters().min_link_rate;
+        [
+            lowest,
+            std::cmp::max_by_key(lowest, LinkRate::select_step(u32::MAX), |rate| {
+                rate.cells_per_s()
+            }),
+        ]
     }
 
     /// Returns the number of signatures that a group decision needs.
@@ -247,7 +252,7 @@ impl Directory {
             decision_count: 0,
             min_protocol_version: 1,
             link_rate: genesis.link_rate,
-            min_cells_per_frame: genesis.link_rate.cells_per_frame,
+            min_link_rate: genesis.link_rate,
             link_rate_changed_ms: 0,
         };
         directory.parameters.insert(0, parameters, 0);

@@ -7,8 +7,8 @@ use tiwa_crypto::{
 
 use super::{
     Activation, ActivationRecord, Attestation, Directory, DrainReason, Entry, Finding, GenesisPeer,
-    Group, GroupDecision, GroupId, LinkRate, ParameterChange, PeerId, PeerInfo, PeerStatus, Role,
-    Statement, StatementKind, Verdict,
+    Group, GroupDecision, GroupId, ParameterChange, PeerId, PeerInfo, PeerStatus, Role, Statement,
+    StatementKind, Utilization, Verdict,
     entry::{
         ACTIVATION_DOMAIN, ATTESTATION_DOMAIN, CREDENTIAL_DOMAIN, DECISION_DOMAIN, STATEMENT_DOMAIN,
     },
@@ -29,7 +29,7 @@ const SUSPENSION_MS: u64 = 300_000;
 const SLOW_PERIOD_MS: u64 = 600_000;
 /// Limits how far false reports can narrow the choice of relays.
 const PEERS_PER_SLOW_PEER: usize = 20;
-const MIN_LINK_RATE_HOLD_MS: u64 = 120_000;
+const MIN_LINK_RATE_HOLD_MS: u64 = 60_000;
 
 /// Why an entry cannot be included in the next epoch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -274,9 +274,7 @@ impl Directory {
             Finding::Silent(id) | Finding::Slow(id) | Finding::SealWithheld(id, _) => {
                 self.get_peer(id).ok_or(EntryError::Obsolete)?.status_changed_ms
             }
-            Finding::HighUtilization(_) | Finding::LowUtilization(_) => {
-                self.get_parameters().link_rate_changed_ms
-            }
+            Finding::Utilization(..) => self.get_parameters().link_rate_changed_ms,
         };
         let expired_ms = self.header.log_time_ms.saturating_sub(MAX_ATTESTATION_AGE_MS);
         require(log_time_ms >= changed_ms.max(expired_ms), EntryError::Obsolete)?;
@@ -296,16 +294,6 @@ impl Directory {
             peer.set_status(status, log_time_ms);
             Some(Change::Peer(peer_id, peer))
         };
-        let parameters = self.get_parameters();
-        let old_cell_count = parameters.link_rate.cells_per_frame;
-        let change_rate = |cell_count: u16| {
-            let mut parameters = parameters.clone();
-            let cell_count =
-                cell_count.clamp(parameters.min_cells_per_frame, LinkRate::MAX_CELLS_PER_FRAME);
-            parameters.link_rate.cells_per_frame = cell_count;
-            parameters.link_rate_changed_ms = log_time_ms;
-            (cell_count != old_cell_count).then_some(Change::Parameters(parameters))
-        };
         match finding {
             Finding::Silent(peer_id) => change_status(peer_id, PeerStatus::Silent),
             Finding::SealWithheld(peer_id, configuration) => {
@@ -321,14 +309,22 @@ impl Directory {
                 (peer.role == Role::Storage && is_within_limit)
                     .then_some(Change::Peer(peer_id, peer))
             }
-            Finding::HighUtilization(cell_count) | Finding::LowUtilization(cell_count)
-                if cell_count != old_cell_count =>
-            {
-                None
+            Finding::Utilization(link_rate, utilization) => {
+                let current =
+                    Some(self.get_parameters()).filter(|current| current.link_rate == link_rate)?;
+                let step = link_rate.get_next_step(utilization)?;
+                let link_rate =
+                    std::cmp::max_by_key(step, current.min_link_rate, |rate| rate.cells_per_s());
+                let is_held = utilization == Utilization::Low
+                    && log_time_ms < current.link_rate_changed_ms + MIN_LINK_RATE_HOLD_MS;
+                (link_rate != current.link_rate && !is_held).then(|| {
+                    Change::Parameters(Parameters {
+                        link_rate,
+                        link_rate_changed_ms: log_time_ms,
+                        ..current.clone()
+                    })
+                })
             }
-            Finding::HighUtilization(_) => change_rate(old_cell_count * 2),
-            Finding::LowUtilization(_) => change_rate(old_cell_count / 2)
-                .filter(|_| log_time_ms >= parameters.link_rate_changed_ms + MIN_LINK_RATE_HOLD_MS),
         }
     }
 
@@ -367,7 +363,7 @@ impl Directory {
             }
             ParameterChange::SetLinkRate(link_rate) => {
                 parameters.link_rate = link_rate;
-                parameters.min_cells_per_frame = link_rate.cells_per_frame;
+                parameters.min_link_rate = link_rate;
                 parameters.link_rate_changed_ms = self.header.log_time_ms;
             }
             ParameterChange::SetMinProtocolVersion(version) => {

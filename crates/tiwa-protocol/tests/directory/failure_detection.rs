@@ -149,19 +149,22 @@ fn only_the_member_that_ignores_a_seal_demand_is_removed() {
 #[test]
 fn link_rate_follows_median_utilization() {
     let mut network = Network::start_peers(16, 7);
-    let mut measure_rate = |reporter_count: usize, percent, duration_ms| {
+    let mut measure_rate = |reporter_count: usize, utilization, duration_ms| {
         let link_rate = network.get_latest_epoch().link_rate();
         for index in 3..3 + reporter_count {
-            network.call_node(index, |node, _| node.set_link_utilization(link_rate, percent));
+            network.call_node(index, |node, _| {
+                node.set_link_utilization(link_rate, Some(utilization))
+            });
         }
         network.run_for_ms(duration_ms);
-        network.get_latest_epoch().link_rate().cells_per_frame
+        network.get_latest_epoch().link_rate().cells_per_s()
     };
-    let base_cell_count = LinkRate::default().cells_per_frame;
-    assert_eq!(measure_rate(6, 90, 5_000), base_cell_count);
-    assert_eq!(measure_rate(7, 90, 5_000), 2 * base_cell_count);
-    assert_eq!(measure_rate(13, 5, 100_000), 2 * base_cell_count);
-    assert_eq!(measure_rate(13, 5, 30_000), base_cell_count);
+    assert_eq!(measure_rate(6, Utilization::High, 5_000), 50);
+    assert_eq!(measure_rate(7, Utilization::High, 5_000), 62);
+    assert_eq!(measure_rate(13, Utilization::Low, 45_000), 62);
+    assert_eq!(measure_rate(13, Utilization::Low, 25_000), 50);
+    assert_eq!(measure_rate(13, Utilization::Low, 70_000), 50);
+    assert_eq!(measure_rate(7, Utilization::Saturated, 5_000), 200);
 }
 
 #[test]

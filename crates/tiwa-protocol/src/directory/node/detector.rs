@@ -74,7 +74,7 @@ fn has_enough_reports(
             });
             members.count() >= MIN_REPORTING_MEMBERS
         }
-        Finding::HighUtilization(_) | Finding::LowUtilization(_) => {
+        Finding::Utilization(..) => {
             let reporting = iter_utilization_sample(directory).filter(|id| reporters.contains(id));
             reporting.count() * 2 > iter_utilization_sample(directory).count()
         }
@@ -151,7 +151,7 @@ impl FailureDetector {
                     context.send_to_peers([peer_id], Message::SealDemand(configuration));
                     SEAL_DEMAND_COUNT
                 }
-                Finding::Slow(_) | Finding::HighUtilization(_) | Finding::LowUtilization(_) => 0,
+                Finding::Slow(_) | Finding::Utilization(..) => 0,
             };
             if investigation.probe_count < required_probe_count {
                 investigation.probe_count += 1;

@@ -42,7 +42,7 @@ use self::{
 };
 use super::{
     Credential, Directory, DirectoryFormatError, Entry, EntryError, Finding, LinkRate, PeerId,
-    signature_cache::SignatureCache,
+    Utilization, signature_cache::SignatureCache,
 };
 use crate::{placement::ConfigurationId, rate_limit::TokenBucket, time::MonotonicTime};
 
@@ -205,9 +205,9 @@ impl DirectoryNode {
         self.reporter.slow_peers = peer_ids;
     }
 
-    /// Sets the recent percentage of non-dummy cells on this peer's links, measured at `link_rate`.
-    pub fn set_link_utilization(&mut self, link_rate: LinkRate, percent: u32) {
-        self.reporter.set_utilization(link_rate, percent);
+    /// Sets the recent utilization of this peer's links, measured at `link_rate`.
+    pub fn set_link_utilization(&mut self, link_rate: LinkRate, utilization: Option<Utilization>) {
+        self.reporter.utilization = utilization.map(|level| Finding::Utilization(link_rate, level));
     }
 
     /// Sets the Unix time at `now`. Only an authority's clock readings use it.

@@ -11,7 +11,7 @@ use super::{
     detector::{MAX_FINDINGS_PER_REPORT, iter_utilization_sample},
 };
 use crate::{
-    directory::{Finding, LinkRate, PeerId, PeerInfo},
+    directory::{Finding, PeerId, PeerInfo},
     placement::ConfigurationId,
     time::MonotonicTime,
 };
@@ -22,8 +22,6 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_PROBES: u32 = 4;
 /// The driver cannot answer a demand before its peer is announced, or while its queue is full.
 const SEAL_DEMAND_RETRY_INTERVAL: Duration = Duration::from_secs(2);
-const HIGH_UTILIZATION_PERCENT: u32 = 70;
-const LOW_UTILIZATION_PERCENT: u32 = 25;
 
 struct Neighbour {
     last_received_at: MonotonicTime,
@@ -42,7 +40,7 @@ pub(super) struct Reporter {
     pub slow_peers: Vec<PeerId>,
     /// At most one for each seat in the shard table.
     pub withheld_seals: BTreeSet<Finding>,
-    utilization: Option<Finding>,
+    pub utilization: Option<Finding>,
     /// At most one for each seat of this peer.
     seal_demands: BTreeMap<ConfigurationId, SealDemand>,
 }
@@ -70,14 +68,6 @@ impl Reporter {
             }
             _ => false,
         }
-    }
-
-    pub fn set_utilization(&mut self, link_rate: LinkRate, percent: u32) {
-        self.utilization = match percent {
-            HIGH_UTILIZATION_PERCENT.. => Some(Finding::HighUtilization(link_rate.cells_per_frame)),
-            ..=LOW_UTILIZATION_PERCENT => Some(Finding::LowUtilization(link_rate.cells_per_frame)),
-            _ => None,
-        };
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
