@@ -42,6 +42,8 @@ const HANDOFF_LINK: LinkOptions = LinkOptions {
 };
 /// A former peer only asks when to erase its shares.
 const FORMER_PEER_LINK: LinkOptions = LinkOptions { max_message_bytes: 4096, ..DIRECTORY_LINK };
+/// Limits the load that a former peer can put on the storage thread.
+const FORMER_PEER_MESSAGE_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The sender's authenticated key, and its message.
 pub type DirectMessage = (VerifyingKey, Vec<u8>);
@@ -164,6 +166,7 @@ impl DirectLinks {
         options: LinkOptions,
         is_outgoing: bool,
     ) {
+        let is_former_peer = options.max_message_bytes == FORMER_PEER_LINK.max_message_bytes;
         let (mut link, sender, writer) = connection.into_link(options);
         let open = Arc::new(OpenConnection {
             sender,
@@ -187,6 +190,9 @@ impl DirectLinks {
                 && self.inboxes[channel as usize].send((remote_key, message)).await.is_ok()
             {
                 open.was_used.store(true, Ordering::Relaxed);
+                if is_former_peer {
+                    sleep(FORMER_PEER_MESSAGE_INTERVAL).await;
+                }
             }
         };
         let wait_until_idle = async {
