@@ -18,9 +18,11 @@ The other 5 seeds were a defect of the scenario. A victim coordinated, so its co
 | Keep the previous sharing as a further source | 128 more bytes a record, and two dealings a record in consecutive handoffs. |
 | Signers forward whole dealings | 9 times the parts, and the coordinator can still ignore complaints. |
 | Sign once all members confirm their shares | One liar would hold every handoff for the timeout. |
-| Sign once all but one confirm | Chosen. It costs one message delay. Two liars leave 6 honest holders instead of 5. |
+| Sign once all but one confirm | Chosen. It costs one message delay. One liar can no longer omit 2 members. |
 
-`withheld-shares` relied on 2 victims, which is no longer possible. It now has one, and requires that 8 confirmations erase nothing.
+A wrong guess was that this also stops two liars. A model review showed that they can confirm only their own proposal. Signers cannot tell it from the honest one, which also has 7 confirmations, and eventually sign both. Keeping the previous sharing would close this. No scenario covers it.
+
+`withheld-shares` relied on one liar omitting 2 members. It now has one victim, and requires that 8 confirmations erase nothing.
 
 ## A summary satisfied the authorities
 
@@ -30,7 +32,7 @@ That opened a new fault, which `withheld-seals` found in 3 of 5 seeds: a faulty 
 
 ## Members that never sign
 
-Any probe can be answered falsely, and the signatures in an activation are the coordinator's choice. Only a coordinator knows that it sent a proposal, so a skip needs statements from 5 of them. A signature on any later proposal withdraws a statement, so signers send theirs to every member.
+Any probe can be answered falsely, and the signatures in an activation are the coordinator's choice. Only a coordinator knows that it sent a proposal, so a skip needs statements from 5 of them. A signature on any later proposal withdraws a statement, so signers send theirs to every member. The review found that two liars could make an honest member late, by withholding their confirmations from it alone. A member therefore stops waiting once 5 others have signed.
 
 ## Repeated requests
 

@@ -3,9 +3,16 @@
 //! Seven signatures activate a manifest, so a coordinator could otherwise leave 2 honest members
 //! without shares.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use tiwa_crypto::{hash::Digest, signature::Signature, vss::SHARE_COUNT};
+use tiwa_crypto::{
+    hash::Digest,
+    signature::Signature,
+    vss::{SHARE_COUNT, THRESHOLD},
+};
 
 use super::{Message, context::Context, shard::Shard};
 use crate::{
@@ -26,15 +33,27 @@ pub(super) struct Confirmations {
     pub accepted: BTreeMap<PeerId, AcceptedProposal>,
     /// The manifest that each member has synced for each coordinator, by `(member, coordinator)`.
     pub stored_manifests: BTreeMap<(PeerId, PeerId), Digest>,
+    /// Each new member's latest signature, until a proposal has to wait.
+    pub unverified_signatures: BTreeMap<PeerId, Signature>,
 }
 
 pub(super) struct AcceptedProposal {
     pub message_hash: Digest,
     pub activation: ActivationProposal,
+    /// The members that have signed while this one waited.
+    pub signers: BTreeSet<PeerId>,
     pub is_answered: bool,
 }
 
 impl AcceptedProposal {
+    fn is_signed_by(&self, context: &Context, member: PeerId, signature: &Signature) -> bool {
+        let network_id = context.directory.network_id();
+        let peer = context.directory.get_peer(member);
+        peer.is_some_and(|peer| {
+            self.activation.verify(network_id, &peer.identity_key, signature).is_ok()
+        })
+    }
+
     fn send_to_members(&self, context: &mut Context, active: ConfigurationId, message: &Message) {
         for (member, _) in self.activation.seats {
             context.send_message(member, active, &self.activation.skipped, message.clone());
@@ -56,7 +75,8 @@ impl Shard {
     }
 
     pub fn send_signatures(&mut self, context: &mut Context) {
-        let Confirmations { accepted, stored_manifests } = &mut self.confirmations;
+        let Confirmations { accepted, stored_manifests, unverified_signatures } =
+            &mut self.confirmations;
         let may_wait = accepted.len() < HONEST_COORDINATOR_THRESHOLD
             && context.now < self.progressed_at + TAKEOVER_TIMEOUT;
         for (&coordinator, accepted) in accepted.iter_mut().filter(|_| self.repair.is_idle()) {
@@ -66,7 +86,17 @@ impl Shard {
                         != Some(&accepted.activation.manifest_hash)
             });
             let must_wait = may_wait && unconfirmed.count() > MAX_UNCONFIRMED_MEMBERS;
-            if !must_wait && !std::mem::replace(&mut accepted.is_answered, true) {
+            if must_wait && !accepted.is_answered {
+                unverified_signatures.retain(|&member, signature| {
+                    !(accepted.is_signed_by(context, member, signature)
+                        && accepted.signers.insert(member))
+                });
+            }
+            // Five signers include an honest one. Without this, 2 liars could withhold their
+            // confirmations from one member, and have it skipped as a non-signer.
+            if (!must_wait || accepted.signers.len() >= THRESHOLD)
+                && !std::mem::replace(&mut accepted.is_answered, true)
+            {
                 let signature = accepted
                     .activation
                     .sign(context.directory.network_id(), &context.shared.identity_key);
@@ -78,13 +108,11 @@ impl Shard {
     /// Stops accusing `member` if `signature` is for a proposal that this peer has accepted.
     pub fn clear_non_signer(&mut self, context: &Context, member: PeerId, signature: &Signature) {
         if self.non_signers.contains(&member)
-            && let Some(peer) = context.directory.get_peer(member)
-            && self.confirmations.accepted.values().any(|accepted| {
-                accepted
-                    .activation
-                    .verify(context.directory.network_id(), &peer.identity_key, signature)
-                    .is_ok()
-            })
+            && self
+                .confirmations
+                .accepted
+                .values()
+                .any(|accepted| accepted.is_signed_by(context, member, signature))
         {
             self.non_signers.remove(&member);
         }

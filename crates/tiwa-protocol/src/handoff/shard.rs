@@ -196,8 +196,11 @@ impl Shard {
         if is_new_member && step.is_some_and(|step| self.seen_steps.insert((from, step))) {
             self.progressed_at = context.now;
         }
-        if let Message::Signature(signature) = &message {
+        if let Message::Signature(signature) = &message
+            && is_new_member
+        {
             self.clear_non_signer(context, from, signature);
+            self.confirmations.unverified_signatures.insert(from, *signature);
         }
         match message {
             Message::DemandedSeal(contribution) => {

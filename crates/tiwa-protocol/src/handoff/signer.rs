@@ -225,7 +225,12 @@ impl Shard {
                     return Ok(());
                 }
             };
-            let accepted = AcceptedProposal { message_hash, activation, is_answered: false };
+            let accepted = AcceptedProposal {
+                message_hash,
+                activation,
+                signers: BTreeSet::new(),
+                is_answered: false,
+            };
             self.confirmations.accepted.insert(coordinator, accepted);
         }
         self.confirm_shares(context, coordinator);

@@ -27,6 +27,8 @@ pub(super) enum Misbehavior {
     SealOnlyOnDemand,
     /// Offers keys and confirms its shares, but signs and coordinates nothing.
     WithholdSignatures,
+    /// Confirms its shares to every member but this one.
+    WithholdConfirmations(PeerId),
     /// Collects signatures as a coordinator, and never submits them.
     WithholdActivations,
     /// Sends no proposal to these peers as a coordinator.
@@ -76,6 +78,11 @@ impl Cluster {
         match (misbehavior, message) {
             (Misbehavior::ClaimCopying, message @ Message::Offer(_)) => *message = Message::Copying,
             (Misbehavior::ClaimCopying, Message::Prepare) => return None,
+            (Misbehavior::WithholdConfirmations(victim), Message::SharesStored { .. })
+                if victim == to =>
+            {
+                return None;
+            }
             (Misbehavior::AnswerOnlyProbes, Message::ProbeReply) => {}
             (Misbehavior::SkipInProposals(victims), Message::Propose(_)) => {
                 *skipped = victims.to_vec()

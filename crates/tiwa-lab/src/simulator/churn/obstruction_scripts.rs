@@ -107,7 +107,14 @@ pub(super) fn withhold_shares_at_departure(cluster: &mut Cluster) {
 }
 
 pub(super) fn withhold_signatures(cluster: &mut Cluster) {
-    let [liar, restarted, ..] = cluster.shuffle_members();
+    let [liar, restarted, accomplice, victim, ..] = cluster.shuffle_members();
+    cluster.set_misbehavior(&[liar, accomplice], Some(Misbehavior::WithholdConfirmations(victim)));
+    let is_seated = (0..SHARE_COUNT).all(|_| {
+        restart_member(cluster, restarted);
+        cluster.shuffle_members().contains(&victim)
+    });
+    cluster.check_expectation(is_seated, "a member that lacks 2 confirmations signs in time");
+    cluster.set_misbehavior(&[accomplice], None);
     cluster.set_misbehavior(&[liar], Some(Misbehavior::WithholdSignatures));
     let replaced_after = (1..=SHARE_COUNT).find(|_| {
         restart_member(cluster, restarted);
