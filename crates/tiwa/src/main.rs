@@ -10,6 +10,7 @@ use commands::{
     cluster::{self, ClusterCommand},
     demo,
     failure::UsageError,
+    inbox::{self, InboxArguments},
     init::{self, InitArguments},
     manual,
     operator::{
@@ -19,6 +20,7 @@ use commands::{
     },
     output::{Report, print_outcome},
     records::{self, GetArguments, ListArguments, PutArguments, RemoveArguments},
+    release::{self, ReleaseCommand},
     session::Session,
 };
 
@@ -29,7 +31,8 @@ Environment:
 
 Exit codes:
   0 done, 1 error, 2 usage, 3 not found (confirmed by a quorum),
-  4 refused or outcome unknown (safe to retry), 6 the peer had to leave";
+  4 refused or outcome unknown (safe to retry), 5 too late, the release has fired,
+  6 the peer had to leave";
 
 /// Saves and reads records anonymously on a network of untrusted peers.
 #[derive(Parser)]
@@ -68,7 +71,7 @@ enum Command {
 /// The commands that run on this module's Tokio runtime. A peer builds its own.
 #[derive(Subcommand)]
 enum ClientCommand {
-    /// On a temporary cluster: save a record, kill 2 of its members, and read it back
+    /// On a temporary cluster: save a record, kill 2 of its members, read it, release it
     Demo,
     /// Create this device's state, for a new owner or from a recovery phrase
     Init(InitArguments),
@@ -80,6 +83,15 @@ enum ClientCommand {
     Ls(ListArguments),
     /// Remove a record
     Rm(RemoveArguments),
+    /// Set, list or cancel releases, which fire unless you check in
+    #[command(subcommand)]
+    Release(ReleaseCommand),
+    /// Postpone every pending release to its interval from now
+    CheckIn,
+    /// Print the address with which others release records to you
+    Address,
+    /// Collect what was released to you
+    Inbox(InboxArguments),
     /// Run a cluster of peers on this machine
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -98,6 +110,10 @@ async fn run_client_command(command: ClientCommand, session: &mut Session) -> Re
         ClientCommand::Get(arguments) => records::get_record(arguments, session).await,
         ClientCommand::Ls(arguments) => records::list_records(arguments, session).await,
         ClientCommand::Rm(arguments) => records::remove_record(arguments, session).await,
+        ClientCommand::Release(command) => release::run_command(command, session).await,
+        ClientCommand::CheckIn => release::check_in(session).await,
+        ClientCommand::Address => inbox::show_address(session),
+        ClientCommand::Inbox(arguments) => inbox::collect_releases(arguments, session).await,
         ClientCommand::Cluster(command) => cluster::run_command(command, session).await,
         ClientCommand::Group(arguments) => group::run_command(arguments, session).await,
         ClientCommand::Network(command) => network::run_command(command).await,

@@ -8,6 +8,7 @@ const EXIT_ERROR: u8 = 1;
 const EXIT_USAGE: u8 = 2;
 const EXIT_NOT_FOUND: u8 = 3;
 const EXIT_RETRYABLE: u8 = 4;
+const EXIT_FIRED: u8 = 5;
 /// The systemd unit does not restart a peer after this code.
 const EXIT_DEPARTED: u8 = 6;
 
@@ -30,7 +31,8 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             EXIT_RETRYABLE,
             "unconfirmed",
             "retry later, in case the members return; or read the surviving version with \
-             `tiwa get --accept-unconfirmed NAME`, and replace it with `tiwa put --overwrite FILE`",
+             `tiwa get --accept-unconfirmed NAME`, and replace it with `tiwa put --overwrite FILE`; \
+             `tiwa ls --accept-unconfirmed` names the unconfirmed records",
         ),
         Some(VaultError::NoSurvivingVersion) => (
             EXIT_RETRYABLE,
@@ -40,7 +42,8 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
         Some(VaultError::UnconfirmedCatalog) => (
             EXIT_RETRYABLE,
             "unconfirmed",
-            "retry later, in case the members return; `tiwa ls --cached` and `tiwa get` still work",
+            "retry later, in case the members return; or list what survives with \
+             `tiwa ls --accept-unconfirmed`, and keep that list with `tiwa ls --repair`",
         ),
         Some(VaultError::Client(ClientError::GuardUnreachable(_))) => (
             EXIT_RETRYABLE,
@@ -53,6 +56,22 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             EXIT_RETRYABLE,
             "unavailable",
             "check the network connection and run the same command again; retrying is safe",
+        ),
+        Some(VaultError::Fired) => (
+            EXIT_FIRED,
+            "fired",
+            "assume that the recipients have the content; `tiwa release list` shows who they are",
+        ),
+        Some(VaultError::DeadlinePassed | VaultError::DeadlineTooFar) => {
+            (EXIT_USAGE, "usage", "check the date, the time zone and the unit")
+        }
+        Some(VaultError::InvalidRecipientCount(_)) => {
+            (EXIT_USAGE, "usage", "for more recipients, release a copy under another name")
+        }
+        Some(VaultError::OutdatedPlan) => (
+            EXIT_ERROR,
+            "conflict",
+            "check the record with `tiwa get NAME`, and run this command again",
         ),
         Some(VaultError::NotFound) => (EXIT_NOT_FOUND, "not_found", "`tiwa ls` lists the names"),
         Some(VaultError::InvalidNameLength(_)) => (EXIT_USAGE, "usage", "use another name"),

@@ -1,13 +1,16 @@
 //! The subcommands, and the input and output that they share.
 
 pub mod cluster;
+mod deadline;
 pub mod demo;
 mod destination;
 pub mod failure;
+pub mod inbox;
 pub mod init;
 mod input;
 pub mod manual;
 pub mod operator;
 pub mod output;
 pub mod records;
+pub mod release;
 pub mod session;

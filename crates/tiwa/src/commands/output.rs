@@ -11,12 +11,28 @@ use serde_json::{Value, json};
 use super::{failure::classify_error, session::Session};
 
 /// What a command prints on standard output. The default prints nothing.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Report {
     /// Printed without `--json`. Text from users is already escaped.
     pub text: String,
     /// Printed with `--json`, unless it is null.
     pub json: Value,
+}
+
+/// The results of a command that may have failed for some items.
+#[derive(Default)]
+pub struct PartialReport {
+    pub report: Report,
+    pub error: Option<anyhow::Error>,
+}
+
+impl PartialReport {
+    /// With an error, `session` keeps the report, so that both are printed.
+    pub fn into_result(self, session: &mut Session) -> Result<Report> {
+        let Some(error) = self.error else { return Ok(self.report) };
+        session.partial_report = self.report;
+        Err(error)
+    }
 }
 
 impl Report {
@@ -26,7 +42,11 @@ impl Report {
     }
 
     pub fn print(&self, session: &Session) -> Result<()> {
-        let text = if session.is_json && !self.json.is_null() {
+        self.print_as(session.is_json)
+    }
+
+    pub fn print_as(&self, is_json: bool) -> Result<()> {
+        let text = if is_json && !self.json.is_null() {
             &(escape_controls(&self.json.to_string(), &[]) + "\n")
         } else {
             &self.text
@@ -71,7 +91,12 @@ pub fn print_outcome(result: Result<Report>, session: &Session) -> ExitCode {
     }
     let (mut report, exit_code) = match result {
         Ok(report) => (report, ExitCode::SUCCESS),
-        Err(error) => report_error(&error),
+        Err(error) => {
+            let (failure, exit_code) = report_error(&error);
+            let mut report = session.partial_report.clone();
+            report.json["error"] = failure.json["error"].clone();
+            (report, exit_code)
+        }
     };
     if let Some(faults) = faults {
         let describe_fault = |fault: &tiwa_client::MemberFault| {

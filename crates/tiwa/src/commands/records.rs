@@ -43,6 +43,12 @@ pub struct ListArguments {
     /// List this device's cache without using the network; it may be out of date
     #[arg(long)]
     cached: bool,
+    /// List the surviving versions of whatever is unconfirmed; the list may be incomplete
+    #[arg(long, conflicts_with = "cached")]
+    accept_unconfirmed: bool,
+    /// As --accept-unconfirmed, and save the surviving list of names as the confirmed one
+    #[arg(long, conflicts_with = "cached")]
+    repair: bool,
 }
 
 #[derive(clap::Args)]
@@ -59,6 +65,7 @@ pub async fn put_record(arguments: PutArguments, session: &mut Session) -> Resul
     let content = read_content(&arguments.file)?;
     let mode = if arguments.overwrite { PutMode::Overwrite } else { PutMode::Create };
     let vault = session.open_vault()?;
+    let cached_records = vault.list_cached()?;
     let record =
         vault.put(name, content, mode).await.with_context(|| format!("cannot save {name:?}"))?;
     let signers = record.list_receipt_signers();
@@ -68,6 +75,15 @@ pub async fn put_record(arguments: PutArguments, session: &mut Session) -> Resul
         record.version.counter,
         signers.len()
     ));
+    if record.has_release {
+        print_progress(
+            "Its release stays set, with the same deadline, and now covers this content.",
+        );
+    } else if cached_records.iter().any(|cached| cached.name == record.name && cached.has_release) {
+        print_progress(
+            "warning: this record no longer has a release; set one with `tiwa release set`",
+        );
+    }
     let mut json = describe_record(&record);
     json["receipts"] = signers.iter().map(|peer_id| json!({ "peer_id": peer_id })).collect();
     Ok(Report::from_json(json))
@@ -99,8 +115,22 @@ pub async fn get_record(arguments: GetArguments, session: &mut Session) -> Resul
 }
 
 pub async fn list_records(arguments: ListArguments, session: &mut Session) -> Result<Report> {
+    if arguments.repair && !session.is_confirmed {
+        ask_confirmation("Keep the surviving names, without waiting for the missing members?")?;
+    }
     let vault = session.open_vault()?;
-    let result = if arguments.cached { vault.list_cached() } else { vault.list().await };
+    if arguments.repair && vault.repair_catalog().await.context("cannot repair the list")? > 0 {
+        print_progress(
+            "warning: names may be missing; run `tiwa ls --repair` on your other devices too",
+        );
+    }
+    let result = if arguments.cached {
+        vault.list_cached()
+    } else if arguments.accept_unconfirmed || arguments.repair {
+        vault.list_surviving().await.map(warn_of_unconfirmed)
+    } else {
+        vault.list().await
+    };
     let records = result.context("cannot list the records")?;
     let format_row = |record: &RecordInfo| {
         format!("{:>7}  {}\n", record.size_bytes, escape_controls(&record.name, &[]))
@@ -112,6 +142,16 @@ pub async fn list_records(arguments: ListArguments, session: &mut Session) -> Re
             "cached": arguments.cached,
         }),
     })
+}
+
+fn warn_of_unconfirmed(records: Vec<(RecordInfo, bool)>) -> Vec<RecordInfo> {
+    for (record, _) in records.iter().filter(|(_, is_unconfirmed)| *is_unconfirmed) {
+        print_progress(&format!(
+            "warning: {:?} is unconfirmed until it is overwritten",
+            record.name
+        ));
+    }
+    records.into_iter().map(|(record, _)| record).collect()
 }
 
 pub async fn remove_record(arguments: RemoveArguments, session: &mut Session) -> Result<Report> {
@@ -139,6 +179,7 @@ fn describe_record(record: &RecordInfo) -> Value {
     json!({
         "name": record.name,
         "size_bytes": record.size_bytes,
+        "has_release": record.has_release,
         "version": { "counter": version.counter, "random": format!("{:016x}", version.random) },
     })
 }

@@ -7,7 +7,7 @@ use tiwa_client::{MemberFault, Vault, vault::VaultError};
 
 use super::{
     input::{get_path_variable, read_passphrase},
-    output::print_progress,
+    output::{Report, print_progress},
 };
 
 pub struct Session {
@@ -16,6 +16,8 @@ pub struct Session {
     /// `--yes`.
     pub is_confirmed: bool,
     vault: Option<Vault>,
+    /// Printed if the command fails.
+    pub partial_report: Report,
     /// Removed when the command ends.
     pub temporary_directory: Option<tempfile::TempDir>,
 }
@@ -29,7 +31,13 @@ pub fn get_state_directory() -> Result<PathBuf> {
 
 impl Session {
     pub fn new(is_json: bool, is_confirmed: bool) -> Self {
-        Self { is_json, is_confirmed, vault: None, temporary_directory: None }
+        Self {
+            is_json,
+            is_confirmed,
+            vault: None,
+            partial_report: Report::default(),
+            temporary_directory: None,
+        }
     }
 
     /// Reads the passphrase and unlocks the user's vault.

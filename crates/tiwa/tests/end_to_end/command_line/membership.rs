@@ -43,7 +43,7 @@ async fn update_reconnects_a_device_after_all_its_bootstrap_peers_have_left() {
 #[test]
 fn unconfirmed_record_is_refused_until_it_is_accepted_or_overwritten() {
     let mut network = TestNetwork::start_with_shard_count(1);
-    let (device, _) = network.create_owner();
+    let (device, phrase) = network.create_owner();
     device.build_put("notes", "content").expect_exit(0);
     // Only 6 members seal, and all of them have restarted.
     network.cluster.stop().unwrap();
@@ -66,4 +66,13 @@ fn unconfirmed_record_is_refused_until_it_is_accepted_or_overwritten() {
     device.build_put("notes", "new").expect_error(4, "--overwrite");
     device.build_put("notes --overwrite", "new").expect_exit(0);
     assert_eq!(read_notes(), ("new".into(), false.into()));
+
+    device.build_command("ls").expect_error(4, "tiwa ls --repair");
+    device.build_command("check-in").expect_error(4, "may NOT be postponed");
+    for arguments in ["ls --accept-unconfirmed", "ls --repair", "ls"] {
+        assert_eq!(device.build_command(arguments).expect_exit(0).stdout, b"      3  notes\n");
+    }
+    device.build_put("other --overwrite", "").expect_exit(0);
+    assert_eq!(network.recover_device(&phrase).list_names(), ["notes", "other"]);
+    device.build_command("check-in").expect_error(0, "was repaired");
 }

@@ -6,4 +6,5 @@ mod faults;
 mod local_state;
 mod membership;
 mod records;
+mod releases;
 pub mod support;

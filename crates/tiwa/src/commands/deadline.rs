@@ -1,0 +1,194 @@
+//! Reads and shows deadlines. Whatever two people could read differently is refused.
+
+use std::time::Duration;
+
+use jiff::{Timestamp, ZonedDateTime, civil::DateTime, tz::TimeZone};
+
+/// Each unit's seconds, the name that is shown, and its other spellings.
+const UNITS: [(u64, &str, &[&str]); 5] = [
+    (604_800, "week", &["w", "wk", "wks", "weeks"]),
+    (86_400, "day", &["d", "days"]),
+    (3600, "hour", &["h", "hr", "hrs", "hours"]),
+    (60, "minute", &["min", "mins", "minutes"]),
+    (1, "second", &["s", "sec", "secs", "seconds"]),
+];
+const DURATION_FORMAT: &str =
+    "write whole numbers with s, min, h, d or w, such as 36h or \"3d 12h\"";
+const TIME_FORMAT: &str = "write year-month-day and a 24-hour time, such as \"2031-03-14 18:00\" \
+                           (local), \"2031-03-14 18:00 UTC\" or 2031-03-14T18:00+01:00";
+
+/// Parses terms such as `3d 12h`. A day is 24 hours.
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    let text = text.to_lowercase();
+    let (mut rest, mut total_s, mut previous_unit_s) = (text.trim(), 0u64, u64::MAX);
+    while !rest.is_empty() {
+        let (number, tail) = split_prefix(rest, |character| character.is_ascii_digit());
+        let (unit, tail) = split_prefix(tail.trim_start(), char::is_alphabetic);
+        let found = UNITS.iter().find(|(_, name, others)| *name == unit || others.contains(&unit));
+        let cause = match (number.parse::<u64>(), found) {
+            (Ok(count), Some(&(unit_s, ..))) if unit_s < previous_unit_s => {
+                total_s = total_s.saturating_add(count.saturating_mul(unit_s));
+                (rest, previous_unit_s) =
+                    (tail.trim_start_matches([',', ' ']).trim_start(), unit_s);
+                continue;
+            }
+            (Ok(_), Some(_)) => "the units must be distinct and in descending order",
+            (Err(_), _) => "expected a whole number",
+            _ if unit == "m" => "\"m\" could mean minutes or months",
+            _ if unit.starts_with("mo") || unit.starts_with('y') => {
+                "months and years vary in length"
+            }
+            _ if unit.is_empty() => "each whole number needs a unit",
+            _ => "the unit is unknown",
+        };
+        return Err(format!("{cause}; {DURATION_FORMAT}"));
+    }
+    if total_s == 0 {
+        return Err(format!("the duration must be positive; {DURATION_FORMAT}"));
+    }
+    Ok(Duration::from_secs(total_s))
+}
+
+fn split_prefix(text: &str, is_in_prefix: impl Fn(char) -> bool) -> (&str, &str) {
+    text.split_at(text.find(|character| !is_in_prefix(character)).unwrap_or(text.len()))
+}
+
+/// Parses a date and a time into Unix milliseconds. Without an offset it is in the device's zone.
+pub fn parse_time(text: &str) -> Result<u64, String> {
+    parse_time_in(text, TimeZone::try_system().ok())
+}
+
+fn parse_time_in(text: &str, local_zone: Option<TimeZone>) -> Result<u64, String> {
+    let mut words = text.split_whitespace();
+    let mut text = words.next().unwrap_or_default().to_owned();
+    for word in words {
+        text += if text.contains(':') { "" } else { "T" };
+        text += if word.eq_ignore_ascii_case("utc") { "Z" } else { word };
+    }
+    // A date alone could mean the start or the end of that day.
+    let Some((_, suffix)) = text.split_once(':') else {
+        return Err(format!("the time of day is missing; {TIME_FORMAT}"));
+    };
+    let describe_error = |_| format!("this is not a valid date and time; {TIME_FORMAT}");
+    let (offset, zone_name) = suffix
+        .split_once('[')
+        .map_or((suffix, None), |(offset, zone)| (offset, Some(zone.trim_end_matches(']'))));
+    let timestamp = match zone_name {
+        _ if !offset.contains(['Z', 'z', '+', '-']) => {
+            let time: DateTime = text.parse().map_err(describe_error)?;
+            let zone = zone_name.map_or(local_zone, |name| TimeZone::get(name).ok());
+            let zone =
+                zone.ok_or("the time zone is unknown; add UTC or an offset such as +01:00")?;
+            zone.to_ambiguous_timestamp(time).unambiguous().map_err(|_| {
+                "a clock change skips or repeats this local time; add UTC or an offset such as +01:00"
+            })?
+        }
+        Some(_) => text.parse::<ZonedDateTime>().map_err(describe_error)?.timestamp(),
+        None => text.parse::<Timestamp>().map_err(describe_error)?,
+    };
+    Ok(timestamp.as_millisecond().try_into().unwrap_or(0))
+}
+
+/// Rounds down, so that no deadline is shown later than it is.
+fn to_timestamp(time_ms: u64) -> Timestamp {
+    Timestamp::from_second((time_ms / 1000) as i64).unwrap_or(Timestamp::MAX)
+}
+
+/// Formats a Unix time as RFC 3339 in UTC.
+pub fn format_utc(time_ms: u64) -> String {
+    to_timestamp(time_ms).to_string()
+}
+
+/// Formats a Unix time in the device's zone and in UTC.
+pub fn format_time(time_ms: u64) -> String {
+    format_time_in(time_ms, TimeZone::try_system().unwrap_or(TimeZone::UTC))
+}
+
+fn format_time_in(time_ms: u64, zone: TimeZone) -> String {
+    let timestamp = to_timestamp(time_ms);
+    let local =
+        timestamp.to_zoned_datetime(zone).strftime("%a %-d %b %Y %H:%M:%S local time (UTC%:z)");
+    format!("{local} = {}", timestamp.strftime("%Y-%m-%d %H:%M:%S UTC"))
+}
+
+/// Formats the two largest units of a duration, rounded down.
+pub fn format_duration(duration_ms: u64) -> String {
+    let (mut remaining_s, mut terms) = (duration_ms / 1000, Vec::new());
+    for &(unit_s, name, _) in &UNITS[1..] {
+        let count = remaining_s / unit_s;
+        remaining_s %= unit_s;
+        if count > 0 || (unit_s == 1 && terms.is_empty()) {
+            terms.push(format!("{count} {name}{}", if count == 1 { "" } else { "s" }));
+        }
+    }
+    terms[..terms.len().min(2)].join(" ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_zone() -> TimeZone {
+        TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap()
+    }
+
+    #[test]
+    fn durations_accept_typed_forms_and_refuse_ambiguous_ones() {
+        for text in ["36h", "1d12h", " 1 Day, 12 HOURS\r\n", "2160 min", "1d 11h 59min 60s"] {
+            assert_eq!(parse_duration(text), Ok(Duration::from_secs(129_600)), "{text}");
+        }
+        for (text, expected) in [
+            ("5m", "minutes or months"),
+            ("1h 5M", "minutes or months"),
+            ("2 months", "vary"),
+            ("1y", "vary"),
+            ("30", "needs a unit"),
+            ("1h30", "needs a unit"),
+            ("1.5h", "needs a unit"),
+            ("1,5h", "needs a unit"),
+            ("1:30", "needs a unit"),
+            ("-1d", "whole number"),
+            ("1h 1h", "distinct"),
+            ("0s", "positive"),
+            ("", "positive"),
+        ] {
+            assert!(parse_duration(text).unwrap_err().contains(expected), "{text}");
+        }
+    }
+
+    #[test]
+    fn times_accept_typed_forms_and_refuse_ambiguous_ones() {
+        for text in [
+            "2031-03-14 18:00",
+            " 2031-03-14  17:00 utc\n",
+            "2031-03-14T17:00:00Z",
+            "2031-03-14 12:00 -05:00",
+        ] {
+            let time_ms = parse_time_in(text, Some(get_zone())).unwrap();
+            assert_eq!(format_utc(time_ms), "2031-03-14T17:00:00Z", "{text}");
+        }
+        for (text, expected) in [
+            ("2031-03-14", "time of day"),
+            ("03/04/2031 18:00", "not a valid"),
+            ("2031-03-14 06:00 pm", "not a valid"),
+            ("2031-03-14 18:00 IST", "not a valid"),
+            ("2031-02-30 18:00", "not a valid"),
+            ("2031-03-30 02:30", "clock change"),
+            ("2031-10-26 02:30", "clock change"),
+        ] {
+            assert!(
+                parse_time_in(text, Some(get_zone())).unwrap_err().contains(expected),
+                "{text}"
+            );
+        }
+        assert!(parse_time_in("2031-03-14 18:00", None).unwrap_err().contains("zone is unknown"));
+    }
+
+    #[test]
+    fn deadline_is_shown_in_both_zones_and_never_rounded_up() {
+        let time_ms = parse_time_in("2031-03-14T23:30:00.999Z", None).unwrap();
+        let expected = "Sat 15 Mar 2031 00:30:00 local time (UTC+01:00) = 2031-03-14 23:30:00 UTC";
+        assert_eq!(format_time_in(time_ms, get_zone()), expected);
+        assert_eq!(format_duration(93_599_000), "1 day 1 hour");
+    }
+}

@@ -1,0 +1,193 @@
+//! `tiwa address` and `tiwa inbox`.
+
+use std::{
+    collections::BTreeSet,
+    fs::File,
+    io::Read,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream};
+use serde_json::{Value, json};
+use tiwa_client::{ClientError, Identity, OpenedEnvelope, Vault, vault::VaultError};
+use zeroize::Zeroizing;
+
+use super::{
+    cluster::listen_for_termination,
+    output::{PartialReport, Report, escape_controls, print_progress},
+    session::Session,
+};
+
+/// `--watch` waits a random time in this range between scans.
+const WATCH_INTERVAL_MS: std::ops::Range<u64> = 4000..8000;
+const MAX_CONCURRENT_COLLECTIONS: usize = 8;
+const MAX_IDENTITY_FILE_BYTES: usize = 16 << 10;
+
+#[derive(clap::Args)]
+pub struct InboxArguments {
+    /// Gets one subdirectory for each release; an existing subdirectory is left as it is
+    #[arg(long = "output", short, value_name = "DIR", default_value = "inbox")]
+    output_directory: PathBuf,
+    /// Keep collecting until interrupted
+    #[arg(long)]
+    watch: bool,
+    /// Also collect for the keys in this file, as age-keygen writes it
+    #[arg(long = "identity", short, value_name = "FILE")]
+    identity_files: Vec<PathBuf>,
+}
+
+pub fn show_address(session: &mut Session) -> Result<Report> {
+    let vault = session.open_vault()?;
+    let (address, fingerprint) =
+        (vault.get_address().to_string(), vault.get_fingerprint().to_string());
+    print_progress(&format!(
+        "Recipients see your releases as sent by {fingerprint}.\nOthers release to you with this address:"
+    ));
+    let json = json!({ "address": address, "fingerprint": fingerprint });
+    Ok(Report { text: address + "\n", ..Report::from_json(json) })
+}
+
+pub async fn collect_releases(arguments: InboxArguments, session: &mut Session) -> Result<Report> {
+    let mut identities = Vec::new();
+    for path in &arguments.identity_files {
+        let result = read_identity_file(path);
+        identities
+            .extend(result.with_context(|| format!("cannot use the identity file {path:?}"))?);
+    }
+    let is_json = session.is_json;
+    let mut collector = Collector {
+        vault: session.open_vault()?,
+        identities,
+        output_directory: arguments.output_directory,
+        reported_ids: BTreeSet::new(),
+    };
+    if !arguments.watch {
+        let outcome = collector.collect_new_releases().await?;
+        if outcome.report.text.is_empty() && outcome.error.is_none() {
+            print_progress("Nothing has been released to you.");
+        }
+        return outcome.into_result(session);
+    }
+    let termination = listen_for_termination()?;
+    print_progress("Watching for releases. Press Ctrl-C to stop.");
+    tokio::select! {
+        () = termination => Ok(Report::default()),
+        result = collector.watch_feeds(is_json) => result,
+    }
+}
+
+struct Collector<'a> {
+    vault: &'a Vault,
+    identities: Vec<Identity>,
+    output_directory: PathBuf,
+    reported_ids: BTreeSet<String>,
+}
+
+impl Collector<'_> {
+    /// Ends only with an error that a retry cannot cure.
+    async fn watch_feeds(&mut self, is_json: bool) -> Result<Report> {
+        let mut last_warning = None;
+        loop {
+            let result = self.collect_new_releases().await;
+            let PartialReport { report, error } = result.unwrap_or_else(|error| PartialReport {
+                error: Some(error),
+                ..PartialReport::default()
+            });
+            if !report.text.is_empty() {
+                report.print_as(is_json)?;
+            }
+            let warning = error.as_ref().map(|error| format!("warning: {error:#}; retrying"));
+            if let Some(error) = error
+                && !error.downcast_ref().is_some_and(VaultError::is_retryable)
+            {
+                return Err(error);
+            }
+            warning
+                .iter()
+                .filter(|_| warning != last_warning)
+                .for_each(|text| print_progress(text));
+            last_warning = warning;
+            tokio::time::sleep(Duration::from_millis(rand::random_range(WATCH_INTERVAL_MS))).await;
+        }
+    }
+
+    async fn collect_new_releases(&mut self) -> Result<PartialReport> {
+        let mut inbox =
+            self.vault.scan_inbox(&self.identities).await.context("cannot read the feeds")?;
+        inbox.envelopes.retain(|envelope| !self.reported_ids.contains(&envelope.get_id()));
+        let collections =
+            stream::iter(&inbox.envelopes).map(|envelope| self.collect_release(envelope));
+        let results: Vec<_> = collections.buffered(MAX_CONCURRENT_COLLECTIONS).collect().await;
+        let (mut report, mut rows, mut error) = (Report::default(), Vec::new(), None);
+        for (envelope, result) in inbox.envelopes.iter().zip(results) {
+            let id = envelope.get_id();
+            match result {
+                Ok((text, mut json)) => {
+                    json["id"] = json!(id);
+                    report.text += &(escape_controls(&text, &[]) + "\n");
+                    rows.push(json);
+                    self.reported_ids.insert(id);
+                }
+                Err(cause) => error = Some(cause.context(format!("cannot collect release {id}"))),
+            }
+        }
+        let feed_count = inbox.unread_feed_count + inbox.unconfirmed_feed_count;
+        if feed_count > 0 {
+            error.get_or_insert(VaultError::IncompleteFeeds(feed_count).into());
+        }
+        report.json = json!({ "releases": rows, "complete": error.is_none() });
+        Ok(PartialReport { report, error })
+    }
+
+    async fn collect_release(&self, envelope: &OpenedEnvelope) -> Result<(String, Value)> {
+        let subdirectory = self.output_directory.join(envelope.get_id());
+        let sender = envelope.grant.verify_sender().map(|sender| sender.to_string());
+        let label =
+            sender.as_ref().map_or("unverified".to_owned(), |sender| format!("verified {sender}"));
+        let mut json = json!({ "directory": subdirectory.to_string_lossy(), "sender": sender });
+        if subdirectory.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+            json["state"] = json!("present");
+            return Ok((format!("Already collected {subdirectory:?}, sender {label}"), json));
+        }
+        let collected = match self.vault.collect(envelope).await {
+            Ok(collected) => collected,
+            Err(error) if error.is_retryable() => return Err(error.into()),
+            // Anyone can address an invalid envelope to this user, so it must not fail the command.
+            Err(error @ VaultError::Client(ClientError::Operation { .. })) => {
+                let text = format!("Ignored the invalid release {}: {error}", envelope.get_id());
+                return Ok((text, json!({ "state": "invalid" })));
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let result = envelope.export_release(&collected, &self.output_directory);
+        let path = result.with_context(|| format!("cannot create {subdirectory:?}"))?;
+        let size_bytes = collected.plaintext.content.len();
+        json["state"] = json!("collected");
+        json["name"] = json!(collected.plaintext.name);
+        json["path"] = json!(path.to_string_lossy());
+        json["size_bytes"] = json!(size_bytes);
+        Ok((format!("Collected {path:?}, {size_bytes} bytes, sender {label}"), json))
+    }
+}
+
+fn read_identity_file(path: &Path) -> Result<Vec<Identity>> {
+    let mut text = Zeroizing::new(String::with_capacity(MAX_IDENTITY_FILE_BYTES + 1));
+    let result =
+        File::open(path)?.take(MAX_IDENTITY_FILE_BYTES as u64 + 1).read_to_string(&mut text);
+    result.context("expected UTF-8 text; decrypt a protected file with `-i <(age -d FILE)`")?;
+    ensure!(
+        text.len() <= MAX_IDENTITY_FILE_BYTES,
+        "the file exceeds {MAX_IDENTITY_FILE_BYTES} bytes"
+    );
+    let mut identities = Vec::new();
+    for (line, line_number) in text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..) {
+        if !line.is_empty() && !line.starts_with('#') {
+            let context = || format!("line {line_number} is not an AGE-SECRET-KEY-1 private key");
+            identities.push(line.parse().with_context(context)?);
+        }
+    }
+    ensure!(!identities.is_empty(), "the file has no key");
+    Ok(identities)
+}

@@ -1,0 +1,271 @@
+//! `tiwa release set`, `list` and `cancel`, and `tiwa check-in`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+use tiwa_client::{
+    Recipient,
+    vault::{Deadline, ReleaseInfo, ReleasePlan, ReleaseReport, ReleaseState, VaultError},
+};
+
+use super::{
+    deadline::{format_duration, format_time, format_utc, parse_duration, parse_time},
+    failure::UsageError,
+    input::ask_confirmation,
+    output::{PartialReport, Report, escape_controls, print_progress},
+    session::Session,
+};
+
+const PREVIEW_CHARACTER_COUNT: usize = 60;
+
+#[derive(clap::Subcommand)]
+pub enum ReleaseCommand {
+    /// Release a record to recipients unless you check in before the deadline
+    Set(SetArguments),
+    /// Show each release and its deadline; this is not a check-in
+    List,
+    /// Cancel a record's release and keep the record
+    Cancel {
+        /// The record's name
+        name: String,
+    },
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("deadline").required(true))]
+pub struct SetArguments {
+    /// The record's name
+    name: String,
+    /// 1 to 8 addresses, as `tiwa address` prints them; they replace any earlier recipients
+    #[arg(long = "to", value_name = "RECIPIENT", required = true, num_args = 1.., value_delimiter = ',')]
+    recipients: Vec<String>,
+    /// The time until the deadline, in s, min, h, d or w, such as 36h or "3d 12h"
+    #[arg(long, value_name = "DURATION", group = "deadline", value_parser = parse_duration)]
+    after: Option<Duration>,
+    /// The first deadline, such as "2031-03-14 18:00" (local time) or "2031-03-14 17:00 UTC"
+    #[arg(long, value_name = "TIME", group = "deadline", value_parser = parse_time)]
+    at: Option<u64>,
+    /// Do not sign the release, so that recipients see its sender as unverified
+    #[arg(long)]
+    anonymous: bool,
+}
+
+pub async fn run_command(command: ReleaseCommand, session: &mut Session) -> Result<Report> {
+    match command {
+        ReleaseCommand::Set(arguments) => set_release(arguments, session).await,
+        ReleaseCommand::List => {
+            let report = session.open_vault()?.list_releases().await?;
+            describe_releases(report, false).into_result(session)
+        }
+        ReleaseCommand::Cancel { name } => {
+            let result = session.open_vault()?.cancel_release(&name).await;
+            let had_release =
+                result.with_context(|| format!("the release of {name:?} is NOT cancelled"))?;
+            print_progress(&if had_release {
+                format!("Cancelled the release of {name:?}. The record is kept.")
+            } else {
+                format!("{name:?} has no release.")
+            });
+            Ok(Report::from_json(json!({ "name": name, "cancelled": had_release })))
+        }
+    }
+}
+
+pub async fn check_in(session: &mut Session) -> Result<Report> {
+    const FAILURE: &str = "the check-in is NOT saved";
+    let report = session.open_vault().context(FAILURE)?.check_in().await.context(FAILURE)?;
+    describe_releases(report, true).into_result(session)
+}
+
+async fn set_release(arguments: SetArguments, session: &mut Session) -> Result<Report> {
+    let SetArguments { name, recipients, after, at, anonymous } = arguments;
+    // The parser's own error would print the value, which may be a private key.
+    let parse_recipient = |(text, number): (&String, usize)| {
+        text.parse().map_err(|error| UsageError(format!("recipient {number}: {error}")))
+    };
+    let recipients = recipients.iter().filter(|text| !text.trim().is_empty());
+    let recipients: Vec<Recipient> =
+        recipients.zip(1..).map(parse_recipient).collect::<Result<_, _>>()?;
+    let deadline = after.map(Deadline::After).or(at.map(Deadline::At));
+    let deadline = deadline.expect("the parser requires --after or --at");
+    let is_confirmed = session.is_confirmed;
+    let describe_error = || format!("cannot set the release of {name:?}");
+    let vault = session.open_vault()?;
+    let plan = vault.plan_release(&name, &recipients, deadline, anonymous).await;
+    let plan = plan.with_context(describe_error)?;
+    let sender =
+        if anonymous { "unverified".to_owned() } else { vault.get_fingerprint().to_string() };
+    print_progress(&describe_plan(&plan, &sender));
+    if !is_confirmed {
+        ask_confirmation("Set this release?")?;
+    }
+    let json = json!({
+        "name": plan.record.name,
+        "size_bytes": plan.record.size_bytes,
+        "recipients": list_addresses(&plan.note().recipients),
+        "anonymous": anonymous,
+        "deadline": format_utc(plan.deadline_ms),
+        "deadline_unix_ms": plan.deadline_ms,
+        "interval_ms": plan.interval_ms(),
+    });
+    let result = vault.set_release(plan).await;
+    if result.as_ref().is_err_and(VaultError::is_retryable) {
+        print_progress(
+            "warning: the release may be set although this command failed; \
+             repeat it, or run `tiwa release cancel` until that succeeds",
+        );
+    }
+    result.with_context(describe_error)?;
+    print_progress("The release is set. Run `tiwa check-in` before the deadline to postpone it.");
+    Ok(Report::from_json(json))
+}
+
+fn describe_plan(plan: &ReleasePlan, sender: &str) -> String {
+    let record = &plan.record;
+    let preview = str::from_utf8(plan.content()).map_or("not text".to_owned(), |text| {
+        format!("starts {:?}", text.chars().take(PREVIEW_CHARACTER_COUNT).collect::<String>())
+    });
+    let mut text =
+        format!("Content:    {:?}, {} bytes, {preview}\n", record.name, record.size_bytes);
+    let recipients = &plan.note().recipients;
+    for recipient in recipients {
+        text += &format!("Recipient:  {recipient}\n");
+    }
+    for removed in plan.replaced_recipients.iter().filter(|old| !recipients.contains(old)) {
+        text += &format!("No longer:  {removed}\n");
+    }
+    text + &format!(
+        "Sender:     {sender}\n\
+         Deadline:   {}\n\
+         Interval:   {}, from each check-in to the next deadline\n\
+         After a missed deadline the release cannot be undone.",
+        format_time(plan.deadline_ms),
+        format_duration(plan.interval_ms()),
+    )
+}
+
+fn list_addresses(recipients: &[Recipient]) -> Vec<String> {
+    recipients.iter().map(Recipient::to_string).collect()
+}
+
+fn describe_releases(report: ReleaseReport, is_check_in: bool) -> PartialReport {
+    let ReleaseReport { releases, catalog_error, has_lost_entries } = report;
+    let (text, rows): (String, Vec<_>) =
+        releases.iter().map(|release| describe_release(release, is_check_in)).unzip();
+    if has_lost_entries {
+        print_progress(
+            "warning: the list of names was repaired, so a release that this device never saw may \
+             be missing; `tiwa ls --repair` on the device that set it adds it again",
+        );
+    }
+    if releases.is_empty() && catalog_error.is_none() {
+        print_progress("No record has a release.");
+    }
+    let json =
+        json!({ "releases": rows, "complete": catalog_error.is_none() && !has_lost_entries });
+    PartialReport {
+        report: Report { text, json },
+        error: find_failure(releases, catalog_error, is_check_in),
+    }
+}
+
+/// A failure that a retry can cure outranks a firing, since another release may still be stopped.
+fn find_failure(
+    releases: Vec<ReleaseInfo>,
+    catalog_error: Option<VaultError>,
+    is_check_in: bool,
+) -> Option<anyhow::Error> {
+    let (states, errors): (Vec<_>, Vec<_>) =
+        releases.into_iter().map(|release| release.state).partition(Result::is_ok);
+    let error_count = errors.len();
+    if let Some(error) =
+        errors.into_iter().filter_map(Result::err).max_by_key(VaultError::is_retryable)
+    {
+        let failure =
+            if is_check_in { "the check-in is NOT saved" } else { "the state is unknown" };
+        let total_count = error_count + states.len();
+        let others = if catalog_error.is_some() { ", and others may be missing" } else { "" };
+        let context = format!("{failure} for {error_count} of {total_count} records{others}");
+        return Some(anyhow::Error::from(error).context(context));
+    }
+    if let Some(error) = catalog_error {
+        let effect = if is_check_in { "NOT be postponed" } else { "be missing" };
+        let context = format!("cannot read the list of names, so other releases may {effect}");
+        return Some(anyhow::Error::from(error).context(context));
+    }
+    let count_fired = |was_reported| {
+        states
+            .iter()
+            .flatten()
+            .filter(|&&state| state == ReleaseState::Fired { was_reported })
+            .count()
+    };
+    let is_too_late = count_fired(false) > 0 || count_fired(true) == states.len().max(1);
+    (is_check_in && is_too_late).then(|| VaultError::Fired.into())
+}
+
+fn describe_release(release: &ReleaseInfo, is_check_in: bool) -> (String, Value) {
+    let mut json = json!({ "name": release.name });
+    let (state, detail) = match release.state {
+        Ok(ReleaseState::Pending { deadline_ms, remaining_ms }) => {
+            json["deadline"] = json!(format_utc(deadline_ms));
+            json["deadline_unix_ms"] = json!(deadline_ms);
+            json["remaining_ms"] = json!(remaining_ms);
+            let remaining = match remaining_ms {
+                0 => "overdue since".to_owned(),
+                _ => format!("fires in {}, on", format_duration(remaining_ms)),
+            };
+            let detail = format!("{remaining} {}", format_time(deadline_ms));
+            (if is_check_in { "saved" } else { "pending" }, detail)
+        }
+        Ok(ReleaseState::Postponed) => {
+            ("saved", "any release of it is postponed, but no deadline could be read".to_owned())
+        }
+        Ok(ReleaseState::Fired { .. }) | Err(VaultError::Fired) => {
+            ("fired", "its recipients can collect it".to_owned())
+        }
+        Err(ref error) => {
+            json["error"] = json!(error.to_string());
+            (if is_check_in { "not_saved" } else { "unknown" }, error.to_string())
+        }
+    };
+    json["state"] = json!(state);
+    let (name, label) =
+        (escape_controls(&release.name, &[]), state.replace("not_saved", "NOT SAVED"));
+    let mut text = format!("{name}: {label}; {}\n", escape_controls(&detail, &[]));
+    if let Some((policy, note)) = &release.terms {
+        json["recipients"] = json!(list_addresses(&note.recipients));
+        json["anonymous"] = json!(note.is_anonymous);
+        json["interval_ms"] = json!(policy.interval_ms);
+        for recipient in note.recipients.iter().filter(|_| !is_check_in) {
+            text += &format!("  to {recipient}\n");
+        }
+    }
+    (text, json)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::failure::classify_error, ReleaseState::*, *};
+
+    #[test]
+    fn check_in_succeeds_only_if_every_release_that_can_be_postponed_is() {
+        const SAVED: Result<ReleaseState, VaultError> =
+            Ok(Pending { deadline_ms: 1, remaining_ms: 1 });
+        let fired = |was_reported| Ok(Fired { was_reported });
+        for (states, catalog_error, expected) in [
+            (vec![], None, 0),
+            (vec![SAVED, fired(true)], None, 0),
+            (vec![SAVED, fired(false)], None, 5),
+            (vec![fired(true)], None, 5),
+            (vec![fired(false), Err(VaultError::Fired), Err(VaultError::Contention)], None, 4),
+            (vec![SAVED], Some(VaultError::UnconfirmedCatalog), 4),
+        ] {
+            let build_info = |state| ReleaseInfo { name: String::new(), terms: None, state };
+            let error =
+                find_failure(states.into_iter().map(build_info).collect(), catalog_error, true);
+            assert_eq!(error.map_or(0, |error| classify_error(&error).exit_code), expected);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Releases, from setting one to collecting it.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::Stdio,
+    thread,
+    time::{Duration, Instant},
+};
+
+use serde_json::{Value, json};
+use tiwa_client::Identity;
+
+use super::support::{CommandAssertions, Device, TestNetwork, generate_content};
+
+/// The test vector of the `age` crate.
+const AGE_IDENTITY: &str =
+    "AGE-SECRET-KEY-1GQ9778VQXMMJVE8SK7J6VT8UJ4HDQAJUVSFCWCM02D8GEWQ72PVQ2Y5J33";
+
+fn get_address(device: &Device) -> String {
+    String::from_utf8(device.build_command("address").expect_exit(0).stdout)
+        .unwrap()
+        .trim()
+        .to_owned()
+}
+
+fn wait_for_inbox(device: &Device, arguments: &str) -> Value {
+    let deadline = Instant::now() + Duration::from_secs(240);
+    loop {
+        let output = device.build_command(arguments).arg("--json").output().unwrap();
+        let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+        if let Some([release]) = result["releases"].as_array().map(Vec::as_slice) {
+            return release.clone();
+        }
+        assert!(Instant::now() < deadline, "expected exactly one release: {result}");
+    }
+}
+
+fn list_states(result: &Value) -> Vec<(&str, &str)> {
+    let releases = result["releases"].as_array().unwrap().iter();
+    releases
+        .map(|release| (release["name"].as_str().unwrap(), release["state"].as_str().unwrap()))
+        .collect()
+}
+
+fn fire_and_collect(network: &TestNetwork, recipient: &Device) -> Value {
+    let ((owner, phrase), content) = (network.create_owner(), generate_content(512 << 10));
+    owner.build_put("../evidence", &content).expect_exit(0);
+    let lawyer = AGE_IDENTITY.parse::<Identity>().unwrap().to_recipient();
+    let set =
+        format!("release set ../evidence --to {} --to {lawyer} --after", get_address(recipient));
+    owner.build_command(&set).arg("1h").expect_exit(0);
+    assert_eq!(recipient.build_command("inbox").expect_json(0)["releases"], json!([]));
+    owner.build_command(&set).arg("5s").expect_exit(0);
+    let fingerprint = owner.build_command("address").expect_json(0)["fingerprint"].clone();
+    drop(owner);
+
+    let release = wait_for_inbox(recipient, "inbox");
+    assert_eq!((&release["name"], &release["sender"]), (&json!("../evidence"), &fingerprint));
+    let path = format!("inbox/{}/_._evidence", release["id"].as_str().unwrap());
+    assert_eq!(fs::read(recipient.get_path(&path)).unwrap(), content);
+    fs::write(recipient.get_path(&path), "annotated").unwrap();
+    assert_eq!(wait_for_inbox(recipient, "inbox")["state"], "present");
+    assert_eq!(fs::read(recipient.get_path(&path)).unwrap(), b"annotated");
+
+    let owner = network.recover_device(&phrase);
+    assert_eq!(
+        list_states(&owner.build_command("check-in").expect_json(5)),
+        [("../evidence", "fired")]
+    );
+    for arguments in ["release cancel ../evidence", "rm ../evidence"] {
+        owner.build_command(arguments).expect_error(5, "too late");
+    }
+    assert_eq!(owner.build_command("inbox").expect_json(0)["releases"], json!([]));
+    fs::write(owner.get_path("key.txt"), format!("\u{feff}# created\r\n{AGE_IDENTITY}\r\n"))
+        .unwrap();
+    let mut command = owner.build_command("inbox --watch --identity key.txt");
+    let mut watcher = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let line = BufReader::new(watcher.stdout.take().unwrap()).lines().next();
+    watcher.kill().unwrap();
+    watcher.wait().unwrap();
+    assert!(line.unwrap().unwrap().contains(fingerprint.as_str().unwrap()));
+    assert_eq!(fs::read(owner.get_path(&path)).unwrap(), content);
+    release
+}
+
+fn change_from_two_devices(network: &TestNetwork, recipient: &Device) {
+    let (laptop, phrase) = network.create_owner();
+    let (desktop, kept, removed) =
+        (network.recover_device(&phrase), get_address(&laptop), get_address(recipient));
+    laptop.build_put("notes", "first").expect_exit(0);
+    let set = |arguments: String| laptop.build_command(&format!("release set notes {arguments}"));
+    set(format!("--to {kept} --at 2020-01-01T00:00Z")).expect_error(2, "already passed");
+    let first = set(format!("--to {kept} {removed} --after 2h")).expect_json(0);
+
+    let checked_in = desktop.build_command("check-in").expect_json(0);
+    assert_eq!(list_states(&checked_in), [("notes", "saved")]);
+    assert!(
+        checked_in["releases"][0]["deadline_unix_ms"].as_u64() > first["deadline_unix_ms"].as_u64()
+    );
+    desktop.get_content("notes");
+    let second = set(format!("--to {kept} --after 3h")).expect_json(0);
+    desktop.build_put("notes --overwrite", "second").expect_exit(0);
+    let listed = &laptop.build_command("release list").expect_json(0)["releases"][0];
+    assert_eq!((&listed["recipients"], &listed["deadline"]), (&json!([kept]), &second["deadline"]));
+
+    laptop.build_command("release cancel notes").expect_exit(0);
+    desktop.build_put("notes --overwrite", "third").expect_error(0, "no longer has a release");
+    assert_eq!(laptop.build_command("release list").expect_json(0)["releases"], json!([]));
+}
+
+#[test]
+fn release_fires_without_its_owner_and_stays_collectable_after_a_restart() {
+    let mut network = TestNetwork::start();
+    let (recipient, phrase) = network.create_owner();
+    let release = fire_and_collect(&network, &recipient);
+    change_from_two_devices(&network, &recipient);
+
+    network.cluster.stop().unwrap();
+    recipient.build_command("inbox").expect_exit(4);
+    recipient.build_command("check-in").expect_error(4, "may NOT be postponed");
+    network.cluster.start().unwrap();
+    let again = wait_for_inbox(&network.recover_device(&phrase), "inbox");
+    assert_eq!(again, release);
+}
+
+#[test]
+fn invalid_deadlines_and_recipients_are_usage_errors() {
+    let network = TestNetwork::create();
+    let (device, _) = network.create_owner();
+    let address = get_address(&device);
+    thread::scope(|scope| {
+        for (arguments, expected) in [
+            (format!("--to {address} --after 5m"), "minutes or months"),
+            (format!("--to {address} --at 2031-10-26T02:30"), "clock change"),
+            (format!("--to {address}"), "--after"),
+            (format!("--to {} --after 1d", &address[..61]), "mistyped"),
+            (format!("--to {AGE_IDENTITY} --after 1d"), "private key"),
+        ] {
+            let mut command = device.build_command(&format!("release set notes {arguments}"));
+            scope.spawn(move || {
+                command.env("TZ", "CET-1CEST,M3.5.0,M10.5.0/3").expect_error(2, expected)
+            });
+        }
+    });
+}
