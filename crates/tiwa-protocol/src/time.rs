@@ -29,7 +29,7 @@ pub struct NetworkClock {
 }
 
 impl NetworkClock {
-    /// The clock runs slow by one part in this many, so a fast local clock cannot accumulate.
+    /// The clock runs slow by one part in this many, which exceeds the error of most crystals.
     const DRIFT_DIVISOR: u64 = 10_000;
 
     /// Starts from the reading `time_ms`, which arrived at `now`.
@@ -37,16 +37,54 @@ impl NetworkClock {
         Self { time_ms, read_at: now }
     }
 
-    /// Applies a further reading. One that was delayed does not set the clock back.
+    /// Returns the Unix time at `now`.
+    pub fn get_time_ms(&self, now: MonotonicTime) -> u64 {
+        let elapsed_ms = now.duration_since(self.read_at).as_millis() as u64;
+        self.time_ms.saturating_add(elapsed_ms - elapsed_ms / Self::DRIFT_DIVISOR)
+    }
+}
+
+/// Follows the signed times of epochs. It keeps the least delayed reading of the last one or two
+/// windows, so a late epoch does not set it back, and a fast local clock cannot accumulate a lead.
+#[derive(Default)]
+pub struct EpochClock {
+    /// The best readings of the previous and the current window.
+    readings: [NetworkClock; 2],
+    window_ends_at: MonotonicTime,
+}
+
+impl EpochClock {
+    const WINDOW: Duration = Duration::from_secs(30);
+
+    /// Applies the signed time of an epoch that arrived at `now`.
     pub fn observe_time(&mut self, time_ms: u64, now: MonotonicTime) {
-        if time_ms > self.get_time_ms(now) {
-            *self = Self::new(time_ms, now);
+        let reading = NetworkClock::new(time_ms, now);
+        if now >= self.window_ends_at {
+            (self.readings, self.window_ends_at) =
+                ([self.readings[1], reading], now + Self::WINDOW);
+        } else if time_ms > self.readings[1].get_time_ms(now) {
+            self.readings[1] = reading;
         }
     }
 
     /// Returns the Unix time at `now`.
     pub fn get_time_ms(&self, now: MonotonicTime) -> u64 {
-        let elapsed_ms = now.duration_since(self.read_at).as_millis() as u64;
-        self.time_ms.saturating_add(elapsed_ms - elapsed_ms / Self::DRIFT_DIVISOR)
+        self.readings[0].get_time_ms(now).max(self.readings[1].get_time_ms(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fast_local_clock_gains_no_lead_and_a_late_epoch_sets_nothing_back() {
+        let mut clock = EpochClock::default();
+        for time_ms in (3000..86_400_000).step_by(3000) {
+            let now = MonotonicTime(Duration::from_millis(time_ms + time_ms / 1000));
+            clock.observe_time(time_ms, now);
+            clock.observe_time(time_ms - 3000, now);
+            assert!((time_ms..time_ms + 100).contains(&clock.get_time_ms(now)));
+        }
     }
 }

@@ -116,6 +116,17 @@ impl Vault {
     ) -> Vec<ReleaseInfo> {
         let mut names: Vec<_> = names.iter().cloned().collect();
         names.shuffle(&mut rand::rng());
+        names.sort_by_cached_key(|name| {
+            let cached = index.records.get(&derive_record_index(&self.seed, name));
+            Some(cached?.as_release()?.policy.interval_ms)
+        });
+        // The queue already spreads these, and a delay would hold up the releases behind it.
+        let action = match action {
+            Action::CheckIn { .. } if names.len() > MAX_CONCURRENT_READS => {
+                Action::CheckIn { is_spread: false }
+            }
+            action => action,
+        };
         let visits = stream::iter(names).map(|name| self.visit_name(index, name, action));
         visits.buffer_unordered(MAX_CONCURRENT_READS).flat_map(stream::iter).collect().await
     }
@@ -145,8 +156,12 @@ impl Vault {
             }
             // A check-in names no version, so it needs no read.
             _ => {
-                let state =
-                    self.save_check_in(record_index, 0, 0).await.map(|_| ReleaseState::Postponed);
+                let cached = index.records.get(&record_index).and_then(CachedRecord::as_release);
+                let interval_ms = cached.map_or(0, |release| release.policy.interval_ms);
+                let state = self
+                    .save_check_in(record_index, interval_ms, 0)
+                    .await
+                    .map(|_| ReleaseState::Postponed);
                 return Some(ReleaseInfo { name, terms: None, state });
             }
         };
@@ -178,7 +193,13 @@ impl Vault {
         policy: &Policy,
         action: Action,
     ) -> Result<ReleaseState, VaultError> {
-        let status = self.query_status(record_index).await?;
+        let status = match self.query_status(record_index).await {
+            Err(error) if error.is_retryable() && action != Action::Query => {
+                self.save_check_in(record_index, policy.interval_ms, 0).await?;
+                return Ok(ReleaseState::Postponed);
+            }
+            result => result?,
+        };
         let (mut time_ms, mut deadline_ms) =
             (status.time_ms, policy.compute_deadline_ms(status.check_in_ms));
         if let Action::CheckIn { is_spread } = action {

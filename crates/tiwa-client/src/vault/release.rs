@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tiwa_crypto::{envelope::MAX_RECIPIENTS, signature::SigningKey};
+use tiwa_protocol::release::draw_extension_ms;
 
 use super::{
     MAX_WRITE_ATTEMPTS, RecordInfo, Vault, VaultError, check_name,
@@ -94,8 +95,13 @@ impl Vault {
             1..=MAX_INTERVAL_MS => {}
             _ => return Err(VaultError::DeadlineTooFar),
         }
-        let draft =
-            self.draft_release(record_index, &note, status.time_ms + interval_ms, interval_ms)?;
+        // Otherwise the deadline minus the interval would be the time of this request.
+        let extension_ms = draw_extension_ms(interval_ms, &mut rand::rng());
+        let (first_deadline_ms, interval_ms) = match deadline {
+            Deadline::After(_) => (status.time_ms + interval_ms + extension_ms, interval_ms),
+            Deadline::At(time_ms) => (time_ms, interval_ms + extension_ms),
+        };
+        let draft = self.draft_release(record_index, &note, first_deadline_ms, interval_ms)?;
         Ok(ReleasePlan {
             record: record.to_info().ok_or(VaultError::NotFound)?,
             deadline_ms: draft.policy.compute_deadline_ms(status.check_in_ms),

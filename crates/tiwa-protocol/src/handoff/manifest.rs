@@ -18,7 +18,7 @@ use crate::{
     directory::{PeerId, PeerStatus},
     placement::{Configuration, QUORUM},
     register::{CarriedVersion, MAX_RECORDS_PER_SHARD},
-    release::ReleaseManifest,
+    release::{Ballot, ReleaseManifest},
 };
 
 /// Any 3 members include one of a saved version's 7 holders.
@@ -168,18 +168,25 @@ impl Manifest {
         let holders = index_holders(seals, complaints);
         let mut manifest = Self::new(target.clone());
         manifest.unresolved = self.tally_seals(seals, complaints);
-        let evidence_hashes = seals.iter().flat_map(|seal| &seal.evidence_hashes);
+        let candidates = self.list_candidates(seals, commits, &mut manifest.unresolved);
+        // The record has been unconfirmed since that configuration, unless it was overwritten.
+        let find_late_source = |ballot: &Ballot| {
+            let source = self.unresolved.get(&ballot.configuration.number)?;
+            let newest = &candidates.get(&ballot.record_id)?.first()?.version.commit.proposal;
+            let is_unconfirmed =
+                !source.is_trusted() && newest.configuration <= ballot.configuration;
+            is_unconfirmed.then_some(&source.configuration)
+        };
         manifest.releases = self.releases.merge_evidence(
             &self.configuration,
-            evidence_hashes,
+            find_late_source,
+            seals.iter().map(|seal| (seal.source.number, seal.evidence_hashes.as_slice())),
             &commits.1,
             context.directory,
         );
         let (mut reshares, mut weights) = (Vec::new(), BTreeMap::new());
         let mut awaited_sources = BTreeSet::new();
-        for (record_id, mut candidates) in
-            self.list_candidates(seals, commits, &mut manifest.unresolved)
-        {
+        for (record_id, mut candidates) in candidates {
             // A certificate outranks any later commit, which cannot have been saved.
             let fired = manifest.releases.get_fired_version(&record_id);
             let is_fired =

@@ -22,7 +22,7 @@ use super::{
 use crate::{
     placement::{ConfigurationId, ShardId, compute_shard},
     rate_limit::{RateLimit, TokenBucket},
-    time::{MonotonicTime, NetworkClock},
+    time::{EpochClock, MonotonicTime},
 };
 
 /// Most records that a member accepts in one shard. It bounds the messages of a handoff.
@@ -47,7 +47,7 @@ pub struct IncomingRequest {
 /// The state machine of a storage peer's seats.
 pub struct Member {
     pub(super) identity_key: SigningKey,
-    pub(super) clock: NetworkClock,
+    pub(super) clock: EpochClock,
     shard_count: u32,
     pub(super) seats: BTreeMap<ShardId, ServedSeat>,
     rate_limits: BTreeMap<RecordId, TokenBucket>,
@@ -83,7 +83,7 @@ impl Member {
     pub fn new(identity_key: SigningKey) -> Self {
         Self {
             identity_key,
-            clock: NetworkClock::default(),
+            clock: EpochClock::default(),
             shard_count: 1,
             seats: BTreeMap::new(),
             rate_limits: BTreeMap::new(),

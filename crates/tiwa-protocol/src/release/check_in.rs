@@ -24,8 +24,9 @@ const CHECK_IN_DOMAIN: &str = "tiwa/1/check-in";
 const RECEIPT_DOMAIN: &str = "tiwa/1/check-in-receipt";
 /// Most difference between a member's time and a check-in's time without its extension.
 const MAX_CLOCK_ERROR_MS: u64 = 15_000;
-/// The random extension is up to 1% of the interval, and at most this.
-const MAX_EXTENSION_MS: u64 = 3_600_000;
+/// The random extension is up to 1% of the interval, and at most this. It also delays a shorter
+/// release that is set soon afterwards.
+const MAX_EXTENSION_MS: u64 = 600_000;
 const MAX_ATTEMPT_COUNT: u8 = 8;
 
 /// The owner's statement that it was active at a time. It names no version, so it postpones any.
@@ -62,6 +63,11 @@ pub struct CheckInOperation {
     times: TimeTally,
     result: Option<Result<SavedCheckIn, OperationError>>,
     is_ended: bool,
+}
+
+/// Draws the random time that keeps a stored deadline from dating the owner's request.
+pub fn draw_extension_ms(interval_ms: u64, rng: &mut impl CryptoRng) -> u64 {
+    rng.random_range(0..=MAX_EXTENSION_MS.min(interval_ms / 100))
 }
 
 impl CheckIn {
@@ -114,7 +120,7 @@ impl CheckInOperation {
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) -> Self {
-        let extension_ms = rng.random_range(0..=MAX_EXTENSION_MS.min(interval_ms / 100));
+        let extension_ms = draw_extension_ms(interval_ms, rng);
         let time_ms = clock.get_time_ms(now).saturating_add(extension_ms);
         let check_in = CheckIn::sign(&keys.owner_key, time_ms);
         Self {

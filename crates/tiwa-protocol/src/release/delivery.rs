@@ -12,7 +12,7 @@ use tiwa_crypto::{envelope::Envelope, hash::Digest, vss::MemberIndex};
 use super::{
     ReleaseMessage,
     context::Context,
-    feed::{FeedEntry, FeedId, FiringProof},
+    feed::{FeedEntry, FeedId, FiringProof, compute_period},
 };
 use crate::{
     directory::PeerId,
@@ -50,7 +50,7 @@ impl Deliveries {
         counterpart: MemberIndex,
         opened: Option<(Envelope, FiringProof)>,
     ) -> Result<(), StoreError> {
-        record_progress(context, &key, opened.is_none())?;
+        record_progress(context, &key, true, opened.is_none())?;
         let Some((envelope, proof)) = opened else { return Ok(()) };
         let hash = envelope.compute_hash();
         let feed = FeedId::select(context.directory, hash, 0);
@@ -91,10 +91,17 @@ impl Deliveries {
 
     /// The next configuration repeats the deliveries of one that is no longer served.
     pub fn handle_timeout(&mut self, context: &mut Context) -> Result<(), StoreError> {
-        let mut delivered_keys = Vec::new();
+        let (mut delivered_keys, mut expired_keys) = (Vec::new(), Vec::new());
+        let period = compute_period(context.directory.log_time_ms());
         self.0.retain(|&hash, deliveries| {
             deliveries.retain(|key, delivery| {
                 if !context.member.is_serving(key.configuration) {
+                    return false;
+                }
+                // The proof is for one day, so the round must collect another.
+                let is_changing_lane = delivery.attempt_count.is_multiple_of(ATTEMPTS_PER_FEED);
+                if is_changing_lane && delivery.entry.feed.period != period {
+                    expired_keys.push(*key);
                     return false;
                 }
                 let is_delivered =
@@ -104,7 +111,11 @@ impl Deliveries {
             });
             !deliveries.is_empty()
         });
-        delivered_keys.iter().try_for_each(|key| record_progress(context, key, true))
+        for key in &expired_keys {
+            record_progress(context, key, false, false)?;
+            context.member.schedule_release(key, 0);
+        }
+        delivered_keys.iter().try_for_each(|key| record_progress(context, key, true, true))
     }
 }
 
@@ -148,10 +159,11 @@ impl Delivery {
 fn record_progress(
     context: &mut Context,
     key: &RecordKey,
+    is_opened: bool,
     is_delivered: bool,
 ) -> Result<(), StoreError> {
     let mut state = RecordState::load(context.store, key)?;
-    (state.release.is_opened, state.release.is_delivered) = (true, is_delivered);
+    (state.release.is_opened, state.release.is_delivered) = (is_opened, is_delivered);
     state.save(context.store, key);
     Ok(())
 }

@@ -14,7 +14,7 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Certificate, CheckIn,
+    Ballot, Certificate, CheckIn,
     feed::{
         FeedEntry, FeedId, FeedSet, MAX_ACCEPTED_ENTRIES, MAX_ENTRY_BYTES, MAX_FEED_ENTRIES,
         MAX_NEW_ENTRIES,
@@ -175,19 +175,26 @@ impl EvidenceTable {
 }
 
 impl ReleaseManifest {
-    /// Merges the evidence that the seals name. `sealed` is the configuration that is ending: a
-    /// certificate of an earlier one does not count, since check-ins were saved after it.
+    /// Merges the evidence of `seals`, each with the number of its configuration.
+    ///
+    /// A certificate counts if it is of `sealed`, the ending configuration. One of an earlier
+    /// configuration counts only if `find_late_source` returns that, and no later check-in is known.
     pub fn merge_evidence<'a>(
         &self,
-        sealed: &Configuration,
-        hashes: impl Iterator<Item = &'a Digest>,
+        sealed: &'a Configuration,
+        find_late_source: impl Fn(&Ballot) -> Option<&'a Configuration>,
+        seals: impl Iterator<Item = (u64, &'a [Digest])>,
         table: &EvidenceTable,
         directory: &Directory,
     ) -> Self {
+        // One liar can seal several configurations, so each is counted separately.
         let mut seal_counts = BTreeMap::<_, usize>::new();
-        hashes.for_each(|hash| *seal_counts.entry(hash).or_default() += 1);
-        let mut merged = self.clone();
-        for (hash, seal_count) in seal_counts {
+        for (source, hashes) in seals {
+            hashes.iter().for_each(|hash| *seal_counts.entry((source, hash)).or_default() += 1);
+        }
+        let (mut merged, mut certificates, mut delivered_ids) =
+            (self.clone(), Vec::new(), Vec::new());
+        for ((_, hash), seal_count) in seal_counts {
             let has_honest_witness = seal_count >= THRESHOLD;
             match &table.0[hash].0 {
                 Evidence::CheckIn(check_in) => {
@@ -197,25 +204,33 @@ impl ReleaseManifest {
                         *highest = Some(*check_in);
                     }
                 }
-                Evidence::Certificate(certificate) => {
-                    let ballot = certificate.ballot;
-                    if merged.get_fired_version(&ballot.record_id).is_none()
-                        && certificate.verify(sealed).is_ok()
-                    {
-                        merged.records.entry(ballot.record_id).or_default().fired_version =
-                            Some(ballot.version);
-                    }
-                }
+                Evidence::Certificate(certificate) => certificates.push(certificate),
                 Evidence::Delivered(record_id) if has_honest_witness => {
-                    merged.records.entry(*record_id).or_default().is_delivered = true;
+                    delivered_ids.push(record_id)
                 }
-                // No honest member accepted this one.
-                Evidence::FeedEntry(_) if self.feed_entries.len() >= MAX_ACCEPTED_ENTRIES => {}
-                Evidence::FeedEntry(entry) if has_honest_witness || entry.is_valid(directory) => {
+                Evidence::FeedEntry(entry)
+                    if self.feed_entries.len() < MAX_ACCEPTED_ENTRIES
+                        && (has_honest_witness || entry.is_valid(directory, sealed.id.shard)) =>
+                {
                     let key = (entry.feed, entry.envelope.compute_hash());
                     merged.feed_entries.insert(key, entry.envelope.clone());
                 }
                 Evidence::Delivered(_) | Evidence::FeedEntry(_) => {}
+            }
+        }
+        for certificate @ Certificate { ballot, .. } in certificates {
+            let carried = merged.records.get(&ballot.record_id).cloned().unwrap_or_default();
+            let is_postponed =
+                carried.check_in.map(|check_in| check_in.time_ms) > ballot.check_in_ms;
+            let source = find_late_source(ballot).filter(|_| !is_postponed).unwrap_or(sealed);
+            if carried.fired_version.is_none() && certificate.verify(source).is_ok() {
+                let fired = CarriedRelease { fired_version: Some(ballot.version), ..carried };
+                merged.records.insert(ballot.record_id, fired);
+            }
+        }
+        for record_id in delivered_ids {
+            if let Some(carried) = merged.records.get_mut(record_id) {
+                carried.is_delivered = carried.fired_version.is_some();
             }
         }
         merged
@@ -241,5 +256,58 @@ impl ReleaseManifest {
     /// Writes the feeds' rows of the new `configuration`.
     pub fn install_feeds(&self, store: &mut dyn RecordStore, configuration: ConfigurationId) {
         FeedSet::install(store, configuration, &self.feed_entries);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use tiwa_crypto::{secret::Secret, signature::SigningKey, vss::MemberIndex};
+
+    use super::*;
+    use crate::{
+        directory::{PeerKeys, generate_local_network},
+        placement::ShardId,
+    };
+
+    #[test]
+    fn late_certificate_yields_to_a_check_in_and_delivery_needs_five_seals_of_one_source() {
+        let addresses: Vec<_> = (1..=12).map(|port| ([127, 0, 0, 1], port).into()).collect();
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let network = generate_local_network(&addresses, Default::default(), &mut rng);
+        let directory = network.genesis.verify().unwrap();
+        let earlier = directory.get_configuration(ShardId(0));
+        let sealed = Configuration { id: ConfigurationId { number: 9, ..earlier.id }, ..earlier };
+        let check_in = CheckIn::sign(&SigningKey::from_secret(&Secret::generate(&mut rng)), 1);
+        let (record_id, version) = (check_in.record_id(), Version { counter: 1, random: 0 });
+        let ballot = Ballot { configuration: earlier.id, record_id, version, check_in_ms: None };
+        let votes = MemberIndex::ALL.map(|index| {
+            let seed = &network.peer_seeds[earlier.get_seat(index).peer_id.0 as usize];
+            (index, ballot.sign(&PeerKeys::from_seed(seed).identity_key))
+        });
+        let certificate = Evidence::Certificate(Certificate { ballot, votes: votes.into() });
+        let evidence = [Evidence::Delivered(record_id), certificate, Evidence::CheckIn(check_in)];
+        let (hashes, mut table) =
+            (evidence.each_ref().map(Evidence::compute_hash), EvidenceTable::default());
+        table.insert_evidence(evidence.into()).unwrap();
+        for (sources, item_count, is_unresolved, expected) in [
+            ([0; 5], 2, true, (true, true)),
+            ([0, 1, 2, 3, 4], 2, true, (true, false)),
+            ([0; 5], 1, true, (false, false)),
+            ([0; 5], 2, false, (false, false)),
+            ([0; 5], 3, true, (false, false)),
+        ] {
+            let seals = sources.into_iter().map(|source| (source, &hashes[..item_count]));
+            let find_source = |_: &Ballot| is_unresolved.then_some(&earlier);
+            let merged = ReleaseManifest::default().merge_evidence(
+                &sealed,
+                find_source,
+                seals,
+                &table,
+                &directory,
+            );
+            let state = merged.build_state(&record_id);
+            assert_eq!((state.fired_version.is_some(), state.is_delivered), expected);
+        }
     }
 }

@@ -20,7 +20,7 @@ mod status;
 mod time_tally;
 
 pub use certificate::{Ballot, Certificate};
-pub use check_in::{CheckIn, CheckInOperation, SavedCheckIn};
+pub use check_in::{CheckIn, CheckInOperation, SavedCheckIn, draw_extension_ms};
 pub use evidence::Evidence;
 pub(crate) use evidence::{
     EvidenceTable, MAX_CARRIED_BYTES, MAX_SEALED_BYTES, MAX_SEALED_EVIDENCE, ReleaseManifest,

@@ -15,7 +15,7 @@ use tiwa_crypto::{
 use super::{
     Ballot, Certificate, RoundMessage,
     context::{Context, Position},
-    feed::FiringProof,
+    feed::{FiringProof, compute_period},
     grace::{GRACE_PERIOD, OUTAGE_THRESHOLD},
     policy::open_envelope,
 };
@@ -45,6 +45,8 @@ pub(super) struct Round {
     /// `Fired` messages, which are verified once this member has fired.
     unverified_firings: BTreeMap<MemberIndex, (Signature, Share)>,
     firings: BTreeMap<MemberIndex, (Signature, VerifiedShare)>,
+    /// The day that `firings` are signed for.
+    period: u32,
 }
 
 pub(super) enum Progress {
@@ -66,6 +68,7 @@ impl Round {
             acknowledgements: BTreeSet::new(),
             unverified_firings: BTreeMap::new(),
             firings: BTreeMap::new(),
+            period: 0,
         }
     }
 
@@ -201,11 +204,19 @@ impl Round {
         else {
             return Ok(Progress::Opened(None));
         };
-        let network_id = context.directory.network_id();
+        let period = compute_period(context.directory.log_time_ms());
+        if std::mem::replace(&mut self.period, period) != period {
+            self.firings.clear();
+        }
         for (index, (signature, share)) in std::mem::take(&mut self.unverified_firings) {
             let key = position.configuration.get_seat(index).identity_key;
             if (self.firings.len() < THRESHOLD || index == position.member_index)
-                && FiringProof::verify_part(network_id, policy.envelope_hash, &key, &signature)
+                && FiringProof::is_valid_part(
+                    context.directory,
+                    (period, policy.envelope_hash),
+                    &key,
+                    &signature,
+                )
                 && let Ok(share) = commitments.verify_share(index, &share)
             {
                 self.firings.insert(index, (signature, share));
@@ -247,6 +258,5 @@ pub(super) fn list_sync_messages(
 pub(super) fn sign_firing(context: &Context, state: &RecordState) -> Option<(Signature, Share)> {
     let held = state.get_fired_version()?;
     let (hash, share) = (held.proposal.policy()?.envelope_hash, held.share.clone()?);
-    let network_id = context.directory.network_id();
-    Some((FiringProof::sign_part(network_id, hash, context.member.identity_key()), share))
+    Some((FiringProof::sign_part(context.directory, hash, context.member.identity_key()), share))
 }

@@ -27,10 +27,12 @@ use tiwa_crypto::{
 
 use crate::{
     directory::{Directory, PeerId},
-    placement::{Configuration, ShardId},
+    placement::{Configuration, MAX_SEATS_PER_GROUP, ShardId},
 };
 
 const LANE_COUNT: u8 = 16;
+/// An envelope may use this many consecutive lanes, which bounds the effect of replaying it.
+const LANES_PER_ENVELOPE: u8 = 4;
 const PERIOD_MS: u64 = 24 * 3_600_000;
 /// Members accept entries this long before and after a period, since their epochs differ.
 const PERIOD_MARGIN_MS: u64 = 60_000;
@@ -55,7 +57,8 @@ pub struct FeedId {
     pub lane: u8,
 }
 
-/// The signatures of 5 members that they have fired an envelope. One of them is honest.
+/// The signatures of 5 members that they have fired an envelope, for one day's feeds. One of them
+/// is honest.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FiringProof(pub BTreeMap<PeerId, Signature>);
 
@@ -70,14 +73,15 @@ pub struct FeedEntry {
     pub proof: FiringProof,
 }
 
-fn compute_period(log_time_ms: u64) -> u32 {
+pub(super) fn compute_period(log_time_ms: u64) -> u32 {
     (log_time_ms / PERIOD_MS) as u32
 }
 
 impl FeedId {
     /// Returns the current feed for an envelope that `lane_offset` feeds have failed to take.
     pub fn select(directory: &Directory, envelope_hash: Digest, lane_offset: u32) -> Self {
-        let lane = envelope_hash.0[0].wrapping_add(lane_offset as u8) % LANE_COUNT;
+        let lane =
+            envelope_hash.0[0].wrapping_add(lane_offset as u8 % LANES_PER_ENVELOPE) % LANE_COUNT;
         Self { period: compute_period(directory.log_time_ms()), lane }
     }
 
@@ -105,35 +109,45 @@ impl FeedId {
 }
 
 impl FiringProof {
-    /// Signs one member's part.
-    pub fn sign_part(network_id: Digest, envelope_hash: Digest, key: &SigningKey) -> Signature {
-        key.sign_value(FIRING_DOMAIN, &(network_id, envelope_hash))
+    /// Signs one member's part, for the feeds of the current day of `directory`.
+    pub fn sign_part(directory: &Directory, envelope_hash: Digest, key: &SigningKey) -> Signature {
+        let period = compute_period(directory.log_time_ms());
+        key.sign_value(FIRING_DOMAIN, &(directory.network_id(), period, envelope_hash))
     }
 
-    pub(super) fn verify_part(
-        network_id: Digest,
-        envelope_hash: Digest,
+    pub(super) fn is_valid_part(
+        directory: &Directory,
+        (period, envelope_hash): (u32, Digest),
         key: &VerifyingKey,
         signature: &Signature,
     ) -> bool {
-        key.verify_value(FIRING_DOMAIN, &(network_id, envelope_hash), signature).is_ok()
+        let value = (directory.network_id(), period, envelope_hash);
+        key.verify_value(FIRING_DOMAIN, &value, signature).is_ok()
     }
 }
 
 impl FeedEntry {
-    /// Whether 5 peers signed, at most 2 from one group, as in any committee. The directory keeps
-    /// no past configurations, and a proof must outlast the one that made it.
-    pub fn is_valid(&self, directory: &Directory) -> bool {
-        let (network_id, hash) = (directory.network_id(), self.envelope.compute_hash());
+    /// Whether the entry belongs on `shard`, and 5 peers signed it, at most 2 from one group. The
+    /// directory keeps no past configurations, and a proof must outlast the one that made it.
+    pub fn is_valid(&self, directory: &Directory, shard: ShardId) -> bool {
+        let (hash, FeedId { period, lane }) = (self.envelope.compute_hash(), self.feed);
         let mut group_counts = BTreeMap::<_, usize>::new();
-        self.envelope.0.len() <= MAX_ENVELOPE_BYTES
+        self.feed.get_shard(directory) == shard
+            && lane < LANE_COUNT
+            && lane.wrapping_sub(hash.0[0]) % LANE_COUNT < LANES_PER_ENVELOPE
+            && self.envelope.0.len() <= MAX_ENVELOPE_BYTES
             && self.proof.0.len() == THRESHOLD
             && self.proof.0.iter().all(|(&peer_id, signature)| {
                 directory.get_known_peer(peer_id).is_some_and(|peer| {
                     let group_count = group_counts.entry(peer.group).or_default();
                     *group_count += 1;
-                    *group_count <= crate::placement::MAX_SEATS_PER_GROUP
-                        && FiringProof::verify_part(network_id, hash, &peer.identity_key, signature)
+                    *group_count <= MAX_SEATS_PER_GROUP
+                        && FiringProof::is_valid_part(
+                            directory,
+                            (period, hash),
+                            &peer.identity_key,
+                            signature,
+                        )
                 })
             })
     }

@@ -106,7 +106,7 @@ impl FeedSet {
             ReleaseMessage::Deliver(entry) => {
                 let (feed, hash) = (entry.feed, entry.envelope.compute_hash());
                 if !self.contains(feed, hash) {
-                    // Otherwise any peer that has seen entries could replay them to fill every feed.
+                    // Otherwise any peer that has seen entries could replay them to fill other lanes.
                     if !entry.proof.0.contains_key(&from) || !self.is_admissible(context, &entry) {
                         return Ok(0);
                     }
@@ -149,9 +149,8 @@ impl FeedSet {
     fn is_admissible(&self, context: &Context, entry: &FeedEntry) -> bool {
         !self.needs_handoff()
             && self.index.entries.len() < MAX_ACCEPTED_ENTRIES
-            && entry.feed.get_shard(context.directory) == self.configuration.shard
             && entry.feed.is_open(context.directory.log_time_ms())
-            && entry.is_valid(context.directory)
+            && entry.is_valid(context.directory, self.configuration.shard)
     }
 
     fn contains(&self, feed: FeedId, hash: Digest) -> bool {

@@ -29,15 +29,20 @@ fn set_releases(network: &mut Network, count: u64, window_s: u64) -> Vec<Release
 #[test]
 fn feed_accepts_only_an_envelope_that_five_members_have_signed() {
     let mut network = Network::start(1);
-    let (members, network_id) = (network.list_members(), network.directory.network_id());
+    let members = network.list_members();
     let [draft, other] = [(); 2].map(|()| network.draft_release(1));
-    for (signer_count, signed, expected_count) in [(4, &draft, 0), (5, &other, 0), (5, &draft, 1)] {
+    for (signer_count, signed, lane_offset, expected_count) in
+        [(4, &draft, 0, 0), (5, &other, 0, 0), (5, &draft, 4, 0), (5, &draft, 0, 1)]
+    {
         let hash = signed.policy.envelope_hash;
         let sign = |&id: &tiwa_protocol::directory::PeerId| {
-            (id, FiringProof::sign_part(network_id, hash, &network.peers[id.0 as usize].key))
+            (
+                id,
+                FiringProof::sign_part(&network.directory, hash, &network.peers[id.0 as usize].key),
+            )
         };
         let entry = FeedEntry {
-            feed: FeedId::select(&network.directory, hash, 0),
+            feed: FeedId { period: 0, lane: (hash.0[0] % 16 + lane_offset) % 16 },
             envelope: draft.envelope.clone(),
             proof: FiringProof(members[..signer_count].iter().map(sign).collect()),
         };
@@ -88,14 +93,17 @@ fn past_day_is_read_once_and_stays_readable_from_genesis() {
     let (first, mut cursor) = (network.set_release("first", 1), FeedCursor::default());
     network.run_seconds(5);
     assert_eq!(network.read_feeds(&mut cursor), [first.envelope]);
+    // This proof of firing expires with its day.
+    network.message_filter = Box::new(|_, message| !matches!(message, ReleaseMessage::Deliver(_)));
+    let second = set_releases(&mut network, 1, 0).remove(0);
+    network.run_seconds(5);
     while network.directory.log_time_ms() < 25 * 3_600_000 {
         network.now.0 += std::time::Duration::from_secs(4);
         network.directory =
             Arc::new(network.directory.apply_entries(&[], network.get_time_ms()).unwrap());
     }
-    network.run_seconds(140);
-    let second = set_releases(&mut network, 1, 0).remove(0);
-    network.run_seconds(5);
+    network.message_filter = Box::new(|_, _| true);
+    network.run_seconds(40);
     assert_eq!(network.read_feeds(&mut cursor), [second.envelope]);
     assert!(cursor.iter_open_feeds(None).all(|feed| feed.period == 1));
     assert_eq!(network.read_feeds(&mut FeedCursor::default()).len(), 2);
@@ -120,8 +128,8 @@ fn measure_storm_and_scan() {
         let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
         statistics.split(' ').next().unwrap().parse::<f64>().unwrap() / 1e9
     };
-    let mut network = Network::start_with_size(6, 64, 1024);
-    let drafts = set_releases(&mut network, 10_000, 60);
+    let mut network = Network::start_with_size(6, 16, 100);
+    let drafts = set_releases(&mut network, 1000, 60);
     let start_s = get_cpu_s();
     for _ in 0..64 {
         network.run_seconds(1);
@@ -132,6 +140,9 @@ fn measure_storm_and_scan() {
         get_cpu_s() - start_s,
         network.sent_bytes / 1_000_000
     );
+    let start_s = get_cpu_s();
+    network.run_seconds(64);
+    println!("as long without deadlines: {:.1} CPU s", get_cpu_s() - start_s);
     let envelopes = network.read_feeds(&mut FeedCursor::default());
     let (start_s, identities) = (get_cpu_s(), [build_identity()]);
     let opened_count = envelopes.iter().filter_map(|envelope| envelope.open(&identities)).count();

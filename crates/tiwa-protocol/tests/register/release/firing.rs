@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rand::RngExt;
 use tiwa_protocol::{
-    register::{OperationError, Request},
+    register::{OperationError, ReadHint, ReadOperation, Request},
     release::{ReleaseMessage, RoundMessage, StatusOperation},
 };
 
@@ -25,6 +25,15 @@ fn release_fires_once_at_its_deadline_and_freezes_the_record() {
         let read = network.read_record().unwrap();
         let release = read.release.unwrap();
         assert!(release.is_fired && release.note.as_ref() == Some(draft.note()));
+        let (keys, hint) = (network.keys.clone(), ReadHint::KnownVersion(read.version.unwrap()));
+        let refresh = ReadOperation::new(
+            keys,
+            network.get_configuration(),
+            hint,
+            network.now,
+            &mut network.rng,
+        );
+        assert!(network.run_operation(refresh).unwrap().release.unwrap().is_fired);
         let fired = OperationError::Fired(read.version.unwrap());
         assert_eq!(network.check_in(0), Err(fired.clone()));
         assert_eq!(network.write_version(Some("other"), None), Err(fired.clone()));
