@@ -6,6 +6,7 @@ pub mod history;
 pub mod live_shares;
 #[cfg(test)]
 mod model;
+pub mod release_report;
 pub mod report;
 pub mod run;
 pub mod schedule;

@@ -33,7 +33,7 @@ enum Command {
     /// The peer processes that `run` starts.
     #[command(subcommand, hide = true)]
     Peer(PeerCommand),
-    /// Checks a recorded history for lost records (P1) and wrong reads (P2).
+    /// Checks a recorded history for lost records (P1), wrong reads (P2) and wrong releases (P4).
     Check {
         /// The history file.
         #[arg(value_name = "HISTORY.jsonl")]

@@ -10,6 +10,7 @@ use tiwa_protocol::{
 
 use crate::{
     checker::Violation,
+    release_report::ReleaseSummary,
     workload::{FaultKind, Workload},
 };
 
@@ -36,10 +37,10 @@ pub struct Report {
     pub write: LatencySummary,
     /// Timed deletes.
     pub delete: LatencySummary,
-    /// Empty, because the network has no check-ins.
+    /// Timed check-ins, the storm's included.
     pub check_in: LatencySummary,
-    /// `null`, because the network has no releases.
-    pub release: (),
+    /// The release storm. All counts are 0 without one.
+    pub release: ReleaseSummary,
     /// Broken promises.
     pub violations: Vec<Violation>,
     /// Saved records that the final reads did not return.
@@ -241,10 +242,15 @@ impl fmt::Display for Report {
             ("small read", self.small_read),
             ("write", self.write),
             ("delete", self.delete),
+            ("check-in", self.check_in),
             ("scheduler lag", self.scheduler_lag),
             ("emulator lag", self.emulator_lag),
         ];
-        for (label, summary) in rows.into_iter().chain(churn_rows) {
+        let storm = workload.release_storm.map(|_| self.release);
+        let storm_rows = storm.iter().flat_map(|storm| {
+            [("release delay", storm.delay), ("collect delay", storm.collection_delay)]
+        });
+        for (label, summary) in rows.into_iter().chain(churn_rows).chain(storm_rows) {
             let LatencySummary { count, refused, p50_ms, p99_ms, p999_ms, .. } = summary;
             let [p50, p99, p999] = [p50_ms, p99_ms, p999_ms].map(|value| format_value(value, 0));
             writeln!(formatter, "{label:14}{count:9}{refused:9}{p50:>9}{p99:>9}{p999:>9}")?;
@@ -270,6 +276,7 @@ impl fmt::Display for Report {
                 rates.collect::<Vec<_>>(),
             )?;
         }
+        storm.iter().try_for_each(|storm| writeln!(formatter, "{storm}"))?;
         for violation in self.violations.iter().take(MAX_PRINTED_VIOLATIONS) {
             writeln!(formatter, "{violation}")?;
         }
@@ -284,6 +291,6 @@ impl fmt::Display for Report {
     }
 }
 
-fn format_value(value: Option<impl fmt::Display>, precision: usize) -> String {
+pub(crate) fn format_value(value: Option<impl fmt::Display>, precision: usize) -> String {
     value.map_or_else(|| "-".to_owned(), |value| format!("{value:.precision$}"))
 }

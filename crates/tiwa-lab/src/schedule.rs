@@ -2,10 +2,20 @@
 
 use std::time::Duration;
 
-use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IndexedRandom, index},
+};
 use rand_chacha::ChaCha8Rng;
 
 use crate::workload::{Rates, Workload};
+
+/// Each recipient decrypts every envelope of a storm, in the lab's own process.
+const MAX_RECIPIENT_COUNT: usize = 32;
+/// The most releases that `rate_per_s.check_in` adds.
+const MAX_CHECK_IN_RELEASE_COUNT: usize = 256;
+/// A storm adds one release that is never due for this many of its own, to time their preload.
+const STORM_RELEASES_PER_CALIBRATION: usize = 20;
 
 /// Every operation of a run, fixed before it starts, so that slow replies never reduce the load.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -16,6 +26,36 @@ pub struct Schedule {
     pub preload_sizes: Vec<usize>,
     /// The timed operations, in order of time.
     pub arrivals: Vec<Arrival>,
+    /// Additional preloaded records, whose indexes follow those of `record_owners`.
+    pub releases: Vec<ScheduledRelease>,
+    /// The check-ins of `rate_per_s.check_in`, in order of time.
+    pub check_ins: Vec<Arrival>,
+    /// The check-ins that cancel releases of the storm.
+    pub cancellations: Vec<Arrival>,
+}
+
+/// A record with a release.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ScheduledRelease {
+    /// The record.
+    pub record_index: usize,
+    /// Its owner.
+    pub user_index: usize,
+    /// Its size.
+    pub content_bytes: usize,
+    /// Distinct, and below [`count_recipients`].
+    pub recipient_ids: Vec<usize>,
+    /// The first deadline in the timed part, or `None` if the release is never due.
+    pub deadline_offset: Option<Duration>,
+    /// Whether the owner checks in before that deadline.
+    pub is_cancelled: bool,
+}
+
+/// Returns the number of recipients that the releases of `workload` choose from.
+pub fn count_recipients(workload: &Workload) -> usize {
+    workload
+        .release_storm
+        .map_or(1, |storm| storm.count.isqrt().clamp(storm.recipients, MAX_RECIPIENT_COUNT))
 }
 
 /// One timed operation.
@@ -38,6 +78,7 @@ pub enum OperationKind {
     Read,
     Write,
     Delete,
+    CheckIn,
 }
 
 struct Generator<'a> {
@@ -77,28 +118,95 @@ impl Schedule {
             (OperationKind::Write, write),
             (OperationKind::Delete, delete),
         ];
-        for (phase, end_s) in workload.list_phases() {
-            let total_rate = (read + write + delete) * phase.multiplier;
-            if total_rate == 0.0 {
-                continue;
-            }
-            let mut time_s = phase.start_s;
-            loop {
-                time_s -= (1.0 - generator.rng.random::<f64>()).ln() / total_rate;
-                if time_s >= end_s {
-                    break;
-                }
-                let &(kind, _) = rates
-                    .choose_weighted(&mut generator.rng, |&(_, rate)| rate)
-                    .expect("total_rate is positive");
-                generator.add_arrival(Duration::from_secs_f64(time_s), kind);
-            }
-        }
+        generator.draw_arrivals(read + write + delete, |generator, offset| {
+            let &(kind, _) = rates
+                .choose_weighted(&mut generator.rng, |&(_, rate)| rate)
+                .expect("the total rate is positive");
+            generator.add_arrival(offset, kind);
+        });
+        generator.add_check_ins();
+        generator.add_storm();
         generator.schedule
     }
 }
 
+fn build_check_in(offset: Duration, record_index: usize) -> Arrival {
+    Arrival { offset, kind: OperationKind::CheckIn, record_index, content_bytes: 0 }
+}
+
 impl Generator<'_> {
+    /// Calls `handle_arrival` with each offset of a Poisson process that follows the rate phases.
+    fn draw_arrivals(
+        &mut self,
+        rate_per_s: f64,
+        mut handle_arrival: impl FnMut(&mut Self, Duration),
+    ) {
+        for (phase, end_s) in self.workload.list_phases() {
+            let (rate, mut time_s) = (rate_per_s * phase.multiplier, phase.start_s);
+            if rate == 0.0 {
+                continue;
+            }
+            loop {
+                time_s -= (1.0 - self.rng.random::<f64>()).ln() / rate;
+                if time_s >= end_s {
+                    break;
+                }
+                handle_arrival(self, Duration::from_secs_f64(time_s));
+            }
+        }
+    }
+
+    fn add_check_ins(&mut self) {
+        let mut offsets = Vec::new();
+        self.draw_arrivals(self.workload.rate_per_s.check_in, |_, offset| offsets.push(offset));
+        let storm_count = self.workload.release_storm.map_or(0, |storm| storm.count);
+        let release_count = (offsets.len().min(MAX_CHECK_IN_RELEASE_COUNT))
+            .max(storm_count.div_ceil(STORM_RELEASES_PER_CALIBRATION));
+        let indexes: Vec<_> = (0..release_count).map(|_| self.add_release(None, false)).collect();
+        for offset in offsets {
+            let &record_index = indexes.choose(&mut self.rng).expect("release_count is positive");
+            self.schedule.check_ins.push(build_check_in(offset, record_index));
+        }
+    }
+
+    /// Spaces the deadlines, and the cancelled ones among them, evenly.
+    fn add_storm(&mut self) {
+        let Some(storm) = self.workload.release_storm else { return };
+        let count_cancelled = |count: usize| (count as f64 * storm.cancelled_fraction) as usize;
+        for index in 0..storm.count {
+            let deadline_s =
+                storm.first_deadline_s + storm.window_s * index as f64 / storm.count as f64;
+            let is_cancelled = count_cancelled(index + 1) > count_cancelled(index);
+            let record_index =
+                self.add_release(Some(Duration::from_secs_f64(deadline_s)), is_cancelled);
+            if is_cancelled {
+                let offset = Duration::from_secs_f64((deadline_s - storm.cancel_margin_s).max(0.0));
+                self.schedule.cancellations.push(build_check_in(offset, record_index));
+            }
+        }
+    }
+
+    /// Returns the record index.
+    fn add_release(&mut self, deadline_offset: Option<Duration>, is_cancelled: bool) -> usize {
+        let record_index = self.schedule.record_owners.len() + self.schedule.releases.len();
+        let named_count = self.workload.release_storm.map_or(1, |storm| storm.recipients);
+        let release = ScheduledRelease {
+            record_index,
+            user_index: self.rng.random_range(0..self.workload.users),
+            content_bytes: self.draw_size(),
+            recipient_ids: index::sample(
+                &mut self.rng,
+                count_recipients(self.workload),
+                named_count,
+            )
+            .into_vec(),
+            deadline_offset,
+            is_cancelled,
+        };
+        self.schedule.releases.push(release);
+        record_index
+    }
+
     fn add_arrival(&mut self, offset: Duration, kind: OperationKind) {
         let is_write = kind == OperationKind::Write;
         let is_new = self.ranking.is_empty()
@@ -131,13 +239,16 @@ impl Generator<'_> {
 
     /// Draws and returns a new content size for the record at `rank`.
     fn resize_record(&mut self, rank: usize) -> usize {
+        self.ranking[rank].content_bytes = self.draw_size();
+        self.ranking[rank].content_bytes
+    }
+
+    fn draw_size(&mut self) -> usize {
         let bucket =
             self.workload.size_buckets.choose_weighted(&mut self.rng, |bucket| bucket.weight);
         let bucket = bucket.expect("a validated workload has a positive weight");
         // The offset of 1 gives a bucket that starts at 0 bytes a finite logarithm.
         let exponents = (bucket.min_bytes as f64).ln_1p()..=(bucket.max_bytes as f64).ln_1p();
-        let content_bytes = self.rng.random_range(exponents).exp_m1().round() as usize;
-        self.ranking[rank].content_bytes = content_bytes;
-        content_bytes
+        self.rng.random_range(exponents).exp_m1().round() as usize
     }
 }

@@ -4,7 +4,7 @@ use std::{fmt::Display, fs::File, io::Read, ops::RangeInclusive, path::Path};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
+use tiwa_crypto::{envelope::MAX_RECIPIENTS, size_class::MAX_CONTENT_BYTES};
 use tiwa_protocol::directory::{GroupId, LOCAL_GROUP_COUNT};
 
 const MAX_FILE_BYTES: usize = 1 << 20;
@@ -290,7 +290,7 @@ impl ReleaseStorm {
         check_range("count", self.count, 0..=1_000_000)?;
         check_range("first_deadline_s", self.first_deadline_s, TIME_RANGE_S)?;
         check_range("window_s", self.window_s, TIME_RANGE_S)?;
-        check_range("recipients", self.recipients, 1..=64)?;
+        check_range("recipients", self.recipients, 1..=MAX_RECIPIENTS)?;
         check_range("cancelled_fraction", self.cancelled_fraction, FRACTION_RANGE)?;
         check_range("cancel_margin_s", self.cancel_margin_s, TIME_RANGE_S)
     }

@@ -6,7 +6,7 @@ use super::{IndexedEntry, Violation, ViolationKind, get_observation};
 use crate::history::{Action, HistoryEntry, WriteResult};
 
 /// Independent of the protocol's constant, so that lowering that one fails the check.
-const REQUIRED_RECEIPT_COUNT: usize = 7;
+pub(super) const REQUIRED_RECEIPT_COUNT: usize = 7;
 
 /// `operations` are those of one record, in order of start time.
 pub(super) fn check_record(operations: &[IndexedEntry], violations: &mut Vec<Violation>) {

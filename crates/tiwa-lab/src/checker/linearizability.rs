@@ -135,6 +135,7 @@ fn check_real_time_order(
                 .or(visible_writes.get(&index).copied())
                 .is_some_and(|version| version <= earlier_version)
                 .then_some(ViolationKind::StaleWrite),
+            Action::Release { .. } => None,
         };
         violations.extend(kind.map(|kind| Violation::new(kind, [earlier, (index, entry)])));
     }

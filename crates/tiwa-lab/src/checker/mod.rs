@@ -1,12 +1,14 @@
-//! Checks a history against the promises P1 (durability) and P2 (linearizable reads).
+//! Checks a history against the promises P1 (durability), P2 (linearizable reads) and P4 (releases).
 //!
 //! The checker sees only what clients sent and received, and takes O(n log n) time.
 
 mod durability;
 mod linearizability;
+mod release;
 
 use std::{collections::BTreeMap, fmt};
 
+pub use release::MAX_RELEASE_DELAY_MS;
 use serde::Serialize;
 use tiwa_crypto::hash::Digest;
 use tiwa_protocol::register::Version;
@@ -42,6 +44,24 @@ pub enum ViolationKind {
     DuplicateVersion,
     #[error("P2: two saved writes both replace the same older version")]
     LostUpdate,
+    #[error("P4: a release fired before its first deadline")]
+    EarlyRelease,
+    #[error("P4: a record fired twice, or one device received its envelope twice")]
+    DuplicateRelease,
+    #[error("P4: a due release did not reach a recipient in 10 minutes, or cannot be collected")]
+    MissedRelease,
+    #[error("P4: a release fired although a saved check-in postponed it")]
+    FiredAfterCheckIn,
+    #[error("P4: a release fired although a saved overwrite or delete cancelled it")]
+    FiredAfterCancel,
+    #[error("P4: a release fired although a saved release replaced it")]
+    ReplacedReleaseFired,
+    #[error("P4: a release reached a recipient that its owner did not name")]
+    WrongRecipient,
+    #[error("P4: a check-in was reported as saved without valid receipts from 7 distinct members")]
+    UnprovenCheckIn,
+    #[error("P4: a saved release has no `set` event or no `polling_ended` event")]
+    UnobservedRelease,
 }
 
 /// A broken promise.
@@ -56,7 +76,7 @@ pub struct Violation {
 /// The result of [`check_history`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct CheckReport {
-    /// Empty if the history keeps P1 and P2.
+    /// Empty if the history keeps P1, P2 and P4.
     pub violations: Vec<Violation>,
     /// The number of [`ViolationKind::LostRecord`] violations, at most one for each record.
     pub lost_record_count: usize,
@@ -97,6 +117,7 @@ fn check_records(records: &mut [Vec<IndexedEntry>]) -> Vec<Violation> {
         operations.sort_by_key(|(_, entry)| entry.start_us);
         durability::check_record(operations, &mut violations);
         linearizability::check_record(operations, &mut violations);
+        release::check_record(operations, &mut violations);
     }
     violations
 }

@@ -1,10 +1,12 @@
 //! What clients sent and received, one entry for each operation.
 
 mod file;
+mod release;
 
 use std::fmt;
 
 pub use file::{HistoryError, read_history, write_history};
+pub use release::{CheckInProof, ReleaseEvent};
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{hash::Digest, keys::RecordId};
 use tiwa_protocol::{
@@ -12,7 +14,7 @@ use tiwa_protocol::{
     register::{OperationError, SaveProof, Version},
 };
 
-/// One read, write or delete.
+/// One read, write, delete or step of a release.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HistoryEntry {
@@ -46,6 +48,13 @@ pub enum Action {
         is_final: bool,
         /// What the client was told.
         outcome: ReadResult,
+    },
+    /// A step of the record's release.
+    Release {
+        /// The Unix time at the entry's end, by a clock that network time is never ahead of.
+        time_ms: u64,
+        /// What happened.
+        event: ReleaseEvent,
     },
 }
 
@@ -134,6 +143,7 @@ impl fmt::Display for HistoryEntry {
         let record = hex::encode(&record_id.expose_bytes()[..4]);
         write!(formatter, "client {client_id}, record {record}, {start_us} to {end_us} us: ")?;
         match action {
+            Action::Release { time_ms, event } => write!(formatter, "at {time_ms} ms, {event}"),
             Action::Read { is_final: true, outcome } => {
                 write!(formatter, "final read -> {outcome:?}")
             }

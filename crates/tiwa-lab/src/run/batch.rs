@@ -28,19 +28,18 @@ pub struct BatchItem {
     pub content_bytes: usize,
 }
 
-/// Calls `operation` with the index of each of `content_sizes`, up to [`MAX_ATTEMPT_COUNT`] times.
+/// Calls `operation` with each index and content size in `items`, up to [`MAX_ATTEMPT_COUNT`] times.
 /// Each last error goes to `handle_error`, which ends the batch by returning it.
 pub async fn run_batch<T, F>(
     users: &Arc<Users>,
-    content_sizes: impl ExactSizeIterator<Item = usize>,
+    mut items: impl ExactSizeIterator<Item = (usize, usize)>,
     operation: fn(Arc<Users>, BatchItem) -> F,
     handle_error: fn(ClientError) -> Result<(), ClientError>,
 ) -> Result<(), ClientError>
 where
     F: Future<Output = Result<T, ClientError>> + Send + 'static,
 {
-    let (total_count, mut completed_count) = (content_sizes.len(), 0);
-    let mut items = content_sizes.enumerate();
+    let (total_count, mut completed_count) = (items.len(), 0);
     let (mut running, mut stalled) = (FuturesUnordered::new(), FuturesUnordered::new());
     let mut completions = VecDeque::<(Instant, usize)>::new();
     let (mut running_bytes, mut completed_bytes) = (0, 0);

@@ -44,6 +44,9 @@ pub struct RunOptions {
     /// Replaces the workload's users, before scaling.
     #[arg(long, value_name = "COUNT")]
     pub users: Option<usize>,
+    /// Time from fixing a storm's deadlines until the timed part starts [default: an estimate].
+    #[arg(long, value_name = "SECONDS")]
+    pub storm_setup_s: Option<u16>,
     /// The number of shards [default: 16 a peer].
     #[arg(long, value_name = "N")]
     pub shards: Option<u32>,

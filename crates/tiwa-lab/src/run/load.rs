@@ -38,6 +38,9 @@ pub async fn run_arrivals(
             // Boxed, because a completed task keeps the memory of its future until it is joined.
             let result = match kind {
                 OperationKind::Read => Box::pin(users.read_record(record_index, false)).await,
+                OperationKind::CheckIn => {
+                    Box::pin(users.check_in(record_index)).await.map(|()| None)
+                }
                 OperationKind::Write | OperationKind::Delete => {
                     let write = Box::pin(users.write_record(record_index, written_bytes));
                     write.await.map(|()| written_bytes)

@@ -7,12 +7,15 @@ mod faults;
 mod load;
 mod monitor;
 mod preload;
+mod setup;
+mod storm;
 mod supervisor;
 mod testbed;
 mod usage;
+mod user_releases;
 mod users;
 
-use std::{iter::repeat_n, path::Path, sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use batch::{BatchItem, run_batch};
@@ -20,13 +23,15 @@ pub use command::{RunOptions, run_command};
 pub use disk_faults::corrupt_files;
 use faults::find_skip_reason;
 use load::{Sample, run_arrivals};
-use preload::preload_stores;
+use setup::{connect_users, preload_records, start_peers, wait_for_planned_start};
+use storm::{Storm, count_pollers};
 use supervisor::{Observations, observe_clients, supervise_testbed};
 use testbed::Testbed;
 use tiwa::cluster::PEER_COUNT_RANGE;
 use tiwa_client::{Client, NetworkView, Secret};
 use tokio::{runtime::Handle, task::JoinSet, time::Instant};
 use usage::read_peak_rss_bytes;
+use user_releases::get_unix_time_ms;
 use users::{OperationLog, Users};
 
 use crate::{
@@ -34,7 +39,7 @@ use crate::{
     emulator::Emulator,
     history::HistoryEntry,
     report::{LatencySummary, MemberFaultCount, Report},
-    schedule::{OperationKind, Schedule},
+    schedule::{Arrival, OperationKind, Schedule},
     workload::Workload,
 };
 
@@ -61,11 +66,22 @@ async fn run_workload(
     let (peer_count, external_network) = resolve_network(options).await?;
     let is_external = external_network.is_some();
     let scale = options.scale.unwrap_or(peer_count as f64 / WORKLOAD_PEER_COUNT);
-    let workload = workload.apply_scale(scale)?;
-    reserve_open_files(workload.users, (!is_external).then_some(peer_count))?;
+    let mut workload = workload.apply_scale(scale)?;
     let mut not_applied = list_not_applied(&workload, is_external);
     print_not_applied(&not_applied);
-    let Schedule { record_owners, preload_sizes, arrivals } = Schedule::from_workload(&workload);
+    if find_storm_skip_reason(&workload).is_some() {
+        workload.release_storm = None;
+    }
+    reserve_open_files(&workload, (!is_external).then_some(peer_count))?;
+    let Schedule {
+        mut record_owners,
+        preload_sizes,
+        mut arrivals,
+        releases,
+        check_ins,
+        cancellations,
+    } = Schedule::from_workload(&workload);
+    record_owners.extend(releases.iter().map(|release| release.user_index));
 
     let (network, mut testbed) = match external_network {
         Some(network) => (network, None),
@@ -77,12 +93,28 @@ async fn run_workload(
     };
     let origin = Instant::now();
     let users = Arc::new(Users::new(network.clone(), workload.users, &record_owners, origin));
-    let preload_duration = preload_records(testbed.as_ref(), &users, preload_sizes).await?;
+    let storm = Arc::new(Storm::new(users.clone(), releases, &workload));
+    let planned_start_ms =
+        preload_records(testbed.as_ref(), &users, preload_sizes, &storm, options.storm_setup_s)
+            .await?;
+    let preload_duration = origin.elapsed();
     let cluster_start_s = testbed.as_mut().map(start_peers).transpose()?;
-    connect_users(&users, workload.users).await?;
+    connect_users(&users).await?;
+    let recipient_tasks = storm.start_recipients();
+    wait_for_planned_start(planned_start_ms).await;
 
-    let mut load = JoinSet::new();
+    let (mut load, mut start_ms, mut start_lag) = (JoinSet::new(), 0, Duration::ZERO);
     let start_load = |start| {
+        start_ms = get_unix_time_ms();
+        start_lag =
+            Duration::from_millis(start_ms.saturating_sub(planned_start_ms.unwrap_or(start_ms)));
+        // The storm's deadlines are fixed, so its check-ins do not follow a late start.
+        let advance_arrival = |arrival: Arrival| Arrival {
+            offset: arrival.offset.saturating_sub(start_lag),
+            ..arrival
+        };
+        arrivals.extend(cancellations.into_iter().map(advance_arrival).chain(check_ins));
+        arrivals.sort_by_key(|arrival| arrival.offset);
         eprintln!("running {} operations in {} s", arrivals.len(), workload.duration_s);
         load.spawn(run_arrivals(users.clone(), arrivals, start));
     };
@@ -97,6 +129,10 @@ async fn run_workload(
     print_not_applied(&fault_log.not_applied);
     not_applied.append(&mut fault_log.not_applied);
     let samples = load.join_next().await.expect("the load was started")?;
+    let last_fault_end_s = fault_log.applied.iter().map(|fault| fault.end_s).fold(0.0, f64::max);
+    let quorum_since_ms = start_ms + (last_fault_end_s * 1000.0) as u64;
+    let mut release = storm.stop_recipients(recipient_tasks, quorum_since_ms).await;
+    release.start_lag_s = start_lag.as_secs_f64();
 
     // A stopped directory must not discard the run's result.
     if let Some(testbed) = &testbed
@@ -110,6 +146,8 @@ async fn run_workload(
     drop(testbed);
 
     let check = check_history(&history);
+    storm.count_outcomes(&mut release);
+    release.count_violations(&check.violations);
     let min_live_shares = timeline.compute_min_live_shares(&saved_versions);
     usage.lab_max_rss_bytes = read_peak_rss_bytes(Path::new("/proc/self"));
     let report = Report {
@@ -122,8 +160,8 @@ async fn run_workload(
         small_read: summarize_latency(&samples, OperationKind::Read, MAX_SMALL_READ_BYTES),
         write: summarize_latency(&samples, OperationKind::Write, usize::MAX),
         delete: summarize_latency(&samples, OperationKind::Delete, usize::MAX),
-        check_in: LatencySummary::default(),
-        release: (),
+        check_in: summarize_latency(&samples, OperationKind::CheckIn, usize::MAX),
+        release,
         violations: check.violations,
         lost_records: check.lost_record_count,
         min_live_shares,
@@ -171,12 +209,13 @@ async fn resolve_network(options: &RunOptions) -> Result<(usize, Option<Arc<Netw
 }
 
 /// Raises the limit on open files. The emulator adds two sockets to each client's own.
-fn reserve_open_files(user_count: usize, emulated_peer_count: Option<usize>) -> Result<()> {
+fn reserve_open_files(workload: &Workload, emulated_peer_count: Option<usize>) -> Result<()> {
+    let (user_count, connection_count) = (workload.users, workload.users + count_pollers(workload));
     let emulator_file_count = emulated_peer_count.map_or(0, |count| {
         let pair_count = count * (count - 1) / 2;
-        2 * user_count + count * OPEN_FILES_PER_PEER + pair_count * OPEN_FILES_PER_PEER_PAIR
+        2 * connection_count + count * OPEN_FILES_PER_PEER + pair_count * OPEN_FILES_PER_PEER_PAIR
     });
-    let required_count = user_count + emulator_file_count + SPARE_OPEN_FILES;
+    let required_count = connection_count + emulator_file_count + SPARE_OPEN_FILES;
     let limit =
         tiwa_peer::raise_open_file_limit().context("cannot raise the limit on open files")?;
     ensure!(
@@ -195,11 +234,7 @@ fn list_not_applied(workload: &Workload, is_external: bool) -> Vec<String> {
             "churn_percent_per_hour",
             external_reason.filter(|_| workload.churn_percent_per_hour > 0.0),
         ),
-        (
-            "rate_per_s.check_in",
-            (workload.rate_per_s.check_in > 0.0).then_some("check-ins are not implemented"),
-        ),
-        ("release_storm", workload.release_storm.map(|_| "releases are not implemented")),
+        ("release_storm", find_storm_skip_reason(workload)),
     ];
     let faults = workload.faults.iter().enumerate().filter_map(|(index, fault)| {
         Some(format!("faults[{index}]: {}", external_reason.or(find_skip_reason(fault, workload))?))
@@ -209,60 +244,30 @@ fn list_not_applied(workload: &Workload, is_external: bool) -> Vec<String> {
     fields.chain(faults).collect()
 }
 
+fn find_storm_skip_reason(workload: &Workload) -> Option<&'static str> {
+    let storm = workload.release_storm?;
+    (storm.first_deadline_s + storm.window_s > workload.duration_s)
+        .then_some("first_deadline_s plus window_s is after the end of the run")
+}
+
 fn print_not_applied(items: &[String]) {
     for item in items {
         eprintln!("not applied: {item}");
     }
 }
 
-/// Writes records of `sizes`, and returns the time that this took.
-async fn preload_records(
-    testbed: Option<&Testbed>,
-    users: &Arc<Users>,
-    sizes: Vec<usize>,
-) -> Result<Duration> {
-    eprintln!("preloading {} records", sizes.len());
-    let start = Instant::now();
-    if let Some(testbed) = testbed {
-        preload_stores(&testbed.cluster, users, sizes).await?;
-        return Ok(start.elapsed());
-    }
-    let write_record = |users: Arc<Users>, item: BatchItem| async move {
-        users.write_record(item.index, Some(item.content_bytes)).await
-    };
-    run_batch(users, sizes.into_iter(), write_record, Err).await.context(
-        "a preloaded write failed in every attempt; check that the peers run and have spare CPU",
-    )?;
-    users.wait_for_receipts().await;
-    Ok(start.elapsed())
-}
-
-/// Returns the seconds until all peers were ready.
-fn start_peers(testbed: &mut Testbed) -> Result<f64> {
-    eprintln!("starting {} peers", testbed.cluster.peer_count());
-    let start = Instant::now();
-    testbed.emulator.suspend_delay(true);
-    testbed.cluster.start()?;
-    Ok(start.elapsed().as_secs_f64())
-}
-
-async fn connect_users(users: &Arc<Users>, user_count: usize) -> Result<()> {
-    eprintln!("connecting {user_count} users");
-    let connect_user =
-        |users: Arc<Users>, item: BatchItem| async move { users.connect_user(item.index).await };
-    run_batch(users, repeat_n(0, user_count), connect_user, Err)
-        .await
-        .context("a user cannot connect")
-}
-
-/// Runs the final read of every record, and returns the time that this took.
+/// Collects every release that has fired, reads every other record, and returns the time that this took.
 async fn read_all_records(users: &Arc<Users>, record_count: usize) -> Result<Duration> {
     users.wait_for_receipts().await;
     eprintln!("reading back {record_count} records");
     let start = Instant::now();
-    let sizes = (0..record_count).map(|record_index| users.get_cached_size(record_index));
+    let sizes = (0..record_count).map(|index| (index, users.get_cached_size(index)));
     let read_record = |users: Arc<Users>, item: BatchItem| async move {
-        users.read_record(item.index, true).await
+        let result = users.collect_release(item.index, true).await;
+        if result != Ok(true) {
+            users.read_record(item.index, true).await?;
+        }
+        result
     };
     // The checker reports a saved record whose last read is refused as lost.
     run_batch(users, sizes, read_record, |_| Ok(())).await?;

@@ -35,22 +35,20 @@ const WRITE_OVERHEAD_BYTES: usize = 4 << 10;
 /// Threads also wait for syncs and for each other.
 const THREADS_PER_CORE: usize = 2;
 
-struct Preloader {
+/// Holds the stores open, so it must be dropped before the peers start.
+pub struct Preloader {
     directory: Directory,
     members: BTreeMap<PeerId, Mutex<(Member, DiskStore)>>,
     users: Arc<Users>,
 }
 
-/// Saves a record of each of `sizes`, and adds the writes to the history of `users`.
+/// Saves each record index and content size in `records`, and adds the writes to the history.
 pub async fn preload_stores(
-    cluster: &LocalCluster,
-    users: &Arc<Users>,
-    sizes: Vec<usize>,
+    preloader: &Arc<Preloader>,
+    records: Vec<(usize, usize)>,
 ) -> Result<()> {
-    let preloader = Arc::new(Preloader::open(cluster, users.clone())?);
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let indexes = preloader.sort_by_shard(sizes.len(), core_count);
-    let mut records = indexes.into_iter().map(|index| (index, sizes[index]));
+    let mut records = preloader.sort_by_shard(records, core_count).into_iter();
     let chunks = std::iter::from_fn(|| {
         let (mut chunk, mut chunk_bytes) = (Vec::new(), 0);
         while chunk_bytes < CHUNK_BYTES
@@ -73,7 +71,7 @@ pub async fn preload_stores(
 }
 
 impl Preloader {
-    fn open(cluster: &LocalCluster, users: Arc<Users>) -> Result<Self> {
+    pub fn open(cluster: &LocalCluster, users: Arc<Users>) -> Result<Self> {
         let (directory, mut members) = (cluster.genesis().verify()?, BTreeMap::new());
         for (peer_id, _) in directory.iter_peers_with_role(Role::Storage) {
             let config = PeerConfig::load(&cluster.get_config_path(peer_id.0 as usize))?;
@@ -94,13 +92,18 @@ impl Preloader {
         Ok(Self { directory, members, users })
     }
 
-    /// Orders the record indexes by shard, so that a chunk writes adjacent rows of a few stores.
-    fn sort_by_shard(&self, record_count: usize, thread_count: usize) -> Vec<usize> {
-        let mut records: Vec<_> = (0..record_count).map(|index| (ShardId(0), index)).collect();
+    /// Orders `records` by shard, so that a chunk writes adjacent rows of a few stores.
+    fn sort_by_shard(
+        &self,
+        records: Vec<(usize, usize)>,
+        thread_count: usize,
+    ) -> Vec<(usize, usize)> {
+        let record_count = records.len();
+        let mut records: Vec<_> = records.into_iter().map(|record| (ShardId(0), record)).collect();
         std::thread::scope(|scope| {
             for chunk in records.chunks_mut(record_count / thread_count + 1) {
                 scope.spawn(move || {
-                    for (shard, index) in chunk {
+                    for (shard, (index, _)) in chunk {
                         *shard =
                             get_shard(&self.directory, &self.users.derive_keys(*index).record_id());
                     }
@@ -108,7 +111,7 @@ impl Preloader {
             }
         });
         records.sort_unstable();
-        records.into_iter().map(|(_, index)| index).collect()
+        records.into_iter().map(|(_, record)| record).collect()
     }
 
     /// `chunk` holds record indexes and content sizes.
@@ -119,10 +122,10 @@ impl Preloader {
             let shard = get_shard(&self.directory, &keys.record_id());
             let plaintext = generate_plaintext(record_index, content_bytes);
             content_hashes.push(hash_content(&plaintext.content));
-            WriteOperation::new(
+            WriteOperation::with_release(
                 keys,
                 self.directory.get_configuration(shard),
-                Some(plaintext),
+                Some((plaintext, self.users.create_draft(record_index))),
                 Precondition::NotNewerThan(None),
                 MonotonicTime::default(),
                 &mut rand::rng(),

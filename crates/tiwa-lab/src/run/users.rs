@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::Duration,
 };
 
@@ -11,10 +11,11 @@ use tiwa_client::{
     Client, ClientError, CompletedRead, MemberFault, NetworkView, Plaintext, Precondition,
     ReadHint, ReadValue, RecordKeys, SaveProof, Secret, Version,
 };
-use tiwa_crypto::{hash::Digest, size_class::SizeClass};
+use tiwa_crypto::{hash::Digest, keys::RecordId, size_class::SizeClass};
 use tiwa_protocol::{directory::PeerId, placement::Configuration, register::FaultKind};
 use tokio::{task::JoinSet, time::Instant};
 
+use super::user_releases::Release;
 use crate::{
     history::{Action, HistoryEntry, ReadResult, WriteResult, hash_content},
     live_shares::SavedVersion,
@@ -24,9 +25,9 @@ use crate::{
 pub struct Users {
     network: Arc<NetworkView>,
     users: Vec<User>,
-    records: Vec<Record>,
+    pub records: Vec<Record>,
     /// The zero of all recorded times.
-    origin: Instant,
+    pub origin: Instant,
     log: Mutex<OperationLog>,
 }
 
@@ -46,8 +47,9 @@ struct User {
 }
 
 #[derive(Default)]
-struct Record {
-    user_index: usize,
+pub struct Record {
+    pub user_index: usize,
+    pub release: OnceLock<Box<Mutex<Release>>>,
     /// A fair lock, so the owner's writes to this record run one at a time, in order.
     write_queue: tokio::sync::Mutex<()>,
     cache: Mutex<CachedVersion>,
@@ -88,6 +90,15 @@ impl Users {
         let records =
             record_owners.iter().map(|&user_index| Record { user_index, ..Record::default() });
         Self { network, users, records: records.collect(), origin, log: Mutex::default() }
+    }
+
+    pub fn count_users(&self) -> usize {
+        self.users.len()
+    }
+
+    /// `user_index` wraps around.
+    pub fn get_client(&self, user_index: usize) -> &Client {
+        &self.users[user_index % self.users.len()].client
     }
 
     pub async fn connect_user(&self, user_index: usize) -> Result<(), ClientError> {
@@ -144,8 +155,10 @@ impl Users {
         let plaintext = content_bytes.map(|bytes| generate_plaintext(record_index, bytes));
         let content_hash = plaintext.as_ref().map(|plaintext| hash_content(&plaintext.content));
         let precondition = Precondition::Overwrite(record.lock_cache().version);
+        let content = plaintext.map(|plaintext| (plaintext, self.create_draft(record_index)));
         let start_time = self.origin.elapsed();
-        let result = client.write(&keys, plaintext, precondition).await;
+        let result = client.write_with_release(&keys, content, precondition).await;
+        self.log_written_release(record_index, start_time);
         let end_time = self.origin.elapsed();
         let outcome = match &result {
             Ok(saved) => WriteResult::from_proof(saved.proof.clone(), saved.configuration.clone()),
@@ -196,6 +209,7 @@ impl Users {
         let outcome = WriteResult::from_proof(proof, configuration);
         let action = Action::Write { content_hash: Some(content_hash), outcome };
         self.log_operation(record, &keys, [Duration::ZERO, save_time], action, &[]);
+        self.log_written_release(record_index, Duration::ZERO);
     }
 
     pub fn derive_keys(&self, record_index: usize) -> RecordKeys {
@@ -213,38 +227,43 @@ impl Users {
         std::mem::take(&mut self.lock_log())
     }
 
-    fn lock_log(&self) -> MutexGuard<'_, OperationLog> {
+    pub fn lock_log(&self) -> MutexGuard<'_, OperationLog> {
         self.log.lock().expect("no holder of the lock panics")
     }
 
-    fn open_record(&self, record_index: usize) -> (&Record, &Client, RecordKeys) {
+    pub fn open_record(&self, record_index: usize) -> (&Record, &Client, RecordKeys) {
         let record = &self.records[record_index];
         let User { seed, client } = &self.users[record.user_index];
         let network_id = self.network.directory().network_id();
         (record, client, RecordKeys::derive(seed, &network_id, record_index as u64))
     }
 
-    fn log_operation(
+    pub fn log_operation(
         &self,
         record: &Record,
         keys: &RecordKeys,
-        [start_time, end_time]: [Duration; 2],
+        period: [Duration; 2],
         action: Action,
         faults: &[MemberFault],
     ) {
-        let entry = HistoryEntry {
-            client_id: record.user_index as u64,
-            record_id: keys.record_id(),
-            start_us: start_time.as_micros() as u64,
-            end_us: end_time.as_nanos().div_ceil(1000) as u64,
-            action,
-        };
+        let entry = build_entry(record.user_index as u64, keys.record_id(), period, action);
         let mut log = self.lock_log();
         log.history.push(entry);
         for fault in faults {
             *log.member_fault_counts.entry((fault.peer_id, fault.kind)).or_default() += 1;
         }
     }
+}
+
+pub fn build_entry(
+    client_id: u64,
+    record_id: RecordId,
+    [start_time, end_time]: [Duration; 2],
+    action: Action,
+) -> HistoryEntry {
+    let (start_us, end_us) =
+        (start_time.as_micros() as u64, end_time.as_nanos().div_ceil(1000) as u64);
+    HistoryEntry { client_id, record_id, start_us, end_us, action }
 }
 
 pub fn generate_plaintext(record_index: usize, content_bytes: usize) -> Plaintext {
@@ -261,7 +280,7 @@ fn list_signers(proof: &SaveProof, configuration: &Configuration) -> Vec<PeerId>
         .collect()
 }
 
-fn get_error_faults(error: &ClientError) -> &[MemberFault] {
+pub fn get_error_faults(error: &ClientError) -> &[MemberFault] {
     match error {
         ClientError::Operation { faults, .. } => faults,
         _ => &[],

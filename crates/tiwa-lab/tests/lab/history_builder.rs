@@ -3,14 +3,15 @@
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tiwa_crypto::{
-    hash::Digest, keys::RecordKeys, record::Plaintext, secret::Secret, signature::SigningKey,
-    vss::MemberIndex,
+    envelope::Identity, hash::Digest, keys::RecordKeys, record::Plaintext, secret::Secret,
+    signature::SigningKey, vss::MemberIndex,
 };
 use tiwa_lab::history::{Action, HistoryEntry, ReadResult, WriteResult, hash_content};
 use tiwa_protocol::{
     directory::PeerId,
     placement::{Configuration, ConfigurationId, Seat, ShardId},
     register::{EncodedVersion, Receipt, SaveProof, Version},
+    release::{CheckIn, ReleaseDraft, SavedCheckIn},
 };
 
 /// The start and end times of an operation.
@@ -24,7 +25,7 @@ fn derive_identity_key(member_index: MemberIndex) -> SigningKey {
     SigningKey::from_secret(&Secret::from_bytes([member_index.to_usize() as u8; 32]))
 }
 
-fn build_entry(time: Interval, action: Action) -> HistoryEntry {
+pub fn build_entry(time: Interval, action: Action) -> HistoryEntry {
     let record_id = derive_keys().record_id();
     HistoryEntry { client_id: 0, record_id, start_us: time.start, end_us: time.end, action }
 }
@@ -50,17 +51,56 @@ pub fn build_replacing_write(
     counter: u64,
     replaced_counter: u64,
 ) -> HistoryEntry {
-    let configuration = Configuration {
+    build_release_write(time, content, None, counter, replaced_counter)
+}
+
+fn build_configuration() -> Configuration {
+    Configuration {
         id: ConfigurationId { shard: ShardId(0), number: 0 },
         seats: MemberIndex::ALL.map(|index| Seat {
             peer_id: PeerId(index.to_usize() as u32),
             incarnation: 1,
             identity_key: derive_identity_key(index).verifying_key(),
         }),
-    };
-    let encoded = EncodedVersion::deal(
+    }
+}
+
+pub fn build_envelope_hash(counter: u64) -> Digest {
+    Digest([counter as u8; 32])
+}
+
+pub fn build_draft(counter: u64) -> ReleaseDraft {
+    let recipients = [Identity::derive(&Secret::from_bytes([2; 32])).to_recipient()];
+    let rng = &mut ChaCha8Rng::seed_from_u64(counter);
+    let mut draft =
+        ReleaseDraft::new(&derive_keys(), &recipients, None, 100_000, 1_000_000, rng).unwrap();
+    draft.policy.envelope_hash = build_envelope_hash(counter);
+    draft
+}
+
+pub fn build_saved_check_in(time_ms: u64, receipt_count: usize) -> (SavedCheckIn, Configuration) {
+    let (check_in, configuration) =
+        (CheckIn::sign(&derive_keys().owner_key, time_ms), build_configuration());
+    let receipts = MemberIndex::ALL[..receipt_count]
+        .iter()
+        .map(|&index| (index, check_in.sign_receipt(configuration.id, &derive_identity_key(index))))
+        .collect();
+    (SavedCheckIn { check_in, receipts }, configuration)
+}
+
+pub fn build_release_write(
+    time: Interval,
+    content: Option<&str>,
+    draft: Option<&ReleaseDraft>,
+    counter: u64,
+    replaced_counter: u64,
+) -> HistoryEntry {
+    let configuration = build_configuration();
+    let plaintext =
+        content.map(|content| Plaintext { name: String::new(), content: content.into() });
+    let encoded = EncodedVersion::deal_with_release(
         &derive_keys(),
-        content.map(|content| Plaintext { name: String::new(), content: content.into() }).as_ref(),
+        plaintext.as_ref().map(|plaintext| (plaintext, draft)),
         build_version(counter).unwrap(),
         build_version(replaced_counter),
         configuration.id,

@@ -7,6 +7,7 @@ mod emulator;
 mod history_builder;
 mod history_file;
 mod planted_faults;
+mod release_checker;
 mod report;
 mod run;
 mod schedule;

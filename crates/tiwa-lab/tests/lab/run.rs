@@ -102,7 +102,14 @@ fn run_with_churn_and_every_fault_keeps_every_promise() {
     ]
     .map(|(at_s, kind)| json!({"at_s": at_s, "kind": kind, "peer_fraction": 0, "duration_s": 2}));
     faults[2] = json!({"at_s": 6, "kind": "partition", "group": 1, "duration_s": 2});
-    let fixture = Fixture::new(json!({"preload_records": 500, "faults": faults}));
+    let rates = json!({"read": 96, "write": 32, "check_in": 20, "delete": 0.2});
+    let storm = json!({
+        "count": 400, "first_deadline_s": 12, "window_s": 8,
+        "recipients": 2, "cancelled_fraction": 0.25, "cancel_margin_s": 12,
+    });
+    let fixture = Fixture::new(
+        json!({"preload_records": 500, "faults": faults, "rate_per_s": rates, "release_storm": storm}),
+    );
     let lab = fixture.spawn_lab(
         "run workload.json --peers 16 --shards 8 --scale 0.02 --duration-s 22 --cells-per-frame 6 \
          --tick-ms 50 \
@@ -120,12 +127,16 @@ fn run_with_churn_and_every_fault_keeps_every_promise() {
     assert_eq!(report["departures"].as_array().unwrap().len(), 1);
     assert_eq!(report["exited_peers"], json!({}));
     assert!(fixture.directory.path().join("kept/peer-16/peer.log").exists());
-    assert_eq!(list_not_applied_fields(&report), ["rate_per_s.check_in", "faults[6]"]);
+    assert_eq!(list_not_applied_fields(&report), ["faults[6]"]);
     assert!(String::from_utf8_lossy(&output.stderr).contains("not applied: faults[6]"));
     assert_eq!(report["link_rate"]["cells_per_frame"], 6);
     for field in [
         "/read/count",
         "/write/count",
+        "/check_in/p50_ms",
+        "/release/delay/p50_ms",
+        "/release/collection_delay/count",
+        "/release/full_scan/envelope_count",
         "/useful_bytes",
         "/min_live_shares",
         "/peer_sent_bytes",
@@ -140,9 +151,9 @@ fn run_with_churn_and_every_fault_keeps_every_promise() {
     ] {
         assert!(report.pointer(field).and_then(Value::as_f64) > Some(0.0), "{field}: {report:#}");
     }
-    for field in ["/release", "/check_in/p50_ms"] {
-        assert_eq!(report.pointer(field), Some(&Value::Null), "{field}");
-    }
+    let [due, fired, cancelled, undecided] = ["due", "fired", "cancelled", "undecided"]
+        .map(|field| report["release"][field].as_u64().unwrap());
+    assert!(due >= 6 && fired == due && due + cancelled + undecided == 8, "{report:#}");
     fixture.wait_for_exit(fixture.spawn_lab("check history.jsonl"), 0);
 }
 

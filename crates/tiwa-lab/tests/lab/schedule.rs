@@ -97,3 +97,24 @@ fn deleted_records_are_not_chosen_again_even_if_none_remain() {
     }
     assert_count_near(deleted_records.len(), 900.0);
 }
+
+#[test]
+fn storm_uses_additional_records_and_cancels_its_fraction_before_the_deadline() {
+    let storm = json!({
+        "count": 1000, "first_deadline_s": 60, "window_s": 30,
+        "recipients": 3, "cancelled_fraction": 0.1, "cancel_margin_s": 10,
+    });
+    let schedule = build_schedule(json!({"release_storm": storm}));
+    assert!(schedule.arrivals == build_schedule(json!({})).arrivals);
+    let find_deadline = |arrival: &Arrival| {
+        schedule.releases[arrival.record_index - schedule.record_owners.len()].deadline_offset
+    };
+    assert_count_near(schedule.check_ins.len(), 2.0 * 180.0);
+    assert!(schedule.check_ins.iter().all(|arrival| find_deadline(arrival).is_none()));
+    assert_eq!(schedule.cancellations.len(), 100);
+    for arrival in &schedule.cancellations {
+        assert_eq!((find_deadline(arrival).unwrap() - arrival.offset).as_secs_f64().round(), 10.0);
+    }
+    let deadlines = schedule.releases.iter().filter_map(|release| release.deadline_offset);
+    assert_eq!(deadlines.filter(|offset| (60..90).contains(&offset.as_secs())).count(), 1000);
+}

@@ -47,6 +47,7 @@ fn fixed_seeds_pass_and_reach_every_outcome() {
             Action::Write { outcome: WriteResult::Refused, .. } => "write refused",
             Action::Write { outcome: WriteResult::Unknown { .. }, .. } => "unknown",
             Action::Write { outcome: WriteResult::Crashed, .. } => "write crashed",
+            Action::Release { .. } => unreachable!("only churn scenarios have releases"),
         }));
     }
     assert_eq!(outcomes.len(), 10, "{outcomes:?}");

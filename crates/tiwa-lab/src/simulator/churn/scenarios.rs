@@ -194,6 +194,7 @@ impl Cluster {
             self.report.history[first_index..].iter().filter(|entry| match &entry.action {
                 Action::Write { outcome, .. } => !matches!(outcome, WriteResult::Saved { .. }),
                 Action::Read { outcome, .. } => *outcome == ReadResult::Refused,
+                Action::Release { .. } => false,
             });
         failed.count()
     }
