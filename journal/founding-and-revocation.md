@@ -39,3 +39,8 @@ that restarted while leaving would have rejoined after its removal. A draining r
 Measured once with 13 processes, 16 shards and a development build, on 2 cores that ran other builds:
 restarting each of 6 groups in turn took 7.2 to 10.0 s a group, from SIGTERM until `network status --wait`
 returned. One client wrote and read throughout, and no operation failed. Both sides ran the same build.
+
+The test restarts 3 of the 6 groups. It passed 3 times at load averages of 7 to 19, and failed twice at 20
+to 29, with links of 43 Mbit/s. In one failure a write timed out with an unknown outcome, while seal to
+activation took up to 12 s. The other was also a client operation, but its message was not kept. CPU
+starvation is the probable cause, and was not proved.

@@ -26,6 +26,9 @@ only daily totals.
 Reserving the highest rate for an hour, plus twice the store, is a guess. So is the 10% for packet
 headers: by arithmetic, full-sized TCP segments and their acknowledgements add about 7%.
 
+Measured once on an idle storage peer of 13, on loopback, for 21 s: the formula gives 10.75 MB/s, the kernel
+counted 10.97 MB/s of TCP payload, and the ledger charged 11.9 MB/s. Real packet overhead is not measured.
+
 ## Reachability test
 
 A dial-back to any address that the requester names would let strangers aim peers at third parties. One

@@ -2,6 +2,9 @@
 
 use std::{fs, path::Path};
 
+use tiwa_protocol::register::RecordStore;
+use tiwa_storage::DiskStore;
+
 use crate::{
     PeerConfig, PeerError,
     traffic_ledger::{TrafficLedger, get_current_day},
@@ -29,6 +32,15 @@ impl ResourceUsage {
             monthly_traffic_bytes: ledger.map(|ledger| ledger.sum_recent_bytes(get_current_day())),
         }
     }
+}
+
+/// Returns the number of configurations whose shares a stopped peer has not erased.
+pub fn count_stored_configurations(config: &PeerConfig) -> Result<usize, PeerError> {
+    let path = config.get_store_path();
+    let store = path.exists().then(|| DiskStore::open(&path)).transpose();
+    Ok(store
+        .map_err(PeerError::for_file(&path))?
+        .map_or(0, |mut store| store.list_configurations().len()))
 }
 
 /// Skips the files that the running peer deletes meanwhile.

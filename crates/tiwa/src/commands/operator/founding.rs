@@ -15,7 +15,7 @@ use super::{
     format_table,
     group_state::GroupState,
     network::list_bootstrap_peers,
-    normalize_group_name,
+    normalize_group_name, parse_link_rate,
 };
 use crate::commands::{
     input::ask_confirmation,
@@ -34,9 +34,9 @@ pub struct DraftArguments {
     /// The number of peers that the network will grow to. It fixes the shard count permanently
     #[arg(long = "planned-peers", value_name = "COUNT")]
     planned_peer_count: u16,
-    /// The lowest link rate, in cells a frame
-    #[arg(long, value_name = "COUNT", default_value_t = LinkRate::default().cells_per_frame)]
-    cells_per_frame: u16,
+    /// The lowest link rate in Mbit/s a peer, rounded up to a step [default: the lowest step]
+    #[arg(long, value_name = "RATE", value_parser = parse_link_rate)]
+    link_rate: Option<LinkRate>,
     /// The draft to write
     #[arg(long = "output", short, value_name = "FILE")]
     output_path: PathBuf,
@@ -96,14 +96,12 @@ fn check_genesis(genesis: &Genesis) -> Result<()> {
 }
 
 pub fn draft_genesis(arguments: DraftArguments) -> Result<Report> {
-    let DraftArguments { profile_paths, planned_peer_count, cells_per_frame, output_path } =
-        arguments;
+    let DraftArguments { profile_paths, planned_peer_count, link_rate, output_path } = arguments;
     let profiles: Vec<_> =
         profile_paths.iter().map(|path| read_document(path)).collect::<Result<_>>()?;
     check_profiles(&profiles)?;
     let shard_count = u32::from(planned_peer_count) * SHARDS_PER_PEER;
-    let link_rate = LinkRate { cells_per_frame, ..LinkRate::default() };
-    let genesis = Genesis::assemble(profiles, shard_count, link_rate);
+    let genesis = Genesis::assemble(profiles, shard_count, link_rate.unwrap_or_default());
     let (group_count, peer_count) = (genesis.groups.len(), genesis.peers.len());
     check_genesis(&genesis).with_context(|| {
         format!(

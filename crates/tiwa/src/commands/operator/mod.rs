@@ -58,10 +58,23 @@ fn find_group<'a>(directory: &'a Directory, name: &str) -> Result<(GroupId, &'a 
         .with_context(|| format!("no group is named {name:?}; `tiwa network status` lists them"))
 }
 
+fn compute_megabits_per_s(link_rate: LinkRate) -> f64 {
+    compute_cover_bytes_per_s(link_rate) as f64 * 8e-6
+}
+
+/// Rounds a peer's rate in Mbit/s up to one of the directory's steps.
+fn parse_link_rate(text: &str) -> Result<LinkRate, String> {
+    let highest = LinkRate::select_step(u32::MAX);
+    let max_rate = compute_megabits_per_s(highest);
+    let rate: f64 = (text.trim().parse().ok().filter(|rate| (1.0..=max_rate).contains(rate)))
+        .ok_or(format!("expected a number of Mbit/s from 1 to {max_rate:.1}, without a unit"))?;
+    Ok(LinkRate::select_step((rate / max_rate * f64::from(highest.cells_per_s())) as u32))
+}
+
 fn describe_link_rate(link_rate: LinkRate) -> String {
     format!(
         "{:.1} Mbit/s each way, {} a month in total",
-        compute_cover_bytes_per_s(link_rate) as f64 * 8e-6,
+        compute_megabits_per_s(link_rate),
         estimate_monthly_traffic(link_rate).display().si()
     )
 }
@@ -81,4 +94,17 @@ fn format_table<const N: usize>(
         cells.collect::<Vec<_>>().join("  ").trim_end().to_owned() + "\n"
     };
     rows.iter().map(format_row).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn printed_link_rate_parses_to_the_same_step() {
+        for step in (0..1000).map(LinkRate::select_step) {
+            assert_eq!(parse_link_rate(&format!("{:.1}", compute_megabits_per_s(step))), Ok(step));
+        }
+        assert!(["NaN", "0", "7,7", "1000"].iter().all(|text| parse_link_rate(text).is_err()));
+    }
 }

@@ -13,7 +13,10 @@ use nix::{
 };
 use serde_json::json;
 use tiwa::directory_client::{DirectoryClient, NetworkUnavailable};
-use tiwa_peer::{PeerConfig, PeerStatus, ResourceUsage, read_network_file, read_status};
+use tiwa_peer::{
+    PeerConfig, PeerStatus, ResourceUsage, count_stored_configurations, read_network_file,
+    read_status,
+};
 use tiwa_protocol::{
     directory::{self, Directory},
     placement::compute_target_configuration,
@@ -203,6 +206,12 @@ async fn leave_network(config_path: &Path, session: &Session) -> Result<Report> 
     ensure!(
         find_peer_id(&directory).is_none(),
         "the peer is stopped, but has not left; start it and run this command again"
+    );
+    let stored_count = count_stored_configurations(&config)?;
+    ensure!(
+        stored_count == 0,
+        "the peer is stopped, but its successors may still need its shares of {stored_count} \
+         configurations; start it and run this command again"
     );
     print_progress(&format!("The peer has left. You can delete {:?}.", config.data_dir));
     Ok(Report::from_json(json!({ "state": "left" })))

@@ -16,7 +16,7 @@ use super::{
     documents::{GroupSignature, Proposal, read_document, read_signatures, write_document},
     find_group,
     group_state::GroupState,
-    iter_current_groups, normalize_group_name,
+    iter_current_groups, normalize_group_name, parse_link_rate,
 };
 use crate::commands::{
     input::ask_confirmation,
@@ -72,8 +72,9 @@ enum ChangeCommand {
     },
     /// Set the lowest link rate
     SetLinkRate {
-        /// The number of cells in a frame
-        cells_per_frame: u16,
+        /// Mbit/s a peer, which is rounded up to a step
+        #[arg(value_name = "RATE", value_parser = parse_link_rate)]
+        link_rate: LinkRate,
     },
     /// Refuse the peers that have a lower protocol version
     SetMinVersion {
@@ -147,10 +148,7 @@ fn build_change(command: ChangeCommand, directory: &Directory) -> Result<Paramet
             let key = read_document::<GroupProfile>(&profile_path)?.group.key;
             Ok(ParameterChange::SetGroup(group_id, Group { key, ..group.clone() }))
         }
-        ChangeCommand::SetLinkRate { cells_per_frame } => {
-            let [lowest_rate, _] = directory.get_link_rate_range();
-            Ok(ParameterChange::SetLinkRate(LinkRate { cells_per_frame, ..lowest_rate }))
-        }
+        ChangeCommand::SetLinkRate { link_rate } => Ok(ParameterChange::SetLinkRate(link_rate)),
         ChangeCommand::SetMinVersion { min_version } => {
             Ok(ParameterChange::SetMinProtocolVersion(min_version))
         }

@@ -159,6 +159,7 @@ fn guides_work_from_founding_to_departure_under_load() {
     partners.decide_change("replace-key seventh new.toml");
     first_administrator.follow_guide("tiwa group peers").expect_error(1, "no group with this key");
     partners.decide_change("set-quota SEVENTH 5");
+    partners.decide_change("set-link-rate 9.6");
     volunteer::join_and_leave(&partners.coordinator, &administrator, &load);
     partners.decide_change("expel-group Seventh");
     administrator.follow_guide("tiwa group peers").expect_error(1, "no group with this key");

@@ -120,6 +120,10 @@ impl Drop for Machine {
     fn drop(&mut self) {
         if let Some(process) = &mut self.peer_process {
             let _ = process.kill().and_then(|()| process.wait());
+            if std::thread::panicking() {
+                let log = fs::read_to_string(self.get_path("peer.log")).unwrap_or_default();
+                println!("log of {}:\n{log}", self.name);
+            }
         }
     }
 }
