@@ -46,3 +46,11 @@ An `age` file for 8 recipients has up to 1,280 bytes. With the owner's list of r
 
 Certificates and feed entries raise the worst-case handoff message from 15 to 64 MiB. That bound assumes
 9 full seals with nothing in common; identical evidence is sent once.
+
+Measured without optimization, a release costs 22 ms of CPU and 44 KB on all peers together, so 10,000 in
+a minute need under 4 cores. Signatures are therefore verified one by one; only messages and syncs are
+batched.
+
+Six planted faults (a check-in after a vote, a certificate of 4, check-ins that no seal carries, a commit
+that outranks a certificate, no grace period, stale pages) each fail a test. The fourth did not at first:
+members that have fired have dropped the later version anyway, so the test now hands off before they fire.

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use rand::RngExt;
 use tiwa_protocol::directory::*;
+use tiwa_protocol::time::EpochClock;
 
 use crate::{checker::Violation, fixture::Fixture, network::Network};
 
@@ -25,17 +26,23 @@ fn staggered_start_announces_all_peers_and_then_idles() {
     let mut network = Network::new(Fixture::new(16, 1));
     for index in (0..16).rev() {
         network.start_host(index);
-        assert_eq!(network.get_node(index).get_network_time_ms(network.now), None);
+        assert_eq!(network.get_node(index).get_membership(), Membership::Announcing);
         network.run_for_ms(50);
     }
     network.wait_until(1_200, Network::is_healthy);
     assert!(network.get_latest_epoch().iter_peers().all(|(_, peer)| peer.incarnation == 1));
 
     let first_epoch = network.get_latest_epoch().epoch();
-    network.run_for_ms(30_000);
+    let mut clocks: [EpochClock; 16] = Default::default();
+    for _ in 0..3000 {
+        network.run_for_ms(10);
+        for (clock, node) in clocks.iter_mut().zip(network.iter_nodes()) {
+            clock.observe_time(node.get_directory().time_ms(), network.now);
+        }
+    }
     assert_eq!(network.get_latest_epoch().epoch() - first_epoch, 9);
-    for node in network.iter_nodes() {
-        let lag_ms = network.get_wall_time_ms() - node.get_network_time_ms(network.now).unwrap();
+    for clock in clocks {
+        let lag_ms = network.get_wall_time_ms() - clock.get_time_ms(network.now);
         assert!(lag_ms < 400, "lag_ms is {lag_ms}");
     }
 }

@@ -11,7 +11,6 @@ use super::{
 use crate::{
     directory::{Directory, PeerId, sync::Scope},
     rate_limit::{RateLimit, TokenBucket},
-    time::MonotonicTime,
 };
 
 /// The period of probes, reports and retries.
@@ -23,8 +22,6 @@ const EPOCH_TIMEOUT: Duration = Duration::from_secs(4);
 const SENDER_LIMIT: RateLimit = RateLimit { bytes_per_s: 1 << 20, burst: Duration::from_secs(16) };
 const MIN_MESSAGE_COST_BYTES: usize = 512;
 const UNLISTED_BUCKET_COUNT: u8 = 8;
-/// Extrapolated time runs slow by one part in this many, so a fast local clock cannot accumulate.
-const CLOCK_DRIFT_DIVISOR: u64 = 10_000;
 
 /// Unlisted senders share a fixed number of rate limits.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -139,14 +136,7 @@ impl DirectoryNode {
         }
     }
 
-    pub(super) fn extrapolate_time_ms(&self, now: MonotonicTime) -> u64 {
-        let elapsed_ms = now.duration_since(self.last_epoch_at).as_millis() as u64;
-        self.last_epoch_time_ms + elapsed_ms - elapsed_ms / CLOCK_DRIFT_DIVISOR
-    }
-
     fn install_directory(&mut self, directory: Directory) {
-        self.last_epoch_time_ms =
-            self.extrapolate_time_ms(self.context.now).max(directory.time_ms());
         self.last_epoch_at = self.context.now;
 
         let context = &mut self.context;

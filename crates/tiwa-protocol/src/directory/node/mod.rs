@@ -75,8 +75,6 @@ pub struct DirectoryNode {
     sender_buckets: BTreeMap<BucketKey, TokenBucket>,
     next_tick_at: MonotonicTime,
     last_epoch_at: MonotonicTime,
-    /// The network time at `last_epoch_at`.
-    last_epoch_time_ms: u64,
 }
 
 impl DirectoryNode {
@@ -99,7 +97,6 @@ impl DirectoryNode {
             sender_buckets: BTreeMap::new(),
             next_tick_at: now + dispatch::TICK_INTERVAL,
             last_epoch_at: now,
-            last_epoch_time_ms: 0,
             bootstrap_keys: config.bootstrap_keys,
             context: Context {
                 identity_key: config.identity_key,
@@ -128,12 +125,6 @@ impl DirectoryNode {
     /// Returns this process's standing in the latest directory.
     pub fn get_membership(&self) -> Membership {
         self.submitter.membership
-    }
-
-    /// Returns the last signed Unix time plus the monotonic time since. It never decreases, and is
-    /// `None` until this process's announcement proves that the directory is current.
-    pub fn get_network_time_ms(&self, now: MonotonicTime) -> Option<u64> {
-        self.submitter.was_announced().then(|| self.extrapolate_time_ms(now))
     }
 
     /// Handles a message from the holder of the identity key `sender`, who need not be listed.

@@ -211,12 +211,20 @@ fn certificate_outranks_a_later_commit_that_two_members_hold() {
         network.request_filter = Box::new(move |to, request| {
             !matches!(request, Request::Commit(_)) || members[..2].contains(&to)
         });
-        network.message_filter = Box::new(move |to, message| match message {
-            ReleaseMessage::Round(..) => !is_carried || !members[..2].contains(&to),
+        network.message_filter = Box::new(move |_, message| match message {
+            ReleaseMessage::Round(
+                _,
+                RoundMessage::Commit(_) | RoundMessage::Certificate(_) | RoundMessage::Acknowledge,
+            ) => !is_carried,
             _ => true,
         });
         assert!(network.write_version(Some("cancelled"), None).is_err());
         network.request_filter = Box::new(|_, _| true);
+        if is_carried {
+            // No member has fired, so all 9 still deal their shares of the later version.
+            network.run_handoff();
+            network.run_seconds(3);
+        }
         for _ in 0..2 {
             network.assert_released(&draft, Some("notes"));
             assert!(network.read_record().unwrap().release.unwrap().is_fired);
