@@ -5,6 +5,11 @@
 //! Honest members are kept sorted, which merges symmetric states.
 
 mod protocol;
+mod release;
+mod release_tests;
+mod seals;
+
+use std::{fmt::Debug, hash::Hash};
 
 use protocol::{Defect, HandoffModel, NO_LOST_UPDATE, NO_STALE_READ};
 use stateright::{Checker, HasDiscoveries, Model};
@@ -24,13 +29,31 @@ const MASS_ROLLBACK: HandoffModel =
 fn promises_hold_within_the_fault_budget() {
     let mixed = HandoffModel { liar_count: 3, rollback_count: 1, ..FOUR_LIARS };
     for model in [FOUR_LIARS, mixed, FIVE_SEALS, MASS_ROLLBACK] {
-        let checker = model.checker().spawn_bfs().join();
-        println!("{model:?}: {} states", checker.unique_state_count());
-        checker.assert_properties();
+        assert_properties(model);
     }
 }
 
-fn assert_violation(model: HandoffModel, property: &'static str) {
+/// The bounds that the checker needs.
+trait CheckedModel:
+    Model<State: Clone + Debug + Hash + PartialEq + Send + Sync, Action: Clone + Debug + PartialEq>
+    + Copy
+    + Debug
+    + Send
+    + Sync
+    + 'static
+{
+}
+
+impl CheckedModel for HandoffModel {}
+impl CheckedModel for release::ReleaseModel {}
+
+fn assert_properties(model: impl CheckedModel) {
+    let checker = model.checker().spawn_bfs().join();
+    println!("{model:?}: {} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+fn assert_violation(model: impl CheckedModel, property: &'static str) {
     let condition = HasDiscoveries::AnyOf([property].into());
     let checker = model.checker().finish_when(condition).spawn_dfs().join();
     assert!(checker.discovery(property).is_some(), "{model:?} satisfies {property:?}");

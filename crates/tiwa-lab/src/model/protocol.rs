@@ -4,6 +4,8 @@ use stateright::{Model, Property};
 use tiwa_crypto::vss::{SHARE_COUNT, THRESHOLD};
 use tiwa_protocol::placement::QUORUM;
 
+use super::seals::{SealSet, list_seal_sets};
+
 pub const NO_STALE_READ: &str = "no quorum hides a saved or returned version";
 pub const NO_LOST_UPDATE: &str = "version 2 never replaces a saved version 1 that it did not see";
 
@@ -73,12 +75,7 @@ pub enum Action {
     Save(usize),
     Read(usize),
     RollBack(usize),
-    /// A sealed member's state is final, so choosing the seals at activation covers every set of
-    /// competing manifests. Bit `i` of `seal_mask` selects honest member `i`.
-    Activate {
-        seal_mask: u16,
-        lying_seal_count: usize,
-    },
+    Activate(SealSet),
 }
 
 impl HandoffModel {
@@ -91,45 +88,28 @@ impl HandoffModel {
     }
 
     fn add_activations(&self, state: &State, actions: &mut Vec<Action>) {
-        let mut seal_masks = vec![0u16];
-        let mut offset = 0;
-        for run in state.members.chunk_by(|left, right| left == right) {
-            let extend =
-                |mask| (0..=run.len()).map(move |count| mask | ((1 << count) - 1) << offset);
-            seal_masks = seal_masks.into_iter().flat_map(extend).collect();
-            offset += run.len();
-        }
-        for seal_mask in seal_masks {
-            let honest_count = seal_mask.count_ones() as usize;
-            // Liars can declare their stores empty, which counts as a removal.
-            let required_count = if self.has_removals || honest_count == state.members.len() {
-                THRESHOLD
-            } else {
-                QUORUM - usize::from(self.has_defect(Defect::SixSealsWithoutRemoval))
-            };
-            for lying_seal_count in required_count.saturating_sub(honest_count)..=self.liar_count {
-                actions.push(Action::Activate { seal_mask, lying_seal_count });
-            }
-        }
+        let min_count = if self.has_removals {
+            THRESHOLD
+        } else {
+            QUORUM - usize::from(self.has_defect(Defect::SixSealsWithoutRemoval))
+        };
+        let seal_sets = list_seal_sets(&state.members, self.liar_count, min_count);
+        actions.extend(seal_sets.into_iter().map(Action::Activate));
     }
 
-    fn activate_manifest(&self, state: &mut State, seal_mask: u16, lying_seal_count: usize) {
-        let sealed: Vec<_> = (0..state.members.len())
-            .filter(|index| seal_mask >> index & 1 == 1)
-            .map(|index| state.members[index])
-            .collect();
+    fn activate_manifest(&self, state: &mut State, seals: SealSet) {
+        let sealed = seals.select_members(&state.members);
         let carried = sealed.iter().map(|member| member.committed).fold(state.carried, usize::max);
         let continuous = sealed.iter().filter(|member| !member.is_rolled_back);
-        let is_trusted = sealed.len() + lying_seal_count >= QUORUM
-            || continuous.clone().count() + lying_seal_count >= 3
+        let is_trusted = seals.is_trusted(continuous.clone().count())
             || self.has_defect(Defect::TrustRestartedSeals);
         let holders =
             continuous.filter(|member| member.staged[carried] || member.committed == carried);
         let is_recoverable =
-            carried == state.carried || holders.count() + lying_seal_count >= THRESHOLD;
+            carried == state.carried || holders.count() + seals.lying_count >= THRESHOLD;
         for version in 1..=self.writer_count {
             let signers = state.members.iter().enumerate().filter(|(index, member)| {
-                let is_serving = (seal_mask >> index & 1 == 0
+                let is_serving = (seals.honest_mask >> index & 1 == 0
                     || self.has_defect(Defect::ServeAfterSeal))
                     && !member.is_rolled_back;
                 let is_preempted = version == 1 && (member.staged[2] || member.committed == 2);
@@ -217,9 +197,7 @@ impl Model for HandoffModel {
                 state.members[index].committed = state.carried;
                 state.members[index].is_rolled_back = true;
             }
-            Action::Activate { seal_mask, lying_seal_count } => {
-                self.activate_manifest(&mut state, seal_mask, lying_seal_count)
-            }
+            Action::Activate(seals) => self.activate_manifest(&mut state, seals),
         }
         state.members.sort_unstable();
         (state != *previous).then_some(state)

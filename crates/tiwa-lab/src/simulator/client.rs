@@ -8,8 +8,8 @@ use tiwa_protocol::{
     directory::PeerId,
     placement::Configuration,
     register::{
-        FaultKind, MemberFault, Operation, Precondition, ReadHint, ReadOperation, ReadOutcome,
-        ReadValue, Request, RequestEvent, RequestId, WriteOperation,
+        FaultKind, MemberFault, Operation, OutgoingRequest, Precondition, ReadHint, ReadOperation,
+        ReadOutcome, ReadValue, Request, RequestEvent, RequestId, WriteOperation,
     },
     time::MonotonicTime,
 };
@@ -176,17 +176,13 @@ impl ClientOperation {
         requests.shuffle(rng);
         let mut messages = Vec::new();
         while let Some(outgoing) = requests.pop().filter(|_| !self.is_crashed()) {
-            let (request_id, peer_id) = (outgoing.request_id, outgoing.peer_id);
-            let binding = CircuitBinding(Secret::generate(rng));
-            let request = outgoing.into_request(&binding);
-            let is_commit = matches!(request, Request::Commit(_));
+            let (circuit, message) = open_circuit(operation_id, outgoing, rng);
             if let Some(crash_point) = &mut self.crash_point
-                && (is_commit || !crash_point.counts_commits_only)
+                && (circuit.is_commit || !crash_point.counts_commits_only)
             {
                 crash_point.remaining_request_count -= 1;
             }
-            let circuit = Circuit { operation_id, request_id, peer_id, is_commit };
-            messages.push((circuit, RequestMessage { circuit: Some(circuit), request, binding }));
+            messages.push((circuit, message));
         }
         messages
     }
@@ -244,6 +240,19 @@ impl ClientOperation {
     fn is_crashed(&self) -> bool {
         self.crash_point.as_ref().is_some_and(|point| point.remaining_request_count == 0)
     }
+}
+
+pub(super) fn open_circuit(
+    operation_id: usize,
+    outgoing: OutgoingRequest,
+    rng: &mut SeededRng,
+) -> (Circuit, RequestMessage) {
+    let (request_id, peer_id) = (outgoing.request_id, outgoing.peer_id);
+    let binding = CircuitBinding(Secret::generate(rng));
+    let request = outgoing.into_request(&binding);
+    let is_commit = matches!(request, Request::Commit(_));
+    let circuit = Circuit { operation_id, request_id, peer_id, is_commit };
+    (circuit, RequestMessage { circuit: Some(circuit), request, binding })
 }
 
 /// Converts `outcome`, and adds its version to those that `record`'s clients know.

@@ -1,12 +1,15 @@
 //! Client operations that follow the directory from one configuration to the next.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::RngExt;
 use tiwa_crypto::encoding::encode;
 use tiwa_protocol::{
     directory::Directory,
-    register::{FaultKind, IncomingRequest, Refusal, RequestEvent},
+    register::{FaultKind, IncomingRequest, MemberFault, Refusal, RequestEvent},
     time::MonotonicTime,
 };
 
@@ -22,7 +25,7 @@ use crate::{
 };
 
 const OVERDUE_TIMEOUT: Duration = Duration::from_millis(700);
-const OPERATION_TIMEOUT: Duration = Duration::from_secs(300);
+pub(super) const OPERATION_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_BACKGROUND_OPERATIONS: usize = 3;
 
 pub(super) enum ClientEvent {
@@ -54,6 +57,11 @@ impl Clients {
             operations: BTreeMap::new(),
             started_count: 0,
         }
+    }
+
+    pub fn allocate_operation_id(&mut self) -> usize {
+        self.started_count += 1;
+        self.started_count - 1
     }
 }
 
@@ -126,18 +134,22 @@ impl Cluster {
                     );
                     self.report.failures.extend(result.err());
                     self.poll_operation(circuit.operation_id);
+                } else {
+                    self.advance_release_operation(
+                        circuit.operation_id,
+                        Some((circuit.request_id, event)),
+                    );
                 }
             }
         }
     }
 
     pub fn start_operation(&mut self, record_index: usize, kind: OperationKind) {
-        let (operation_id, now) = (self.clients.started_count, self.scheduler.now());
+        let (operation_id, now) = (self.clients.allocate_operation_id(), self.scheduler.now());
         let record = &mut self.clients.records[record_index];
         record.configuration = self.directory.get_configuration(record.configuration.id.shard);
         let operation =
             ClientOperation::start(kind, record, &self.clients.scenario, now, &mut self.rng);
-        self.clients.started_count += 1;
         self.clients.operations.insert(operation_id, (operation, record_index, now));
         self.poll_operation(operation_id);
     }
@@ -150,9 +162,7 @@ impl Cluster {
         };
         let now = self.scheduler.now();
         for (circuit, message) in operation.poll_requests(operation_id, now, &mut self.rng) {
-            self.transmit_event(Event::Client(ClientEvent::Request(circuit, Box::new(message))));
-            let overdue = ClientEvent::Notification(circuit, RequestEvent::Overdue);
-            self.scheduler.schedule_event(OVERDUE_TIMEOUT, Event::Client(overdue));
+            self.send_request(circuit, Some(message));
         }
         let record = &mut self.clients.records[record_index];
         if let Some((action, is_allowed)) = operation.poll_action(record, false) {
@@ -168,16 +178,29 @@ impl Cluster {
                 .extend((!is_allowed).then(|| Failure::UnexpectedOutcome(Box::new(entry.clone()))));
             self.report.history.push(entry);
         }
-        for &fault in operation.faults() {
+        self.check_faults(operation.faults());
+        if operation.poll_timeout().is_some() {
+            self.clients.operations.insert(operation_id, (operation, record_index, started_at));
+        }
+    }
+
+    /// A `message` of `None` is lost.
+    pub fn send_request(&mut self, circuit: Circuit, message: Option<RequestMessage>) {
+        if let Some(message) = message {
+            self.transmit_event(Event::Client(ClientEvent::Request(circuit, Box::new(message))));
+        }
+        let overdue = ClientEvent::Notification(circuit, RequestEvent::Overdue);
+        self.scheduler.schedule_event(OVERDUE_TIMEOUT, Event::Client(overdue));
+    }
+
+    pub fn check_faults(&mut self, faults: &BTreeSet<MemberFault>) {
+        for &fault in faults {
             if self.report.detected_faults.insert(fault)
                 && fault.kind != FaultKind::Refused(Refusal::StoreFailure)
                 && self.get_peer(fault.peer_id).misbehavior.is_none()
             {
                 self.report.failures.push(Failure::HonestMemberNamed(fault));
             }
-        }
-        if operation.poll_timeout().is_some() {
-            self.clients.operations.insert(operation_id, (operation, record_index, started_at));
         }
     }
 }

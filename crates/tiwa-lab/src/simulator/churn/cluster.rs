@@ -24,6 +24,7 @@ use super::{
     adversary::Misbehavior,
     authority::SealDemand,
     clients::{ClientEvent, Clients},
+    release::Releases,
 };
 use crate::{
     checker::check_history,
@@ -54,6 +55,8 @@ pub(super) struct Peer {
     pub is_departing: bool,
     pub reachable_at: MonotonicTime,
     pub misbehavior: Option<Misbehavior>,
+    /// Since when, and at which multiple of the true rate, its monotonic clock runs.
+    pub clock_skew: Option<(MonotonicTime, f64)>,
 }
 
 pub(super) struct Cluster {
@@ -64,6 +67,7 @@ pub(super) struct Cluster {
     /// Indexed by peer ID.
     pub peers: Vec<Peer>,
     pub clients: Clients,
+    pub releases: Releases,
     pub loss_probability: f64,
     /// The authorities' Unix time at the start of the run.
     pub clock_offset: Duration,
@@ -94,6 +98,7 @@ impl Peer {
             is_departing: false,
             reachable_at: MonotonicTime::default(),
             misbehavior: None,
+            clock_skew: None,
         }
     }
 
@@ -128,6 +133,7 @@ impl Cluster {
             .map(|seed| Peer::new(PeerKeys::from_seed(seed).identity_key, None));
         let mut cluster = Self {
             clients: Clients::new(seed, &directory, record_count, &mut rng),
+            releases: Releases::default(),
             rng,
             scheduler: Scheduler::new(),
             directory: Arc::new(directory),
@@ -228,12 +234,16 @@ impl Cluster {
     ) -> Option<T> {
         let peer = &mut self.peers[peer_id.0 as usize];
         let host = peer.host.as_mut()?;
-        let output = step(host, &mut peer.store, self.scheduler.now(), &mut self.rng);
+        let now = self.scheduler.now();
+        let local_time = (peer.clock_skew)
+            .map_or(now, |(since, rate)| since + now.duration_since(since).mul_f64(rate));
+        let output = step(host, &mut peer.store, local_time, &mut self.rng);
         let actions: Vec<_> =
             std::iter::from_fn(|| host.poll_action()).filter(|_| !peer.is_partitioned).collect();
         for action in actions {
             match action {
                 HostAction::Send { to, message, .. } => {
+                    let message = self.intercept_message(peer_id, to, message);
                     if let Some(message) = self.tamper_message(peer_id, to, message) {
                         self.send_message(peer_id, to, message);
                     }
@@ -307,6 +317,7 @@ impl Cluster {
                     });
                 }
                 self.advance_clients();
+                self.advance_releases();
                 self.scheduler.schedule_event(TICK_INTERVAL, Event::Tick);
             }
             Event::Epoch => {

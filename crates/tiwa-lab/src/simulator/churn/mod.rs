@@ -8,6 +8,7 @@ mod clients;
 mod cluster;
 mod fault_scripts;
 mod obstruction_scripts;
+mod release;
 mod resource_scripts;
 mod scenarios;
 

@@ -8,10 +8,12 @@ use super::{
     adversary::Misbehavior,
     byzantine_scripts,
     cluster::{Cluster, Peer},
-    fault_scripts, obstruction_scripts, resource_scripts,
+    fault_scripts, obstruction_scripts,
+    release::scripts as release_scripts,
+    resource_scripts,
 };
 use crate::{
-    history::{Action, ReadResult, WriteResult},
+    history::{Action, ReadResult, ReleaseEvent, WriteResult},
     simulator::client::OperationKind,
 };
 
@@ -99,6 +101,20 @@ pub enum ChurnScenario {
     SlowRepair,
     /// A member departs, and the stores of the target committee are full.
     FullStores,
+    /// Check-ins, overwrites, deletes, new recipients and a handoff race the deadlines of releases.
+    ReleaseRaces,
+    /// The same races, while 4 members sign every receipt and vote, and hide check-ins in seals.
+    ReleaseLiars,
+    /// Four liars try to fire releases with the 2 members that missed a saved check-in or write.
+    HiddenUpdates,
+    /// Four liars keep certificates, and show them after a handoff and saved updates.
+    WithheldCertificates,
+    /// The disks of 2 to 4 members roll back after they have signed receipts, voted or fired.
+    RolledBackVoters,
+    /// After a restart of the network and 4 rollbacks, only late seals show that releases fired.
+    LateCertificates,
+    /// Six members' clocks run up to 30% fast or slow, and the owners' clocks are 2 hours wrong.
+    SkewedClocks,
 }
 
 impl ChurnScenario {
@@ -152,8 +168,16 @@ impl ChurnScenario {
             Self::SuspendedMembers => fault_scripts::suspend_members,
             Self::SlowRepair => resource_scripts::limit_repair_rate,
             Self::FullStores => resource_scripts::fill_stores,
+            Self::ReleaseRaces => release_scripts::race_deadlines,
+            Self::ReleaseLiars => release_scripts::race_deadlines_with_liars,
+            Self::HiddenUpdates => release_scripts::split_committee,
+            Self::WithheldCertificates => release_scripts::withhold_certificates,
+            Self::RolledBackVoters => release_scripts::roll_back_voters,
+            Self::LateCertificates => release_scripts::delay_certificates,
+            Self::SkewedClocks => release_scripts::skew_clocks,
         };
         script(&mut cluster);
+        cluster.finish_releases();
         cluster.finish_operations();
         cluster.wait_for_repair();
         cluster.run_operations(OperationKind::FinalRead);
@@ -194,7 +218,7 @@ impl Cluster {
             self.report.history[first_index..].iter().filter(|entry| match &entry.action {
                 Action::Write { outcome, .. } => !matches!(outcome, WriteResult::Saved { .. }),
                 Action::Read { outcome, .. } => *outcome == ReadResult::Refused,
-                Action::Release { .. } => false,
+                Action::Release { event, .. } => *event == ReleaseEvent::CheckIn { proof: None },
             });
         failed.count()
     }

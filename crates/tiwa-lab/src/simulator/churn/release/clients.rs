@@ -1,0 +1,204 @@
+//! The operations of owners and recipients, and their entries in the history.
+
+use rand::RngExt;
+use tiwa_crypto::{
+    envelope::{Envelope, Identity},
+    keys::{RecordId, RecordKeys},
+    record::Plaintext,
+    secret::Secret,
+};
+use tiwa_protocol::{
+    placement::{Configuration, get_shard},
+    register::{
+        OperationError, Precondition, ReadHint, ReadOperation, ReadOutcome, ReadValue,
+        WriteOperation,
+    },
+    release::{CheckInOperation, ReleaseDraft},
+    time::{MonotonicTime, NetworkClock},
+};
+
+use super::{ReleaseRecord, operation::Completion};
+use crate::{
+    history::{Action, ReadResult, ReleaseEvent, WriteResult, hash_content},
+    simulator::{churn::cluster::Cluster, workload::SimulatedRecord},
+};
+
+const INTERVAL_MS: u64 = 60_000;
+
+/// What an owner does to a release.
+#[derive(Clone, Copy)]
+pub(super) enum Update {
+    /// The owner's clock is wrong by this many milliseconds.
+    CheckIn(i64),
+    Overwrite,
+    Delete,
+    /// Writes a release to a new recipient, with this deadline.
+    Set(u64),
+}
+
+impl Cluster {
+    pub(super) fn get_record(&mut self, record_id: RecordId) -> &mut ReleaseRecord {
+        self.releases.records.get_mut(&record_id).expect("the record has a release")
+    }
+
+    /// Saves `count` new records, each with a release at `deadline_ms`.
+    pub(super) fn add_releases(&mut self, count: usize, deadline_ms: u64) {
+        self.releases.interceptor.get_or_insert_default();
+        for _ in 0..count {
+            let keys = SimulatedRecord::generate(&self.directory, &mut self.rng).keys;
+            let (record_id, (grants, envelope_hashes)) = (keys.record_id(), Default::default());
+            let record = ReleaseRecord {
+                keys,
+                grants,
+                envelope_hashes,
+                deadline_ms: None,
+                is_received: false,
+            };
+            self.releases.records.insert(record_id, record);
+            self.start_update(record_id, Update::Set(deadline_ms));
+        }
+        self.save_updates();
+    }
+
+    /// Waits for the running operations, and expects each update among them to be saved.
+    pub(super) fn save_updates(&mut self) {
+        let first_index = self.report.history.len();
+        self.finish_release_operations();
+        let is_saved = self.count_failed_operations(first_index) == 0;
+        self.check_expectation(is_saved, "every check-in and write of a release is saved");
+    }
+
+    fn open_record(&mut self, record_id: RecordId) -> (RecordKeys, Configuration, MonotonicTime) {
+        let configuration =
+            self.directory.get_configuration(get_shard(&self.directory, &record_id));
+        (self.get_record(record_id).keys.clone(), configuration, self.scheduler.now())
+    }
+
+    pub(super) fn start_update(&mut self, record_id: RecordId, update: Update) {
+        let plaintext =
+            Plaintext { name: String::new(), content: self.rng.random::<[u8; 16]>().into() };
+        let content = match update {
+            Update::CheckIn(clock_error_ms) => {
+                return self.start_check_in(record_id, clock_error_ms);
+            }
+            Update::Overwrite => Some((plaintext, None)),
+            Update::Delete => None,
+            Update::Set(deadline_ms) => {
+                Some((plaintext, Some(self.create_draft(record_id, deadline_ms))))
+            }
+        };
+        let content_hash = content.as_ref().map(|(plaintext, _)| hash_content(&plaintext.content));
+        let policy = content.as_ref().and_then(|(_, draft)| Some(draft.as_ref()?.policy));
+        let ((keys, configuration, now), precondition) =
+            (self.open_record(record_id), Precondition::Overwrite(None));
+        let operation = WriteOperation::with_release(
+            keys,
+            configuration,
+            content,
+            precondition,
+            now,
+            &mut self.rng,
+        )
+        .expect("the content is under 2 MiB");
+        self.start_release_operation(record_id, operation, move |cluster, completion| {
+            let Completion { result, configuration, started_at } = completion;
+            let outcome = result.map_or_else(
+                |error| WriteResult::from_error(&error),
+                |saved| WriteResult::from_proof(saved.proof, configuration),
+            );
+            let deadline_ms = &mut cluster.get_record(record_id).deadline_ms;
+            match outcome {
+                WriteResult::Saved { .. } => {
+                    *deadline_ms = policy.map(|policy| policy.first_deadline_ms)
+                }
+                WriteResult::Unknown { .. } => *deadline_ms = None,
+                _ => {}
+            }
+            cluster.log_action(record_id, started_at, Action::Write { content_hash, outcome });
+            if let Some(policy) = policy.map(Box::new) {
+                let grants = (0..).zip(&cluster.get_record(record_id).grants);
+                let recipient_ids = grants
+                    .filter(|(_, (hash, _))| *hash == policy.envelope_hash)
+                    .map(|(id, _)| id)
+                    .collect();
+                cluster.log_event(
+                    record_id,
+                    started_at,
+                    ReleaseEvent::Set { policy, recipient_ids },
+                );
+            }
+        });
+    }
+
+    /// `age` draws from the operating system, so seeded bytes replace the envelope once it is opened.
+    fn create_draft(&mut self, record_id: RecordId, deadline_ms: u64) -> ReleaseDraft {
+        let identity = Identity::derive(&Secret::generate(&mut self.rng));
+        let (keys, recipients) = (self.open_record(record_id).0, [identity.to_recipient()]);
+        let mut draft =
+            ReleaseDraft::new(&keys, &recipients, None, deadline_ms, INTERVAL_MS, &mut self.rng)
+                .expect("there is one recipient");
+        let grant = draft.envelope.open(&[identity]).expect("a recipient opens its envelope");
+        draft.envelope = Envelope(self.rng.random::<[u8; 32]>().into());
+        draft.policy.envelope_hash = draft.envelope.compute_hash();
+        self.get_record(record_id).grants.push((draft.policy.envelope_hash, grant));
+        draft
+    }
+
+    fn start_check_in(&mut self, record_id: RecordId, clock_error_ms: i64) {
+        let (keys, configuration, now) = self.open_record(record_id);
+        let clock =
+            NetworkClock::new(self.get_true_time_ms().saturating_add_signed(clock_error_ms), now);
+        let operation =
+            CheckInOperation::new(keys, configuration, INTERVAL_MS, clock, now, &mut self.rng);
+        self.start_release_operation(record_id, operation, move |cluster, completion| {
+            let Completion { result, configuration, started_at } = completion;
+            if let (Ok(saved), Some(deadline_ms)) =
+                (&result, &mut cluster.get_record(record_id).deadline_ms)
+            {
+                *deadline_ms = (saved.check_in.time_ms + INTERVAL_MS).max(*deadline_ms);
+            }
+            let event = ReleaseEvent::from_check_in(result.ok().zip(Some(configuration)));
+            cluster.log_event(record_id, started_at, event);
+        });
+    }
+
+    /// Tries every envelope of the record, as if it had leaked to its recipient.
+    pub(super) fn start_collections(&mut self, record_id: RecordId) {
+        for (envelope_hash, grant) in self.get_record(record_id).grants.clone() {
+            let (_, configuration, now) = self.open_record(record_id);
+            let operation = ReadOperation::for_recipient(&grant, configuration, now, &mut self.rng);
+            self.start_release_operation(record_id, operation, move |cluster, completion| {
+                let Completion { result, started_at, .. } = completion;
+                let event =
+                    ReleaseEvent::Collection { envelope_hash, is_collected: result.is_ok() };
+                cluster.log_event(record_id, started_at, event);
+                if result.is_ok() {
+                    cluster.log_action(record_id, started_at, describe_read(result, false));
+                }
+            });
+        }
+    }
+
+    pub(super) fn start_final_read(&mut self, record_id: RecordId) {
+        let (keys, configuration, now) = self.open_record(record_id);
+        let operation = ReadOperation::new(keys, configuration, ReadHint::None, now, &mut self.rng);
+        self.start_release_operation(record_id, operation, move |cluster, completion| {
+            cluster.log_action(
+                record_id,
+                completion.started_at,
+                describe_read(completion.result, true),
+            );
+        });
+    }
+}
+
+fn describe_read(result: Result<ReadOutcome, OperationError>, is_final: bool) -> Action {
+    let outcome = match result {
+        Ok(ReadOutcome { version: Some(version), value: ReadValue::Found(plaintext), .. }) => {
+            ReadResult::Found { version, content_hash: hash_content(&plaintext.content) }
+        }
+        Ok(outcome) => ReadResult::NotFound { version: outcome.version },
+        Err(_) => ReadResult::Refused,
+    };
+    Action::Read { is_final, outcome }
+}
