@@ -91,7 +91,9 @@ fn change_from_two_devices(network: &TestNetwork, recipient: &Device) {
     laptop.build_put("notes", "first").expect_exit(0);
     let set = |arguments: String| laptop.build_command(&format!("release set notes {arguments}"));
     set(format!("--to {kept} --at 2020-01-01T00:00Z")).expect_error(2, "already passed");
-    let first = set(format!("--to {kept} {removed} --after 2h")).expect_json(0);
+    // With --after, the random extension could exceed what the check-in adds.
+    let deadline = jiff::Timestamp::now() + Duration::from_secs(7200);
+    let first = set(format!("--to {kept} {removed} --at {deadline}")).expect_json(0);
 
     let checked_in = desktop.build_command("check-in").expect_json(0);
     assert_eq!(list_states(&checked_in), [("notes", "saved")]);
