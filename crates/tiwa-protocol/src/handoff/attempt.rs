@@ -8,8 +8,8 @@ use std::{
 use tiwa_crypto::vss::{CoefficientCommitments, MemberIndex, THRESHOLD};
 
 use super::{
-    Complaint, Contribution, HostAction, MAX_PEER_MESSAGE_BYTES, Manifest, ManifestProposal,
-    Message, Offer, Seal, SealedPart,
+    Complaint, CompleteProposal, Contribution, HostAction, MAX_PEER_MESSAGE_BYTES, Manifest,
+    ManifestProposal, Message, Offer, Seal, SealedPart,
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     contribution::CommitTable,
     message_size::compute_max_proposal_bytes,
@@ -22,7 +22,7 @@ use crate::{
 
 const RETRY_STEP: Duration = Duration::from_secs(1);
 /// Each multiple of this in a proposal's size bound adds one [`RETRY_STEP`] to its retry interval.
-const BYTES_PER_RETRY_STEP: usize = 2 << 20;
+const BYTES_PER_RETRY_STEP: usize = 4 << 20;
 /// How long to wait for further seals that may confirm a record.
 const SEAL_GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// The same after a demanded seal, whose member is reachable and may still deal.
@@ -59,6 +59,8 @@ struct Ballot {
     propose_timer: RetryTimer,
     propose_step: Duration,
     submit_timer: RetryTimer,
+    /// Limits the rate of complete proposals for each member.
+    forwarding_timers: BTreeMap<MemberIndex, RetryTimer>,
 }
 
 impl Attempt {
@@ -142,6 +144,14 @@ impl Attempt {
                 // The member needs the dealers' commitments, and time for its complaint.
                 ballot.quorum_at = Some(context.now + RETRY_STEP);
                 self.send_proposal(context, base, member_index);
+            }
+            Message::GetCompleteProposal => {
+                let timer = ballot.forwarding_timers.entry(member_index).or_default();
+                ignore_unless(timer.start_attempt(RETRY_STEP, context.now))?;
+                let complete =
+                    self.build_complete_proposal(member_index).ok_or(StepError::Ignored)?;
+                let message = Message::CompleteProposal(Box::new(complete));
+                context.send_message(from, base.configuration.id, &self.skipped, message);
             }
             Message::Complaint(complaint) => {
                 let seal_id = complaint.part.signed.seal.get_id();
@@ -327,11 +337,38 @@ impl Attempt {
             propose_step: RETRY_STEP
                 * (1 + self.compute_size_bound() / BYTES_PER_RETRY_STEP) as u32,
             submit_timer: RetryTimer::default(),
+            forwarding_timers: BTreeMap::new(),
         })
     }
 
     fn send_proposal(&self, context: &mut Context, base: &Manifest, member_index: MemberIndex) {
         let Some(ballot) = &self.ballot else { return };
+        let message = Message::Propose(Box::new(self.build_proposal(ballot, member_index, false)));
+        let peer_id = self.target.get_seat(member_index).peer_id;
+        context.send_message(peer_id, base.configuration.id, &self.skipped, message);
+    }
+
+    fn build_complete_proposal(&self, member_index: MemberIndex) -> Option<CompleteProposal> {
+        let ballot = self.ballot.as_ref()?;
+        let member_parts = self.offers.iter().map(|(&index, offer)| {
+            let ciphertexts = self.contributions[..ballot.seal_count]
+                .iter()
+                .map(|(_, dealt)| dealt.ciphertexts.get(&index).cloned().unwrap_or_default());
+            (index, (offer.clone(), ciphertexts.collect()))
+        });
+        Some(CompleteProposal {
+            proposal: self.build_proposal(ballot, member_index, true),
+            member_parts: member_parts.collect(),
+        })
+    }
+
+    /// Unless `is_complete`, omits what the member at `member_index` does not need.
+    fn build_proposal(
+        &self,
+        ballot: &Ballot,
+        member_index: MemberIndex,
+        is_complete: bool,
+    ) -> ManifestProposal {
         let contributions =
             self.contributions[..ballot.seal_count].iter().map(|(_, contribution)| contribution);
         let mut hashes: BTreeSet<_> = contributions
@@ -339,9 +376,10 @@ impl Attempt {
             .flat_map(|contribution| &contribution.signed.seal.commit_hashes)
             .collect();
         let peer_id = self.target.get_seat(member_index).peer_id;
+        let may_omit_commits = !is_complete && ballot.propose_timer.attempt_count == 1;
         for (dealer, contribution) in &self.contributions {
             let seal = &contribution.signed.seal;
-            if *dealer == peer_id && seal.has_dealing() && ballot.propose_timer.attempt_count == 1 {
+            if *dealer == peer_id && seal.has_dealing() && may_omit_commits {
                 for hash in &seal.commit_hashes {
                     hashes.remove(hash);
                 }
@@ -354,8 +392,10 @@ impl Attempt {
             signed: contribution.signed.clone(),
             ciphertext: contribution.ciphertexts.get(&member_index).cloned().unwrap_or_default(),
         };
-        let dealings = contributions.clone().filter(|_| ballot.objectors.contains(&member_index));
-        let proposal = ManifestProposal {
+        let dealings = contributions
+            .clone()
+            .filter(|_| is_complete || ballot.objectors.contains(&member_index));
+        ManifestProposal {
             epoch: ballot.activation.proposal.epoch,
             parts: contributions.map(get_part).collect(),
             commits: hashes.into_iter().map(|hash| self.commits.0[hash].clone()).collect(),
@@ -365,12 +405,6 @@ impl Attempt {
             dealt_commitments: dealings
                 .map(|contribution| contribution.commitments.clone())
                 .collect(),
-        };
-        context.send_message(
-            peer_id,
-            base.configuration.id,
-            &self.skipped,
-            Message::Propose(Box::new(proposal)),
-        );
+        }
     }
 }

@@ -1,20 +1,20 @@
 //! Withholds a new member's signature until the others have confirmed their shares.
 //!
 //! Seven signatures activate a manifest, so a coordinator could otherwise leave 2 honest members
-//! without shares.
+//! without shares. If confirmations stay missing, the `forwarding` module ends the wait.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
 use tiwa_crypto::{
     hash::Digest,
     signature::Signature,
-    vss::{SHARE_COUNT, THRESHOLD},
+    vss::{MemberIndex, SHARE_COUNT, THRESHOLD},
 };
 
-use super::{Message, context::Context, shard::Shard};
+use super::{Message, context::Context, forwarding::Forwarding, shard::Shard};
 use crate::{
     directory::{ActivationProposal, PeerId},
     placement::{ConfigurationId, QUORUM},
@@ -26,23 +26,54 @@ pub(super) const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_UNCONFIRMED_MEMBERS: usize = 1;
 /// This many coordinators include one that sent its proposal to every member.
 const HONEST_COORDINATOR_THRESHOLD: usize = SHARE_COUNT - QUORUM + 1;
+const MAX_MANIFESTS_PER_MEMBER: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Confirmations {
     /// The latest synced proposal of each coordinator.
     pub accepted: BTreeMap<PeerId, AcceptedProposal>,
-    /// The manifest that each member has synced for each coordinator, by `(member, coordinator)`.
-    pub stored_manifests: BTreeMap<(PeerId, PeerId), Digest>,
+    pub stored_manifests: StoredManifests,
     /// Each new member's latest signature, until a proposal has to wait.
     pub unverified_signatures: BTreeMap<PeerId, Signature>,
 }
 
+/// The hashes of the latest manifests whose shares each new member has confirmed.
+#[derive(Default)]
+pub(super) struct StoredManifests(BTreeMap<PeerId, VecDeque<Digest>>);
+
 pub(super) struct AcceptedProposal {
     pub message_hash: Digest,
     pub activation: ActivationProposal,
+    pub forwarding: Forwarding,
     /// The members that have signed while this one waited.
     pub signers: BTreeSet<PeerId>,
     pub is_answered: bool,
+}
+
+impl StoredManifests {
+    pub fn insert(&mut self, member: PeerId, manifest_hash: Digest) {
+        let hashes = self.0.entry(member).or_default();
+        hashes.retain(|&hash| hash != manifest_hash);
+        hashes.push_front(manifest_hash);
+        hashes.truncate(MAX_MANIFESTS_PER_MEMBER);
+    }
+
+    pub fn contains(&self, member: PeerId, manifest_hash: Digest) -> bool {
+        self.0.get(&member).is_some_and(|hashes| hashes.contains(&manifest_hash))
+    }
+
+    /// Lists the active members that have not confirmed the manifest of `activation`.
+    pub fn list_unconfirmed_members(
+        &self,
+        context: &Context,
+        activation: &ActivationProposal,
+    ) -> Vec<(MemberIndex, PeerId)> {
+        let members = activation.seats.iter().map(|&(member, _)| member);
+        let is_unconfirmed = |&(_, member): &(MemberIndex, PeerId)| {
+            context.is_active(member) && !self.contains(member, activation.manifest_hash)
+        };
+        MemberIndex::ALL.into_iter().zip(members).filter(is_unconfirmed).collect()
+    }
 }
 
 impl AcceptedProposal {
@@ -67,26 +98,23 @@ impl Shard {
         let Some(accepted) = self.confirmations.accepted.get_mut(&coordinator) else { return };
         accepted.is_answered = false;
         let manifest_hash = accepted.activation.manifest_hash;
-        accepted.send_to_members(
-            context,
-            self.active.id,
-            &Message::SharesStored { coordinator, manifest_hash },
-        );
+        accepted.send_to_members(context, self.active.id, &Message::SharesStored(manifest_hash));
     }
 
     pub fn send_signatures(&mut self, context: &mut Context) {
         let Confirmations { accepted, stored_manifests, unverified_signatures } =
             &mut self.confirmations;
-        let may_wait = accepted.len() < HONEST_COORDINATOR_THRESHOLD
-            && context.now < self.progressed_at + TAKEOVER_TIMEOUT;
-        for (&coordinator, accepted) in accepted.iter_mut().filter(|_| self.repair.is_idle()) {
-            let unconfirmed = accepted.activation.seats.iter().filter(|&&(member, _)| {
-                context.is_active(member)
-                    && stored_manifests.get(&(member, coordinator))
-                        != Some(&accepted.activation.manifest_hash)
-            });
-            let must_wait = may_wait && unconfirmed.count() > MAX_UNCONFIRMED_MEMBERS;
-            if must_wait && !accepted.is_answered {
+        let may_forward = accepted.len() >= HONEST_COORDINATOR_THRESHOLD
+            || context.now >= self.progressed_at + TAKEOVER_TIMEOUT;
+        for (&coordinator, accepted) in accepted {
+            if accepted.is_answered || !self.repair.is_idle() {
+                continue;
+            }
+            let unconfirmed =
+                stored_manifests.list_unconfirmed_members(context, &accepted.activation);
+            let must_wait = unconfirmed.len() > MAX_UNCONFIRMED_MEMBERS
+                && !accepted.forwarding.is_complete(context.now);
+            if must_wait {
                 unverified_signatures.retain(|&member, signature| {
                     !(accepted.is_signed_by(context, member, signature)
                         && accepted.signers.insert(member))
@@ -94,13 +122,16 @@ impl Shard {
             }
             // Five signers include an honest one. Without this, 2 liars could withhold their
             // confirmations from one member, and have it skipped as a non-signer.
-            if (!must_wait || accepted.signers.len() >= THRESHOLD)
-                && !std::mem::replace(&mut accepted.is_answered, true)
-            {
+            if !must_wait || accepted.signers.len() >= THRESHOLD {
+                accepted.is_answered = true;
                 let signature = accepted
                     .activation
                     .sign(context.directory.network_id(), &context.shared.identity_key);
                 accepted.send_to_members(context, self.active.id, &Message::Signature(signature));
+            } else {
+                for request in accepted.forwarding.poll_requests(may_forward, context.now) {
+                    context.send_message(coordinator, self.active.id, &[], request);
+                }
             }
         }
     }

@@ -107,7 +107,7 @@ pub(super) struct CommitTable(pub BTreeMap<Digest, Commit>, pub EvidenceTable);
 
 impl Contribution {
     /// Checks the values that do not depend on the offers, and moves the commits to `table`.
-    /// A coordinator accepts every demanded seal that passes this check at an authority.
+    /// A coordinator accepts every demanded seal that passes this check at a relaying member.
     pub(super) fn verify_contents(
         &mut self,
         table: &mut CommitTable,

@@ -95,9 +95,7 @@ impl Shard {
                 return;
             }
             context.shared.free_seal_slots -= 1;
-            let Coordinator { target, skipped, offers, .. } = &**coordinator;
-            coordinator.attempt =
-                Some(Attempt::new(target.clone(), skipped.clone(), offers.clone(), now));
+            coordinator.start_attempt(now);
         }
         if let Some(attempt) = &mut coordinator.attempt {
             attempt.advance(context, base);
@@ -172,20 +170,32 @@ impl Coordinator {
         from: PeerId,
         reply: Message,
     ) -> StepResult {
+        let network_id = context.directory.network_id();
         if let Some(attempt) = &mut self.attempt {
-            return attempt.handle_reply(context, base, from, reply);
+            let Message::ForwardedOffer(member_index, offer) = reply else {
+                return attempt.handle_reply(context, base, from, reply);
+            };
+            ignore_unless(!self.offers.contains_key(&member_index))?;
+            offer.verify_for_dealers(base, network_id, &self.target, member_index)?;
+            self.offers.insert(member_index, offer);
+            self.start_attempt(context.now);
+            return Ok(());
         }
         let member_index = self.target.find_member_index(from).ok_or(StepError::Ignored)?;
         match reply {
             Message::Copying => drop(self.copying_members.insert(member_index)),
             Message::Offer(offer) => {
-                ignore_unless(offer.keys.keys().eq(&base.list_dealers()))?;
-                offer.verify(context.directory.network_id(), &self.target, member_index)?;
+                offer.verify_for_dealers(base, network_id, &self.target, member_index)?;
                 self.offers.insert(member_index, offer);
             }
             _ => {}
         }
         Ok(())
+    }
+
+    fn start_attempt(&mut self, now: MonotonicTime) {
+        let Self { target, skipped, offers, .. } = self;
+        self.attempt = Some(Attempt::new(target.clone(), skipped.clone(), offers.clone(), now));
     }
 
     fn list_awaited_members(&self, context: &Context) -> Vec<MemberIndex> {

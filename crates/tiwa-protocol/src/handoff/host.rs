@@ -56,7 +56,7 @@ pub enum HostAction {
         /// The active configuration.
         configuration: ConfigurationId,
     },
-    /// Tell the directory node that this peer has a valid seal, as a coordinator or an authority.
+    /// Tell the directory node that this coordinator has a valid seal, or this authority its receipts.
     ReportReceivedSeal {
         /// The member that has sealed.
         member: PeerId,
@@ -110,6 +110,7 @@ impl ShardHost {
             repair_bucket: Default::default(),
             requester_buckets: BTreeMap::new(),
             faulty_dealers: BTreeSet::new(),
+            seal_receipts: BTreeMap::new(),
             free_coordinator_slots: MAX_CONCURRENT_COORDINATORS,
             free_seal_slots: MAX_CONCURRENT_SEALS,
             is_resharing_saturated: false,
@@ -167,6 +168,9 @@ impl ShardHost {
             directory.get_peer(peer_id).is_some_and(|peer| peer.status == PeerStatus::Silent)
         });
         self.releases.handle_directory(&mut self.shared.member, &directory, peer_id, now);
+        self.shared
+            .seal_receipts
+            .retain(|&(id, _), _| directory.get_configuration(id.shard).id == id);
         self.membership = Some((directory, peer_id, incarnation));
         self.run_step(store, now, rng, |shards, context| {
             let mut tracked: BTreeMap<_, BTreeSet<_>> = context
@@ -228,7 +232,7 @@ impl ShardHost {
         self.run_step(store, now, rng, advance_shards);
     }
 
-    /// Seals `configuration` and sends the seal to the authorities, if it is active and seats this peer.
+    /// Seals `configuration` and sends the seal to the new members, if it is active and seats this peer.
     pub fn handle_seal_demand(
         &mut self,
         store: &mut impl RecordStore,
@@ -303,6 +307,7 @@ fn dispatch_envelope(
                     | Message::RequestHandoff
                     | Message::Probe
                     | Message::DemandedSeal(_)
+                    | Message::SealReceipt(_)
             ))?;
             let mut shard = Shard::new(context, active.shard, BTreeSet::new());
             shard.handle_message(context, from, active, &skipped, message)?;

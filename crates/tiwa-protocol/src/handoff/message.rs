@@ -14,7 +14,10 @@ use tiwa_crypto::{
     vss::{CoefficientCommitments, MemberIndex},
 };
 
-use super::{Complaint, Contribution, Manifest, SealedPart};
+use super::{
+    Complaint, Contribution, Manifest, Seal, SealedPart,
+    context::{StepResult, ignore_unless},
+};
 use crate::{
     directory::PeerId,
     placement::{Configuration, ConfigurationId},
@@ -23,7 +26,7 @@ use crate::{
 };
 
 /// Largest encoded [`Envelope`]. The `message_size` module checks it against the worst case.
-pub const MAX_PEER_MESSAGE_BYTES: usize = 64 << 20;
+pub const MAX_PEER_MESSAGE_BYTES: usize = 72 << 20;
 
 const OFFER_DOMAIN: &str = "tiwa/1/handoff-offer";
 
@@ -95,14 +98,9 @@ pub enum Message {
     ProbeReply,
     /// As `Prepare`, but the shard is sealed, so the offer must not wait for copies.
     PrepareSealed,
-    /// From a signer to the other new members: it has verified and synced its shares.
-    SharesStored {
-        /// The sender of the proposal.
-        coordinator: PeerId,
-        /// The manifest that the shares belong to.
-        manifest_hash: Digest,
-    },
-    /// From a member to the authorities, which relay it to the new members as a `Contribution`.
+    /// To the other new members: the sender has verified and synced its shares of this manifest.
+    SharesStored(Digest),
+    /// From an old member to the new members, which relay it to each other as a `Contribution`.
     DemandedSeal(Box<Contribution>),
     /// To an old member. Answered by `NonSigners`, unless there are none.
     GetNonSigners,
@@ -110,6 +108,21 @@ pub enum Message {
     NonSigners(BTreeSet<PeerId>),
     /// Votes, deliveries and feed queries for any shards. The envelope's `active` is ignored.
     Release(ReleaseBatch),
+    /// From a new member to the authorities: it has relayed this member's demanded seal.
+    SealReceipt(PeerId),
+    /// From a signer that lacks confirmations to the coordinator. Answered by `CompleteProposal`.
+    GetCompleteProposal,
+    /// The coordinator's latest proposal.
+    CompleteProposal(Box<CompleteProposal>),
+    /// From a signer to a member that has not confirmed. Answered by `SharesStored` or `Complaint`.
+    ForwardedProposal {
+        /// Identifies copies that the recipient has already stored.
+        manifest_hash: Digest,
+        /// The proposal, with the recipient's parts.
+        proposal: Box<ManifestProposal>,
+    },
+    /// From a signer to the coordinator: the offer of a member that has no parts in the proposal.
+    ForwardedOffer(MemberIndex, Offer),
 }
 
 /// A new member's ephemeral keys for one handoff.
@@ -137,6 +150,15 @@ pub struct ManifestProposal {
     pub commitments: Vec<CoefficientCommitments>,
     /// The commitments of each dealing in `parts`. Empty unless the recipient needs them.
     pub dealt_commitments: Vec<Vec<CoefficientCommitments>>,
+}
+
+/// A proposal with all that a signer needs to forward it to any other member.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CompleteProposal {
+    /// Has every commit and all dealt commitments.
+    pub(super) proposal: ManifestProposal,
+    /// Each offer, and its member's ciphertext for each of the proposal's parts.
+    pub(super) member_parts: BTreeMap<MemberIndex, (Offer, Vec<serde_bytes::ByteBuf>)>,
 }
 
 /// A member's state in the active configuration.
@@ -167,6 +189,14 @@ impl FragmentId {
     }
 }
 
+impl ManifestProposal {
+    /// Omits the commits and dealt commitments: the seals name them, and transmissions differ in them.
+    pub(super) fn compute_hash(&self, skipped: &[PeerId], target: &Configuration) -> Digest {
+        let Self { epoch, parts, evidence, complaints, commitments, .. } = self;
+        Seal::hash_item(&(epoch, parts, evidence, complaints, commitments, skipped, target))
+    }
+}
+
 impl Offer {
     /// Signs `keys` for the seat of `incarnation` in `target`.
     pub fn sign(
@@ -178,6 +208,18 @@ impl Offer {
     ) -> Self {
         let value = (network_id, target, incarnation, &keys);
         Self { signature: identity_key.sign_value(OFFER_DOMAIN, &value), keys }
+    }
+
+    /// As [`Self::verify`], and requires one key for each dealer of `base`.
+    pub(super) fn verify_for_dealers(
+        &self,
+        base: &Manifest,
+        network_id: Digest,
+        target: &Configuration,
+        member_index: MemberIndex,
+    ) -> StepResult {
+        ignore_unless(self.keys.keys().eq(&base.list_dealers()))?;
+        Ok(self.verify(network_id, target, member_index)?)
     }
 
     pub(super) fn verify(

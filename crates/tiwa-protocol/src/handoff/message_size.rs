@@ -1,4 +1,4 @@
-//! Upper bounds on the two largest messages: a proposal, and an inventory with a manifest.
+//! Upper bounds on the two largest messages: a complete proposal, and an inventory with a manifest.
 
 use std::collections::BTreeSet;
 
@@ -16,11 +16,13 @@ use crate::{
 const HASH_BYTES: usize = 32;
 const COMMITMENTS_BYTES: usize = 32 * (THRESHOLD - 1);
 const MAX_COMMIT_BYTES: usize = 480;
-/// Covers a seal's recipients and signature, the encryption overhead and the envelope.
-const SEAL_OVERHEAD_BYTES: usize = 2048;
-/// A dealt version's hash, subshare and commitments, and a fifth of its combined commitments.
-const SHARING_BYTES: usize =
-    HASH_BYTES + ENCODED_SHARE_BYTES + COMMITMENTS_BYTES + COMMITMENTS_BYTES.div_ceil(THRESHOLD);
+/// Covers a seal's recipients and signature, the encryption overhead, an offer and the envelope.
+const SEAL_OVERHEAD_BYTES: usize = 8192;
+/// A dealt version's hash, subshares and commitments, and a fifth of its combined commitments.
+const SHARING_BYTES: usize = HASH_BYTES
+    + (SHARE_COUNT + 1) * ENCODED_SHARE_BYTES
+    + COMMITMENTS_BYTES
+    + COMMITMENTS_BYTES.div_ceil(THRESHOLD);
 /// A record ID, and a surviving and a pending version.
 const MAX_MANIFEST_ENTRY_BYTES: usize = 2 * (HASH_BYTES + MAX_COMMIT_BYTES + COMMITMENTS_BYTES);
 
@@ -46,7 +48,7 @@ const fn compute_max_seal_bytes(hash_count: usize, sharing_count: usize) -> usiz
     SEAL_OVERHEAD_BYTES + hash_count * HASH_BYTES + sharing_count * SHARING_BYTES
 }
 
-/// Bounds a proposal whose parts and complaints contain `seals`, with its dealt commitments.
+/// Bounds a complete proposal whose parts and complaints contain `seals`.
 pub(super) fn compute_max_proposal_bytes<'a>(seals: impl Iterator<Item = &'a Seal>) -> usize {
     let (mut seal_bytes, mut commit_hashes) = (0, BTreeSet::new());
     for seal in seals {

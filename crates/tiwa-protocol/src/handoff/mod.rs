@@ -10,6 +10,7 @@ mod contribution;
 mod coordinator;
 mod dealer;
 mod durable;
+mod forwarding;
 mod host;
 mod host_releases;
 mod manifest;
@@ -27,5 +28,6 @@ pub use durable::is_completeness_proof;
 pub use host::{DEFAULT_REPAIR_BYTES_PER_S, HostAction, ShardHost, ShardStatus};
 pub use manifest::Manifest;
 pub use message::{
-    Envelope, FragmentId, MAX_PEER_MESSAGE_BYTES, ManifestProposal, MemberStatus, Message, Offer,
+    CompleteProposal, Envelope, FragmentId, MAX_PEER_MESSAGE_BYTES, ManifestProposal, MemberStatus,
+    Message, Offer,
 };

@@ -190,7 +190,7 @@ impl Shard {
         let step = match &message {
             Message::Seal(_) => Some(Step::Seal),
             Message::Propose(_) => Some(Step::Propose),
-            Message::SharesStored { .. } => Some(Step::Confirm),
+            Message::SharesStored(_) => Some(Step::Confirm),
             _ => None,
         };
         if is_new_member && step.is_some_and(|step| self.seen_steps.insert((from, step))) {
@@ -201,11 +201,14 @@ impl Shard {
         {
             self.clear_non_signer(context, from, signature);
             self.confirmations.unverified_signatures.insert(from, *signature);
+            self.send_signatures(context);
         }
+        self.record_objection(context, from, &message);
         match message {
             Message::DemandedSeal(contribution) => {
                 self.relay_demanded_seal(context, from, contribution)?
             }
+            Message::SealReceipt(member) => self.handle_seal_receipt(context, from, member)?,
             Message::GetNonSigners => self.send_non_signers(context, from),
             Message::NonSigners(members) if is_old_member => {
                 self.accusations.set_statement(from, members)
@@ -228,9 +231,8 @@ impl Shard {
             Message::Status(status) if is_old_member => {
                 self.handle_status(context, from, status)?
             }
-            Message::SharesStored { coordinator, manifest_hash } if is_new_member => {
-                ignore_unless(target.find_member_index(coordinator).is_some())?;
-                self.confirmations.stored_manifests.insert((from, coordinator), manifest_hash);
+            Message::SharesStored(manifest_hash) if is_new_member => {
+                self.confirmations.stored_manifests.insert(from, manifest_hash);
                 self.send_signatures(context);
             }
             Message::RequestHandoff if is_old_member => {
@@ -247,6 +249,18 @@ impl Shard {
             Message::Propose(proposal) if is_new_member => {
                 self.handle_proposal(context, from, skipped, &target, *proposal)?
             }
+            Message::CompleteProposal(complete) => {
+                self.forward_proposal(context, from, skipped, &target, *complete)?
+            }
+            Message::ForwardedProposal { manifest_hash, proposal } if is_new_member => self
+                .handle_forwarded_proposal(
+                    context,
+                    from,
+                    skipped,
+                    &target,
+                    manifest_hash,
+                    *proposal,
+                )?,
             reply => {
                 let (coordinator, base) =
                     self.coordinator.as_mut().zip(self.base.as_ref()).ok_or(StepError::Ignored)?;

@@ -14,11 +14,12 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Complaint, Manifest, ManifestProposal, Message, Offer, Seal,
+    Complaint, Manifest, ManifestProposal, Message, Offer,
     confirmation::{AcceptedProposal, TAKEOVER_TIMEOUT},
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     contribution::CommitTable,
     durable::{Row, StoredManifest},
+    forwarding::Forwarding,
     message_size::MAX_FAULTY_MEMBERS,
     shard::Shard,
 };
@@ -32,6 +33,13 @@ const INVENTORY_RETRY_STEP: Duration = Duration::from_millis(400);
 const PROPOSAL_INTERVAL_STEP: Duration = Duration::from_millis(250);
 /// Proposals of one coordinator that are not rate-limited. Excluding a faulty dealer takes 2.
 const PROPOSAL_BURST_COUNT: u32 = 2 * MAX_FAULTY_MEMBERS as u32 + 1;
+
+/// The role of a proposal's sender. A member signs only what a coordinator has sent it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ProposalSource {
+    Coordinator,
+    Signer,
+}
 
 pub(super) struct SignerState {
     /// Exists only in memory, and only until the next activation.
@@ -48,7 +56,7 @@ pub(super) struct SignerState {
     /// Whether the latest proposal ended with a store error.
     pub is_store_failing: bool,
     inventory_timer: RetryTimer,
-    /// Limits the rate of new proposals for each coordinator.
+    /// Limits the rate of new proposals for each sender.
     timers: BTreeMap<PeerId, RetryTimer>,
 }
 
@@ -201,33 +209,19 @@ impl Shard {
         coordinator: PeerId,
         skipped: &[PeerId],
         target: &Configuration,
-        mut proposal: ManifestProposal,
+        proposal: ManifestProposal,
     ) -> StepResult {
         // A seal does not name its target, so the dealers' check does not cover `skipped`.
         self.verify_skipped_peers(context, skipped)?;
-        // The seals name the commits by hash, and transmissions differ in which they include.
-        let commits = std::mem::take(&mut proposal.commits);
-        let message_hash = Seal::hash_item(&(&proposal, skipped, target));
+        let message_hash = proposal.compute_hash(skipped, target);
         let accepted = self.confirmations.accepted.get(&coordinator);
         if accepted.is_none_or(|accepted| accepted.message_hash != message_hash) {
-            let timer = self.signer.timers.entry(coordinator).or_default();
-            let is_limited = timer.attempt_count >= PROPOSAL_BURST_COUNT;
-            let step = if is_limited { PROPOSAL_INTERVAL_STEP } else { Duration::ZERO };
-            ignore_unless(timer.start_attempt(step, context.now))?;
-            let epoch = proposal.epoch;
-            let result =
-                self.store_proposal(context, target, ManifestProposal { commits, ..proposal });
-            self.signer.is_store_failing = matches!(result, Err(StepError::Store(_)));
-            let activation = match result? {
-                Ok(hash) => ActivationProposal::new(target, skipped.to_vec(), hash, epoch),
-                Err(objection) => {
-                    context.send_message(coordinator, self.active.id, &[], objection);
-                    return Ok(());
-                }
-            };
+            let (epoch, source) = (proposal.epoch, ProposalSource::Coordinator);
+            let hash = self.accept_proposal(context, coordinator, target, proposal, source)?;
             let accepted = AcceptedProposal {
                 message_hash,
-                activation,
+                activation: ActivationProposal::new(target, skipped.to_vec(), hash, epoch),
+                forwarding: Forwarding::default(),
                 signers: BTreeSet::new(),
                 is_answered: false,
             };
@@ -238,6 +232,27 @@ impl Shard {
         self.advance_signer(context)
     }
 
+    /// Stores `proposal` and returns its manifest's hash. Answers `sender` if the shares are invalid.
+    pub fn accept_proposal(
+        &mut self,
+        context: &mut Context,
+        sender: PeerId,
+        target: &Configuration,
+        proposal: ManifestProposal,
+        source: ProposalSource,
+    ) -> StepResult<Digest> {
+        let timer = self.signer.timers.entry(sender).or_default();
+        let is_limited = timer.attempt_count >= PROPOSAL_BURST_COUNT;
+        let step = if is_limited { PROPOSAL_INTERVAL_STEP } else { Duration::ZERO };
+        ignore_unless(timer.start_attempt(step, context.now))?;
+        let result = self.store_proposal(context, target, proposal, source);
+        self.signer.is_store_failing = matches!(result, Err(StepError::Store(_)));
+        result?.map_err(|objection| {
+            context.send_message(sender, self.active.id, &[], objection);
+            StepError::Ignored
+        })
+    }
+
     /// Recomputes the manifest, syncs it with this member's shares, and queues the missing
     /// fragments. Returns the manifest's hash, or the reply to a proposal with invalid shares.
     fn store_proposal(
@@ -245,6 +260,7 @@ impl Shard {
         context: &mut Context,
         target: &Configuration,
         proposal: ManifestProposal,
+        source: ProposalSource,
     ) -> StepResult<Result<Digest, Message>> {
         let ManifestProposal {
             parts,
@@ -275,7 +291,9 @@ impl Shard {
         ignore_unless(commitments.len() == plan.reshares.len())?;
         let demanded = seals.iter().zip(&dealers).filter(|(seal, _)| !seal.has_dealing());
         let demanded_members: Vec<_> = demanded.map(|(_, &dealer)| dealer).collect();
-        self.verify_omitted_dealings(context, &plan.manifest, &demanded_members)?;
+        if source == ProposalSource::Coordinator {
+            self.verify_omitted_dealings(context, &plan.manifest, &demanded_members)?;
+        }
         plan.set_commitments(&commitments);
 
         // The key is revealed only in a valid complaint, or a coordinator could collect subshares.

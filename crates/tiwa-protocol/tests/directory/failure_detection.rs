@@ -121,7 +121,7 @@ fn only_the_member_that_ignores_a_seal_demand_is_removed() {
         // These members have not answered, like a restarting one, so the demand repeats every 2 s.
         assert_eq!(network.hosts[member].seal_demands, [configuration.id; 3]);
     }
-    // The second member's seal reaches the authorities, but every copy for the reporters is lost.
+    // The authorities get receipts for the second member's seal, but the reporters get no copy.
     let mut demand_counts = Vec::new();
     for _ in 0..5 {
         for index in 0..network.hosts.len() {
@@ -135,6 +135,7 @@ fn only_the_member_that_ignores_a_seal_demand_is_removed() {
         network.run_for_ms(5_000);
         demand_counts.push([0, 1].map(|index| network.hosts[members[index]].seal_demands.len()));
     }
+    assert_eq!(network.hosts[members[0]].seal_demands.len(), 3);
     assert!(
         demand_counts
             .is_sorted_by(|earlier, later| earlier[0] == later[0] && earlier[1] < later[1])

@@ -8,7 +8,7 @@ use tiwa_crypto::{
     vss::Polynomial,
 };
 use tiwa_protocol::{
-    directory::PeerId,
+    directory::{PeerId, Role},
     handoff::{Contribution, Envelope, Message, Seal},
     register::{Body, Header, MAX_RECORDS_PER_SHARD, Proposal, Reply, ReplyBody, Version},
 };
@@ -21,9 +21,9 @@ const VICTIM_COUNT: usize = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Misbehavior {
-    /// Answers probes, but sends no seal to coordinators or authorities.
+    /// Answers probes, but sends no seal, even on demand.
     WithholdSeals,
-    /// Sends its seal to the authorities only.
+    /// Sends its seal only when the authorities demand it.
     SealOnlyOnDemand,
     /// Offers keys and confirms its shares, but signs and coordinates nothing.
     WithholdSignatures,
@@ -33,6 +33,14 @@ pub(super) enum Misbehavior {
     WithholdActivations,
     /// Sends no proposal to these peers as a coordinator.
     WithholdProposals([PeerId; VICTIM_COUNT]),
+    /// Sends no proposal to `victims`, and accepts only those of peers with the same misbehavior.
+    ExcludeMembers {
+        victims: [PeerId; VICTIM_COUNT],
+        /// Whether signers that request the victims' parts get them.
+        sends_parts: bool,
+    },
+    /// Requests no offers, and so coordinates nothing.
+    WithholdPrepares,
     /// Requests no seal from these peers as a coordinator, and deals nothing to other coordinators.
     OmitSeals([PeerId; VICTIM_COUNT]),
     /// Sends nothing to other peers.
@@ -66,7 +74,15 @@ impl Cluster {
         to: PeerId,
         mut encoded: Vec<u8>,
     ) -> Option<Vec<u8>> {
-        let peer = &self.peers[from.0 as usize];
+        self.check_message_to_guard(to, &encoded);
+        let (peer, recipient) = (&self.peers[from.0 as usize], &self.peers[to.0 as usize]);
+        if matches!(recipient.misbehavior, Some(Misbehavior::ExcludeMembers { .. }))
+            && peer.misbehavior != recipient.misbehavior
+            && let Ok(Envelope::V1 { message, .. }) = decode(&encoded)
+            && matches!(message, Message::Propose(_) | Message::ForwardedProposal { .. })
+        {
+            return None;
+        }
         let Some(misbehavior) = peer.misbehavior else { return Some(encoded) };
         if misbehavior == Misbehavior::MutateMessages {
             let index = self.rng.random_range(0..encoded.len());
@@ -98,13 +114,22 @@ impl Cluster {
                 Message::Contribution(_) | Message::Seal(_),
             )
             | (Misbehavior::WithholdSeals, Message::DemandedSeal(_))
+            | (Misbehavior::WithholdPrepares, Message::Prepare | Message::PrepareSealed)
+            | (
+                Misbehavior::ExcludeMembers { sends_parts: false, .. },
+                Message::CompleteProposal(_),
+            )
             | (
                 Misbehavior::WithholdSignatures,
                 Message::Signature(_) | Message::Prepare | Message::PrepareSealed,
             ) => {
                 return None;
             }
-            (Misbehavior::WithholdProposals(victims), Message::Propose(_))
+            (
+                Misbehavior::WithholdProposals(victims)
+                | Misbehavior::ExcludeMembers { victims, .. },
+                Message::Propose(_) | Message::ForwardedProposal { .. },
+            )
             | (Misbehavior::OmitSeals(victims), Message::Seal(_))
                 if victims.contains(&to) =>
             {
@@ -121,6 +146,29 @@ impl Cluster {
             _ => {}
         }
         Some(encode(&envelope))
+    }
+
+    /// A promoted guard is exempt until it has erased the records that it held as a member.
+    fn check_message_to_guard(&mut self, to: PeerId, encoded: &[u8]) {
+        if self.directory.get_peer(to).is_some_and(|peer| peer.role == Role::Guard)
+            && self.get_peer(to).store.piece_count() == 0
+            && let Ok(Envelope::V1 { message, .. }) = decode(encoded)
+        {
+            let has_record_data = matches!(
+                message,
+                Message::Contribution(_)
+                    | Message::DemandedSeal(_)
+                    | Message::Propose(_)
+                    | Message::CompleteProposal(_)
+                    | Message::ForwardedProposal { .. }
+                    | Message::Complaint(_)
+                    | Message::Inventory { .. }
+                    | Message::GetFragments(_)
+                    | Message::Fragments(_)
+                    | Message::Release(_)
+            );
+            self.check_expectation(!has_record_data, "no guard receives record or release data");
+        }
     }
 
     pub fn tamper_reply(&mut self, from: PeerId, reply: &mut Reply) {

@@ -18,10 +18,11 @@ use super::{
 
 pub(super) const SHARD: ShardId = ShardId(0);
 
-/// Returns a random member of configuration 0, and the others in their order as coordinators.
+/// Returns a random member, and the others in their order as coordinators.
 pub(super) fn select_departing_member(cluster: &mut Cluster) -> (PeerId, Vec<PeerId>) {
     let members = cluster.shuffle_members();
-    let target = compute_target_configuration(&cluster.directory, SHARD, &members[..1]);
+    let mut target = compute_target_configuration(&cluster.directory, SHARD, &members[..1]);
+    target.seats.rotate_left((target.id.number - 1) as usize % members.len());
     let peer_ids = target.seats.iter().map(|seat| seat.peer_id);
     (members[0], peer_ids.filter(|peer_id| members.contains(peer_id)).collect())
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tiwa_crypto::{encoding::encode, vss::SHARE_COUNT};
 use tiwa_protocol::{
-    directory::PeerId,
-    handoff::{Envelope, Message},
+    directory::{PeerId, PeerInfo, Role},
+    handoff::{Envelope, Message, ShardHost},
 };
 
 use super::{
@@ -23,12 +23,40 @@ fn restart_member(cluster: &mut Cluster, member: PeerId) -> usize {
     cluster.metrics.handoff_count - handoff_count
 }
 
+/// Sends every authority receipts for the seals of `liars`, from each liar and each guard.
+fn forge_seal_receipts(cluster: &mut Cluster, liars: [PeerId; 2]) {
+    let directory = cluster.directory.clone();
+    let active = directory.get_configuration(SHARD).id;
+    let guards = directory.iter_peers_with_role(Role::Guard).map(|(peer_id, _)| peer_id);
+    for sender in guards.chain(liars) {
+        for message in liars.map(Message::SealReceipt) {
+            let receipt = encode(&Envelope::V1 { active, skipped: Vec::new(), message });
+            for &authority in directory.get_authorities().members.keys() {
+                cluster.send_message(sender, authority, receipt.clone());
+            }
+        }
+    }
+}
+
+/// Waits for an activation, ends all misbehavior, and expects that no second handoff is needed.
+fn check_complete_activation(cluster: &mut Cluster, expectation: &'static str) {
+    let expected_count = cluster.metrics.handoff_count + 1;
+    cluster.wait_for_handoff();
+    cluster.set_misbehavior(&cluster.list_peer_ids(), None);
+    cluster.wait_for_repair();
+    cluster.check_expectation(cluster.metrics.handoff_count == expected_count, expectation);
+}
+
 /// Returns how many of 2 liars keep their seats, after a handoff that has only 6 other seals.
 fn count_seated_liars(cluster: &mut Cluster, misbehavior: Misbehavior) -> usize {
     let [departed, first, second, ..] = cluster.shuffle_members();
     cluster.set_misbehavior(&[first, second], Some(misbehavior));
     cluster.get_peer(departed).host = None;
-    cluster.wait_for_repair();
+    let is_repaired = (0..180).any(|_| {
+        forge_seal_receipts(cluster, [first, second]);
+        cluster.run_until(Duration::from_secs(1), Cluster::is_repaired)
+    });
+    cluster.check_expectation(is_repaired, "false receipts do not block the handoff");
     cluster.set_misbehavior(&[first, second], None);
     cluster.shuffle_members().iter().filter(|member| [first, second].contains(member)).count()
 }
@@ -41,6 +69,15 @@ pub(super) fn withhold_seals(cluster: &mut Cluster) {
 pub(super) fn seal_only_on_demand(cluster: &mut Cluster) {
     let seated_count = count_seated_liars(cluster, Misbehavior::SealOnlyOnDemand);
     cluster.check_expectation(seated_count == 2, "the handoff uses the relayed seals");
+    let ([accused, others @ ..], active) =
+        (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
+    cluster.set_misbehavior(&others[..5], Some(Misbehavior::AnswerOnlyProbes));
+    cluster.demand_seal(accused, active);
+    let is_removed = cluster.run_until(Duration::from_secs(15), |cluster| {
+        !cluster.directory.get_peer(accused).is_some_and(PeerInfo::is_reachable)
+    });
+    cluster.check_expectation(!is_removed, "5 members that send no receipt remove no member");
+    cluster.set_misbehavior(&others, None);
 }
 
 pub(super) fn withhold_parts(cluster: &mut Cluster) {
@@ -58,7 +95,8 @@ pub(super) fn withhold_parts(cluster: &mut Cluster) {
     // The first rank rotates through the members.
     let has_takeover = (0..SHARE_COUNT).any(|_| {
         let active = cluster.directory.get_configuration(SHARD).id;
-        restart_member(cluster, members[4]);
+        let handoff_count = restart_member(cluster, members[4]);
+        cluster.check_expectation(handoff_count == 1, "the omitted members get their shares");
         cluster.seals.get(&active).is_some_and(|(coordinators, _)| coordinators.len() > 1)
     });
     cluster.check_expectation(has_takeover, "a coordinator that omits 2 members is replaced");
@@ -86,6 +124,38 @@ pub(super) fn withhold_proposals_repeatedly(cluster: &mut Cluster) {
     cluster.set_misbehavior(&members[..2], Some(misbehavior));
     let has_no_gap = (0..SHARE_COUNT).all(|_| restart_member(cluster, members[4]) == 1);
     cluster.check_expectation(has_no_gap, "no activation leaves 2 members without shares");
+    corrupt_forwarded_parts(cluster);
+    omit_offers(cluster);
+}
+
+/// The only coordinator omits the 2 members whose parts a dealer has corrupted.
+fn corrupt_forwarded_parts(cluster: &mut Cluster) {
+    let active = cluster.directory.get_configuration(SHARD);
+    let mut members = active.seats.map(|seat| seat.peer_id).to_vec();
+    let victims = [members[0], members[1]];
+    cluster.set_misbehavior(&members, Some(Misbehavior::WithholdPrepares));
+    members.rotate_left(active.id.number as usize % SHARE_COUNT);
+    members.retain(|member| !victims.contains(member));
+    cluster.set_misbehavior(&members[..1], Some(Misbehavior::WithholdProposals(victims)));
+    cluster.set_misbehavior(&members[6..], Some(Misbehavior::CorruptParts));
+    cluster.get_peer(members[1]).restart_process();
+    check_complete_activation(cluster, "a complaint about a forwarded part excludes its dealer");
+    cluster.check_expectation(cluster.complaint_count > 0, "signers forward the complaint");
+}
+
+/// The only coordinator seals without the offers of 2 responsive members.
+fn omit_offers(cluster: &mut Cluster) {
+    let ((departing, staying), active) =
+        (select_departing_member(cluster), cluster.directory.get_configuration(SHARD).id);
+    cluster.set_misbehavior(&cluster.list_peer_ids(), Some(Misbehavior::WithholdPrepares));
+    cluster.set_misbehavior(&staying[..1], None);
+    cluster.set_misbehavior(&staying[6..], Some(Misbehavior::AnswerOnlyProbes));
+    cluster.submit_departure(departing);
+    let is_sealed =
+        cluster.run_until(Duration::from_secs(60), |cluster| cluster.seals.contains_key(&active));
+    cluster.check_expectation(is_sealed, "7 offers seal the shard");
+    cluster.set_misbehavior(&staying[6..], Some(Misbehavior::WithholdPrepares));
+    check_complete_activation(cluster, "a signer obtains the omitted offers");
 }
 
 pub(super) fn withhold_shares_at_departure(cluster: &mut Cluster) {
@@ -104,6 +174,42 @@ pub(super) fn withhold_shares_at_departure(cluster: &mut Cluster) {
         is_repaired && cluster.metrics.handoff_count == 2,
         "a second handoff supplies the shares before the minimum serving period ends",
     );
+    for sends_parts in [true, false] {
+        exclude_two_members(cluster, sends_parts);
+    }
+}
+
+/// The coordinators of ranks 0 and 1 omit the same 2 members, and confirm no other proposal.
+fn exclude_two_members(cluster: &mut Cluster, sends_parts: bool) {
+    let (departing, staying) = select_departing_member(cluster);
+    let victims = [staying[6], staying[7]];
+    // Honest activations are delayed, so that the liars' is first if it gets 7 signatures.
+    let mut honest_peers = cluster.list_peer_ids();
+    honest_peers.retain(|peer_id| !staying[..2].contains(peer_id));
+    cluster.set_misbehavior(&honest_peers, Some(Misbehavior::WithholdActivations));
+    cluster
+        .set_misbehavior(&staying[..2], Some(Misbehavior::ExcludeMembers { victims, sends_parts }));
+    cluster.submit_departure(departing);
+    let expected_count = cluster.metrics.handoff_count + 1;
+    let is_activated = cluster.run_until(Duration::from_secs(20), |cluster| {
+        cluster.metrics.handoff_count == expected_count
+    });
+    // Without the parts, the liars' manifest is signed only if it equals an honest coordinator's.
+    cluster.check_expectation(is_activated || !sends_parts, "a forwarded proposal is signed");
+    cluster.set_misbehavior(&honest_peers, None);
+    if !is_activated {
+        cluster.wait_for_handoff();
+    }
+    // The members install the manifest in this time, and no further epoch can activate another.
+    cluster.run_for(Duration::from_millis(200));
+    let active = cluster.directory.get_configuration(SHARD).id;
+    let have_shares = victims.iter().all(|&victim| {
+        let mut statuses = cluster.get_peer(victim).host.iter().flat_map(ShardHost::get_status);
+        statuses.any(|status| status.configuration == active && status.has_all_shares)
+    });
+    cluster.check_expectation(have_shares, "2 colluding coordinators cannot omit a member");
+    cluster.set_misbehavior(&staying[..2], None);
+    cluster.wait_for_repair();
 }
 
 pub(super) fn withhold_signatures(cluster: &mut Cluster) {
