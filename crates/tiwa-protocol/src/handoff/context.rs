@@ -49,6 +49,8 @@ pub(super) struct SharedState {
     pub free_seal_slots: usize,
     /// Whether this peer has so many records sealed that it seals no serving shard as a coordinator.
     pub is_resharing_saturated: bool,
+    /// The number of this peer's shards for which a handoff is due.
+    pub due_shard_count: usize,
     /// Fragment bytes that all shards have requested and still expect.
     pub requested_repair_bytes: usize,
     /// How many more handoffs this peer may start to coordinate now.

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use rand::RngExt;
 use tiwa_crypto::vss::{MemberIndex, SHARE_COUNT};
 
 use super::{
@@ -27,6 +28,10 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(8);
 /// After this long, 7 members go on, and the others finish their copies after the activation.
 const COPY_TIMEOUT: Duration = Duration::from_secs(120);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
+/// About the CPU time that the handoff of a full shard costs one member.
+const SEAL_JITTER_PER_SHARD: Duration = Duration::from_millis(100);
+/// Below [`TAKEOVER_DELAY`], so that the jitter causes no takeover.
+const MAX_SEAL_JITTER: Duration = Duration::from_millis(2500);
 
 pub(super) struct Coordinator {
     target: Configuration,
@@ -38,6 +43,8 @@ pub(super) struct Coordinator {
     prepare_timer: RetryTimer,
     offers: BTreeMap<MemberIndex, Offer>,
     copying_members: BTreeSet<MemberIndex>,
+    /// The end of the random delay that starts when the offers are complete.
+    seal_at: Option<MonotonicTime>,
     /// Present from the first seal request.
     attempt: Option<Attempt>,
 }
@@ -90,7 +97,14 @@ impl Shard {
                 }
                 return;
             }
-            let is_deferred = context.shared.is_resharing_saturated && self.sealed_at.is_none();
+            // With more than one changed seat, the shard may be close to losing its quorum.
+            let changed_seats =
+                self.target.seats.iter().filter(|seat| !self.active.seats.contains(seat));
+            let has_jitter = changed_seats.count() <= 1
+                && self.due_since.is_some_and(|due_since| now < due_since + MAX_SEAL_JITTER)
+                && now < coordinator.schedule_seal(context);
+            let is_deferred =
+                (has_jitter || context.shared.is_resharing_saturated) && self.sealed_at.is_none();
             if !is_turn || is_deferred || context.shared.free_seal_slots == 0 {
                 return;
             }
@@ -144,6 +158,7 @@ impl Coordinator {
             prepare_timer: RetryTimer::default(),
             offers: BTreeMap::new(),
             copying_members: BTreeSet::new(),
+            seal_at: None,
             attempt: None,
         }
     }
@@ -191,6 +206,16 @@ impl Coordinator {
             _ => {}
         }
         Ok(())
+    }
+
+    /// One epoch makes many handoffs due. Without jitter, every coordinator would seal before it
+    /// has dealt in any other handoff, and so before its limit on resharing applies.
+    fn schedule_seal(&mut self, context: &mut Context) -> MonotonicTime {
+        *self.seal_at.get_or_insert_with(|| {
+            let other_count = context.shared.due_shard_count.saturating_sub(1) as u32;
+            let max_jitter = MAX_SEAL_JITTER.min(SEAL_JITTER_PER_SHARD * other_count);
+            context.now + max_jitter.mul_f64(context.rng.random())
+        })
     }
 
     fn start_attempt(&mut self, now: MonotonicTime) {

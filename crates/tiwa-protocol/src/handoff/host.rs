@@ -114,6 +114,7 @@ impl ShardHost {
             free_coordinator_slots: MAX_CONCURRENT_COORDINATORS,
             free_seal_slots: MAX_CONCURRENT_SEALS,
             is_resharing_saturated: false,
+            due_shard_count: 0,
             requested_repair_bytes: 0,
             directory_advanced_at: MonotonicTime::default(),
             store_error: None,
@@ -338,6 +339,8 @@ fn advance_shards(shards: &mut Shards, context: &mut Context) {
     let resharing_counts = shards.values().map(|shard| shard.count_resharing_versions(context.now));
     context.shared.is_resharing_saturated =
         resharing_counts.sum::<usize>() >= MAX_RESHARING_VERSIONS;
+    context.shared.due_shard_count =
+        shards.values().filter(|shard| shard.due_since.is_some()).count();
     context.shared.requested_repair_bytes =
         shards.values().map(|shard| shard.repair.count_requested_bytes(context.now)).sum();
     let mut ordered: Vec<_> = shards.values_mut().collect();

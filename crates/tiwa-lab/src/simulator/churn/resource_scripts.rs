@@ -65,3 +65,23 @@ pub(super) fn fill_stores(cluster: &mut Cluster) {
         .all(|member| cluster.get_peer(*member).store.is_full == members.contains(member));
     cluster.check_expectation(is_expected, "a full peer keeps its seat, and takes no new one");
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn coordinators_do_not_seal_together_after_a_departure() {
+        const WINDOW: Duration = Duration::from_millis(200);
+        let mut cluster = Cluster::start(1, 128, 1);
+        let [departing, ..] = cluster.shuffle_members();
+        cluster.submit_departure(departing);
+        assert!(cluster.run_until(Duration::from_secs(10), |cluster| {
+            cluster.directory.get_seat_count(departing) == 0
+        }));
+        let mut seal_times: Vec<_> = cluster.seals.values().map(|&(_, time)| time).collect();
+        seal_times.sort();
+        let burst_count = seal_times.partition_point(|&time| time < seal_times[0] + WINDOW);
+        assert!(burst_count <= 8, "{burst_count} seals in the first {WINDOW:?} of virtual time");
+    }
+}
