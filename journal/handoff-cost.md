@@ -31,6 +31,19 @@ Written bytes are from disabling that change alone.
 
 Retry timers were blamed for the 7.4 MB of a handoff at 64 peers. A handoff without any retry sent 7.1 MB.
 
+## The first seals after a departure
+
+One run of `full-shards.json` at 64 peers then measured seal to activation at p50 1.2 s, p99 3.9 s and at most 5.6 s, and repair at p99 26 s. The probable cause, from reading: one epoch makes about 170 handoffs due, and all 56 storage peers seal one before any has dealt, so the limit of 1,200 versions does not apply. Each peer then queues about 9 handoffs, and those that pass 3 s can be repeated by a takeover.
+
+| Option | Assessment |
+|---|---|
+| A lower limit on versions | Does not affect the first seals, and slows repair. |
+| Members refuse seal requests when saturated | A partly sealed shard serves nobody while it waits. |
+| A longer takeover delay | Leaves the queue, and lengthens every faulty coordinator's stall. |
+| Up to 2.5 s of jitter before the first seals | Chosen. The shard serves meanwhile. |
+
+In the simulator, with 20 peers and 76 handoffs, seals in the first 200 ms fell from 16 to 6, and the last activation came 0.5 s later. That is one seed, with no CPU cost. The effect at 64 peers is not measured.
+
 ## What remains
 
 In a profile of an unchanged shard, curve arithmetic took about 40% of the samples. By operation counts most of it is the dealers' commitments: 9 members deal and 5 dealings are used, but asking only 5 would add a round trip whenever one lacks a record. Most remaining writes are each record's state, written at the installation and again at the erasure. Deriving states from the manifest on demand would avoid both, and was not built.

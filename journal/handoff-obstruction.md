@@ -20,15 +20,34 @@ The other 5 seeds were a defect of the scenario. A victim coordinated, so its co
 | Sign once all members confirm their shares | One liar would hold every handoff for the timeout. |
 | Sign once all but one confirm | Chosen. It costs one message delay. One liar can no longer omit 2 members. |
 
-A wrong guess was that this also stops two liars. A model review showed that they can confirm only their own proposal. Signers cannot tell it from the honest one, which also has 7 confirmations, and eventually sign both. Keeping the previous sharing would close this. No scenario covers it.
+A wrong guess was that this also stops two liars. A model review showed that they can confirm only their own proposal. Signers cannot tell it from the honest one, which also has 7 confirmations, and eventually sign both.
 
-`withheld-shares` relied on one liar omitting 2 members. It now has one victim, and requires that 8 confirmations erase nothing.
+Signers now also forward parts, but only where they used to sign without confirmations, so a normal handoff sends nothing more. Forwarding alone left two ways to omit a member: a corrupt part whose complaint the coordinator ignores, and a seal request without the member's offer. Signers therefore check complaints and offers themselves. A first version kept one objection for each proposal, and `withheld-proposals` showed that the second victim then got no shares.
+
+`withheld-shares` has one victim, where 8 confirmations must erase nothing, and then two victims of two colluding coordinators. Without forwarding, 6 of 6 seeds fail. It first also required that liars that withhold the parts activate nothing. That was wrong: in a trace of seed 6 their manifest equalled the honest one, and all 9 members had confirmed it.
+
+Still open, by reasoning: a member that rejects a proposal's skipped peers makes no offer for it, so a liar that skips its accomplice can omit it. That gives up the accomplice's seat.
 
 ## A summary satisfied the authorities
 
-Reports from 5 members could have replaced the authorities' check, but 4 liars and one overloaded member could then evict an honest one. A dealing is valid only for one set of offers, so authorities cannot check its use. They now demand a seal without a dealing, and relay it. A member that supplies it keeps its seat and blocks nothing.
+Reports from 5 members could have replaced the authorities' check, but 4 liars and one overloaded member could then evict an honest one. A dealing is valid only for one set of offers, so authorities cannot check its use. They now demand a seal without a dealing. A member that supplies it keeps its seat and blocks nothing.
 
 That opened a new fault, which `withheld-seals` found in 3 of 5 seeds: a faulty coordinator collected honest members' demanded seals and activated a manifest without dealings, which made every record unconfirmed. Signers now refuse or delay such a manifest.
+
+## Guards received demanded seals
+
+Authorities first relayed those seals. A model review found that this gave guards record IDs and check-in times.
+
+| Option | Assessment |
+|---|---|
+| Only authorities that are not guards relay | Both roles go to the longest-lived peers, so too few may remain. |
+| Authorities relay ciphertext, and recipients prove an invalid one | Removes a withholding member whatever the number of liars. It needs a key for each recipient, a complaint that leaks no record, and a second round at the authorities. The length still shows the number of writes. |
+| 13 other storage peers relay | Shows the records to peers of nearly every group. |
+| The new members relay, and authorities count their receipts | Chosen. No peer outside the committee sees the seal. |
+
+The threshold is 3 receipts from the 8 other members. With 4, four liars and one overloaded member could remove an honest one, and draw for a fifth seat. With 3, four liars can keep their shard sealed, which the authorities' relay prevented. Three liars can already make records unreadable, so the second risk was accepted.
+
+Every scenario now checks that no guard receives record data. Planted faults failed 2 of 2 seeds each: a seal sent to the authorities and ignored receipts in `demanded-seals`, and a threshold of 1 in `withheld-seals`.
 
 ## Members that never sign
 

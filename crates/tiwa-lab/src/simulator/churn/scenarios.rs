@@ -75,17 +75,17 @@ pub enum ChurnScenario {
     FullShard,
     /// One of a write's 5 honest holders departs, and 2 coordinators omit the seals of 2 others.
     OmittedSeals,
-    /// A member departs, and the coordinator leaves a new member without shares.
+    /// Members depart. A coordinator omits one new member, and then 2 coordinators omit 2.
     WithheldShares,
     /// A client commits 1,100 different records to each member.
     DisjointRecords,
     /// A silent member misses writes, and a faulty one keeps sending it an old inventory.
     ReplayedInventory,
-    /// Two members give their seals only to the authorities.
+    /// Two members seal only on demand, and later 5 send no receipt for an honest seal.
     DemandedSeals,
     /// Four dealers corrupt parts, at times as a write's only other holders, and later stop.
     FaultyDealers,
-    /// Two coordinators omit the same 2 members in every handoff.
+    /// Coordinators omit the proposals, complaints or offers of 2 members.
     WithheldProposals,
     /// One member never signs.
     WithheldSignatures,
