@@ -47,7 +47,7 @@ Authorities first relayed those seals. A model review found that this gave guard
 
 The threshold is 3 receipts from the 8 other members. With 4, four liars and one overloaded member could remove an honest one, and draw for a fifth seat. With 3, four liars can keep their shard sealed, which the authorities' relay prevented. Three liars can already make records unreadable, so the second risk was accepted.
 
-Every scenario now checks that no guard receives record data. Planted faults failed 2 of 2 seeds each: a seal sent to the authorities and ignored receipts in `demanded-seals`, and a threshold of 1 in `withheld-seals`.
+Every scenario now checks that no guard receives record data, or any release message but the public feeds. Planted faults failed 2 of 2 seeds each: a seal sent to the authorities and ignored receipts in `demanded-seals`, and a threshold of 1 in `withheld-seals`.
 
 ## Members that never sign
 

@@ -10,7 +10,9 @@ use tiwa_crypto::{
 use tiwa_protocol::{
     directory::{PeerId, Role},
     handoff::{Contribution, Envelope, Message, Seal},
+    placement::ConfigurationId,
     register::{Body, Header, MAX_RECORDS_PER_SHARD, Proposal, Reply, ReplyBody, Version},
+    release::ReleaseMessage,
 };
 
 use super::cluster::Cluster;
@@ -165,9 +167,14 @@ impl Cluster {
                     | Message::Inventory { .. }
                     | Message::GetFragments(_)
                     | Message::Fragments(_)
-                    | Message::Release(_)
             );
-            self.check_expectation(!has_record_data, "no guard receives record or release data");
+            // Guards cache the public feeds.
+            let has_release_data =
+                matches!(&message, Message::Release(batch) if !batch.iter().all(is_feed_reply));
+            self.check_expectation(
+                !has_record_data && !has_release_data,
+                "no guard receives record or release data",
+            );
         }
     }
 
@@ -181,6 +188,10 @@ impl Cluster {
             surviving.coefficient_commitments = surviving.commit.proposal.coefficient_commitments;
         }
     }
+}
+
+fn is_feed_reply((_, message): &(ConfigurationId, ReleaseMessage)) -> bool {
+    matches!(message, ReleaseMessage::Index { .. } | ReleaseMessage::Envelopes(..))
 }
 
 fn tamper_contribution(
