@@ -42,10 +42,16 @@ pub(super) const fn get_create_layer_bytes(hop_index: usize) -> usize {
     BODY_BYTES - 1 - hop_index * (HPKE_OVERHEAD_BYTES + size_of::<u32>() + 1)
 }
 
-/// Length of the AEAD layer of hop `hop_index`: the next layer, a status byte and a tag. The status
-/// is 0, or the [`FailureReason`] with which this hop ends the circuit.
+/// Length of the AEAD layer of hop `hop_index`: the next layer, a status byte and a tag. A backward
+/// status is [`get_reply_status`], or the [`FailureReason`] with which this hop ends the circuit.
 pub(super) const fn get_data_layer_bytes(hop_index: usize) -> usize {
     BODY_BYTES - hop_index * (1 + TAG_BYTES)
+}
+
+/// Tells the client which length a hop saw declared, so a relay that marks a reply with a wrong one
+/// breaks the circuit.
+pub(super) fn get_reply_status(cell_count: usize) -> u8 {
+    (cell_count as u8) << 4
 }
 
 /// Names a circuit on one link. The side that is nearer to the client draws it at random.

@@ -1,7 +1,8 @@
 //! The cells that wait for one ring link: shortest message first, then oldest circuit first.
 //!
 //! Small operations then never wait behind large ones. Messages of one length are sent one after
-//! another, which completes all but the last sooner than taking turns would.
+//! another, which completes all but the last sooner than taking turns would. A flood of short
+//! messages cannot starve long ones: they keep half the queue, and half the link once they have waited.
 
 use std::collections::BTreeMap;
 
@@ -22,11 +23,13 @@ const MIN_ADMITTED_CELLS: usize = 4 * MAX_CELLS_PER_MESSAGE;
 
 #[derive(Default)]
 pub(super) struct CellQueue {
-    /// Keyed by the message's cell count, the circuit and the order of arrival.
-    cells: BTreeMap<(usize, CircuitHandle, u64), Cell>,
+    /// Keyed by the message's cell count, the circuit and the order of arrival. The value
+    /// has `popped_count` at that arrival.
+    cells: BTreeMap<(usize, CircuitHandle, u64), (usize, Cell)>,
     /// Indexed by the message's cell count.
     cell_counts: [usize; MAX_CELLS_PER_MESSAGE + 1],
     pushed_count: u64,
+    popped_count: usize,
 }
 
 impl CellQueue {
@@ -42,9 +45,9 @@ impl CellQueue {
         is_first_link: bool,
         link_rate: LinkRate,
     ) -> bool {
-        let limit = (link_rate.cells_per_s() as usize * MAX_ADMISSION_DELAY_MS / 1000)
-            .clamp(MIN_ADMITTED_CELLS, MAX_QUEUED_CELLS / 4);
-        let ahead_count: usize = self.cell_counts[..=message_cell_count].iter().sum();
+        let limit = get_admission_limit(link_rate);
+        let shorter_count: usize = self.cell_counts[..message_cell_count].iter().sum();
+        let ahead_count = self.cell_counts[message_cell_count] + shorter_count.min(limit / 2);
         ahead_count <= if is_first_link { limit } else { 2 * limit }
     }
 
@@ -52,25 +55,79 @@ impl CellQueue {
         if self.cells.len() < MAX_QUEUED_CELLS {
             self.pushed_count += 1;
             self.cell_counts[message_cell_count] += 1;
-            self.cells.insert((message_cell_count, circuit, self.pushed_count), cell);
+            self.cells.insert(
+                (message_cell_count, circuit, self.pushed_count),
+                (self.popped_count, cell),
+            );
         }
     }
 
-    /// Removes up to `max_cell_count` cells. The circuits are shuffled, so the batch does not reveal
+    /// Removes the cells of one frame. The circuits are shuffled, so the batch does not reveal
     /// their order of arrival.
     pub fn pop_batch(
         &mut self,
-        max_cell_count: usize,
+        link_rate: LinkRate,
         rng: &mut impl CryptoRng,
     ) -> impl Iterator<Item = Cell> {
         let mut batch = BTreeMap::<_, Vec<Cell>>::new();
-        let cells = std::iter::from_fn(|| self.cells.pop_first()).take(max_cell_count);
-        for ((message_cell_count, circuit, _), cell) in cells {
-            self.cell_counts[message_cell_count] -= 1;
+        let cells = std::iter::from_fn(|| self.pop_cell(link_rate));
+        for (circuit, cell) in cells.take(link_rate.cells_per_frame.into()) {
             batch.entry(circuit).or_default().push(cell);
         }
         let mut batch: Vec<_> = batch.into_values().collect();
         batch.shuffle(rng);
         batch.into_iter().flatten()
+    }
+
+    fn pop_cell(&mut self, link_rate: LinkRate) -> Option<(CircuitHandle, Cell)> {
+        let mut key = *self.cells.first_key_value()?.0;
+        if self.popped_count.is_multiple_of(2) {
+            let lengths =
+                (key.0..=MAX_CELLS_PER_MESSAGE).filter(|&length| self.cell_counts[length] > 0);
+            let heads = lengths.filter_map(|length| {
+                self.cells.range((length, CircuitHandle::default(), 0)..).next()
+            });
+            let (&oldest_key, &(arrival, _)) = heads.min_by_key(|(_, (arrival, _))| *arrival)?;
+            if self.popped_count - arrival > get_admission_limit(link_rate) {
+                key = oldest_key;
+            }
+        }
+        self.popped_count += 1;
+        self.cell_counts[key.0] -= 1;
+        self.cells.remove(&key).map(|(_, cell)| (key.1, cell))
+    }
+}
+
+fn get_admission_limit(link_rate: LinkRate) -> usize {
+    (link_rate.cells_per_s() as usize * MAX_ADMISSION_DELAY_MS / 1000)
+        .clamp(MIN_ADMITTED_CELLS, MAX_QUEUED_CELLS / 4)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::overlay::{CellBody, CircuitId, cell::CellKind};
+
+    #[test]
+    fn flood_of_short_messages_delays_a_long_one_but_does_not_block_it() {
+        let (mut queue, link_rate) = (CellQueue::default(), LinkRate::default());
+        let push_cell = |queue: &mut CellQueue, message_cell_count, kind| {
+            let cell =
+                Cell { kind, circuit_id: CircuitId([0; 4]), body: CellBody::from_prefix(&[]) };
+            queue.push_cell(CircuitHandle::default(), message_cell_count, cell);
+        };
+        let mut long_cell_times = Vec::new();
+        for time in 0..100 {
+            while queue.has_capacity(1, true, link_rate) {
+                push_cell(&mut queue, 1, CellKind::Create);
+            }
+            if time == 0 {
+                assert!(queue.has_capacity(15, true, link_rate));
+                (0..15).for_each(|_| push_cell(&mut queue, 15, CellKind::Forward));
+            }
+            let (_, cell) = queue.pop_cell(link_rate).unwrap();
+            long_cell_times.extend((cell.kind == CellKind::Forward).then_some(time));
+        }
+        assert_eq!(long_cell_times, (62..92).step_by(2).collect::<Vec<_>>());
     }
 }

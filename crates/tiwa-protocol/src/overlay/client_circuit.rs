@@ -6,6 +6,7 @@ use tiwa_crypto::onion::{CircuitBinding, HopKeys, InvalidOnionKey, OnionPublicKe
 use super::cell::{
     CREATE_PAYLOAD_BYTES, CellBody, DATA_PAYLOAD_BYTES, FailureReason, NO_NEXT_HOP,
     add_length_prefix, extract_message, get_create_layer_bytes, get_data_layer_bytes,
+    get_reply_status,
 };
 use crate::directory::PeerId;
 
@@ -66,6 +67,8 @@ impl ClientCircuit {
     /// Removes every layer from all backward cells, and returns the member's reply.
     pub fn open_reply(mut self, bodies: Vec<CellBody>) -> Result<Vec<u8>, CircuitError> {
         let mut payloads = Vec::with_capacity(bodies.len() * DATA_PAYLOAD_BYTES);
+        let mut is_marked = false;
+        let expected_status = get_reply_status(bodies.len());
         for mut body in bodies {
             for hop_index in 0..self.hops.len() {
                 let layer = &mut body.0[..get_data_layer_bytes(hop_index)];
@@ -75,7 +78,9 @@ impl ClientCircuit {
                     .open_cell(layer)
                     .map_err(|_| CircuitError::Broken)?;
                 match (layer[get_data_layer_bytes(hop_index + 1)], self.hops.get(hop_index + 1)) {
-                    (0, _) => {}
+                    (status, _) if status >= get_reply_status(1) => {
+                        is_marked |= status != expected_status
+                    }
                     (status, Some(&(next_hop, _)))
                         if status == FailureReason::NextHopUnreachable as u8 =>
                     {
@@ -89,6 +94,9 @@ impl ClientCircuit {
             }
             payloads.extend_from_slice(&body.0[..DATA_PAYLOAD_BYTES]);
         }
-        extract_message(&payloads).map(<[u8]>::to_vec).ok_or(CircuitError::Broken)
+        extract_message(&payloads)
+            .filter(|_| !is_marked)
+            .map(<[u8]>::to_vec)
+            .ok_or(CircuitError::Broken)
     }
 }

@@ -8,7 +8,7 @@ use tiwa_crypto::{
 use super::cell::{
     CREATE_PAYLOAD_BYTES, CellBody, DATA_PAYLOAD_BYTES, FailureReason, MAX_CELLS_PER_MESSAGE,
     MAX_HOP_COUNT, MIN_HOP_COUNT, NO_NEXT_HOP, add_length_prefix, get_create_layer_bytes,
-    get_data_layer_bytes,
+    get_data_layer_bytes, get_reply_status,
 };
 use crate::directory::PeerId;
 
@@ -70,11 +70,16 @@ impl Hop {
         Ok(())
     }
 
-    /// Adds this hop's layer to the next backward cell.
-    pub fn seal_backward_cell(&mut self, body: &mut CellBody, failure: Option<FailureReason>) {
+    /// Adds this hop's layer to the next cell of a reply that declares `cell_count` cells.
+    pub fn seal_backward_cell(
+        &mut self,
+        body: &mut CellBody,
+        cell_count: usize,
+        failure: Option<FailureReason>,
+    ) {
         let status_offset = get_data_layer_bytes(self.index + 1);
         body.0[status_offset..].fill(0);
-        body.0[status_offset] = failure.map_or(0, |reason| reason as u8);
+        body.0[status_offset] = failure.map_or(get_reply_status(cell_count), |reason| reason as u8);
         self.keys.backward.seal_cell(&mut body.0[..get_data_layer_bytes(self.index)]);
     }
 

@@ -33,7 +33,7 @@ pub(super) const CIRCUIT_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_CIRCUITS_PER_LINK: usize = 2048;
 
 /// Names a circuit at one relay. It is never reused, so a late reply cannot enter another circuit.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CircuitHandle(u64);
 
 impl fmt::Debug for CircuitHandle {
@@ -245,7 +245,7 @@ impl Relay {
                     );
                     messages.push((
                         link_id,
-                        encode_frame(queue.pop_batch(cells_per_frame, rng), cells_per_frame),
+                        encode_frame(queue.pop_batch(self.link_rate, rng), cells_per_frame),
                     ));
                 }
                 LinkOutput::Guard { events } => {
@@ -423,7 +423,7 @@ impl Relay {
             (None, _) => 1,
         };
         circuit.reply_cell_count = Some(cell_count);
-        circuit.hop.seal_backward_cell(&mut body, failure);
+        circuit.hop.seal_backward_cell(&mut body, cell_count, failure);
         let is_last =
             kind == CellKind::LastBackward || circuit.hop.backward_cell_count() == cell_count;
         if let LinkOutput::Guard { events } = &mut link.output {

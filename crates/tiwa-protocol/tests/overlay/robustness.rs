@@ -45,6 +45,19 @@ fn client_rejects_a_modified_reply() {
 }
 
 #[test]
+fn client_rejects_a_reply_whose_declared_length_was_raised() {
+    let mut network = TestNetwork::new(16, 2);
+    network.send_requests(&network.list_members()[..1], &[1; 2000]);
+    network.run_ticks(12, |frames| {
+        frames
+            .iter_mut()
+            .filter(|frame| frame.bytes[0] == 0x12)
+            .for_each(|frame| frame.bytes[0] = 0x19)
+    });
+    assert_eq!(network.events[0], [RequestEvent::Failed]);
+}
+
+#[test]
 fn replayed_circuit_is_not_delivered_again() {
     let mut network = TestNetwork::new(16, 3);
     network.send_requests(&network.list_members()[..1], b"request");
