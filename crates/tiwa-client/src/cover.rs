@@ -7,7 +7,7 @@ use tiwa_protocol::{
     directory::PeerId,
     overlay::{CircuitRequest, CoverRequest, draw_interval, draw_size_class},
     placement::ShardId,
-    register::OutgoingRequest,
+    register::{OutgoingRequest, count_requested_pieces},
 };
 
 use crate::NetworkView;
@@ -44,7 +44,8 @@ pub fn generate_cover_read(network: &NetworkView) -> impl Iterator<Item = Sessio
     let size_class = draw_size_class(|class| (class.stripe_count() == 1).into(), &mut rand::rng());
     let shard = ShardId(rand::random_range(..network.directory().shard_count()));
     let seats = network.directory().get_configuration(shard).seats;
-    seats.into_iter().map(move |seat| {
-        SessionRequest::Cover(CoverRequest::imitate_read(seat.peer_id, Some(size_class)))
+    seats.into_iter().enumerate().map(move |(position, seat)| {
+        let size_class = (position < count_requested_pieces(1)).then_some(size_class);
+        SessionRequest::Cover(CoverRequest::imitate_read(seat.peer_id, size_class))
     })
 }

@@ -1,8 +1,10 @@
-//! 5-of-9 Reed-Solomon coding of a ciphertext, stripe by stripe, under one Merkle root.
+//! Reed-Solomon coding of a ciphertext, under one Merkle root.
+//!
+//! A record of `k` stripes has `9k` pieces, one for each stripe and member. They form one codeword,
+//! so any `5k` of them rebuild the ciphertext. The attachment needs one piece of each stripe.
 
-use std::{collections::BTreeMap, fmt, sync::LazyLock};
+use std::{collections::BTreeMap, fmt};
 
-use reed_solomon_erasure::galois_8::ReedSolomon;
 use rs_merkle::{MerkleProof, MerkleTree};
 use serde::{Deserialize, Serialize};
 
@@ -18,9 +20,8 @@ pub const MAX_ATTACHMENT_BYTES: usize = 1600;
 const LEAF_KEY: &[u8; 32] = b"tiwa/1/merkle-leaf..............";
 const NODE_KEY: &[u8; 32] = b"tiwa/1/merkle-node..............";
 
-static CODEC: LazyLock<ReedSolomon> = LazyLock::new(|| {
-    ReedSolomon::new(THRESHOLD, SHARE_COUNT - THRESHOLD).expect("5 + 4 fits in GF(256)")
-});
+const PARITY_PER_STRIPE: usize = SHARE_COUNT - THRESHOLD;
+const VALID_SHAPE: &str = "a size class has at most 252 pieces of one even length";
 
 /// One member's unverified part of one stripe, with its Merkle proof.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,9 +67,9 @@ pub enum ErasureError {
     /// The piece for this index is not under the Merkle root at its position.
     #[error("the piece for member index {0} does not match the Merkle root")]
     InvalidPiece(MemberIndex),
-    /// The stripe with this index has under 5 pieces.
-    #[error("stripe {0} has fewer than {THRESHOLD} pieces")]
-    TooFewPieces(u8),
+    /// There are fewer pieces than this.
+    #[error("rebuilding needs {0} pieces, with one of each stripe")]
+    TooFewPieces(usize),
     /// The dealer committed to pieces that are not one codeword.
     #[error("the dealer's pieces are not a Reed-Solomon codeword")]
     InconsistentEncoding,
@@ -128,46 +129,45 @@ impl Codeword {
     pub fn with_attachment(size_class: SizeClass, ciphertext: &[u8], attachment: &[u8]) -> Self {
         assert!(attachment.len() <= MAX_ATTACHMENT_BYTES);
         assert_eq!(ciphertext.len(), size_class.ciphertext_bytes());
-        let piece_bytes = size_class.piece_bytes();
-        let mut pieces = Vec::new();
-        for stripe_data in ciphertext.chunks(THRESHOLD * piece_bytes) {
-            let mut stripe: Vec<_> = stripe_data.chunks(piece_bytes).map(<[u8]>::to_vec).collect();
-            stripe.resize(SHARE_COUNT, vec![0; piece_bytes]);
-            CODEC.encode(&mut stripe).expect("the stripe has 9 pieces of equal length");
-            pieces.append(&mut stripe);
-        }
+        let data_pieces = ciphertext.chunks(size_class.piece_bytes()).map(<[u8]>::to_vec);
         let mut attachment: Vec<_> =
             attachment.chunks(get_attachment_part_bytes(size_class)).map(<[u8]>::to_vec).collect();
         attachment.resize(size_class.stripe_count().into(), Vec::new());
-        Self::from_pieces(size_class, pieces, attachment)
+        Self::from_data_pieces(size_class, data_pieces.collect(), attachment)
     }
 
-    /// Rebuilds all pieces from 5 of each stripe and checks them against `commitment`, so every
+    /// Rebuilds all pieces from any 5 in 9 of them and checks them against `commitment`, so every
     /// choice of pieces gives the same ciphertext or the same error.
     pub fn rebuild(
         commitment: &PieceCommitment,
         pieces: impl IntoIterator<Item = VerifiedPiece>,
     ) -> Result<Self, ErasureError> {
-        let mut available = BTreeMap::new();
-        let mut attachment = vec![Vec::new(); commitment.size_class.stripe_count().into()];
+        let size_class = commitment.size_class;
+        let data_count = size_class.data_piece_count();
+        let (mut data, mut parity) = (BTreeMap::new(), BTreeMap::new());
+        let mut attachment = vec![None; size_class.stripe_count().into()];
         for piece in pieces {
-            attachment[piece.leaf_index / SHARE_COUNT] = piece.attachment;
-            available.insert(piece.leaf_index, piece.data);
+            let (stripe, column) = (piece.leaf_index / SHARE_COUNT, piece.leaf_index % SHARE_COUNT);
+            attachment[stripe] = Some(piece.attachment);
+            match column.checked_sub(THRESHOLD) {
+                None => data.insert(stripe * THRESHOLD + column, piece.data),
+                Some(column) => parity.insert(stripe * PARITY_PER_STRIPE + column, piece.data),
+            };
         }
-        let mut pieces = Vec::new();
-        for stripe_index in 0..commitment.size_class.stripe_count() {
-            // Surplus pieces are dropped and recomputed. Otherwise the root would not test them.
-            let mut stripe: [Option<Vec<u8>>; SHARE_COUNT] = Default::default();
-            let present = MemberIndex::ALL.into_iter().filter_map(|index| {
-                Some((index, available.remove(&get_leaf_index(stripe_index, index))?))
-            });
-            for (member_index, data) in present.take(THRESHOLD) {
-                stripe[member_index.to_usize()] = Some(data);
-            }
-            CODEC.reconstruct(&mut stripe).map_err(|_| ErasureError::TooFewPieces(stripe_index))?;
-            pieces.extend(stripe.into_iter().flatten());
-        }
-        let codeword = Self::from_pieces(commitment.size_class, pieces, attachment);
+        let attachment: Option<Vec<_>> = attachment.into_iter().collect();
+        let attachment = attachment
+            .filter(|_| data.len() + parity.len() >= data_count)
+            .ok_or(ErasureError::TooFewPieces(data_count))?;
+        let known_data = data.iter().map(|(&index, piece)| (index, piece));
+        let restored = reed_solomon_simd::decode(
+            data_count,
+            count_parity_pieces(size_class),
+            known_data,
+            parity,
+        );
+        data.extend(restored.expect(VALID_SHAPE));
+        // All parity is computed again, so the root also tests the pieces that were received.
+        let codeword = Self::from_data_pieces(size_class, data.into_values().collect(), attachment);
         if codeword.commitment() == *commitment {
             Ok(codeword)
         } else {
@@ -200,6 +200,21 @@ impl Codeword {
         data_pieces.map(Vec::as_slice).collect::<Vec<_>>().concat()
     }
 
+    fn from_data_pieces(
+        size_class: SizeClass,
+        data: Vec<Vec<u8>>,
+        attachment: Vec<Vec<u8>>,
+    ) -> Self {
+        let parity = reed_solomon_simd::encode(data.len(), count_parity_pieces(size_class), &data);
+        let (mut data, mut parity) = (data.into_iter(), parity.expect(VALID_SHAPE).into_iter());
+        let mut pieces = Vec::new();
+        for _ in 0..size_class.stripe_count() {
+            pieces.extend(data.by_ref().take(THRESHOLD));
+            pieces.extend(parity.by_ref().take(PARITY_PER_STRIPE));
+        }
+        Self::from_pieces(size_class, pieces, attachment)
+    }
+
     fn from_pieces(size_class: SizeClass, pieces: Vec<Vec<u8>>, attachment: Vec<Vec<u8>>) -> Self {
         let mut leaves: Vec<_> = (pieces.iter().enumerate())
             .map(|(leaf_index, data)| hash_leaf(data, &attachment[leaf_index / SHARE_COUNT]))
@@ -226,6 +241,10 @@ fn get_attachment_part_bytes(size_class: SizeClass) -> usize {
 
 fn get_leaf_index(stripe_index: u8, member_index: MemberIndex) -> usize {
     usize::from(stripe_index) * SHARE_COUNT + member_index.to_usize()
+}
+
+fn count_parity_pieces(size_class: SizeClass) -> usize {
+    PARITY_PER_STRIPE * usize::from(size_class.stripe_count())
 }
 
 /// The tree is padded to a power of two, so that all proofs have one length.
@@ -271,9 +290,21 @@ mod tests {
             assert_eq!(rebuild_from_sample(&codeword, 5, &mut rng), Ok(ciphertext));
             assert_eq!(
                 rebuild_from_sample(&codeword, 4, &mut rng),
-                Err(ErasureError::TooFewPieces(0))
+                Err(ErasureError::TooFewPieces(codeword.size_class.data_piece_count()))
             );
         }
+    }
+
+    #[test]
+    fn surplus_pieces_of_one_stripe_replace_those_of_another() {
+        let (codeword, ciphertext) = generate_codeword(98_304, &mut ChaCha8Rng::seed_from_u64(5));
+        let commitment = codeword.commitment();
+        let positions =
+            MemberIndex::ALL.map(|index| (0, index)).into_iter().chain([(1, MemberIndex::ALL[8])]);
+        let pieces = positions.map(|(stripe, index)| {
+            commitment.verify_piece(stripe, index, &codeword.get_piece(stripe, index)).unwrap()
+        });
+        assert_eq!(Codeword::rebuild(&commitment, pieces).unwrap().to_ciphertext(), ciphertext);
     }
 
     #[test]

@@ -50,14 +50,19 @@ impl SizeClass {
         self.min_ciphertext_bytes().div_ceil(THRESHOLD * MAX_PIECE_BYTES) as u8
     }
 
-    /// Length of every piece.
+    /// Number of pieces, of any stripes, that rebuild the record.
+    pub fn data_piece_count(self) -> usize {
+        THRESHOLD * usize::from(self.stripe_count())
+    }
+
+    /// Length of every piece. It is even, because the code has 16-bit symbols.
     pub fn piece_bytes(self) -> usize {
-        self.min_ciphertext_bytes().div_ceil(THRESHOLD * usize::from(self.stripe_count()))
+        self.min_ciphertext_bytes().div_ceil(self.data_piece_count()).next_multiple_of(2)
     }
 
     /// Length of the ciphertext, which exactly fills the data pieces.
     pub fn ciphertext_bytes(self) -> usize {
-        self.piece_bytes() * THRESHOLD * usize::from(self.stripe_count())
+        self.piece_bytes() * self.data_piece_count()
     }
 
     fn min_ciphertext_bytes(self) -> usize {

@@ -9,6 +9,7 @@ mod member;
 mod member_release;
 mod message;
 mod operation;
+mod piece_fetch;
 mod read;
 mod reader;
 mod receipt;
@@ -29,6 +30,7 @@ pub(crate) use operation::RequestTemplate;
 pub use operation::{
     FaultKind, MemberFault, Operation, OperationError, OutgoingRequest, RequestEvent, RequestId,
 };
+pub use piece_fetch::count_requested_pieces;
 pub use read::{ReadHint, ReadOperation, ReadOutcome, ReadValue, StoredRelease};
 pub use receipt::{Receipt, SaveProof, SaveProofError};
 pub(crate) use record_state::RecordState;

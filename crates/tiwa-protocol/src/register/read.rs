@@ -14,12 +14,12 @@ use tiwa_crypto::{
 
 use super::{
     CarriedRecord, Commit, EncodedVersion, FaultKind, MemberFault, Operation, OperationError,
-    OutgoingRequest, ReadRequest, ReplyBody, Request, RequestEvent, RequestId, StoreRequest,
-    Version,
+    OutgoingRequest, ReplyBody, Request, RequestEvent, RequestId, StoreRequest, Version,
     carried_tally::CarriedTally,
     operation::RequestTemplate,
+    piece_fetch::{PieceFetch, count_requested_pieces},
     reader::Reader,
-    request_tracker::{RequestTracker, Task, TaskKind, TaskStatus},
+    request_tracker::{RequestTracker, Task, TaskKind},
     version_collector::VersionCollector,
 };
 use crate::{
@@ -27,9 +27,6 @@ use crate::{
     release::{Policy, ReleaseNote},
     time::MonotonicTime,
 };
-
-/// Pieces of each stripe that a read requests at first. Any 5 are enough.
-const PIECES_PER_STRIPE: usize = 7;
 
 /// What the client remembers of a record. A wrong hint costs a round trip, never a wrong result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -85,7 +82,7 @@ pub struct ReadOperation {
     reader: Reader,
     hint: ReadHint,
     tracker: RequestTracker,
-    /// A random order, rotated for each stripe, that spreads the stripes over the members.
+    /// The random order in which members are asked for pieces.
     member_order: [MemberIndex; SHARE_COUNT],
     /// The highest commit of this configuration that each member has reported.
     member_versions: BTreeMap<MemberIndex, Option<Version>>,
@@ -345,87 +342,30 @@ impl ReadOperation {
         Ok(Some(ReadOutcome { version: Some(version), value, release }))
     }
 
-    fn send_read(&mut self, task: Task) {
-        let request = ReadRequest {
-            record_id: self.tracker.record_id,
-            version: task.version,
-            stripe_index: task.stripe_index,
-        };
-        self.tracker.send_if_ready(task, || self.reader.build_request(request));
-    }
-
-    /// Asks every member for its highest commit, and for the stripes that the hint predicts.
+    /// Asks every member for its highest commit, and for the pieces that the hint predicts.
     fn send_queries(&mut self) {
-        let stripe_index = (!matches!(self.hint, ReadHint::KnownVersion(_))).then_some(0);
-        for member_index in MemberIndex::ALL {
-            self.send_read(Task {
-                member_index,
-                kind: TaskKind::Read,
-                version: None,
-                stripe_index,
-            });
+        let stripe_count = match self.hint {
+            ReadHint::None => 1,
+            ReadHint::SizeClass(size_class) => size_class.stripe_count(),
+            ReadHint::KnownVersion(_) => 0,
+        };
+        for (position, member_index) in self.member_order.into_iter().enumerate() {
+            let stripe_index = (position < count_requested_pieces(stripe_count)).then_some(0);
+            let task = Task { member_index, kind: TaskKind::Read, version: None, stripe_index };
+            self.reader.send_read(&mut self.tracker, task);
         }
-        if let ReadHint::SizeClass(size_class) = self.hint {
-            for stripe_index in 1..size_class.stripe_count() {
-                self.request_stripe(None, stripe_index);
-            }
-        }
+        self.request_pieces(None, stripe_count);
     }
 
-    /// Tops the received and expected pieces of one stripe up to [`PIECES_PER_STRIPE`]. `version`
-    /// is `None` before the target is known.
-    fn request_stripe(&mut self, version: Option<Version>, stripe_index: u8) {
-        let get_task = |member_index, version| Task {
-            member_index,
-            kind: TaskKind::Read,
-            version,
-            stripe_index: Some(stripe_index),
-        };
-        let mut members = self.member_order;
-        members.rotate_left(usize::from(stripe_index) * PIECES_PER_STRIPE % SHARE_COUNT);
-        let (mut received_count, mut expected_count, mut candidates) = (0, 0, Vec::new());
-        let mut overdue_count = 0;
-        for member_index in members {
-            let status = self.tracker.get_status(&get_task(member_index, version));
-            let is_received = version.map_or(status == TaskStatus::Completed, |version| {
-                self.collectors[&version].has_piece(stripe_index, member_index)
-            });
-            // A request for the member's highest commit yields the target, unless it has another.
-            let is_query_useful = self.tracker.get_status(&get_task(member_index, None))
-                == TaskStatus::InFlight
-                && self
-                    .member_versions
-                    .get(&member_index)
-                    .is_none_or(|&held| held.or(self.carried.get_agreed_version()) == version);
-            if is_received {
-                received_count += 1;
-            } else if status == TaskStatus::InFlight || is_query_useful {
-                expected_count += 1;
-            } else if matches!(status, TaskStatus::Ready | TaskStatus::Overdue) {
-                overdue_count += usize::from(status == TaskStatus::Overdue);
-                candidates.push((member_index, status));
-            }
-        }
-        if received_count < THRESHOLD {
-            candidates.sort_by_key(|&(member_index, status)| {
-                (status == TaskStatus::Overdue, self.tracker.get_suspicion_rank(member_index))
-            });
-            for (member_index, status) in candidates {
-                let timely_count = received_count + expected_count;
-                if timely_count >= PIECES_PER_STRIPE {
-                    break;
-                }
-                // Replacing an overdue request is a hedge too, although it goes to another member.
-                let is_replacement = status == TaskStatus::Ready
-                    && timely_count + overdue_count >= PIECES_PER_STRIPE;
-                if !is_replacement || self.tracker.try_spend_hedge(member_index) {
-                    let task = get_task(member_index, version);
-                    self.send_read(task);
-                    expected_count +=
-                        usize::from(self.tracker.get_status(&task) == TaskStatus::InFlight);
-                }
-            }
-        }
+    /// `version` is `None` before the target is known.
+    fn request_pieces(&mut self, version: Option<Version>, stripe_count: u8) {
+        let holds_target = MemberIndex::ALL.map(|index| {
+            let held = self.member_versions.get(&index)?.or(self.carried.get_agreed_version());
+            Some(held == Some(version?))
+        });
+        let target = version.map(|version| &self.collectors[&version]);
+        PieceFetch { member_order: self.member_order, stripe_count, target, holds_target }
+            .send_requests(&self.reader, &mut self.tracker);
     }
 
     /// Fetches the target's missing pieces, and writes it back if under 7 members hold it.
@@ -452,9 +392,7 @@ impl ReadOperation {
             }
         }
         if target.rebuilt.is_none() {
-            for stripe_index in 0..commit.proposal.stripe_count() {
-                self.request_stripe(version, stripe_index);
-            }
+            self.request_pieces(version, commit.proposal.stripe_count());
         }
     }
 }

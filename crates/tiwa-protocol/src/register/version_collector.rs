@@ -24,8 +24,8 @@ impl VersionCollector {
         Self { proposal: commit.proposal.clone(), commit, shares: BTreeMap::new(), pieces }
     }
 
-    /// Accepts a piece only from a member that has supplied a valid share, so 5 pieces of any
-    /// stripe imply 5 shares.
+    /// Accepts a piece only from a member that has supplied a valid share, so enough pieces imply
+    /// 5 shares.
     pub fn add_part(&mut self, member_index: MemberIndex, part: &Part) -> Result<(), FaultKind> {
         let (pieces, commitments) =
             self.proposal.get_commitments().ok_or(FaultKind::MalformedReply)?;
@@ -53,7 +53,8 @@ impl VersionCollector {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.pieces.iter().all(|stripe| stripe.len() >= THRESHOLD)
+        self.pieces.iter().map(BTreeMap::len).sum::<usize>() >= THRESHOLD * self.pieces.len()
+            && !self.pieces.iter().any(BTreeMap::is_empty)
     }
 
     /// Consumes the pieces of a complete collector. Returns `None` if the dealer's encoding is
