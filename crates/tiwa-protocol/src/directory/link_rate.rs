@@ -19,8 +19,8 @@ const STEPS: [(u16, u16); 13] = [
     (10, 6),
     (10, 9),
 ];
-/// The load of saturated links is unknown, so their rate rises by this factor.
-const SATURATION_FACTOR: u32 = 4;
+/// The load of saturated links is unknown, so their rate doubles, and rises by at least this much.
+const MIN_SATURATION_INCREASE: u32 = 150;
 
 /// The traffic on every link between storage peers, in each direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,7 +65,9 @@ impl LinkRate {
         let step = match utilization {
             Utilization::Low => return iter_steps().rfind(|step| step.cells_per_s() < cells_per_s),
             Utilization::High => Self::select_step(cells_per_s + 1),
-            Utilization::Saturated => Self::select_step(SATURATION_FACTOR * cells_per_s),
+            Utilization::Saturated => {
+                Self::select_step(cells_per_s + cells_per_s.max(MIN_SATURATION_INCREASE))
+            }
         };
         (step.cells_per_s() > cells_per_s).then_some(step)
     }

@@ -8,8 +8,11 @@ use crate::{
 };
 
 const WINDOW_MS: usize = 500;
-/// Links are saturated if this share of the cells of one window were not dummies.
+/// Links are saturated if this share of the cells were not dummies.
 const SATURATED_PERCENT: u32 = 94;
+/// Above the lowest rate that must last this many windows, or single bursts would raise the rate of a
+/// small network.
+const SATURATED_WINDOW_COUNT: usize = 4;
 /// The other levels use the mean of this many windows, because the load comes in bursts.
 const AVERAGED_WINDOW_COUNT: usize = 32;
 /// Above this, queues take the slowest 1% of reads past 1.5 s.
@@ -95,7 +98,10 @@ impl LinkMonitor {
         self.percentages.push_front(percent);
         self.percentages.truncate(AVERAGED_WINDOW_COUNT);
         let mean_percent = self.percentages.iter().sum::<u32>() / AVERAGED_WINDOW_COUNT as u32;
-        if percent >= SATURATED_PERCENT {
+        let saturated =
+            self.percentages.iter().take_while(|&&percent| percent >= SATURATED_PERCENT);
+        let is_idle_rate = link_rate == LinkRate::default();
+        if saturated.count() >= if is_idle_rate { 1 } else { SATURATED_WINDOW_COUNT } {
             Some(Utilization::Saturated)
         } else if mean_percent >= get_high_percent(link_rate) {
             Some(Utilization::High)
@@ -132,7 +138,8 @@ mod tests {
                 monitor.handle_tick(link_rate)
             };
             let reports: Vec<_> = (0..200).filter_map(run_tick).collect();
-            assert_eq!([reports[0].utilization, reports[39].utilization], expected);
+            assert_eq!(reports[2].utilization, None);
+            assert_eq!([reports[3].utilization, reports[39].utilization], expected);
             assert_eq!([reports[0].slow_peers.len(), reports[39].slow_peers.len()], [0, 1]);
         }
     }

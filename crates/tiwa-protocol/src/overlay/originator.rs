@@ -21,7 +21,7 @@ use super::{
     topology::Topology,
 };
 use crate::{
-    directory::{Directory, PeerId},
+    directory::{Directory, PeerId, PeerInfo},
     register::{OutgoingRequest, RequestEvent},
     time::MonotonicTime,
 };
@@ -141,7 +141,10 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
     pub fn handle_membership(&mut self, directory: &Directory, entry_relays: Vec<PeerId>) {
         self.entry_relays = entry_relays;
         let is_stale = |path: &[(PeerId, OnionPublicKey)]| {
+            let mut relays =
+                path.iter().rev().skip(1).map(|&(peer_id, _)| directory.get_peer(peer_id));
             path.iter().any(|&(peer_id, key)| get_onion_key(directory, peer_id) != Some(key))
+                || !relays.all(|relay| relay.is_some_and(PeerInfo::is_routable))
         };
         for (_, open) in self.circuits.extract_if(.., |_, open| is_stale(&open.path)) {
             self.awaited_count -= usize::from(open.is_awaited);
