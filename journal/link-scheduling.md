@@ -63,6 +63,8 @@ circuit from a guard is real. The cost is the same: four links for four observer
   saturation must now last 2 s and only doubles the rate.
 - A model review found that strict priority let one client's single-cell circuits starve a chosen link,
   and that a relay could mark a reply by overstating its length. Both have tests now.
+- Sixteen peers on one 2-core machine used a whole core at the idle rate, and commands timed out while
+  builds shared it. Local clusters therefore keep a 50 ms tick.
 - With 5% of relays at quarter speed, slow reads continued after the directory had marked them. Idle
   clients chose paths from an old epoch, and kept them when the update arrived.
 

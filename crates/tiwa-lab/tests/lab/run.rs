@@ -14,9 +14,8 @@ use nix::{
 };
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tiwa::cluster::{LocalCluster, allocate_loopback_addresses};
+use tiwa::cluster::{LOCAL_LINK_RATE, LocalCluster, allocate_loopback_addresses};
 use tiwa_lab::run::corrupt_files;
-use tiwa_protocol::directory::LinkRate;
 
 use crate::workload::build_workload_json;
 
@@ -166,7 +165,7 @@ fn records_erased_from_an_external_cluster_fail_the_run() {
         fixture.directory.path(),
         Path::new(EXECUTABLE),
         &addresses,
-        LinkRate::default(),
+        LOCAL_LINK_RATE,
     )
     .unwrap();
     cluster.start().unwrap();

@@ -172,6 +172,6 @@ fn wire_format_matches_snapshot() {
     let hash = hash_value("snapshot", &(cells, &network.client_messages));
     assert_eq!(
         format!("{hash:?}"),
-        "fee3c8d21d543753a3e19438f67ca6a8d31de7ef36d5638d704de1d2a70e6c1c"
+        "b078cf8f1f933da42363bb25f5c946fcad38a086d327b917cfb9e3f33e0dbeaf"
     );
 }

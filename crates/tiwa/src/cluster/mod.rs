@@ -29,6 +29,8 @@ use tiwa_protocol::directory::{
 
 /// The sizes that a new local cluster can have.
 pub const PEER_COUNT_RANGE: RangeInclusive<usize> = MIN_LOCAL_PEER_COUNT..=4096;
+/// Peers that share a machine are short of CPU time, not bandwidth, so they send few, large frames.
+pub const LOCAL_LINK_RATE: LinkRate = LinkRate { tick_ms: 50, cells_per_frame: 10 };
 
 const NETWORK_FILE_NAME: &str = "network.toml";
 const DATA_DIRECTORY_NAME: &str = "data";

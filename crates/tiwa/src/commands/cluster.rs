@@ -9,8 +9,10 @@ use std::{
 use anyhow::{Result, anyhow, ensure};
 use clap::builder::RangedU64ValueParser;
 use serde_json::json;
-use tiwa::cluster::{LocalCluster, PEER_COUNT_RANGE, PeerState, allocate_loopback_addresses};
-use tiwa_protocol::directory::{LinkRate, PeerStatus};
+use tiwa::cluster::{
+    LOCAL_LINK_RATE, LocalCluster, PEER_COUNT_RANGE, PeerState, allocate_loopback_addresses,
+};
+use tiwa_protocol::directory::PeerStatus;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{
@@ -120,7 +122,7 @@ pub fn listen_for_termination() -> Result<impl Future<Output = ()>> {
 /// Generates a cluster on loopback ports, without starting it.
 pub fn create_cluster(directory: &Path, peer_count: usize) -> Result<LocalCluster> {
     let addresses = allocate_loopback_addresses(peer_count)?;
-    LocalCluster::create(directory, &current_exe()?, &addresses, LinkRate::default())
+    LocalCluster::create(directory, &current_exe()?, &addresses, LOCAL_LINK_RATE)
 }
 
 fn start_cluster(

@@ -153,20 +153,20 @@ fn describe_releases(report: ReleaseReport, is_check_in: bool) -> PartialReport 
     let ReleaseReport { releases, catalog_error, has_lost_entries } = report;
     let (text, rows): (String, Vec<_>) =
         releases.iter().map(|release| describe_release(release, is_check_in)).unzip();
-    if has_lost_entries {
-        print_progress(
-            "warning: the list of names was repaired, so a release that this device never saw may \
-             be missing; `tiwa ls --repair` on the device that set it adds it again",
-        );
-    }
-    if releases.is_empty() && catalog_error.is_none() {
+    let is_complete = catalog_error.is_none() && !has_lost_entries;
+    let loss_error = has_lost_entries.then(|| {
+        anyhow::anyhow!(
+            "the list of names lost entries, so a release that this device never saw may be \
+             missing; `tiwa ls --repair` on the device that set it adds it again"
+        )
+    });
+    if releases.is_empty() && is_complete {
         print_progress("No record has a release.");
     }
-    let json =
-        json!({ "releases": rows, "complete": catalog_error.is_none() && !has_lost_entries });
+    let json = json!({ "releases": rows, "complete": is_complete });
     PartialReport {
         report: Report { text, json },
-        error: find_failure(releases, catalog_error, is_check_in),
+        error: find_failure(releases, catalog_error, is_check_in).or(loss_error),
     }
 }
 

@@ -13,8 +13,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 use tempfile::TempDir;
-use tiwa::cluster::{LocalCluster, allocate_loopback_addresses, is_cluster_settled};
-use tiwa_protocol::directory::LinkRate;
+use tiwa::cluster::{
+    LOCAL_LINK_RATE, LocalCluster, allocate_loopback_addresses, is_cluster_settled,
+};
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_tiwa");
 
@@ -81,7 +82,7 @@ impl TestNetwork {
             directory.path(),
             Path::new(EXECUTABLE),
             &addresses,
-            LinkRate::default(),
+            LOCAL_LINK_RATE,
             Some(shard_count),
         );
         Self { cluster: cluster.unwrap(), directory, _lock: lock }
