@@ -298,7 +298,7 @@ impl Directory {
             Finding::Silent(peer_id) => change_status(peer_id, PeerStatus::Silent),
             Finding::SealWithheld(peer_id, configuration) => {
                 change_status(peer_id, PeerStatus::Removed)
-                    .filter(|_| self.is_member(peer_id, configuration))
+                    .filter(|_| self.is_member(peer_id, configuration) && self.may_demand_seals())
             }
             Finding::Slow(peer_id) => {
                 let mut peer = self.get_peer(peer_id).filter(|peer| peer.is_routable())?.clone();
@@ -326,6 +326,16 @@ impl Directory {
                 })
             }
         }
+    }
+
+    /// Demands add load, and each removal starts further handoffs, so they must not feed an overload.
+    fn may_demand_seals(&self) -> bool {
+        let peers = self.iter_peers().map(|(_, peer)| peer);
+        let suspended_count =
+            peers.filter(|peer| peer.suspended_until_ms > self.header.log_time_ms).count();
+        let is_mass_silence = self.iter_peers().any(|(_, peer)| peer.is_removal_deferred);
+        !is_mass_silence
+            && (suspended_count < 3 || suspended_count * 50 < self.iter_peers().count())
     }
 
     fn validate_decision(

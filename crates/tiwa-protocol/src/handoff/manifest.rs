@@ -175,7 +175,10 @@ impl Manifest {
             let newest = &candidates.get(&ballot.record_id)?.first()?.version.commit.proposal;
             let is_unconfirmed =
                 !source.is_trusted() && newest.configuration <= ballot.configuration;
-            is_unconfirmed.then_some(&source.configuration)
+            // An untrusted later configuration may have saved a cancellation.
+            let mut later_sources = manifest.unresolved.range(ballot.configuration.number + 1..);
+            (is_unconfirmed && later_sources.all(|(_, later)| later.is_trusted()))
+                .then_some(&source.configuration)
         };
         manifest.releases = self.releases.merge_evidence(
             &self.configuration,

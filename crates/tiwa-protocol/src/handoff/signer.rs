@@ -255,7 +255,7 @@ impl Shard {
 
     /// Recomputes the manifest, syncs it with this member's shares, and queues the missing
     /// fragments. Returns the manifest's hash, or the reply to a proposal with invalid shares.
-    fn store_proposal(
+    pub fn store_proposal(
         &mut self,
         context: &mut Context,
         target: &Configuration,
@@ -328,7 +328,7 @@ impl Shard {
             shares.insert(reshare.record_id, share);
         }
         let new_commitments =
-            plan.reshares.iter().zip(commitments).map(|(reshare, coefficients)| {
+            plan.reshares.iter().zip(&commitments).map(|(reshare, &coefficients)| {
                 Commitments::from_parts(reshare.old_commitments.0[0], coefficients)
             });
         if verify_shares(recipient, new_commitments.zip(shares.values()), &mut context.rng).is_err()
@@ -348,6 +348,19 @@ impl Shard {
                 }
             }
             return Ok(Err(Message::InvalidShares));
+        }
+
+        // Otherwise a dealer could give other members subshares that are valid, but of no use.
+        if !dealt_commitments.is_empty() {
+            for (reshare, &proposed) in plan.reshares.iter().zip(&commitments) {
+                let dealt = reshare.positions.iter().filter_map(|&(seal_index, item_index)| {
+                    dealt_commitments.get(seal_index)?.get(item_index)
+                });
+                let dealt = dealt.collect::<Vec<_>>().try_into().map_err(|_| StepError::Ignored)?;
+                ignore_unless(
+                    plan.weights[&reshare.dealers].combine_commitments(dealt) == proposed,
+                )?;
+            }
         }
 
         let manifest_hash = plan.manifest.compute_hash();

@@ -267,11 +267,18 @@ impl RecordState {
         )
     }
 
-    /// Drops every version below `version`, and returns whether there was one.
+    /// Drops the versions below `version`, and returns whether there was one. One with a policy stays
+    /// until the next handoff, because other members may have certified it without knowing `version`.
     pub fn remove_versions_below(&mut self, store: &mut dyn RecordStore, version: Version) -> bool {
-        let version_count = self.versions.partition_point(|held| held.proposal.version() < version);
-        self.remove_versions(store, 0..version_count);
-        version_count > 0
+        let initial_count = self.versions.len();
+        for index in
+            (0..self.versions.partition_point(|held| held.proposal.version() < version)).rev()
+        {
+            if self.versions[index].proposal.policy().is_none() {
+                self.remove_versions(store, index..index + 1);
+            }
+        }
+        self.versions.len() < initial_count
     }
 
     fn iter_staged_indexes(&self) -> std::ops::Range<usize> {

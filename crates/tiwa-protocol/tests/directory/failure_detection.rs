@@ -148,6 +148,21 @@ fn only_the_member_that_ignores_a_seal_demand_is_removed() {
 }
 
 #[test]
+fn unanswered_seal_demands_remove_at_most_three_peers() {
+    let mut network = Network::start_peers(24, 9);
+    let configuration = network.get_latest_epoch().get_configuration(ShardId(0));
+    for reporter in &configuration.seats[6..] {
+        for seat in &configuration.seats[..6] {
+            network.call_node(reporter.peer_id.0 as usize, |node, _| {
+                node.report_withheld_seal(seat.peer_id, configuration.id)
+            });
+        }
+    }
+    network.run_for_ms(20_000);
+    assert_eq!(network.get_latest_epoch().iter_unremoved_peers().count(), 21);
+}
+
+#[test]
 fn link_rate_follows_median_utilization() {
     let mut network = Network::start_peers(16, 7);
     let mut measure_rate = |reporter_count: usize, utilization, duration_ms| {

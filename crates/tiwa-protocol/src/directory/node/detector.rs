@@ -94,9 +94,18 @@ impl FailureDetector {
         self.investigations.remove(&Finding::Silent(peer_id));
     }
 
-    /// Further reports of `finding` start a new investigation.
+    /// Further reports of `finding` start a new investigation. A member that supplies one seal gets
+    /// the full time again for the others, because it may have a backlog of hundreds.
     pub fn end_investigation(&mut self, finding: Finding) {
-        self.investigations.remove(&finding);
+        if self.investigations.remove(&finding).is_some()
+            && let Finding::SealWithheld(member, _) = finding
+        {
+            for (other, investigation) in &mut self.investigations {
+                if matches!(*other, Finding::SealWithheld(accused, _) if accused == member) {
+                    investigation.probe_count = 1;
+                }
+            }
+        }
     }
 
     /// Returns the verdicts that `attestations` complete.
