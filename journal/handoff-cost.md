@@ -47,3 +47,7 @@ In the simulator, with 20 peers and 76 handoffs, seals in the first 200 ms fell 
 ## What remains
 
 In a profile of an unchanged shard, curve arithmetic took about 40% of the samples. By operation counts most of it is the dealers' commitments: 9 members deal and 5 dealings are used, but asking only 5 would add a round trip whenever one lacks a record. Most remaining writes are each record's state, written at the installation and again at the erasure. Deriving states from the manifest on demand would avoid both, and was not built.
+
+## On 64 peers
+
+`full-shards.json` for 200 s, one run each. After the savings above, repair p99 was 26 s and seal to activation p99 3.9 s, against 52 s and 14 s before. After seal jitter, forwarded parts and releases were added, they were 36 s and 4.1 s. Jitter therefore did not shorten the tail, and the cause of the slower repair was not isolated.

@@ -60,3 +60,8 @@ A budget for each requester fails, because a liar can make honest members ask: i
 ## Erasure after a departure
 
 Listing a peer until it has erased would let it stay listed indefinitely, and does nothing for a removed peer. Members instead answer status requests from former peers, on links limited to 4 KiB messages. That replaced the statuses that signers sent ahead of the activation.
+
+## Second model review
+
+- A faulty dealer and coordinator could give 2 members subshares that matched the dealt commitments but not the manifest's, so they had no valid complaint. A signer now checks the combination before it forwards. No scenario covers this.
+- Open: 3 liars can withhold confirmations and signatures from 2 honest members, who then see only 4 signatures and are skipped as non-signers. The coordinator would have to forward 5 signatures before it starts its timer.

@@ -27,11 +27,20 @@ Both were found by reading, and then reproduced with seed 1 before their fixes.
 | A member's clock was never set back, so a fast one gained without bound | `skewed-clocks` | A check-in 10 s before the deadline could not be saved |
 | A certificate in a late seal was dropped | `late-certificates` | Check-ins and overwrites were saved after the firing, and recipients could no longer collect |
 
-Random search found nothing further. After the fixes, 50 seeds each of `release-races`, `release-liars`, `rolled-back-voters` and `skewed-clocks` passed, and 5 each of the other 3 scenarios. A seed takes 0.2 to 0.5 s of CPU.
+After the fixes, 50 seeds each of `release-races`, `release-liars`, `rolled-back-voters` and `skewed-clocks` passed, and 5 each of the other 3 scenarios. A seed takes 0.2 to 0.5 s of CPU.
 
 The release model has 1,711 to 45,718 states for each of 8 settings, and no violation within the fault budget. It could not have found either fault: it has no clock drift and no late seals.
+
+## Found by more seeds
+
+With 300 seeds each, on later code, `release-liars` lost a record in 8 seeds. Four liars and 3 honest members certified a version, while the liars and another honest member committed an unsaved overwrite and deleted the certified version 30 s later. The handoff then found 4 shares. Members now keep a superseded version that has a policy until the next handoff, and all 2,100 runs pass.
+
+A second model review found that a late certificate could fire a release whose cancellation an untrusted later handoff had missed. It now counts only once every later configuration is trusted. No scenario covers that.
 
 ## Open, by reading
 
 - A late certificate yields to any higher check-in, saved or not. After a mass rollback, a release that has fired can therefore count as pending again, and be cancelled or certified a second time. The alternative would fire after a saved check-in. No scenario covers it.
+- A handoff's merge does not check a feed entry's day, so one liar can replay real proofs into its own shards' feeds and use up their capacity.
+- `check-in` orders releases by interval, not by deadline, and handles 8 at a time. With more than 8 it omits the random delay.
+- A policy dates `release set` to within 1% of its interval.
 - Each of the 7 scenarios has one shard and a directory that never stops. None crosses the end of a feed's day, or has lying feed members or guards.

@@ -20,8 +20,8 @@ An `age` file for 8 recipients has up to 1,280 bytes. With the owner's list of r
 - **The owner key signs check-ins.** With a separate key, a member that missed the policy could not
   verify one, nor could a merge without finding the right version first.
 - **Sync is a broadcast of the intended ballot.** It takes one message delay instead of a query's two.
-- **Superseded versions with a policy are not kept until a handoff.** Voters must hold the share and then
-  refuse other versions, so a certified version already has 7 holders.
+- **Superseded versions with a policy were at first not kept until a handoff**, since a certified version
+  has 7 holders. That was wrong: 4 of them can be liars. See [release checks](release-checks.md).
 - **The sender's signature is in the envelope**, and the header names the envelope's hash. The content
   format is unchanged, and a recipient cannot forward a grant.
 - **Clients get the time from a committee.** An epoch's signed time proves only that it is at least that
