@@ -9,7 +9,10 @@ use std::{
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tiwa_crypto::signature::SigningKey;
-use tiwa_protocol::directory::{BootstrapPeer, PeerKeys};
+use tiwa_protocol::{
+    directory::{BootstrapPeer, PeerKeys},
+    overlay::CircuitObserver,
+};
 use tiwa_transport::{Clock, Connector};
 use tokio::{
     runtime::{Builder, Runtime},
@@ -52,6 +55,7 @@ pub(crate) struct PeerContext {
     pub directory_commands: mpsc::Sender<DirectoryCommand>,
     /// Set while the peer is a guard and its store holds no share.
     pub accepts_clients: AtomicBool,
+    pub circuit_observer: CircuitObserver,
 }
 
 /// Runs the peer that the file at `config_path` configures, until SIGTERM or SIGINT. After SIGUSR1
@@ -60,7 +64,13 @@ pub(crate) struct PeerContext {
 /// Every acknowledged write is already on disk, so the process may also be killed at any time.
 /// If damage makes the store unwritable, the process executes itself again to recover it.
 pub fn run_peer(config_path: &Path) -> Result<(), PeerError> {
-    match run_incarnation(config_path) {
+    run_observed_peer(config_path, |_, _| {})
+}
+
+/// Like [`run_peer`], for a test cluster whose circuits `observer` records. No option, file or
+/// environment variable of the `tiwa` program reaches this.
+pub fn run_observed_peer(config_path: &Path, observer: CircuitObserver) -> Result<(), PeerError> {
+    match run_incarnation(config_path, observer) {
         Err(error @ PeerError::StoreDamaged(_)) => {
             tracing::warn!(%error, "restarting");
             let executable = std::env::current_exe().map_err(PeerError::Runtime)?;
@@ -72,7 +82,7 @@ pub fn run_peer(config_path: &Path) -> Result<(), PeerError> {
     }
 }
 
-fn run_incarnation(config_path: &Path) -> Result<(), PeerError> {
+fn run_incarnation(config_path: &Path, observer: CircuitObserver) -> Result<(), PeerError> {
     build_runtime()?.block_on(async {
         let listen_for = |kind| signal(kind).map_err(PeerError::Runtime);
         let mut terminate = listen_for(SignalKind::terminate())?;
@@ -85,7 +95,7 @@ fn run_incarnation(config_path: &Path) -> Result<(), PeerError> {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
         tokio::select! {
-            result = run_threads(config, config_path, status_file, leave) => result,
+            result = run_threads(config, config_path, status_file, leave, observer) => result,
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
         }
@@ -104,6 +114,7 @@ async fn run_threads(
     config_path: &Path,
     status_file: StatusFile,
     mut leave: tokio::signal::unix::Signal,
+    circuit_observer: CircuitObserver,
 ) -> Result<(), PeerError> {
     let network = read_network_file(&config.network_file)?;
     let genesis = Arc::new(network.verify().map_err(PeerError::for_file(&config.network_file))?);
@@ -125,6 +136,7 @@ async fn run_threads(
         view,
         directory_commands,
         accepts_clients: AtomicBool::new(false),
+        circuit_observer,
     });
 
     let monitor = Monitor::new(context.clone(), config_path)?;

@@ -28,7 +28,7 @@ mod traffic_estimate;
 mod traffic_ledger;
 
 pub use config::{LogLevel, PeerConfig, check_advertised_address};
-pub use daemon::{raise_open_file_limit, run_peer};
+pub use daemon::{raise_open_file_limit, run_observed_peer, run_peer};
 pub use error::PeerError;
 pub use files::{create_private_file, read_network_file, read_text_file, write_network_file};
 pub use monitor::DepartureCause;

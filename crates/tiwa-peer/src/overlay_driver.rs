@@ -29,6 +29,7 @@ pub async fn run_overlay(
     let mut link_rate = view.borrow().directory.link_rate();
     let mut guard = Guard::new(view.borrow().directory.clone());
     let mut relay = Relay::new(link_rate);
+    relay.set_observer(context.circuit_observer);
     let mut ticker = Ticker::start(link_rate);
     let mut maintenance_at = clock.now();
     loop {

@@ -16,6 +16,7 @@ mod cover;
 mod guard;
 mod hop;
 mod link_monitor;
+mod observer;
 mod onion_keys;
 mod originator;
 mod path;
@@ -30,7 +31,9 @@ pub use cell::{
 pub use cover::{CoverRequest, draw_interval, draw_size_class};
 pub use guard::Guard;
 pub use link_monitor::LinkReport;
+pub use observer::{CircuitEvent, CircuitObserver};
 pub use originator::{CircuitRequest, Originator};
+pub use path::PathSelector;
 pub use relay::{CircuitHandle, Relay};
 pub use topology::{
     AssignedLink, RING_COUNT, Topology, compute_assigned_links, select_entry_relays, select_guards,

@@ -47,7 +47,7 @@ impl AvoidedPeers {
 }
 
 /// Chooses the paths for one batch of requests.
-pub(super) struct PathSelector<'a> {
+pub struct PathSelector<'a> {
     topology: &'a Topology,
     avoided_relays: &'a [PeerId],
     /// How many of the batch's paths go from one peer to another.
@@ -55,6 +55,7 @@ pub(super) struct PathSelector<'a> {
 }
 
 impl<'a> PathSelector<'a> {
+    /// Starts a batch whose paths do not pass through `avoided_relays`.
     pub fn new(topology: &'a Topology, avoided_relays: &'a [PeerId]) -> Self {
         Self { topology, avoided_relays, use_counts: BTreeMap::new() }
     }

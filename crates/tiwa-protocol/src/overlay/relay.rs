@@ -18,6 +18,7 @@ use super::{
     cover::build_cover_reply,
     hop::{Hop, Instruction, split_reply},
     link_monitor::{LinkMonitor, LinkReport},
+    observer::{CircuitEvent, CircuitObserver},
     onion_keys::OnionKeys,
 };
 use crate::{
@@ -55,6 +56,7 @@ pub struct Relay {
     circuits: BTreeMap<CircuitHandle, Circuit>,
     next_handle: CircuitHandle,
     requests: Vec<(CircuitHandle, IncomingRequest)>,
+    observer: CircuitObserver,
 }
 
 struct Link {
@@ -125,7 +127,13 @@ impl Relay {
             circuits: BTreeMap::new(),
             next_handle: CircuitHandle(0),
             requests: Vec::new(),
+            observer: |_, _| {},
         }
+    }
+
+    /// Reports every later circuit event to `observer`.
+    pub fn set_observer(&mut self, observer: CircuitObserver) {
+        self.observer = observer;
     }
 
     /// Sets the valid onion keys, newest last.
@@ -250,7 +258,12 @@ impl Relay {
                 }
                 LinkOutput::Guard { events } => {
                     events.shuffle(rng);
-                    messages.extend(events.drain(..).map(|event| (link_id, encode(&event))));
+                    for event in events.drain(..) {
+                        if let AccessMessage::Event { circuit_id, .. } = event {
+                            (self.observer)(circuit_id, CircuitEvent::Returned);
+                        }
+                        messages.push((link_id, encode(&event)));
+                    }
                 }
             }
         }
@@ -301,6 +314,10 @@ impl Relay {
         self.next_handle.0 += 1;
         link.inbound.insert(cell.circuit_id, handle);
         let previous = (link_id, cell.circuit_id);
+        let next_peer = match instruction {
+            Instruction::Extend(peer_id, _) => Some(peer_id),
+            Instruction::Deliver(_) => None,
+        };
         let result = self.follow_instruction(
             handle,
             hop.request_cell_count,
@@ -312,6 +329,12 @@ impl Relay {
             Ok(next) => (next, None),
             Err(reason) => (NextHop::None, Some(reason)),
         };
+        let next_hop = match next {
+            NextHop::Relay(_, circuit_id) => next_peer.zip(Some(circuit_id)),
+            _ => None,
+        };
+        let (is_entry, cell_count) = (is_from_guard, hop.request_cell_count);
+        (self.observer)(cell.circuit_id, CircuitEvent::Opened { is_entry, cell_count, next_hop });
         let expires_at = now + CIRCUIT_LIFETIME;
         self.circuits.insert(
             handle,
@@ -388,6 +411,7 @@ impl Relay {
             && let NextHop::Member(payloads) = &circuit.next
             && let Some(message) = extract_message(payloads)
         {
+            (self.observer)(circuit.previous.1, CircuitEvent::Delivered(message));
             let request = IncomingRequest {
                 message: message.to_vec(),
                 binding: circuit.hop.binding().clone(),
@@ -438,6 +462,7 @@ impl Relay {
             link.push_cell(handle, cell_count, Cell { kind, circuit_id, body });
         }
         if is_last {
+            (self.observer)(circuit_id, CircuitEvent::Answered { cell_count });
             self.remove_circuit(handle);
         }
         Some(())
