@@ -33,8 +33,8 @@ pub enum DirectoryCommand {
     /// When each overlay link last received bytes, and the relay's measurement if it has a new one.
     ReportLinks(Vec<(PeerId, MonotonicTime)>, Option<LinkReport>),
     SubmitActivation(Box<Activation>),
-    ReportMissingSeal(PeerId, ConfigurationId),
-    ReportReceivedSeal(PeerId, ConfigurationId),
+    /// The seals that the shard host lacks, and the time of that observation.
+    SetMissingSeals(Vec<(PeerId, ConfigurationId)>, MonotonicTime),
     Leave,
 }
 
@@ -187,11 +187,8 @@ fn handle_command(node: &mut DirectoryNode, command: DirectoryCommand, now: Mono
                 tracing::debug!(%error, "activation not submitted");
             }
         }
-        DirectoryCommand::ReportMissingSeal(member, configuration) => {
-            node.report_withheld_seal(member, configuration)
-        }
-        DirectoryCommand::ReportReceivedSeal(member, configuration) => {
-            node.report_received_seal(member, configuration)
+        DirectoryCommand::SetMissingSeals(seals, observed_at) => {
+            node.set_missing_seals(&seals, observed_at)
         }
         DirectoryCommand::Leave => node.request_departure(now),
     }

@@ -32,6 +32,8 @@ const MAX_BATCH_REQUESTS: usize = 128;
 /// Peer messages share one sync for this long, unless a client request is waiting.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(20);
 const TIMER_INTERVAL: Duration = Duration::from_millis(100);
+/// The peer is backlogged once its handoff inbox has not been empty for this long.
+const BACKLOG_THRESHOLD: Duration = Duration::from_secs(1);
 /// After 10 minutes, 7 members' confirmations are enough to erase a configuration.
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(660);
 
@@ -63,6 +65,7 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
     let mut timer = tokio::time::interval(TIMER_INTERVAL);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut has_logged_error, mut has_logged_capacity, mut departed_at) = (false, false, None);
+    let (mut inbox_empty_at, mut has_missing_seals) = (clock.now(), false);
     loop {
         let (mut requests, mut peer_message) = (Vec::new(), None);
         let (mut seal_demand, mut is_tick) = (None, false);
@@ -85,7 +88,15 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
             channels.replies.send(reply).await.map_err(|_| PeerError::ThreadStopped)?;
         }
         store.defer_syncs(true);
-        if let Some(configuration) = seal_demand {
+        // Unlike `is_empty`, the capacity also counts the links that wait to enqueue a message.
+        if channels.handoff_messages.capacity() == channels.handoff_messages.max_capacity() {
+            inbox_empty_at = clock.now();
+        }
+        host.set_backlogged(clock.now() >= inbox_empty_at + BACKLOG_THRESHOLD);
+        // An unanswered demand removes this peer, so all of them precede other handoff work.
+        while let Some(configuration) =
+            seal_demand.take().or_else(|| channels.seal_demands.try_recv().ok())
+        {
             host.handle_seal_demand(&mut store, configuration, clock.now(), &mut rng);
         }
         if is_tick {
@@ -95,6 +106,10 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
             }
             host.handle_timeout(&mut store, clock.now(), &mut rng);
             publish_status(&context, &view, &host, &mut store);
+            let seals = host.get_missing_seals().to_vec();
+            if std::mem::replace(&mut has_missing_seals, !seals.is_empty()) || has_missing_seals {
+                channels.send_command(DirectoryCommand::SetMissingSeals(seals, clock.now())).await;
+            }
         }
         // The sender of a message may already act on an epoch that this peer has just received.
         match views.has_changed() {
@@ -166,12 +181,6 @@ impl StorageChannels {
             }
             HostAction::SubmitActivation(activation) => {
                 self.send_command(DirectoryCommand::SubmitActivation(activation)).await
-            }
-            HostAction::ReportMissingSeal { member, configuration } => {
-                self.send_command(DirectoryCommand::ReportMissingSeal(member, configuration)).await
-            }
-            HostAction::ReportReceivedSeal { member, configuration } => {
-                self.send_command(DirectoryCommand::ReportReceivedSeal(member, configuration)).await
             }
         }
     }

@@ -177,7 +177,6 @@ impl Network {
                         HostAction::SubmitActivation(activation) => {
                             entries = vec![Entry::Activation(*activation)]
                         }
-                        _ => {}
                     }
                 }
             }

@@ -38,7 +38,8 @@ pub use genesis::{
 pub use link_rate::{LinkRate, Utilization};
 pub use node::{
     Block, ClockReading, ConsensusMessage, DirectoryAction, DirectoryNode, Envelope,
-    MAX_MESSAGE_BYTES, Membership, Message, NodeConfig, Proposal, UpdateChunk, Vote,
+    MAX_MESSAGE_BYTES, Membership, Message, NodeConfig, Proposal, SEAL_DEMAND_REPORTER_COUNT,
+    SEAL_VERDICT_REPORTER_COUNT, UpdateChunk, Vote, count_seal_reporters,
 };
 pub use parameters::{Group, GroupId, PROTOCOL_VERSION};
 pub use peer::{DrainReason, PeerId, PeerInfo, PeerStatus, Role};

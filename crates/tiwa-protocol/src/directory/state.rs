@@ -70,6 +70,9 @@ pub struct Directory {
     peer_ids: Arc<OnceLock<BTreeMap<VerifyingKey, PeerId>>>,
     #[serde(skip)]
     candidates: Arc<OnceLock<Vec<Candidate>>>,
+    /// The log time from which the listed peers' states allow seal demands.
+    #[serde(skip)]
+    seal_demands_from_ms: Arc<OnceLock<u64>>,
 }
 
 impl Directory {
@@ -224,6 +227,22 @@ impl Directory {
         })
     }
 
+    /// Each removal starts further handoffs, so demands pause during a mass silence, and while 4
+    /// peers, or 2% if that is more, are suspended. One handoff can need the removal of 4 liars.
+    pub(super) fn may_demand_seals(&self) -> bool {
+        let start_ms = self.seal_demands_from_ms.get_or_init(|| {
+            if self.iter_peers().any(|(_, peer)| peer.is_removal_deferred) {
+                return u64::MAX;
+            }
+            let mut end_times_ms: Vec<_> =
+                self.iter_peers().map(|(_, peer)| peer.suspended_until_ms).collect();
+            end_times_ms.sort_unstable();
+            let max_suspended_count = end_times_ms.len().div_ceil(50).max(4);
+            end_times_ms.into_iter().nth_back(max_suspended_count - 1).unwrap_or(0)
+        });
+        self.log_time_ms() >= *start_ms
+    }
+
     pub(super) fn from_genesis(network_id: Digest, genesis: &Genesis) -> Self {
         let mut directory = Self {
             network_id,
@@ -245,6 +264,7 @@ impl Directory {
             seat_counts: Arc::default(),
             peer_ids: Arc::default(),
             candidates: Arc::default(),
+            seal_demands_from_ms: Arc::default(),
         };
         let parameters = Parameters {
             shard_count: genesis.shard_count,
@@ -286,11 +306,13 @@ impl Directory {
         }
         self.peers.insert(peer_id.0, peer, self.header.number);
         self.candidates = Arc::default();
+        self.seal_demands_from_ms = Arc::default();
     }
 
     pub(super) fn reset_peer_indexes(&mut self) {
         self.peer_ids = Arc::default();
         self.candidates = Arc::default();
+        self.seal_demands_from_ms = Arc::default();
     }
 
     pub(super) fn set_shard(&mut self, shard: ShardId, row: ShardRow) {

@@ -328,16 +328,6 @@ impl Directory {
         }
     }
 
-    /// Demands add load, and each removal starts further handoffs, so they must not feed an overload.
-    fn may_demand_seals(&self) -> bool {
-        let peers = self.iter_peers().map(|(_, peer)| peer);
-        let suspended_count =
-            peers.filter(|peer| peer.suspended_until_ms > self.header.log_time_ms).count();
-        let is_mass_silence = self.iter_peers().any(|(_, peer)| peer.is_removal_deferred);
-        !is_mass_silence
-            && (suspended_count < 3 || suspended_count * 50 < self.iter_peers().count())
-    }
-
     fn validate_decision(
         &self,
         GroupDecision { sequence, change, signatures }: &GroupDecision,

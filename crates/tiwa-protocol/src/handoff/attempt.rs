@@ -53,7 +53,7 @@ struct Ballot {
     commitments: Vec<CoefficientCommitments>,
     /// The members whose shares did not verify.
     objectors: BTreeSet<MemberIndex>,
-    /// When the fifth signature arrived, which shows that an honest member could sign.
+    /// When the first 5 signatures were forwarded. They let every honest member sign.
     signable_at: Option<MonotonicTime>,
     quorum_at: Option<MonotonicTime>,
     propose_timer: RetryTimer,
@@ -98,18 +98,47 @@ impl Attempt {
             .collect()
     }
 
-    /// Lists the active members that have not signed a grace period after 5 others did.
+    /// Lists the active members that got the proposal and 5 signatures, and have not signed in time.
     pub fn list_overdue_signers(&self, context: &Context) -> Vec<PeerId> {
-        let is_overdue = |ballot: &&Ballot| {
-            ballot.signable_at.is_some_and(|time| context.now >= time + SIGNATURE_GRACE_PERIOD)
-        };
-        let Some(ballot) = self.ballot.as_ref().filter(is_overdue) else { return Vec::new() };
-        MemberIndex::ALL
-            .into_iter()
-            .filter(|index| !ballot.activation.signatures.contains_key(index))
+        let signable_at = self.ballot.as_ref().and_then(|ballot| ballot.signable_at);
+        if context.shared.is_backlogged
+            || signable_at.is_none_or(|time| context.now < time + SIGNATURE_GRACE_PERIOD)
+        {
+            return Vec::new();
+        }
+        (self.list_non_signers().into_iter())
             .map(|index| self.target.get_seat(index).peer_id)
             .filter(|&peer_id| context.is_active(peer_id))
             .collect()
+    }
+
+    /// Lists the old members whose seals a proposal waits for. `None` until they have had time to answer.
+    pub fn list_overdue_dealers(
+        &self,
+        context: &Context,
+        base: &Manifest,
+    ) -> Option<BTreeSet<PeerId>> {
+        let source = &base.configuration;
+        let missing = MemberIndex::ALL.into_iter().filter(|&index| {
+            self.ballot.is_none() && self.find_seal((source.id.number, index)).is_none()
+        });
+        let members = missing.map(|index| source.get_seat(index).peer_id);
+        (context.now >= self.started_at + SEAL_GRACE_PERIOD || self.ballot.is_some())
+            .then(|| members.filter(|&member| context.is_active(member)).collect())
+    }
+
+    pub fn add_demanded_seals<'a>(
+        &mut self,
+        context: &Context,
+        base: &Manifest,
+        seals: impl Iterator<Item = &'a Contribution>,
+    ) {
+        for demanded in seals {
+            if self.find_seal(demanded.signed.seal.get_id()).is_none() {
+                // `Shard::store_demanded_seal` has made the checks that could fail.
+                let _ = self.add_contribution(context, base, demanded.clone());
+            }
+        }
     }
 
     pub fn handle_reply(
@@ -136,8 +165,9 @@ impl Attempt {
                 let key = &self.target.get_seat(member_index).identity_key;
                 ballot.activation.proposal.verify(network_id, key, &signature)?;
                 ballot.activation.signatures.insert(member_index, signature);
-                if ballot.activation.signatures.len() >= THRESHOLD {
-                    ballot.signable_at.get_or_insert(context.now);
+                if ballot.activation.signatures.len() >= THRESHOLD && ballot.signable_at.is_none() {
+                    ballot.signable_at = Some(context.now);
+                    self.forward_signatures(context, base);
                 }
             }
             Message::InvalidShares if ballot.objectors.insert(member_index) => {
@@ -189,17 +219,32 @@ impl Attempt {
             for member_index in non_signers {
                 self.send_proposal(context, base, member_index);
             }
+            self.forward_signatures(context, base);
+        }
+    }
+
+    /// Liars can send their signatures to the coordinator alone, and a member that also lacks their
+    /// confirmations would then wait until it is accused.
+    fn forward_signatures(&self, context: &mut Context, base: &Manifest) {
+        let Some(ballot) = self.ballot.as_ref().filter(|ballot| ballot.signable_at.is_some())
+        else {
+            return;
+        };
+        for member_index in self.list_non_signers() {
+            let message = Message::ForwardedSignatures(ballot.activation.signatures.clone());
+            let peer_id = self.target.get_seat(member_index).peer_id;
+            context.send_message(peer_id, base.configuration.id, &self.skipped, message);
         }
     }
 
     fn add_contribution(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         base: &Manifest,
         mut contribution: Contribution,
     ) -> StepResult {
         let seal = &contribution.signed.seal;
-        let (seal_id, configuration) = (seal.get_id(), seal.source);
+        let seal_id = seal.get_id();
         // Until it is proposed, a demanded seal gives way to one with a dealing.
         ignore_unless(self.find_seal(seal_id).is_none_or(|earlier| {
             self.ballot.is_none() && seal.has_dealing() && !earlier.has_dealing()
@@ -219,8 +264,6 @@ impl Attempt {
         self.contributions.retain(|(_, earlier)| earlier.signed.seal.get_id() != seal_id);
         self.contributions.push((dealer, contribution));
         self.is_merge_unconfirmed = false;
-        let report = HostAction::ReportReceivedSeal { member: dealer, configuration };
-        context.shared.actions.push_back(report);
         Ok(())
     }
 
@@ -251,20 +294,6 @@ impl Attempt {
                 &self.skipped,
                 Message::Seal(self.offers.clone()),
             );
-        }
-        if context.now >= self.started_at + SEAL_GRACE_PERIOD {
-            for index in MemberIndex::ALL {
-                let member = base.configuration.get_seat(index).peer_id;
-                // A silent member is left to the removal timeout, which does not suspend it.
-                if context.is_active(member)
-                    && self.find_seal((configuration.number, index)).is_none()
-                {
-                    context
-                        .shared
-                        .actions
-                        .push_back(HostAction::ReportMissingSeal { member, configuration });
-                }
-            }
         }
     }
 
@@ -312,13 +341,9 @@ impl Attempt {
             self.is_merge_unconfirmed = true;
             return None;
         }
-        let mut commitments = Vec::new();
-        for reshare in &plan.reshares {
-            let dealt = reshare.positions.map(|(seal_index, item_index)| {
-                &self.contributions[seal_index].1.commitments[item_index]
-            });
-            commitments.push(plan.weights[&reshare.dealers].combine_commitments(dealt));
-        }
+        let dealings: Vec<_> =
+            self.contributions.iter().map(|(_, dealt)| &dealt.commitments).collect();
+        let commitments = plan.combine_commitments(&dealings)?;
         plan.set_commitments(&commitments);
         let proposal = ActivationProposal::new(
             &self.target,

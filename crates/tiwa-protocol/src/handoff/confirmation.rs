@@ -136,6 +136,25 @@ impl Shard {
         }
     }
 
+    pub fn handle_forwarded_signatures(
+        &mut self,
+        context: &mut Context,
+        coordinator: PeerId,
+        signatures: &BTreeMap<MemberIndex, Signature>,
+    ) {
+        let accepted = self.confirmations.accepted.get_mut(&coordinator);
+        let Some(accepted) = accepted.filter(|accepted| !accepted.is_answered) else { return };
+        for (member_index, signature) in signatures {
+            let (member, _) = accepted.activation.seats[member_index.to_usize()];
+            if !accepted.signers.contains(&member)
+                && accepted.is_signed_by(context, member, signature)
+            {
+                accepted.signers.insert(member);
+            }
+        }
+        self.send_signatures(context);
+    }
+
     /// Stops accusing `member` if `signature` is for a proposal that this peer has accepted.
     pub fn clear_non_signer(&mut self, context: &Context, member: PeerId, signature: &Signature) {
         if self.non_signers.contains(&member)

@@ -43,8 +43,10 @@ pub(super) struct SharedState {
     pub requester_buckets: BTreeMap<PeerId, TokenBucket>,
     /// Peers that signed an invalid dealing. They deal only when no other holder can.
     pub faulty_dealers: BTreeSet<PeerId>,
-    /// An authority's receipts for demanded seals: at most 9 senders for each active seat.
-    pub seal_receipts: BTreeMap<(ConfigurationId, PeerId), BTreeSet<PeerId>>,
+    /// Whether received messages wait so long that a missing reply proves nothing about its sender.
+    pub is_backlogged: bool,
+    /// The seals that all shards lacked at the latest tick.
+    pub missing_seals: Vec<(PeerId, ConfigurationId)>,
     /// How many more shards this peer may seal now, as a coordinator.
     pub free_seal_slots: usize,
     /// Whether this peer has so many records sealed that it seals no serving shard as a coordinator.

@@ -84,7 +84,8 @@ pub struct Contribution {
 /// A seal with one new member's encrypted subshares.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SealedPart {
-    pub(super) signed: SignedSeal,
+    /// The seal.
+    pub signed: SignedSeal,
     pub(super) ciphertext: serde_bytes::ByteBuf,
 }
 
@@ -107,7 +108,7 @@ pub(super) struct CommitTable(pub BTreeMap<Digest, Commit>, pub EvidenceTable);
 
 impl Contribution {
     /// Checks the values that do not depend on the offers, and moves the commits to `table`.
-    /// A coordinator accepts every demanded seal that passes this check at a relaying member.
+    /// A coordinator accepts every demanded seal that passes this check at any member.
     pub(super) fn verify_contents(
         &mut self,
         table: &mut CommitTable,

@@ -15,13 +15,15 @@ use super::{
     shard::Shard,
 };
 use crate::{
-    directory::PeerId,
+    directory::{PeerId, PeerStatus},
     placement::{Configuration, MAX_SKIPPED_PEERS, QUORUM, compute_target_configuration},
     time::MonotonicTime,
 };
 
 /// The coordinator of rank `r` acts after `r` times this long without progress.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
+/// The same at a backlogged peer, whose queue may hold the messages that show progress.
+const BACKLOGGED_TAKEOVER_DELAY: Duration = Duration::from_secs(12);
 const PREPARE_RETRY_STEP: Duration = Duration::from_millis(200);
 /// A new member that does not answer for this long is skipped.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(8);
@@ -56,6 +58,10 @@ impl Shard {
             self.coordinator = None;
             return;
         };
+        if self.depends_on_silent_members(context) {
+            (self.coordinator, self.progressed_at) = (None, now);
+            return;
+        }
         self.coordinator.take_if(|coordinator| {
             if coordinator.skipped == self.skipped {
                 return coordinator.target != self.target;
@@ -64,7 +70,9 @@ impl Shard {
                 != compute_target_configuration(context.directory, shard, &coordinator.skipped)
         });
         // A later rank may have taken over while this peer waited for a slot.
-        let delay = TAKEOVER_DELAY * rank.max(self.has_other_coordinator(context).into());
+        let step =
+            if context.shared.is_backlogged { BACKLOGGED_TAKEOVER_DELAY } else { TAKEOVER_DELAY };
+        let delay = step * rank.max(self.has_other_coordinator(context).into());
         let is_turn = now >= self.progressed_at + delay && context.is_directory_advancing();
         if is_turn
             && self.coordinator.is_none()
@@ -112,7 +120,11 @@ impl Shard {
             coordinator.start_attempt(now);
         }
         if let Some(attempt) = &mut coordinator.attempt {
+            attempt.add_demanded_seals(context, base, self.seal_demands.seals.values());
             attempt.advance(context, base);
+            if let Some(members) = attempt.list_overdue_dealers(context, base) {
+                self.seal_demands.overdue_members = members;
+            }
             self.non_signers.extend(attempt.list_overdue_signers(context));
             if now >= attempt.started_at + ATTEMPT_TIMEOUT {
                 let non_signers = attempt.list_non_signers();
@@ -123,6 +135,13 @@ impl Shard {
                 }
             }
         }
+    }
+
+    /// Whether no manifest can have enough seals until a silent member resumes or is removed. An
+    /// attempt would only hold slots, and seal a shard that can serve again when its members resume.
+    fn depends_on_silent_members(&self, context: &Context) -> bool {
+        let statuses = self.active.seats.iter().map(|seat| context.get_peer_status(seat.peer_id));
+        statuses.filter(|&status| status != PeerStatus::Silent).count() < QUORUM
     }
 
     /// Counts the versions that this peer has dealt in a handoff that has not stalled.

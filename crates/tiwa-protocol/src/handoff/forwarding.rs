@@ -135,15 +135,13 @@ impl Shard {
         ignore_unless(std::mem::take(&mut accepted.forwarding.is_reply_expected))?;
         complete.verify(base, context.directory.network_id(), target)?;
         let CompleteProposal { proposal, mut member_parts } = complete;
-        // Unlike the accepted proposal, this one has the dealers' commitments to check.
-        let stored =
-            self.store_proposal(context, target, proposal.clone(), ProposalSource::Signer)?;
-        let accepted = self
-            .confirmations
-            .accepted
-            .get_mut(&coordinator)
-            .filter(|_| stored.is_ok())
-            .ok_or(StepError::Ignored)?;
+        // Otherwise a dealer could give a member subshares that match the dealing's commitments but
+        // not the manifest's, so that it has neither shares nor a valid complaint.
+        let (plan, _) = self.merge_proposal(context, base, target, &proposal)?;
+        let combined = plan.combine_commitments(&proposal.dealt_commitments);
+        ignore_unless(combined.as_ref() == Some(&proposal.commitments))?;
+        let accepted =
+            self.confirmations.accepted.get_mut(&coordinator).ok_or(StepError::Ignored)?;
         let mut unaccused_seals: BTreeSet<_> =
             proposal.parts.iter().map(|part| part.signed.seal.get_id()).collect();
         for complaint in &proposal.complaints {

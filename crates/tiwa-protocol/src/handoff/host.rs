@@ -49,20 +49,6 @@ pub enum HostAction {
     },
     /// Submit this entry to the directory. The action repeats until the directory shows a result.
     SubmitActivation(Box<Activation>),
-    /// Ask the authorities to demand a seal. The action repeats while the handoff lacks seals.
-    ReportMissingSeal {
-        /// The member that has not sealed.
-        member: PeerId,
-        /// The active configuration.
-        configuration: ConfigurationId,
-    },
-    /// Tell the directory node that this coordinator has a valid seal, or this authority its receipts.
-    ReportReceivedSeal {
-        /// The member that has sealed.
-        member: PeerId,
-        /// The sealed configuration.
-        configuration: ConfigurationId,
-    },
 }
 
 /// One peer's view of one shard.
@@ -110,7 +96,8 @@ impl ShardHost {
             repair_bucket: Default::default(),
             requester_buckets: BTreeMap::new(),
             faulty_dealers: BTreeSet::new(),
-            seal_receipts: BTreeMap::new(),
+            is_backlogged: false,
+            missing_seals: Vec::new(),
             free_coordinator_slots: MAX_CONCURRENT_COORDINATORS,
             free_seal_slots: MAX_CONCURRENT_SEALS,
             is_resharing_saturated: false,
@@ -169,9 +156,6 @@ impl ShardHost {
             directory.get_peer(peer_id).is_some_and(|peer| peer.status == PeerStatus::Silent)
         });
         self.releases.handle_directory(&mut self.shared.member, &directory, peer_id, now);
-        self.shared
-            .seal_receipts
-            .retain(|&(id, _), _| directory.get_configuration(id.shard).id == id);
         self.membership = Some((directory, peer_id, incarnation));
         self.run_step(store, now, rng, |shards, context| {
             let mut tracked: BTreeMap<_, BTreeSet<_>> = context
@@ -251,6 +235,18 @@ impl ShardHost {
         });
     }
 
+    /// States whether messages from peers have been queued for over a second. While they are, the
+    /// host accuses no peer of silence, and takes over handoffs later.
+    pub fn set_backlogged(&mut self, is_backlogged: bool) {
+        self.shared.is_backlogged = is_backlogged;
+    }
+
+    /// Returns each old member and configuration whose seal this peer lacked at the latest tick, for
+    /// [`crate::directory::DirectoryNode::set_missing_seals`].
+    pub fn get_missing_seals(&self) -> &[(PeerId, ConfigurationId)] {
+        if self.shared.is_backlogged { &[] } else { &self.shared.missing_seals }
+    }
+
     /// Returns the next action.
     pub fn poll_action(&mut self) -> Option<HostAction> {
         self.shared.actions.pop_front()
@@ -307,8 +303,6 @@ fn dispatch_envelope(
                     | Message::PrepareSealed
                     | Message::RequestHandoff
                     | Message::Probe
-                    | Message::DemandedSeal(_)
-                    | Message::SealReceipt(_)
             ))?;
             let mut shard = Shard::new(context, active.shard, BTreeSet::new());
             shard.handle_message(context, from, active, &skipped, message)?;
@@ -348,9 +342,12 @@ fn advance_shards(shards: &mut Shards, context: &mut Context) {
         let rank = shard.due_since.and_then(|_| shard.find_coordinator_rank(context));
         (!shard.repair.is_urgent && shard.sealed_at.is_none(), shard.live_member_count, rank)
     });
+    context.shared.missing_seals.clear();
     for shard in ordered {
         shard.advance_repair(context);
         let result = shard.handle_timeout(context);
         context.record_error(result);
+        let members = shard.list_missing_seals(context).into_iter();
+        context.shared.missing_seals.extend(members.map(|member| (member, shard.active.id)));
     }
 }

@@ -18,7 +18,7 @@ use crate::{
     directory::{PeerId, PeerStatus},
     placement::{Configuration, QUORUM},
     register::{CarriedVersion, MAX_RECORDS_PER_SHARD},
-    release::{Ballot, ReleaseManifest},
+    release::{Ballot, CertificateEffect, ReleaseManifest},
 };
 
 /// Any 3 members include one of a saved version's 7 holders.
@@ -134,6 +134,11 @@ impl Manifest {
             || self.unresolved.range(written_in..).any(|(_, sealed)| !sealed.is_trusted())
     }
 
+    /// Whether clients have relied on a trusted merge of the seals of source `number`.
+    fn is_decided(&self, number: u64) -> bool {
+        self.unresolved.get(&number).is_some_and(SealedConfiguration::is_trusted)
+    }
+
     /// Whether `seals` has 7 complete seals of this configuration, or 5 and a seal of every
     /// unremoved member.
     fn has_enough_seals(&self, context: &Context, seals: &[&Seal]) -> bool {
@@ -169,33 +174,41 @@ impl Manifest {
         let mut manifest = Self::new(target.clone());
         manifest.unresolved = self.tally_seals(seals, complaints);
         let candidates = self.list_candidates(seals, commits, &mut manifest.unresolved);
-        // The record has been unconfirmed since that configuration, unless it was overwritten.
-        let find_late_source = |ballot: &Ballot| {
-            let source = self.unresolved.get(&ballot.configuration.number)?;
-            let newest = &candidates.get(&ballot.record_id)?.first()?.version.commit.proposal;
-            let is_unconfirmed =
-                !source.is_trusted() && newest.configuration <= ballot.configuration;
+        let get_effect = |ballot: &Ballot| {
+            let newest = candidates.get(&ballot.record_id).and_then(|sharings| sharings.first());
+            let is_overwritten = newest.is_some_and(|newest| {
+                newest.version.commit.proposal.configuration > ballot.configuration
+            });
             // An untrusted later configuration may have saved a cancellation.
             let mut later_sources = manifest.unresolved.range(ballot.configuration.number + 1..);
-            (is_unconfirmed && later_sources.all(|(_, later)| later.is_trusted()))
-                .then_some(&source.configuration)
+            if is_overwritten {
+                CertificateEffect::Superseded
+            } else if later_sources.all(|(_, later)| later.is_trusted()) {
+                CertificateEffect::Fires
+            } else {
+                CertificateEffect::Deferred
+            }
         };
+        let evidence = self.iter_sources().flat_map(|source| {
+            let seals = seals.iter().filter(move |seal| seal.source == source.id);
+            seals.map(move |seal| (source, seal.evidence_hashes.as_slice()))
+        });
         manifest.releases = self.releases.merge_evidence(
-            &self.configuration,
-            find_late_source,
-            seals.iter().map(|seal| (seal.source.number, seal.evidence_hashes.as_slice())),
+            |source| self.is_decided(source.id.number),
+            get_effect,
+            evidence,
             &commits.1,
-            context.directory,
+            context.directory.network_id(),
         );
         let (mut reshares, mut weights) = (Vec::new(), BTreeMap::new());
         let mut awaited_sources = BTreeSet::new();
         for (record_id, mut candidates) in candidates {
             // A certificate outranks any later commit, which cannot have been saved.
-            let fired = manifest.releases.get_fired_version(&record_id);
-            let is_fired =
-                |sharing: &Sharing| Some(sharing.version.commit.proposal.version()) == fired;
-            if candidates.iter().any(is_fired) {
-                candidates.retain(is_fired);
+            let certified = manifest.releases.get_certified_version(&record_id);
+            let is_certified =
+                |sharing: &Sharing| Some(sharing.version.commit.proposal.version()) == certified;
+            if candidates.iter().any(is_certified) {
+                candidates.retain(is_certified);
             }
             let entry = manifest.records.entry(record_id).or_default();
             for (rank, Sharing { source, version }) in candidates.into_iter().enumerate() {
@@ -298,13 +311,9 @@ impl Manifest {
             candidates
                 .insert(record_id, surviving.into_iter().chain(entry.pending.clone()).collect());
         }
-        // Once a configuration's seals are trusted, reads have relied on their merge.
-        let is_decided = |seal: &Seal| {
-            self.unresolved.get(&seal.source.number).is_some_and(SealedConfiguration::is_trusted)
-        };
         let hashes: BTreeSet<_> = seals
             .iter()
-            .filter(|seal| !is_decided(seal))
+            .filter(|seal| !self.is_decided(seal.source.number))
             .flat_map(|seal| {
                 let source = sources.get_mut(&seal.source.number).expect("the seal is verified");
                 self.list_admissible_commits(seal, commits, source)
@@ -332,6 +341,22 @@ impl Manifest {
 }
 
 impl MergePlan {
+    /// Computes the new commitments of each of `reshares`. `dealings` has the commitments of each
+    /// merged seal's dealing. Returns `None` if one lacks a version that its seal names.
+    pub fn combine_commitments(
+        &self,
+        dealings: &[impl AsRef<[CoefficientCommitments]>],
+    ) -> Option<Vec<CoefficientCommitments>> {
+        let combine_dealings = |reshare: &Reshare| {
+            let dealt = reshare.positions.iter().filter_map(|&(seal_index, item_index)| {
+                dealings.get(seal_index)?.as_ref().get(item_index)
+            });
+            let dealt = dealt.collect::<Vec<_>>().try_into().ok()?;
+            Some(self.weights[&reshare.dealers].combine_commitments(dealt))
+        };
+        self.reshares.iter().map(combine_dealings).collect()
+    }
+
     /// Completes the manifest with the new commitments of each of `reshares`.
     pub fn set_commitments(&mut self, commitments: &[CoefficientCommitments]) {
         for (reshare, &commitments) in self.reshares.iter().zip(commitments) {

@@ -100,7 +100,7 @@ pub enum Message {
     PrepareSealed,
     /// To the other new members: the sender has verified and synced its shares of this manifest.
     SharesStored(Digest),
-    /// From an old member to the new members, which relay it to each other as a `Contribution`.
+    /// From an old member to the new members, and from any member in reply to `MissingSeals`.
     DemandedSeal(Box<Contribution>),
     /// To an old member. Answered by `NonSigners`, unless there are none.
     GetNonSigners,
@@ -108,8 +108,8 @@ pub enum Message {
     NonSigners(BTreeSet<PeerId>),
     /// Votes, deliveries and feed queries for any shards. The envelope's `active` is ignored.
     Release(ReleaseBatch),
-    /// From a new member to the authorities: it has relayed this member's demanded seal.
-    SealReceipt(PeerId),
+    /// Between new members: the sender lacks the seals of these old members.
+    MissingSeals(BTreeSet<PeerId>),
     /// From a signer that lacks confirmations to the coordinator. Answered by `CompleteProposal`.
     GetCompleteProposal,
     /// The coordinator's latest proposal.
@@ -123,6 +123,8 @@ pub enum Message {
     },
     /// From a signer to the coordinator: the offer of a member that has no parts in the proposal.
     ForwardedOffer(MemberIndex, Offer),
+    /// From a coordinator to a member that has not signed: 5 or more signatures on its proposal.
+    ForwardedSignatures(BTreeMap<MemberIndex, Signature>),
 }
 
 /// A new member's ephemeral keys for one handoff.
@@ -156,7 +158,7 @@ pub struct ManifestProposal {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CompleteProposal {
     /// Has every commit and all dealt commitments.
-    pub(super) proposal: ManifestProposal,
+    pub proposal: ManifestProposal,
     /// Each offer, and its member's ciphertext for each of the proposal's parts.
     pub(super) member_parts: BTreeMap<MemberIndex, (Offer, Vec<serde_bytes::ByteBuf>)>,
 }

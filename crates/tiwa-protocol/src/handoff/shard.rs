@@ -24,6 +24,7 @@ use super::{
     message::FragmentId,
     repair::RepairQueue,
     retirement::Retirement,
+    seal_demand::SealDemands,
     signer::SignerState,
     skip::{Accusations, Probe},
 };
@@ -91,6 +92,7 @@ pub(super) struct Shard {
     pub non_signers: BTreeSet<PeerId>,
     pub accusations: Accusations,
     pub confirmations: Confirmations,
+    pub seal_demands: SealDemands,
     pub dealer: DealerState,
     pub signer: SignerState,
     pub repair: RepairQueue,
@@ -127,6 +129,7 @@ impl Shard {
             non_signers: BTreeSet::new(),
             accusations: Accusations::default(),
             confirmations: Confirmations::default(),
+            seal_demands: SealDemands::default(),
             dealer: DealerState::default(),
             signer: SignerState::new(context),
             repair: RepairQueue::default(),
@@ -166,6 +169,7 @@ impl Shard {
         self.advance_probes(context);
         self.advance_signer(context)?;
         self.advance_coordinator(context);
+        self.advance_seal_demands(context);
         self.advance_retirement(context)?;
         self.advance_audit(context)
     }
@@ -206,9 +210,12 @@ impl Shard {
         self.record_objection(context, from, &message);
         match message {
             Message::DemandedSeal(contribution) => {
-                self.relay_demanded_seal(context, from, contribution)?
+                self.store_demanded_seal(context, from, *contribution)?
             }
-            Message::SealReceipt(member) => self.handle_seal_receipt(context, from, member)?,
+            Message::MissingSeals(members) => self.handle_missing_seals(context, from, members)?,
+            Message::ForwardedSignatures(signatures) => {
+                self.handle_forwarded_signatures(context, from, &signatures)
+            }
             Message::GetNonSigners => self.send_non_signers(context, from),
             Message::NonSigners(members) if is_old_member => {
                 self.accusations.set_statement(from, members)
@@ -399,7 +406,12 @@ impl Shard {
             None => (context.now.duration_since(self.created_at).as_millis() as u64, &[][..]),
         };
         self.skipped = if age_ms < SKIP_PERIOD_MS { skipped.to_vec() } else { Vec::new() };
-        self.target = compute_target_configuration(directory, shard, &self.skipped);
+        let target = compute_target_configuration(directory, shard, &self.skipped);
+        // Every coordinator starts again, and they would otherwise all do so at once.
+        if target != self.target {
+            (self.target, self.progressed_at) = (target, context.now);
+            self.seen_steps.clear();
+        }
         self.live_member_count =
             self.active.seats.iter().filter(|seat| context.is_active(seat.peer_id)).count();
         self.is_handoff_requested |= age_ms >= REFRESH_INTERVAL_MS;

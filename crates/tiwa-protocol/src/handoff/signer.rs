@@ -20,6 +20,7 @@ use super::{
     contribution::CommitTable,
     durable::{Row, StoredManifest},
     forwarding::Forwarding,
+    manifest::MergePlan,
     message_size::MAX_FAULTY_MEMBERS,
     shard::Shard,
 };
@@ -253,48 +254,54 @@ impl Shard {
         })
     }
 
+    /// Verifies the seals, complaints and commits of `proposal`, and merges them into `base`. Also
+    /// returns the dealer of each part.
+    pub fn merge_proposal(
+        &self,
+        context: &mut Context,
+        base: &Manifest,
+        target: &Configuration,
+        proposal: &ManifestProposal,
+    ) -> StepResult<(MergePlan, Vec<PeerId>)> {
+        let ManifestProposal { parts, commits, evidence, complaints, .. } = proposal;
+        let network_id = context.directory.network_id();
+        let dealers = parts
+            .iter()
+            .map(|part| part.signed.verify(base, network_id))
+            .collect::<StepResult<Vec<_>>>()?;
+        for complaint in complaints {
+            context.shared.faulty_dealers.insert(complaint.verify(base, network_id)?);
+        }
+        let mut table = self.dealer.collect_sealed_commits();
+        table.insert_commits(commits.clone(), context.directory)?;
+        table.1.insert_evidence(evidence.clone())?;
+        let seals: Vec<_> = parts.iter().map(|part| &part.signed.seal).collect();
+        let plan = base.merge_seals(context, target, &seals, &table, complaints);
+        Ok((plan.ok_or(StepError::Ignored)?, dealers))
+    }
+
     /// Recomputes the manifest, syncs it with this member's shares, and queues the missing
     /// fragments. Returns the manifest's hash, or the reply to a proposal with invalid shares.
-    pub fn store_proposal(
+    fn store_proposal(
         &mut self,
         context: &mut Context,
         target: &Configuration,
         proposal: ManifestProposal,
         source: ProposalSource,
     ) -> StepResult<Result<Digest, Message>> {
-        let ManifestProposal {
-            parts,
-            commits,
-            evidence,
-            complaints,
-            commitments,
-            dealt_commitments,
-            ..
-        } = proposal;
+        let ManifestProposal { parts, commitments, dealt_commitments, .. } = &proposal;
         let (recipient, base) =
             context.find_seat(target).zip(self.base.clone()).ok_or(StepError::Ignored)?;
         let network_id = context.directory.network_id();
-        let dealers = parts
-            .iter()
-            .map(|part| part.signed.verify(&base, network_id))
-            .collect::<StepResult<Vec<_>>>()?;
-        for complaint in &complaints {
-            context.shared.faulty_dealers.insert(complaint.verify(&base, network_id)?);
-        }
-        let mut table = self.dealer.collect_sealed_commits();
-        table.insert_commits(commits, context.directory)?;
-        table.1.insert_evidence(evidence)?;
-        let seals: Vec<_> = parts.iter().map(|part| &part.signed.seal).collect();
-        let mut plan = base
-            .merge_seals(context, target, &seals, &table, &complaints)
-            .ok_or(StepError::Ignored)?;
+        let (mut plan, dealers) = self.merge_proposal(context, &base, target, &proposal)?;
         ignore_unless(commitments.len() == plan.reshares.len())?;
-        let demanded = seals.iter().zip(&dealers).filter(|(seal, _)| !seal.has_dealing());
+        let demanded =
+            parts.iter().zip(&dealers).filter(|(part, _)| !part.signed.seal.has_dealing());
         let demanded_members: Vec<_> = demanded.map(|(_, &dealer)| dealer).collect();
         if source == ProposalSource::Coordinator {
             self.verify_omitted_dealings(context, &plan.manifest, &demanded_members)?;
         }
-        plan.set_commitments(&commitments);
+        plan.set_commitments(commitments);
 
         // The key is revealed only in a valid complaint, or a coordinator could collect subshares.
         let accuse_dealer = |seal_index: usize, evidence| {
@@ -328,7 +335,7 @@ impl Shard {
             shares.insert(reshare.record_id, share);
         }
         let new_commitments =
-            plan.reshares.iter().zip(&commitments).map(|(reshare, &coefficients)| {
+            plan.reshares.iter().zip(commitments).map(|(reshare, &coefficients)| {
                 Commitments::from_parts(reshare.old_commitments.0[0], coefficients)
             });
         if verify_shares(recipient, new_commitments.zip(shares.values()), &mut context.rng).is_err()
@@ -348,19 +355,6 @@ impl Shard {
                 }
             }
             return Ok(Err(Message::InvalidShares));
-        }
-
-        // Otherwise a dealer could give other members subshares that are valid, but of no use.
-        if !dealt_commitments.is_empty() {
-            for (reshare, &proposed) in plan.reshares.iter().zip(&commitments) {
-                let dealt = reshare.positions.iter().filter_map(|&(seal_index, item_index)| {
-                    dealt_commitments.get(seal_index)?.get(item_index)
-                });
-                let dealt = dealt.collect::<Vec<_>>().try_into().map_err(|_| StepError::Ignored)?;
-                ignore_unless(
-                    plan.weights[&reshare.dealers].combine_commitments(dealt) == proposed,
-                )?;
-            }
         }
 
         let manifest_hash = plan.manifest.compute_hash();

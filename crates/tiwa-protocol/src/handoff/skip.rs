@@ -98,9 +98,13 @@ impl Shard {
         for (&peer_id, probe) in &mut self.probes {
             if let Probe::Unanswered { timeout_at, timer } = probe
                 && context.now < *timeout_at
-                && timer.start_attempt(PROBE_RETRY_STEP, context.now)
             {
-                context.send_message(peer_id, self.active.id, &[], Message::Probe);
+                if context.shared.is_backlogged {
+                    *timeout_at = context.now + PROBE_TIMEOUT;
+                }
+                if timer.start_attempt(PROBE_RETRY_STEP, context.now) {
+                    context.send_message(peer_id, self.active.id, &[], Message::Probe);
+                }
             }
         }
     }

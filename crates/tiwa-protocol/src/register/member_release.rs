@@ -10,8 +10,8 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Commit, Member, Part, ReadKind, ReadRequest, RecordKey, RecordState, RecordStore, Refusal,
-    ReplyBody, Request, StoreRequest, member::OpenRecord,
+    CarriedRecord, Commit, Member, Part, ReadKind, ReadRequest, RecordKey, RecordState,
+    RecordStore, Refusal, ReplyBody, Request, StoreRequest, member::OpenRecord,
 };
 use crate::{
     placement::{ConfigurationId, ShardId},
@@ -105,11 +105,7 @@ impl Member {
         }
         let time_ms = self.get_network_time_ms(now);
         let is_absent = record.state.versions().is_empty() && record.state.pending.is_none();
-        // A handoff would drop this check-in, and a late seal could then restore the release.
-        let may_be_lost = record.is_absence_unconfirmed
-            && record.state.get_highest_commit().is_none()
-            && record.state.pending.is_none();
-        if !check_in.is_current(extension_ms, time_ms) || may_be_lost {
+        if !check_in.is_current(extension_ms, time_ms) {
             return Ok(ReplyBody::CheckedIn { time_ms, receipt: None });
         }
         if is_absent {
@@ -117,6 +113,13 @@ impl Member {
         }
         record.state.release.add_check_in(check_in);
         record.state.save(store, &record.key);
+        // A late seal may show that the release has fired. The check-in counts only if none does.
+        if record.is_absence_unconfirmed
+            && (record.state.is_unconfirmed || record.state.get_highest_commit().is_none())
+        {
+            let record = Box::new(CarriedRecord { surviving: None, is_unconfirmed: true });
+            return Ok(ReplyBody::CarriedState { record, part: None });
+        }
         let receipt = check_in.sign_receipt(record.key.configuration, &self.identity_key);
         Ok(ReplyBody::CheckedIn { time_ms, receipt: Some(receipt) })
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
     keys::{RecordId, RecordKeys},
     signature::{InvalidSignature, Signature, SigningKey, VerifyingKey},
-    vss::MemberIndex,
+    vss::{MemberIndex, THRESHOLD},
 };
 
 use super::time_tally::TimeTally;
@@ -48,7 +48,8 @@ pub struct SavedCheckIn {
     pub receipts: BTreeMap<MemberIndex, Signature>,
 }
 
-/// The state machine of one check-in. It fails with [`OperationError::Fired`] after firing.
+/// The state machine of one check-in. It fails with [`OperationError::Fired`] after firing, and
+/// with [`OperationError::Unconfirmed`] while a missing member may hold the release's certificate.
 ///
 /// Members refuse a wrong time and report their own, with which the operation signs again.
 pub struct CheckInOperation {
@@ -60,6 +61,8 @@ pub struct CheckInOperation {
     attempt_index: u8,
     /// The members that have answered this attempt, with or without a receipt.
     answered_members: BTreeSet<MemberIndex>,
+    /// Those of them that stored the check-in without a receipt, since the record is unconfirmed.
+    unconfirmed_members: BTreeSet<MemberIndex>,
     times: TimeTally,
     result: Option<Result<SavedCheckIn, OperationError>>,
     is_ended: bool,
@@ -131,6 +134,7 @@ impl CheckInOperation {
             attempt: SavedCheckIn { check_in, receipts: BTreeMap::new() },
             attempt_index: 0,
             answered_members: BTreeSet::new(),
+            unconfirmed_members: BTreeSet::new(),
             times: TimeTally::default(),
             result: None,
             is_ended: false,
@@ -142,6 +146,7 @@ impl CheckInOperation {
         self.attempt.check_in = CheckIn::sign(&self.owner_key, time_ms);
         self.attempt.receipts.clear();
         self.answered_members.clear();
+        self.unconfirmed_members.clear();
         self.times = TimeTally::default();
     }
 
@@ -154,6 +159,11 @@ impl CheckInOperation {
         let (time_ms, receipt) = match body {
             ReplyBody::CheckedIn { time_ms, receipt } => (time_ms, receipt),
             ReplyBody::Fired { .. } => return Ok(()),
+            ReplyBody::CarriedState { .. } => {
+                self.answered_members.insert(member_index);
+                self.unconfirmed_members.insert(member_index);
+                return Ok(());
+            }
             _ => return Err(FaultKind::MalformedReply),
         };
         if let Some(receipt) = receipt {
@@ -222,6 +232,11 @@ impl Operation for CheckInOperation {
         self.tracker.set_time(now);
         self.result = match self.tracker.find_error() {
             _ if self.attempt.receipts.len() >= QUORUM => Some(Ok(self.attempt.clone())),
+            _ if self.unconfirmed_members.len() >= THRESHOLD
+                && self.answered_members.len() >= QUORUM =>
+            {
+                Some(Err(OperationError::Unconfirmed(None)))
+            }
             Some(OperationError::Refused) => Some(Err(OperationError::CheckInUnsaved)),
             error => error.map(Err),
         };

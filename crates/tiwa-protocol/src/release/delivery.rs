@@ -7,23 +7,27 @@ use std::{
     time::Duration,
 };
 
-use tiwa_crypto::{envelope::Envelope, hash::Digest, vss::MemberIndex};
+use tiwa_crypto::{
+    envelope::Envelope,
+    hash::Digest,
+    vss::{MemberIndex, THRESHOLD},
+};
 
 use super::{
-    ReleaseMessage,
+    EntryState, ReleaseMessage,
     context::Context,
-    feed::{FeedEntry, FeedId, FiringProof, compute_period},
+    feed::{AdmissionProof, FeedId, FiringProof, compute_period},
 };
 use crate::{
     directory::PeerId,
-    placement::{ConfigurationId, QUORUM},
+    placement::{Configuration, ConfigurationId, QUORUM},
     register::{RecordKey, RecordState, StoreError},
     time::MonotonicTime,
 };
 
 /// Each retry waits this much longer than the one before.
 const RETRY_STEP: Duration = Duration::from_secs(1);
-/// After this many attempts, which take 21 s, the delivery moves to the next lane.
+/// After this many attempts, which take 21 s, the delivery moves to the root of its next path.
 const ATTEMPTS_PER_FEED: u32 = 6;
 
 /// By envelope hash and then by record, since an owner can attach one envelope to many records.
@@ -31,14 +35,30 @@ const ATTEMPTS_PER_FEED: u32 = 6;
 pub(super) struct Deliveries(BTreeMap<Digest, BTreeMap<RecordKey, Delivery>>);
 
 struct Delivery {
-    entry: FeedEntry,
-    /// The feed member that gets the entry first. The others ask for it if they still lack it.
+    envelope: Envelope,
+    firing_proof: FiringProof,
+    feed: FeedId,
+    /// The number of paths on which the delivery has failed.
+    path_index: u32,
+    /// The feed member that gets each proof first. The others ask for it if they still lack it.
     counterpart: MemberIndex,
+    /// The attempts at `feed`.
     attempt_count: u32,
     retry_at: MonotonicTime,
-    holders: BTreeSet<(ConfigurationId, MemberIndex)>,
-    /// The feed members whose `Missing` is still answered in this attempt.
+    answers: Answers,
+}
+
+/// The answers of one configuration of one feed.
+#[derive(Default)]
+struct Answers {
+    configuration: Option<ConfigurationId>,
+    admission_proof: AdmissionProof,
+    holders: BTreeSet<MemberIndex>,
+    full_members: BTreeSet<MemberIndex>,
+    /// The feed members that may still be sent a proof in this attempt.
     asked_members: BTreeSet<MemberIndex>,
+    /// Whether `admission_proof` was complete when this attempt started.
+    was_admitted: bool,
 }
 
 impl Deliveries {
@@ -51,40 +71,37 @@ impl Deliveries {
         opened: Option<(Envelope, FiringProof)>,
     ) -> Result<(), StoreError> {
         record_progress(context, &key, true, opened.is_none())?;
-        let Some((envelope, proof)) = opened else { return Ok(()) };
+        let Some((envelope, firing_proof)) = opened else { return Ok(()) };
         let hash = envelope.compute_hash();
-        let feed = FeedId::select(context.directory, hash, 0);
         let delivery = Delivery {
-            entry: FeedEntry { feed, envelope, proof },
+            envelope,
+            firing_proof,
+            feed: FeedId::select(context.directory, hash, 0),
+            path_index: 0,
             counterpart,
             attempt_count: 0,
             retry_at: context.now,
-            holders: BTreeSet::new(),
-            asked_members: BTreeSet::new(),
+            answers: Answers::default(),
         };
         self.0.entry(hash).or_default().insert(key, delivery);
         Ok(())
     }
 
-    /// Handles a feed member's `Held` or `Missing`.
     pub fn handle_answer(
         &mut self,
         context: &mut Context,
         from: PeerId,
         about: ConfigurationId,
         (feed, hash): (FeedId, Digest),
-        is_held: bool,
+        state: EntryState,
     ) {
         let Some(deliveries) = self.0.get_mut(&hash) else { return };
         let configuration = feed.get_configuration(context.directory);
         let sender = configuration.find_member_index(from).filter(|_| configuration.id == about);
         let Some(sender) = sender else { return };
-        for delivery in deliveries.values_mut().filter(|delivery| delivery.entry.feed == feed) {
-            if is_held {
-                delivery.holders.insert((about, sender));
-            } else if delivery.asked_members.remove(&sender) {
-                let message = ReleaseMessage::Deliver(delivery.entry.clone());
-                context.outbox.send_message(from, about, message);
+        for delivery in deliveries.values_mut() {
+            if delivery.feed == feed && delivery.answers.configuration == Some(about) {
+                delivery.handle_answer(context, &configuration, sender, hash, state);
             }
         }
     }
@@ -98,16 +115,17 @@ impl Deliveries {
                 if !context.member.is_serving(key.configuration) {
                     return false;
                 }
-                // The proof is for one day, so the round must collect another.
-                let is_changing_lane = delivery.attempt_count.is_multiple_of(ATTEMPTS_PER_FEED);
-                if is_changing_lane && delivery.entry.feed.period != period {
+                if delivery.answers.holders.len() >= QUORUM {
+                    delivered_keys.push(*key);
+                    return false;
+                }
+                // The proof of firing is for one day, so the round must collect another.
+                if delivery.must_change_feed(context.now) && delivery.feed.period != period {
                     expired_keys.push(*key);
                     return false;
                 }
-                let is_delivered =
-                    context.now >= delivery.retry_at && delivery.retry(context, hash);
-                delivered_keys.extend(is_delivered.then_some(*key));
-                !is_delivered
+                delivery.send_requests(context, hash);
+                true
             });
             !deliveries.is_empty()
         });
@@ -120,39 +138,94 @@ impl Deliveries {
 }
 
 impl Delivery {
-    /// Returns true if 7 members of one configuration hold the entry, and otherwise asks again.
-    fn retry(&mut self, context: &mut Context, hash: Digest) -> bool {
-        let current = self.entry.feed.get_configuration(context.directory).id;
-        self.holders.retain(|&(configuration, _)| configuration == current);
-        if self.holders.len() >= QUORUM {
-            return true;
-        }
-        let (lane_offset, attempt_index) =
-            (self.attempt_count / ATTEMPTS_PER_FEED, self.attempt_count % ATTEMPTS_PER_FEED);
-        self.attempt_count += 1;
-        self.retry_at = context.now + RETRY_STEP * (attempt_index + 1);
-        if attempt_index == 0 {
-            self.entry.feed = FeedId::select(context.directory, hash, lane_offset);
-            self.holders.clear();
-            let configuration = self.entry.feed.get_configuration(context.directory);
-            let peer_id = configuration.get_seat(self.counterpart).peer_id;
-            let message = ReleaseMessage::Deliver(self.entry.clone());
-            context.outbox.send_message(peer_id, configuration.id, message);
-            return false;
-        }
-        let configuration = self.entry.feed.get_configuration(context.directory);
-        for index in MemberIndex::ALL {
-            if !self.holders.contains(&(current, index)) {
-                self.asked_members.insert(index);
-                let message = ReleaseMessage::Confirm(self.entry.feed, hash);
-                context.outbox.send_message(
-                    configuration.get_seat(index).peer_id,
-                    current,
-                    message,
-                );
+    fn handle_answer(
+        &mut self,
+        context: &mut Context,
+        configuration: &Configuration,
+        sender: MemberIndex,
+        hash: Digest,
+        state: EntryState,
+    ) {
+        let (answers, mut recipient) = (&mut self.answers, sender);
+        let request = match state {
+            EntryState::Held => return answers.holders.extend([sender]),
+            EntryState::Full => return answers.full_members.extend([sender]),
+            EntryState::Missing if answers.asked_members.remove(&sender) => self.build_request(),
+            EntryState::Missing => return,
+            EntryState::Admitted(signature) => {
+                let proof = &mut answers.admission_proof;
+                let may_send = if proof.is_complete() {
+                    answers.was_admitted && answers.asked_members.remove(&sender)
+                } else {
+                    let (network_id, part) =
+                        (context.directory.network_id(), (&sender, &signature));
+                    if !proof.0.contains_key(&sender)
+                        && AdmissionProof::is_valid_part(
+                            network_id,
+                            configuration,
+                            (self.feed, hash),
+                            part,
+                        )
+                    {
+                        proof.0.insert(sender, signature);
+                    }
+                    recipient = self.counterpart;
+                    proof.is_complete()
+                };
+                if !may_send {
+                    return;
+                }
+                ReleaseMessage::Certify(self.feed, hash, proof.clone())
             }
+        };
+        let peer_id = configuration.get_seat(recipient).peer_id;
+        context.outbox.send_message(peer_id, configuration.id, request);
+    }
+
+    fn build_request(&self) -> ReleaseMessage {
+        ReleaseMessage::Deliver(self.feed, self.envelope.clone(), self.firing_proof.clone())
+    }
+
+    /// Recipients read a feed's children only if its honest members state that it is full.
+    fn is_feed_full(&self) -> bool {
+        self.answers.full_members.len() >= THRESHOLD
+    }
+
+    fn must_change_feed(&self, now: MonotonicTime) -> bool {
+        now >= self.retry_at && (self.is_feed_full() || self.attempt_count >= ATTEMPTS_PER_FEED)
+    }
+
+    fn send_requests(&mut self, context: &mut Context, hash: Digest) {
+        if context.now < self.retry_at {
+            return;
         }
-        false
+        if self.must_change_feed(context.now) {
+            let child = self.feed.select_child(context.directory, hash);
+            self.feed = child.filter(|_| self.is_feed_full()).unwrap_or_else(|| {
+                self.path_index += 1;
+                FeedId::select(context.directory, hash, self.path_index)
+            });
+            (self.attempt_count, self.answers) = (0, Answers::default());
+        }
+        let configuration = self.feed.get_configuration(context.directory);
+        if self.answers.configuration != Some(configuration.id) {
+            self.answers = Answers { configuration: Some(configuration.id), ..Answers::default() };
+        }
+        self.answers.was_admitted = self.answers.admission_proof.is_complete();
+        self.attempt_count += 1;
+        self.retry_at = context.now + RETRY_STEP * self.attempt_count;
+        for index in MemberIndex::ALL {
+            let request = match self.attempt_count {
+                1 if index == self.counterpart => self.build_request(),
+                2.. if !self.answers.holders.contains(&index) => {
+                    self.answers.asked_members.insert(index);
+                    ReleaseMessage::Confirm(self.feed, hash)
+                }
+                _ => continue,
+            };
+            let peer_id = configuration.get_seat(index).peer_id;
+            context.outbox.send_message(peer_id, configuration.id, request);
+        }
     }
 }
 

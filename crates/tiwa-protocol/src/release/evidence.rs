@@ -21,7 +21,6 @@ use super::{
     },
 };
 use crate::{
-    directory::Directory,
     placement::{Configuration, ConfigurationId},
     register::{MAX_RECORDS_PER_SHARD, RecordState, RecordStore, StoreError, Version},
 };
@@ -36,7 +35,7 @@ pub(crate) const MAX_SEALED_BYTES: usize =
 pub(crate) const MAX_SEALED_EVIDENCE: usize = 3 * 3 * MAX_RECORDS_PER_SHARD + MAX_NEW_ENTRIES;
 /// Most bytes of a [`ReleaseManifest`].
 pub(crate) const MAX_CARRIED_BYTES: usize =
-    SHARE_COUNT * MAX_RECORDS_PER_SHARD * 170 + MAX_FEED_ENTRIES * MAX_ENTRY_BYTES;
+    SHARE_COUNT * MAX_RECORDS_PER_SHARD * 260 + MAX_FEED_ENTRIES * MAX_ENTRY_BYTES;
 
 /// The release part of a member's durable state for one record.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -85,7 +84,19 @@ pub(crate) struct ReleaseManifest {
 struct CarriedRelease {
     check_in: Option<CheckIn>,
     fired_version: Option<Version>,
+    /// The ballot of a verified certificate whose effect is [`CertificateEffect::Deferred`].
+    deferred_ballot: Option<Ballot>,
     is_delivered: bool,
+}
+
+/// What a valid certificate does in one merge.
+#[derive(Clone, Copy)]
+pub(crate) enum CertificateEffect {
+    Fires,
+    /// A missing seal may show a later write, so the manifest carries the ballot to the next merge.
+    Deferred,
+    /// The owner has written the record in a later configuration.
+    Superseded,
 }
 
 impl ReleaseState {
@@ -175,27 +186,27 @@ impl EvidenceTable {
 }
 
 impl ReleaseManifest {
-    /// Merges the evidence of `seals`, each with the number of its configuration.
+    /// Merges the evidence of `seals`, each with its configuration.
     ///
-    /// A certificate counts if it is of `sealed`, the ending configuration. One of an earlier
-    /// configuration counts only if `find_late_source` returns that, and no later check-in is known.
+    /// A certificate counts in a seal of its own configuration, unless `is_decided` holds for that.
+    /// It outranks every check-in, since members sign no receipt while such a seal is missing.
     pub fn merge_evidence<'a>(
         &self,
-        sealed: &'a Configuration,
-        find_late_source: impl Fn(&Ballot) -> Option<&'a Configuration>,
-        seals: impl Iterator<Item = (u64, &'a [Digest])>,
+        is_decided: impl Fn(&Configuration) -> bool,
+        get_effect: impl Fn(&Ballot) -> CertificateEffect,
+        seals: impl Iterator<Item = (&'a Configuration, &'a [Digest])>,
         table: &EvidenceTable,
-        directory: &Directory,
+        network_id: Digest,
     ) -> Self {
         // One liar can seal several configurations, so each is counted separately.
-        let mut seal_counts = BTreeMap::<_, usize>::new();
+        let mut seal_counts = BTreeMap::new();
         for (source, hashes) in seals {
-            hashes.iter().for_each(|hash| *seal_counts.entry((source, hash)).or_default() += 1);
+            for hash in hashes {
+                seal_counts.entry((source.id, hash)).or_insert((source, 0)).1 += 1;
+            }
         }
-        let (mut merged, mut certificates, mut delivered_ids) =
-            (self.clone(), Vec::new(), Vec::new());
-        for ((_, hash), seal_count) in seal_counts {
-            let has_honest_witness = seal_count >= THRESHOLD;
+        let (mut merged, mut delivered_ids) = (self.clone(), Vec::new());
+        for ((_, hash), (source, seal_count)) in seal_counts {
             match &table.0[hash].0 {
                 Evidence::CheckIn(check_in) => {
                     let highest =
@@ -204,28 +215,38 @@ impl ReleaseManifest {
                         *highest = Some(*check_in);
                     }
                 }
-                Evidence::Certificate(certificate) => certificates.push(certificate),
-                Evidence::Delivered(record_id) if has_honest_witness => {
-                    delivered_ids.push(record_id)
+                Evidence::Certificate(certificate @ Certificate { ballot, .. }) => {
+                    // A deferred ballot gives way to that of the write that superseded it.
+                    let is_new = merged.records.get(&ballot.record_id).is_none_or(|carried| {
+                        carried.fired_version.is_none()
+                            && carried.deferred_ballot.map(|deferred| deferred.configuration)
+                                < Some(source.id)
+                    });
+                    if is_new && !is_decided(source) && certificate.verify(source).is_ok() {
+                        merged.records.entry(ballot.record_id).or_default().deferred_ballot =
+                            Some(*ballot);
+                    }
                 }
-                Evidence::FeedEntry(entry)
+                Evidence::Delivered(record_id) => {
+                    delivered_ids.extend((seal_count >= THRESHOLD).then_some(record_id))
+                }
+                Evidence::FeedEntry(FeedEntry { feed, envelope, proof }) => {
+                    let key = (*feed, envelope.compute_hash());
                     if self.feed_entries.len() < MAX_ACCEPTED_ENTRIES
-                        && (has_honest_witness || entry.is_valid(directory, sealed.id.shard)) =>
-                {
-                    let key = (entry.feed, entry.envelope.compute_hash());
-                    merged.feed_entries.insert(key, entry.envelope.clone());
+                        && let Entry::Vacant(entry) = merged.feed_entries.entry(key)
+                        && proof.is_valid(network_id, source, key)
+                    {
+                        entry.insert(envelope.clone());
+                    }
                 }
-                Evidence::Delivered(_) | Evidence::FeedEntry(_) => {}
             }
         }
-        for certificate @ Certificate { ballot, .. } in certificates {
-            let carried = merged.records.get(&ballot.record_id).cloned().unwrap_or_default();
-            let is_postponed =
-                carried.check_in.map(|check_in| check_in.time_ms) > ballot.check_in_ms;
-            let source = find_late_source(ballot).filter(|_| !is_postponed).unwrap_or(sealed);
-            if carried.fired_version.is_none() && certificate.verify(source).is_ok() {
-                let fired = CarriedRelease { fired_version: Some(ballot.version), ..carried };
-                merged.records.insert(ballot.record_id, fired);
+        for carried in merged.records.values_mut() {
+            let Some(ballot) = carried.deferred_ballot.take() else { continue };
+            match get_effect(&ballot) {
+                CertificateEffect::Fires => carried.fired_version = Some(ballot.version),
+                CertificateEffect::Deferred => carried.deferred_ballot = Some(ballot),
+                CertificateEffect::Superseded => {}
             }
         }
         for record_id in delivered_ids {
@@ -236,9 +257,10 @@ impl ReleaseManifest {
         merged
     }
 
-    /// Returns the only version of the record that counts, if its release has fired.
-    pub fn get_fired_version(&self, record_id: &RecordId) -> Option<Version> {
-        self.records.get(record_id)?.fired_version
+    /// Returns the only version of the record that counts, if a merge has accepted a certificate.
+    pub fn get_certified_version(&self, record_id: &RecordId) -> Option<Version> {
+        let carried = self.records.get(record_id)?;
+        carried.fired_version.or(carried.deferred_ballot.map(|ballot| ballot.version))
     }
 
     /// Drops the check-ins of records that have no version.
@@ -248,7 +270,7 @@ impl ReleaseManifest {
 
     /// Returns the first state of a record in the new configuration.
     pub fn build_state(&self, record_id: &RecordId) -> ReleaseState {
-        let CarriedRelease { check_in, fired_version, is_delivered } =
+        let CarriedRelease { check_in, fired_version, is_delivered, .. } =
             self.records.get(record_id).cloned().unwrap_or_default();
         ReleaseState { check_in, fired_version, is_delivered, ..ReleaseState::default() }
     }
@@ -268,23 +290,64 @@ mod tests {
     use crate::{
         directory::{PeerKeys, generate_local_network},
         placement::ShardId,
+        release::feed::AdmissionProof,
     };
 
-    #[test]
-    fn late_certificate_yields_to_a_check_in_and_delivery_needs_five_seals_of_one_source() {
+    /// Returns a configuration 0, and the identity key of each seat.
+    fn generate_committee(
+        rng: &mut rand_chacha::ChaCha8Rng,
+    ) -> (Configuration, [SigningKey; SHARE_COUNT]) {
         let addresses: Vec<_> = (1..=12).map(|port| ([127, 0, 0, 1], port).into()).collect();
+        let network = generate_local_network(&addresses, Default::default(), rng);
+        let configuration = network.genesis.verify().unwrap().get_configuration(ShardId(0));
+        let keys = configuration.seats.map(|seat| {
+            PeerKeys::from_seed(&network.peer_seeds[seat.peer_id.0 as usize]).identity_key
+        });
+        (configuration, keys)
+    }
+
+    #[test]
+    fn one_seal_adds_only_feed_entries_that_five_members_admitted_in_its_configuration() {
+        let (first, keys) = generate_committee(&mut rand_chacha::ChaCha8Rng::seed_from_u64(2));
+        let later = Configuration { id: ConfigurationId { number: 1, ..first.id }, ..first };
+        let (network_id, envelope) = (Digest::default(), Envelope(vec![1]));
+        let entry_key = (FeedId { period: 0, lane: 0 }, envelope.compute_hash());
+        let parts =
+            keys.map(|key| AdmissionProof::sign_part(network_id, first.id, entry_key, &key));
+        for (signer_count, source, period, expected_count) in
+            [(5, &first, 0, 1), (4, &first, 0, 0), (5, &later, 0, 0), (5, &first, 1, 0)]
+        {
+            let proof = AdmissionProof(
+                MemberIndex::ALL.into_iter().zip(parts).take(signer_count).collect(),
+            );
+            let entry =
+                FeedEntry { feed: FeedId { period, lane: 0 }, envelope: envelope.clone(), proof };
+            let (evidence, mut table) = (Evidence::FeedEntry(entry), EvidenceTable::default());
+            let hashes = [evidence.compute_hash()];
+            table.insert_evidence(vec![evidence]).unwrap();
+            let merged = ReleaseManifest::default().merge_evidence(
+                |_| false,
+                |_| CertificateEffect::Fires,
+                [(source, &hashes[..])].into_iter(),
+                &table,
+                network_id,
+            );
+            assert_eq!(merged.feed_entries.len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn certificate_outranks_a_check_in_and_delivery_needs_five_seals_of_one_source() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let network = generate_local_network(&addresses, Default::default(), &mut rng);
-        let directory = network.genesis.verify().unwrap();
-        let earlier = directory.get_configuration(ShardId(0));
-        let sealed = Configuration { id: ConfigurationId { number: 9, ..earlier.id }, ..earlier };
+        let (earlier, keys) = generate_committee(&mut rng);
+        let configurations = [0, 1, 2, 3, 4].map(|number| Configuration {
+            id: ConfigurationId { number, ..earlier.id },
+            seats: earlier.seats,
+        });
         let check_in = CheckIn::sign(&SigningKey::from_secret(&Secret::generate(&mut rng)), 1);
         let (record_id, version) = (check_in.record_id(), Version { counter: 1, random: 0 });
         let ballot = Ballot { configuration: earlier.id, record_id, version, check_in_ms: None };
-        let votes = MemberIndex::ALL.map(|index| {
-            let seed = &network.peer_seeds[earlier.get_seat(index).peer_id.0 as usize];
-            (index, ballot.sign(&PeerKeys::from_seed(seed).identity_key))
-        });
+        let votes = MemberIndex::ALL.map(|index| (index, ballot.sign(&keys[index.to_usize()])));
         let certificate = Evidence::Certificate(Certificate { ballot, votes: votes.into() });
         let evidence = [Evidence::Delivered(record_id), certificate, Evidence::CheckIn(check_in)];
         let (hashes, mut table) =
@@ -295,16 +358,16 @@ mod tests {
             ([0, 1, 2, 3, 4], 2, true, (true, false)),
             ([0; 5], 1, true, (false, false)),
             ([0; 5], 2, false, (false, false)),
-            ([0; 5], 3, true, (false, false)),
+            ([0; 5], 3, true, (true, true)),
+            ([1; 5], 2, true, (false, false)),
         ] {
-            let seals = sources.into_iter().map(|source| (source, &hashes[..item_count]));
-            let find_source = |_: &Ballot| is_unresolved.then_some(&earlier);
+            let seals = sources.map(|index| (&configurations[index], &hashes[..item_count]));
             let merged = ReleaseManifest::default().merge_evidence(
-                &sealed,
-                find_source,
-                seals,
+                |_| !is_unresolved,
+                |_| CertificateEffect::Fires,
+                seals.into_iter(),
                 &table,
-                &directory,
+                Digest::default(),
             );
             let state = merged.build_state(&record_id);
             assert_eq!((state.fired_version.is_some(), state.is_delivered), expected);

@@ -85,11 +85,8 @@ impl ReleaseHost {
             }
             let mut reply_bytes = 0;
             match (message, self.seats.get_mut(&about).and_then(Option::as_mut)) {
-                (ReleaseMessage::Held(feed, hash), _) => {
-                    self.deliveries.handle_answer(context, from, about, (feed, hash), true)
-                }
-                (ReleaseMessage::Missing(feed, hash), _) => {
-                    self.deliveries.handle_answer(context, from, about, (feed, hash), false)
+                (ReleaseMessage::Entry(feed, hash, state), _) => {
+                    self.deliveries.handle_answer(context, from, about, (feed, hash), state)
                 }
                 (reply @ (ReleaseMessage::Index { .. } | ReleaseMessage::Envelopes(..)), _) => self
                     .feed_cache

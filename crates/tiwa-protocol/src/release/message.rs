@@ -9,7 +9,7 @@ use tiwa_crypto::{
 
 use super::{
     Ballot, Certificate, CheckIn,
-    feed::{FeedAttestation, FeedEntry, FeedId},
+    feed::{AdmissionProof, FeedAttestation, FeedId, FiringProof},
 };
 use crate::{placement::ConfigurationId, register::Commit};
 
@@ -22,14 +22,14 @@ pub type ReleaseBatch = Vec<(ConfigurationId, ReleaseMessage)>;
 pub enum ReleaseMessage {
     /// Between members of the record's committee.
     Round(RecordId, RoundMessage),
-    /// From a member that has fired to a feed member, which stores the entry and answers `Held`.
-    Deliver(FeedEntry),
-    /// Asks a feed member about the envelope with this hash. Answered by `Held` or `Missing`.
+    /// From a member that has fired to a feed member, which stores the envelope. Answered by `Entry`.
+    Deliver(FeedId, Envelope, FiringProof),
+    /// Asks a feed member about the envelope with this hash. Answered by `Entry`.
     Confirm(FeedId, Digest),
-    /// The feed member has synced the envelope.
-    Held(FeedId, Digest),
-    /// The feed member needs a `Deliver`.
-    Missing(FeedId, Digest),
+    /// Gives a feed member the proof that a handoff requires of the envelope. Answered by `Entry`.
+    Certify(FeedId, Digest, AdmissionProof),
+    /// The feed member's state for the envelope with this hash.
+    Entry(FeedId, Digest, EntryState),
     /// From a guard to a feed member, with the number of that member's hashes that the guard has.
     GetIndex(FeedId, usize),
     /// Answers `GetIndex`.
@@ -47,6 +47,19 @@ pub enum ReleaseMessage {
     GetEnvelopes(FeedId, Vec<Digest>),
     /// The requested envelopes that the member holds.
     Envelopes(FeedId, Vec<Envelope>),
+}
+
+/// How far one envelope's delivery to one feed member has advanced.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum EntryState {
+    /// The member needs a `Deliver`.
+    Missing,
+    /// The feed is open, but its shard accepts no further envelope.
+    Full,
+    /// The member serves the envelope and needs a `Certify`. The value is its part of that proof.
+    Admitted(Signature),
+    /// The member has synced the envelope, and a handoff carries it.
+    Held,
 }
 
 /// One step from a deadline to the firing.

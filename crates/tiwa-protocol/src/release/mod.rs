@@ -23,11 +23,11 @@ pub use certificate::{Ballot, Certificate};
 pub use check_in::{CheckIn, CheckInOperation, SavedCheckIn, draw_extension_ms};
 pub use evidence::Evidence;
 pub(crate) use evidence::{
-    EvidenceTable, MAX_CARRIED_BYTES, MAX_SEALED_BYTES, MAX_SEALED_EVIDENCE, ReleaseManifest,
-    ReleaseState, list_evidence,
+    CertificateEffect, EvidenceTable, MAX_CARRIED_BYTES, MAX_SEALED_BYTES, MAX_SEALED_EVIDENCE,
+    ReleaseManifest, ReleaseState, list_evidence,
 };
 pub(crate) use host::ReleaseHost;
-pub use message::{ReleaseBatch, ReleaseMessage, RoundMessage};
+pub use message::{EntryState, ReleaseBatch, ReleaseMessage, RoundMessage};
 pub(crate) use policy::open_note;
 pub use policy::{Policy, ReleaseDraft, ReleaseNote};
 pub use status::{CommitteeStatus, StatusOperation};

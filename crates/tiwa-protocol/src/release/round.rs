@@ -232,12 +232,15 @@ impl Round {
             .firings
             .range(position.member_index..)
             .chain(self.firings.range(..position.member_index));
-        let signatures = own_first.take(THRESHOLD).map(|(&index, &(signature, _))| {
-            (position.configuration.get_seat(index).peer_id, signature)
-        });
+        let signatures =
+            own_first.take(THRESHOLD).map(|(&index, &(signature, _))| (index, signature));
+        let proof = FiringProof {
+            shard: position.configuration.id.shard,
+            signatures: signatures.collect(),
+        };
         let envelope = open_envelope(&attachment, &polynomial.to_secret())
             .filter(|envelope| envelope.compute_hash() == policy.envelope_hash);
-        Ok(Progress::Opened(envelope.map(|envelope| (envelope, FiringProof(signatures.collect())))))
+        Ok(Progress::Opened(envelope.map(|envelope| (envelope, proof))))
     }
 }
 

@@ -5,7 +5,7 @@ use tiwa_protocol::{
         PeerStatus::{Active, Removed, Silent},
         *,
     },
-    placement::ShardId,
+    placement::{Configuration, ShardId},
 };
 
 use crate::network::Network;
@@ -104,62 +104,53 @@ fn four_lying_authorities_cannot_evict_a_peer_or_force_a_seal() {
     assert!(network.hosts.iter().all(|host| host.seal_demands.is_empty()));
 }
 
+/// For `duration_s`, the last `reporter_count` members report the first `accused_count` members' seals.
+fn report_missing_seals(
+    network: &mut Network,
+    Configuration { id, seats }: &Configuration,
+    (reporter_count, accused_count): (usize, usize),
+    duration_s: u64,
+) {
+    let seals: Vec<_> = seats[..accused_count].iter().map(|seat| (seat.peer_id, *id)).collect();
+    for _ in 0..duration_s {
+        for reporter in seats.iter().rev().take(reporter_count) {
+            network.call_node(reporter.peer_id.0 as usize, |node, now| {
+                node.set_missing_seals(&seals, now)
+            });
+        }
+        network.run_for_ms(1_000);
+    }
+}
+
 #[test]
-fn only_the_member_that_ignores_a_seal_demand_is_removed() {
+fn member_is_removed_only_while_five_members_keep_reporting_its_seal() {
     let mut network = Network::start_peers(16, 6);
     let configuration = network.get_latest_epoch().get_configuration(ShardId(0));
     let members = configuration.seats.map(|seat| seat.peer_id.0 as usize);
-    for &reporter in &members[3..6] {
-        for seat in &configuration.seats[..3] {
-            network.call_node(reporter, |node, _| {
-                node.report_withheld_seal(seat.peer_id, configuration.id)
-            });
-        }
-    }
-    network.run_for_ms(5_000);
-    for &member in &members[..2] {
-        // These members have not answered, like a restarting one, so the demand repeats every 2 s.
-        assert_eq!(network.hosts[member].seal_demands, [configuration.id; 3]);
-    }
-    // The authorities get receipts for the second member's seal, but the reporters get no copy.
-    let mut demand_counts = Vec::new();
-    for _ in 0..5 {
-        for index in 0..network.hosts.len() {
-            let member_count = if members[3..6].contains(&index) { 1 } else { 2 };
-            for seat in &configuration.seats[..member_count] {
-                network.call_node(index, |node, _| {
-                    node.report_received_seal(seat.peer_id, configuration.id)
-                });
-            }
-        }
-        network.run_for_ms(5_000);
-        demand_counts.push([0, 1].map(|index| network.hosts[members[index]].seal_demands.len()));
-    }
-    assert_eq!(network.hosts[members[0]].seal_demands.len(), 3);
-    assert!(
-        demand_counts
-            .is_sorted_by(|earlier, later| earlier[0] == later[0] && earlier[1] < later[1])
-    );
-    assert_status_histories(&network, &[members[2]], &[Active, Removed]);
+    report_missing_seals(&mut network, &configuration, (3, 2), 5);
+    // The member has not answered, like a restarting one, so the demand repeats every 2 s.
+    assert_eq!(network.hosts[members[0]].seal_demands, [configuration.id; 3]);
+    report_missing_seals(&mut network, &configuration, (4, 2), 15);
+    // The reporters' shard hosts stall after 4 s, so their reports expire.
+    report_missing_seals(&mut network, &configuration, (7, 2), 4);
+    network.run_for_ms(15_000);
+    assert_status_histories(&network, &[], &[]);
+    // The second member's seal arrives after 6 s.
+    report_missing_seals(&mut network, &configuration, (5, 2), 6);
+    report_missing_seals(&mut network, &configuration, (5, 1), 12);
+    assert_status_histories(&network, &[members[0]], &[Active, Removed]);
     assert_eq!(
-        network.get_node(members[2]).get_membership(),
+        network.get_node(members[0]).get_membership(),
         Membership::Refused(EntryError::Suspended)
     );
 }
 
 #[test]
-fn unanswered_seal_demands_remove_at_most_three_peers() {
+fn unanswered_seal_demands_remove_at_most_four_peers() {
     let mut network = Network::start_peers(24, 9);
     let configuration = network.get_latest_epoch().get_configuration(ShardId(0));
-    for reporter in &configuration.seats[6..] {
-        for seat in &configuration.seats[..6] {
-            network.call_node(reporter.peer_id.0 as usize, |node, _| {
-                node.report_withheld_seal(seat.peer_id, configuration.id)
-            });
-        }
-    }
-    network.run_for_ms(20_000);
-    assert_eq!(network.get_latest_epoch().iter_unremoved_peers().count(), 21);
+    report_missing_seals(&mut network, &configuration, (9, 6), 25);
+    assert_eq!(network.get_latest_epoch().iter_unremoved_peers().count(), 20);
 }
 
 #[test]

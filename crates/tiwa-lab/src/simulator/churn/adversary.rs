@@ -5,11 +5,11 @@ use tiwa_crypto::{
     encoding::{decode, encode},
     secret::Secret,
     signature::SigningKey,
-    vss::Polynomial,
+    vss::{CoefficientCommitments, Polynomial},
 };
 use tiwa_protocol::{
     directory::{PeerId, Role},
-    handoff::{Contribution, Envelope, Message, Seal},
+    handoff::{Contribution, Envelope, ManifestProposal, Message, Seal},
     placement::ConfigurationId,
     register::{Body, Header, MAX_RECORDS_PER_SHARD, Proposal, Reply, ReplyBody, Version},
     release::ReleaseMessage,
@@ -25,12 +25,18 @@ const VICTIM_COUNT: usize = 2;
 pub(super) enum Misbehavior {
     /// Answers probes, but sends no seal, even on demand.
     WithholdSeals,
+    /// Deals to this coordinator, and sends no other seal, even on demand.
+    DealOnlyTo(PeerId),
     /// Sends its seal only when the authorities demand it.
     SealOnlyOnDemand,
     /// Offers keys and confirms its shares, but signs and coordinates nothing.
     WithholdSignatures,
     /// Confirms its shares to every member but this one.
     WithholdConfirmations(PeerId),
+    /// Sends these members neither its confirmations nor its signatures.
+    IsolateSigners([PeerId; VICTIM_COUNT]),
+    /// Omits these members as a coordinator, and signs commitments that its dealing did not use.
+    ForgeDealing([PeerId; VICTIM_COUNT]),
     /// Collects signatures as a coordinator, and never submits them.
     WithholdActivations,
     /// Sends no proposal to these peers as a coordinator.
@@ -102,6 +108,8 @@ impl Cluster {
                 return None;
             }
             (Misbehavior::AnswerOnlyProbes, Message::ProbeReply) => {}
+            (Misbehavior::DealOnlyTo(coordinator), Message::Contribution(_))
+                if coordinator == to => {}
             (Misbehavior::SkipInProposals(victims), Message::Propose(_)) => {
                 *skipped = victims.to_vec()
             }
@@ -112,10 +120,16 @@ impl Cluster {
                 _,
             )
             | (
-                Misbehavior::WithholdSeals | Misbehavior::SealOnlyOnDemand,
+                Misbehavior::WithholdSeals
+                | Misbehavior::DealOnlyTo(_)
+                | Misbehavior::SealOnlyOnDemand,
                 Message::Contribution(_) | Message::Seal(_),
             )
-            | (Misbehavior::WithholdSeals, Message::DemandedSeal(_))
+            | (
+                Misbehavior::WithholdSeals | Misbehavior::DealOnlyTo(_),
+                Message::DemandedSeal(_) | Message::MissingSeals(_),
+            )
+            | (Misbehavior::ForgeDealing(_), Message::Signature(_))
             | (Misbehavior::WithholdPrepares, Message::Prepare | Message::PrepareSealed)
             | (
                 Misbehavior::ExcludeMembers { sends_parts: false, .. },
@@ -129,13 +143,23 @@ impl Cluster {
             }
             (
                 Misbehavior::WithholdProposals(victims)
+                | Misbehavior::ForgeDealing(victims)
                 | Misbehavior::ExcludeMembers { victims, .. },
                 Message::Propose(_) | Message::ForwardedProposal { .. },
             )
             | (Misbehavior::OmitSeals(victims), Message::Seal(_))
-                if victims.contains(&to) =>
-            {
+            | (
+                Misbehavior::IsolateSigners(victims),
+                Message::SharesStored(_) | Message::Signature(_) | Message::ForwardedSignatures(_),
+            ) if victims.contains(&to) => {
                 return None;
+            }
+            (Misbehavior::ForgeDealing(_), Message::Propose(proposal)) => {
+                self.forge_dealing(from, proposal)
+            }
+            (Misbehavior::ForgeDealing(_), Message::CompleteProposal(complete)) => {
+                self.forge_dealing(from, &mut complete.proposal);
+                self.intercepted.push((from, Message::CompleteProposal(complete.clone())));
             }
             (_, Message::Contribution(contribution) | Message::DemandedSeal(contribution)) => {
                 tamper_contribution(contribution, misbehavior, &mut self.rng);
@@ -148,6 +172,18 @@ impl Cluster {
             _ => {}
         }
         Some(encode(&envelope))
+    }
+
+    /// A coordinator's own dealing is the first in its proposal.
+    fn forge_dealing(&self, coordinator: PeerId, proposal: &mut ManifestProposal) {
+        let mut seal = proposal.parts[0].signed.seal.clone();
+        let commitments = vec![CoefficientCommitments::default(); seal.sharing_hashes.len()];
+        seal.commitments_hash = Seal::hash_item(&commitments);
+        let key = &self.peers[coordinator.0 as usize].identity_key;
+        proposal.parts[0].signed = seal.sign(self.directory.network_id(), key);
+        if let Some(dealt) = proposal.dealt_commitments.first_mut() {
+            *dealt = commitments;
+        }
     }
 
     /// A promoted guard is exempt until it has erased the records that it held as a member.

@@ -1,14 +1,14 @@
 //! Stands in for the authorities: detects silence, demands seals and applies entries.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use tiwa_crypto::onion::OnionPublicKey;
 use tiwa_protocol::{
     directory::{
-        Attestation, Entry, Finding, PeerId, PeerStatus, Statement, StatementKind, Verdict,
+        Attestation, Entry, Finding, PeerId, PeerStatus, SEAL_DEMAND_REPORTER_COUNT,
+        SEAL_VERDICT_REPORTER_COUNT, Statement, StatementKind, Verdict, count_seal_reporters,
     },
     placement::ConfigurationId,
-    time::MonotonicTime,
 };
 
 use super::cluster::{Cluster, Event, build_address};
@@ -16,12 +16,6 @@ use super::cluster::{Cluster, Event, build_address};
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
 const IDLE_EPOCH_INTERVAL_MS: u64 = 3000;
 const SEAL_DEMAND_TIMEOUT: Duration = Duration::from_secs(10);
-
-pub(super) struct SealDemand {
-    timeout_at: MonotonicTime,
-    /// The peers that have received the seal.
-    pub receivers: BTreeSet<PeerId>,
-}
 
 impl Cluster {
     pub fn advance_directory(&mut self) {
@@ -51,30 +45,34 @@ impl Cluster {
         }
     }
 
-    pub fn demand_seal(&mut self, member: PeerId, configuration: ConfigurationId) {
-        let timeout_at = self.scheduler.now() + SEAL_DEMAND_TIMEOUT;
-        self.seal_demands
-            .entry((member, configuration))
-            .or_insert(SealDemand { timeout_at, receivers: BTreeSet::new() });
-    }
-
+    /// A faulty peer reports no seal but those in `false_reports`.
     fn advance_seal_demands(&mut self) {
-        let authorities = self.directory.get_authorities();
-        self.seal_demands.retain(|&(member, configuration), demand| {
-            let receivers = demand.receivers.iter().filter(|&&id| authorities.contains(id));
-            receivers.count() < authorities.get_honest_threshold()
-                && self.peers[member.0 as usize].is_reachable()
-                && self.directory.get_configuration(configuration.shard).id == configuration
-        });
-        for key @ (member, configuration) in Vec::from_iter(self.seal_demands.keys().copied()) {
-            if self.scheduler.now() >= self.seal_demands[&key].timeout_at {
-                self.seal_demands.remove(&key);
-                self.pending_entries
-                    .push(self.build_verdict(Finding::SealWithheld(member, configuration)));
-            } else {
-                self.call_host(member, |host, store, now, rng| {
-                    host.handle_seal_demand(store, configuration, now, rng)
-                });
+        let (now, mut reports) = (self.scheduler.now(), self.false_reports.clone());
+        for (peer_id, peer) in (0..).map(PeerId).zip(&self.peers) {
+            let host =
+                peer.host.iter().filter(|_| peer.is_reachable() && peer.misbehavior.is_none());
+            for &seal in host.flat_map(|host| host.get_missing_seals()) {
+                reports.entry(seal).or_default().insert(peer_id);
+            }
+        }
+        let earlier_demands = std::mem::take(&mut self.seal_demands);
+        for (seal @ (member, configuration), reporters) in reports {
+            let reporter_count = count_seal_reporters(&self.directory, configuration, &reporters);
+            if reporter_count < SEAL_DEMAND_REPORTER_COUNT || !self.get_peer(member).is_reachable()
+            {
+                continue;
+            }
+            self.call_host(member, |host, store, now, rng| {
+                host.handle_seal_demand(store, configuration, now, rng)
+            });
+            if reporter_count >= SEAL_VERDICT_REPORTER_COUNT {
+                let timeout_at =
+                    earlier_demands.get(&seal).map_or(now + SEAL_DEMAND_TIMEOUT, |&at| at);
+                self.seal_demands.insert(seal, timeout_at);
+                if now >= timeout_at {
+                    self.pending_entries
+                        .push(self.build_verdict(Finding::SealWithheld(member, configuration)));
+                }
             }
         }
     }

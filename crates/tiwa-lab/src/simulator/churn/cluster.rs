@@ -22,7 +22,6 @@ use tiwa_protocol::{
 use super::{
     HandoffMetrics,
     adversary::Misbehavior,
-    authority::SealDemand,
     clients::{ClientEvent, Clients},
     release::Releases,
 };
@@ -55,6 +54,8 @@ pub(super) struct Peer {
     pub is_departing: bool,
     pub reachable_at: MonotonicTime,
     pub misbehavior: Option<Misbehavior>,
+    /// How long messages from other peers wait in its queue.
+    pub inbox_delay: Duration,
     /// Since when, and at which multiple of the true rate, its monotonic clock runs.
     pub clock_skew: Option<(MonotonicTime, f64)>,
 }
@@ -73,13 +74,16 @@ pub(super) struct Cluster {
     pub clock_offset: Duration,
     /// The recipients of each configuration's seals, and the time of the first seal.
     pub seals: BTreeMap<ConfigurationId, (BTreeSet<PeerId>, MonotonicTime)>,
-    pub seal_demands: BTreeMap<(PeerId, ConfigurationId), SealDemand>,
+    /// When each demand for a member's seal times out.
+    pub seal_demands: BTreeMap<(PeerId, ConfigurationId), MonotonicTime>,
+    /// The liars that report each seal as missing.
+    pub false_reports: BTreeMap<(PeerId, ConfigurationId), BTreeSet<PeerId>>,
     /// The recipient, time, shard and length of each piece that was sent for a repair.
     pub repair_pieces: Vec<(PeerId, MonotonicTime, ShardId, usize)>,
     /// Counts proposals, because a coordinator's own complaint is never transmitted.
     pub complaint_count: usize,
     pub signature_count: usize,
-    /// What peers with [`Misbehavior::Scripted`] have received.
+    /// What peers with [`Misbehavior::Scripted`] have received, and each forged complete proposal.
     pub intercepted: Vec<(PeerId, Message)>,
     pub report: SimulationReport,
     pub metrics: HandoffMetrics,
@@ -98,6 +102,7 @@ impl Peer {
             is_departing: false,
             reachable_at: MonotonicTime::default(),
             misbehavior: None,
+            inbox_delay: Duration::ZERO,
             clock_skew: None,
         }
     }
@@ -143,6 +148,7 @@ impl Cluster {
             clock_offset: Duration::ZERO,
             seals: BTreeMap::new(),
             seal_demands: BTreeMap::new(),
+            false_reports: BTreeMap::new(),
             repair_pieces: Vec::new(),
             complaint_count: 0,
             signature_count: 0,
@@ -237,6 +243,7 @@ impl Cluster {
         let now = self.scheduler.now();
         let local_time = (peer.clock_skew)
             .map_or(now, |(since, rate)| since + now.duration_since(since).mul_f64(rate));
+        host.set_backlogged(!peer.inbox_delay.is_zero());
         let output = step(host, &mut peer.store, local_time, &mut self.rng);
         let actions: Vec<_> =
             std::iter::from_fn(|| host.poll_action()).filter(|_| !peer.is_partitioned).collect();
@@ -253,14 +260,6 @@ impl Cluster {
                         == Some(Misbehavior::WithholdActivations) => {}
                 HostAction::SubmitActivation(activation) => {
                     self.pending_entries.push(Entry::Activation(*activation))
-                }
-                HostAction::ReportMissingSeal { member, configuration } => {
-                    self.demand_seal(member, configuration)
-                }
-                HostAction::ReportReceivedSeal { member, configuration } => {
-                    if let Some(demand) = self.seal_demands.get_mut(&(member, configuration)) {
-                        demand.receivers.insert(peer_id);
-                    }
                 }
             }
         }
@@ -291,7 +290,9 @@ impl Cluster {
         self.metrics.sent_bytes += message.len();
         self.metrics.max_message_bytes = self.metrics.max_message_bytes.max(message.len());
         let event = Event::Message { from, to, message };
+        let inbox_delay = self.get_peer(to).inbox_delay;
         match self.get_peer(from).misbehavior {
+            _ if !inbox_delay.is_zero() => self.scheduler.schedule_event(inbox_delay, event),
             // A dealing is used only if it is among the first 5.
             Some(Misbehavior::CorruptParts | Misbehavior::WithholdParts) => {
                 self.scheduler.schedule_event(Duration::ZERO, event)

@@ -294,6 +294,19 @@ pub(super) fn partition_many_peers(cluster: &mut Cluster) {
     cluster.check_expectation(is_bounded, "a partition starts no loop of handoffs");
 }
 
+pub(super) fn partition_four_members(cluster: &mut Cluster) {
+    let members = cluster.shuffle_members();
+    cluster.set_partitioned(&members[..4], true);
+    cluster.run_for(Duration::from_secs(60));
+    cluster.set_partitioned(&members[..4], false);
+    cluster.run_for(Duration::from_secs(10));
+    cluster.check_expectation(
+        cluster.seals.is_empty() && cluster.is_repaired(),
+        "a shard that cannot get 7 seals is not sealed, and serves when its members resume",
+    );
+    cluster.get_peer(members[0]).restart_process();
+}
+
 pub(super) fn skip_one_day(cluster: &mut Cluster) {
     cluster.clock_offset = Duration::from_secs(24 * 3600);
     // Genesis has no signed time, so the day counts from a first handoff.

@@ -1,6 +1,7 @@
 //! Runs real shard hosts and client operations through handoffs, with a directory that applies
 //! entries without consensus.
 
+mod accusation_scripts;
 mod adversary;
 mod authority;
 mod byzantine_scripts;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tiwa_crypto::{encoding::encode, vss::SHARE_COUNT};
 use tiwa_protocol::{
-    directory::{PeerId, PeerInfo, Role},
+    directory::PeerId,
     handoff::{Envelope, Message, ShardHost},
 };
 
@@ -16,26 +16,11 @@ use super::{
 };
 
 /// Restarts `member`, and returns the number of handoffs until 9 members are complete.
-fn restart_member(cluster: &mut Cluster, member: PeerId) -> usize {
+pub(super) fn restart_member(cluster: &mut Cluster, member: PeerId) -> usize {
     let handoff_count = cluster.metrics.handoff_count;
     cluster.get_peer(member).restart_process();
     cluster.wait_for_repair();
     cluster.metrics.handoff_count - handoff_count
-}
-
-/// Sends every authority receipts for the seals of `liars`, from each liar and each guard.
-fn forge_seal_receipts(cluster: &mut Cluster, liars: [PeerId; 2]) {
-    let directory = cluster.directory.clone();
-    let active = directory.get_configuration(SHARD).id;
-    let guards = directory.iter_peers_with_role(Role::Guard).map(|(peer_id, _)| peer_id);
-    for sender in guards.chain(liars) {
-        for message in liars.map(Message::SealReceipt) {
-            let receipt = encode(&Envelope::V1 { active, skipped: Vec::new(), message });
-            for &authority in directory.get_authorities().members.keys() {
-                cluster.send_message(sender, authority, receipt.clone());
-            }
-        }
-    }
 }
 
 /// Waits for an activation, ends all misbehavior, and expects that no second handoff is needed.
@@ -45,39 +30,6 @@ fn check_complete_activation(cluster: &mut Cluster, expectation: &'static str) {
     cluster.set_misbehavior(&cluster.list_peer_ids(), None);
     cluster.wait_for_repair();
     cluster.check_expectation(cluster.metrics.handoff_count == expected_count, expectation);
-}
-
-/// Returns how many of 2 liars keep their seats, after a handoff that has only 6 other seals.
-fn count_seated_liars(cluster: &mut Cluster, misbehavior: Misbehavior) -> usize {
-    let [departed, first, second, ..] = cluster.shuffle_members();
-    cluster.set_misbehavior(&[first, second], Some(misbehavior));
-    cluster.get_peer(departed).host = None;
-    let is_repaired = (0..180).any(|_| {
-        forge_seal_receipts(cluster, [first, second]);
-        cluster.run_until(Duration::from_secs(1), Cluster::is_repaired)
-    });
-    cluster.check_expectation(is_repaired, "false receipts do not block the handoff");
-    cluster.set_misbehavior(&[first, second], None);
-    cluster.shuffle_members().iter().filter(|member| [first, second].contains(member)).count()
-}
-
-pub(super) fn withhold_seals(cluster: &mut Cluster) {
-    let seated_count = count_seated_liars(cluster, Misbehavior::WithholdSeals);
-    cluster.check_expectation(seated_count == 0, "members that never seal are removed");
-}
-
-pub(super) fn seal_only_on_demand(cluster: &mut Cluster) {
-    let seated_count = count_seated_liars(cluster, Misbehavior::SealOnlyOnDemand);
-    cluster.check_expectation(seated_count == 2, "the handoff uses the relayed seals");
-    let ([accused, others @ ..], active) =
-        (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
-    cluster.set_misbehavior(&others[..5], Some(Misbehavior::AnswerOnlyProbes));
-    cluster.demand_seal(accused, active);
-    let is_removed = cluster.run_until(Duration::from_secs(15), |cluster| {
-        !cluster.directory.get_peer(accused).is_some_and(PeerInfo::is_reachable)
-    });
-    cluster.check_expectation(!is_removed, "5 members that send no receipt remove no member");
-    cluster.set_misbehavior(&others, None);
 }
 
 pub(super) fn withhold_parts(cluster: &mut Cluster) {
@@ -230,6 +182,22 @@ pub(super) fn withhold_signatures(cluster: &mut Cluster) {
         matches!(replaced_after, Some(6..)),
         "a member loses its seat once 5 coordinators have missed its signature",
     );
+}
+
+/// Subshares that match the forged commitments would leave a victim with no share and no complaint.
+pub(super) fn forge_forwarded_dealing(cluster: &mut Cluster) {
+    let members @ [coordinator, restarted, first, second, ..] = cluster.shuffle_members();
+    cluster.set_misbehavior(&members, Some(Misbehavior::WithholdPrepares));
+    cluster.set_misbehavior(&[coordinator], Some(Misbehavior::ForgeDealing([first, second])));
+    cluster.get_peer(restarted).restart_process();
+    let is_requested =
+        cluster.run_until(Duration::from_secs(60), |cluster| !cluster.intercepted.is_empty());
+    cluster.run_for(Duration::from_secs(8));
+    cluster.check_expectation(
+        is_requested && cluster.signature_count == 0,
+        "no member forwards and signs commitments that are not the dealers' combination",
+    );
+    cluster.set_misbehavior(&members, None);
 }
 
 pub(super) fn block_activation(cluster: &mut Cluster) {

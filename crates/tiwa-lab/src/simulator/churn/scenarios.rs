@@ -5,6 +5,7 @@ use std::time::Duration;
 use tiwa_protocol::{directory::PeerId, handoff::ShardHost, register::RecordStore};
 
 use super::{
+    accusation_scripts,
     adversary::Misbehavior,
     byzantine_scripts,
     cluster::{Cluster, Peer},
@@ -81,7 +82,7 @@ pub enum ChurnScenario {
     DisjointRecords,
     /// A silent member misses writes, and a faulty one keeps sending it an old inventory.
     ReplayedInventory,
-    /// Two members seal only on demand, and later 5 send no receipt for an honest seal.
+    /// Two members seal only on demand.
     DemandedSeals,
     /// Four dealers corrupt parts, at times as a write's only other holders, and later stop.
     FaultyDealers,
@@ -101,6 +102,16 @@ pub enum ChurnScenario {
     SlowRepair,
     /// A member departs, and the stores of the target committee are full.
     FullStores,
+    /// Four members deal to one coordinator each, ignore demands, and report no missing seal.
+    ColludingDealers,
+    /// Four members report an honest one while another is overloaded. Later all are overloaded.
+    OverloadedMembers,
+    /// Three members hide their confirmations and signatures from 2 others, and accuse them.
+    IsolatedSigners,
+    /// A coordinator omits 2 members, and forges its own dealing's commitments.
+    ForgedDealing,
+    /// Four members are cut off for a minute.
+    QuorumOutage,
     /// Check-ins, overwrites, deletes, new recipients and a handoff race the deadlines of releases.
     ReleaseRaces,
     /// The same races, while 4 members sign every receipt and vote, and hide check-ins in seals.
@@ -113,6 +124,10 @@ pub enum ChurnScenario {
     RolledBackVoters,
     /// After a restart of the network and 4 rollbacks, only late seals show that releases fired.
     LateCertificates,
+    /// The same, and the owners check in before those seals arrive.
+    UnconfirmedCheckIns,
+    /// Late seals show certificates, while a second restart and rollback hide a saved cancellation.
+    DeferredCertificates,
     /// Six members' clocks run up to 30% fast or slow, and the owners' clocks are 2 hours wrong.
     SkewedClocks,
 }
@@ -144,7 +159,7 @@ impl ChurnScenario {
             Self::OmittedSeals => byzantine_scripts::omit_seals_at_departure,
             Self::WithheldShares => obstruction_scripts::withhold_shares_at_departure,
             Self::ReplayedInventory => byzantine_scripts::replay_inventory,
-            Self::WithheldSeals => obstruction_scripts::withhold_seals,
+            Self::WithheldSeals => accusation_scripts::withhold_seals,
             Self::WithheldParts => obstruction_scripts::withhold_parts,
             Self::CompetingCoordinators => byzantine_scripts::race_coordinators,
             Self::Accomplices => byzantine_scripts::name_accomplices,
@@ -158,7 +173,7 @@ impl ChurnScenario {
             Self::ForgedRecords => byzantine_scripts::forge_records,
             Self::MutatedMessages => byzantine_scripts::mutate_messages,
             Self::UnresponsiveMember => byzantine_scripts::ignore_handoffs,
-            Self::DemandedSeals => obstruction_scripts::seal_only_on_demand,
+            Self::DemandedSeals => accusation_scripts::seal_only_on_demand,
             Self::FaultyDealers => obstruction_scripts::corrupt_four_dealings,
             Self::WithheldProposals => obstruction_scripts::withhold_proposals_repeatedly,
             Self::WithheldSignatures => obstruction_scripts::withhold_signatures,
@@ -168,12 +183,19 @@ impl ChurnScenario {
             Self::SuspendedMembers => fault_scripts::suspend_members,
             Self::SlowRepair => resource_scripts::limit_repair_rate,
             Self::FullStores => resource_scripts::fill_stores,
+            Self::ColludingDealers => accusation_scripts::withhold_four_seals,
+            Self::OverloadedMembers => accusation_scripts::accuse_during_overload,
+            Self::IsolatedSigners => accusation_scripts::isolate_signers,
+            Self::ForgedDealing => obstruction_scripts::forge_forwarded_dealing,
+            Self::QuorumOutage => fault_scripts::partition_four_members,
             Self::ReleaseRaces => release_scripts::race_deadlines,
             Self::ReleaseLiars => release_scripts::race_deadlines_with_liars,
             Self::HiddenUpdates => release_scripts::split_committee,
             Self::WithheldCertificates => release_scripts::withhold_certificates,
             Self::RolledBackVoters => release_scripts::roll_back_voters,
             Self::LateCertificates => release_scripts::delay_certificates,
+            Self::UnconfirmedCheckIns => release_scripts::check_in_before_late_seals,
+            Self::DeferredCertificates => release_scripts::defer_certificates,
             Self::SkewedClocks => release_scripts::skew_clocks,
         };
         script(&mut cluster);

@@ -8,7 +8,7 @@ use std::{
 use super::{Message, context::Context};
 use crate::{
     directory::{Attestation, Directory, Finding, PeerId, PeerStatus, Verdict},
-    placement::compute_target_configuration,
+    placement::{Configuration, ConfigurationId, compute_target_configuration},
     time::MonotonicTime,
 };
 
@@ -17,10 +17,15 @@ pub(super) const MAX_FINDINGS_PER_REPORT: usize = 192;
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// More than the 2 groups that may collude.
 const MIN_REPORTING_GROUPS: usize = 3;
-const MIN_REPORTING_MEMBERS: usize = 3;
+/// The authorities demand a seal that this many members of one committee lack.
+pub const SEAL_DEMAND_REPORTER_COUNT: usize = 3;
+/// A demand times out only while this many members, and so an honest one, lack the seal.
+pub const SEAL_VERDICT_REPORTER_COUNT: usize = 5;
 /// Probes are counted, not timed, so that a pause of this authority accuses no peer.
 const SILENCE_PROBE_COUNT: u32 = 6;
 const SEAL_DEMAND_COUNT: u32 = 20;
+/// A member gets one further tick for this many simultaneous demands.
+const SEAL_DEMANDS_PER_TICK: u32 = 2;
 const MAX_ATTESTATIONS_PER_MESSAGE: usize = 1024;
 const UTILIZATION_SAMPLE_SIZE: usize = 64;
 /// The log time that founding peers have for their first announcement.
@@ -33,6 +38,8 @@ struct Investigation {
     /// The log time at which the accused peer last became active.
     active_since_ms: u64,
     probe_count: u32,
+    /// The highest number of simultaneous seal demands on the accused peer.
+    max_demand_count: u32,
     attestations: BTreeMap<PeerId, Attestation>,
 }
 
@@ -51,6 +58,20 @@ pub(super) fn iter_utilization_sample(directory: &Directory) -> impl Iterator<It
     candidates.iter().step_by(stride).map(|candidate| candidate.peer_id)
 }
 
+/// Counts the `reporters` in the active or the target committee of the shard of `configuration`,
+/// whichever has more. Each committee can have 4 liars.
+pub fn count_seal_reporters(
+    directory: &Directory,
+    configuration: ConfigurationId,
+    reporters: &BTreeSet<PeerId>,
+) -> usize {
+    let count_members = |committee: Configuration| {
+        committee.seats.iter().filter(|seat| reporters.contains(&seat.peer_id)).count()
+    };
+    count_members(directory.get_configuration(configuration.shard))
+        .max(count_members(compute_target_configuration(directory, configuration.shard, &[])))
+}
+
 fn has_enough_reports(
     directory: &Directory,
     finding: Finding,
@@ -62,17 +83,10 @@ fn has_enough_reports(
             peers.map(|peer| peer.group).collect::<BTreeSet<_>>().len() >= MIN_REPORTING_GROUPS
         }
         Finding::SealWithheld(accused, configuration) => {
-            if reporters.len() < MIN_REPORTING_MEMBERS
-                || !directory.is_member(accused, configuration)
-            {
-                return false;
-            }
-            let target = compute_target_configuration(directory, configuration.shard, &[]);
-            let members = reporters.iter().filter(|&&peer_id| {
-                directory.is_member(peer_id, configuration)
-                    || target.find_member_index(peer_id).is_some()
-            });
-            members.count() >= MIN_REPORTING_MEMBERS
+            reporters.len() >= SEAL_DEMAND_REPORTER_COUNT
+                && directory.is_member(accused, configuration)
+                && count_seal_reporters(directory, configuration, reporters)
+                    >= SEAL_DEMAND_REPORTER_COUNT
         }
         Finding::Utilization(..) => {
             let reporting = iter_utilization_sample(directory).filter(|id| reporters.contains(id));
@@ -92,20 +106,6 @@ impl FailureDetector {
 
     pub fn handle_bytes_received(&mut self, peer_id: PeerId) {
         self.investigations.remove(&Finding::Silent(peer_id));
-    }
-
-    /// Further reports of `finding` start a new investigation. A member that supplies one seal gets
-    /// the full time again for the others, because it may have a backlog of hundreds.
-    pub fn end_investigation(&mut self, finding: Finding) {
-        if self.investigations.remove(&finding).is_some()
-            && let Finding::SealWithheld(member, _) = finding
-        {
-            for (other, investigation) in &mut self.investigations {
-                if matches!(*other, Finding::SealWithheld(accused, _) if accused == member) {
-                    investigation.probe_count = 1;
-                }
-            }
-        }
     }
 
     /// Returns the verdicts that `attestations` complete.
@@ -158,7 +158,7 @@ impl FailureDetector {
                         investigation.probe_count = 0;
                     }
                     context.send_to_peers([peer_id], Message::SealDemand(configuration));
-                    SEAL_DEMAND_COUNT
+                    SEAL_DEMAND_COUNT + investigation.max_demand_count / SEAL_DEMANDS_PER_TICK
                 }
                 Finding::Slow(_) | Finding::Utilization(..) => 0,
             };
@@ -201,8 +201,23 @@ impl FailureDetector {
             }
         }
         self.investigations.retain(|finding, _| suspicions.contains_key(finding));
-        for finding in suspicions.into_keys() {
-            self.investigations.entry(finding).or_default();
+        let mut demand_counts = BTreeMap::<PeerId, u32>::new();
+        for finding in suspicions.keys() {
+            if let Finding::SealWithheld(member, _) = finding {
+                *demand_counts.entry(*member).or_default() += 1;
+            }
+        }
+        for (finding, reporters) in suspicions {
+            let investigation = self.investigations.entry(finding).or_default();
+            if let Finding::SealWithheld(member, configuration) = finding {
+                investigation.max_demand_count =
+                    investigation.max_demand_count.max(demand_counts[&member]);
+                if count_seal_reporters(directory, configuration, &reporters)
+                    < SEAL_VERDICT_REPORTER_COUNT
+                {
+                    investigation.probe_count = 0;
+                }
+            }
         }
     }
 }

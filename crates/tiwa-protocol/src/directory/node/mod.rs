@@ -25,6 +25,7 @@ use std::{
 
 pub use block::{Block, ClockReading};
 pub use context::DirectoryAction;
+pub use detector::{SEAL_DEMAND_REPORTER_COUNT, SEAL_VERDICT_REPORTER_COUNT, count_seal_reporters};
 pub use message::{
     ConsensusMessage, Envelope, MAX_MESSAGE_BYTES, Message, Proposal, UpdateChunk, Vote,
 };
@@ -206,19 +207,15 @@ impl DirectoryNode {
         self.context.wall_clock = (wall_time_ms, now);
     }
 
-    /// Reports that `member` supplies no seal for the active `configuration`, until the seal
-    /// arrives, the member is removed, or the configuration ends.
-    pub fn report_withheld_seal(&mut self, member: PeerId, configuration: ConfigurationId) {
-        self.reporter.withheld_seals.insert(Finding::SealWithheld(member, configuration));
-    }
-
-    /// Ends this peer's report, and its investigation as an authority, of a seal that has arrived.
-    pub fn report_received_seal(&mut self, member: PeerId, configuration: ConfigurationId) {
-        let finding = Finding::SealWithheld(member, configuration);
-        self.reporter.withheld_seals.remove(&finding);
-        if let Some(voter) = &mut self.voter {
-            voter.detector.end_investigation(finding);
-        }
+    /// Sets each member and configuration whose seal this peer lacked at `observed_at`. The reports
+    /// end 2 s after that, so a shard host that has stalled accuses no member.
+    pub fn set_missing_seals(
+        &mut self,
+        seals: &[(PeerId, ConfigurationId)],
+        observed_at: MonotonicTime,
+    ) {
+        let findings = seals.iter().map(|&(member, id)| Finding::SealWithheld(member, id));
+        self.reporter.missing_seals = (observed_at, findings.collect());
     }
 
     /// Returns the next action.

@@ -22,6 +22,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_PROBES: u32 = 4;
 /// The driver cannot answer a demand before its peer is announced, or while its queue is full.
 const SEAL_DEMAND_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const MISSING_SEAL_LIFETIME: Duration = Duration::from_secs(2);
 
 struct Neighbour {
     last_received_at: MonotonicTime,
@@ -38,8 +39,8 @@ struct SealDemand {
 pub(super) struct Reporter {
     neighbours: BTreeMap<PeerId, Neighbour>,
     pub slow_peers: Vec<PeerId>,
-    /// At most one for each seat in the shard table.
-    pub withheld_seals: BTreeSet<Finding>,
+    /// The time of the observation, and at most one finding for each seat in the shard table.
+    pub missing_seals: (MonotonicTime, BTreeSet<Finding>),
     pub utilization: Option<Finding>,
     /// At most one for each seat of this peer.
     seal_demands: BTreeMap<ConfigurationId, SealDemand>,
@@ -88,12 +89,14 @@ impl Reporter {
         }
         let has_effect =
             |finding: &Finding| context.next_epoch.evaluate_finding(*finding).is_some();
-        self.withheld_seals.retain(has_effect);
         self.seal_demands.retain(|&configuration, _| directory.is_member(own_id, configuration));
         let is_sampled = || iter_utilization_sample(&directory).any(|peer_id| peer_id == own_id);
         findings.extend(self.utilization.filter(|finding| has_effect(finding) && is_sampled()));
         findings.extend(self.slow_peers.iter().copied().map(Finding::Slow).filter(has_effect));
-        findings.extend(&self.withheld_seals);
+        let (observed_at, missing_seals) = &self.missing_seals;
+        if context.now < *observed_at + MISSING_SEAL_LIFETIME {
+            findings.extend(missing_seals.iter().copied().filter(has_effect));
+        }
         findings.truncate(MAX_FINDINGS_PER_REPORT);
         if !findings.is_empty() {
             context.send_to_authorities(Message::Report(findings));

@@ -13,12 +13,13 @@ use tiwa_crypto::{
 };
 
 use super::{
-    FeedAttestation, FeedId, FeedPage, FeedReply, FeedRequest, LANE_COUNT, MAX_FEED_ENTRIES,
-    MAX_REQUESTED_ENVELOPES, MAX_REQUESTED_PAGES, compute_period, page::compute_digest,
+    FAN_OUT, FeedAttestation, FeedId, FeedPage, FeedReply, FeedRequest, MAX_FEED_ENTRIES,
+    MAX_REQUESTED_ENVELOPES, MAX_REQUESTED_PAGES, compute_period,
+    page::{compute_digest, has_settled_quorum},
 };
 use crate::{
     directory::{Directory, PeerId},
-    placement::{ConfigurationId, QUORUM},
+    placement::ConfigurationId,
     release::{ReleaseMessage, context::Outbox},
     time::MonotonicTime,
 };
@@ -84,7 +85,7 @@ impl FeedCache {
         let last_period = compute_period(directory.log_time_ms()) + 1;
         let mut is_refreshed = false;
         for feed in feeds.into_iter().take(MAX_REQUESTED_PAGES) {
-            if feed.period <= last_period && feed.lane < LANE_COUNT {
+            if feed.period <= last_period && feed.lane < FAN_OUT.max(directory.shard_count()) {
                 is_refreshed |=
                     self.feeds.entry(feed).or_default().refresh(directory, outbox, feed, now);
             }
@@ -95,7 +96,12 @@ impl FeedCache {
         if let FeedRequest::Pages(_) = request {
             let is_ready = |(feed, _): &(FeedId, _)| {
                 let cached = self.feeds.get(feed);
-                cached.is_none_or(|cached| cached.iter_served_lists(*feed, now).count() >= QUORUM)
+                cached.is_none_or(|cached| {
+                    let lists = cached.iter_served_lists(*feed, now);
+                    let attestations: Vec<_> =
+                        lists.map(|(_, attestation, _)| attestation).collect();
+                    has_settled_quorum(*feed, &attestations)
+                })
             };
             let build_page = |&(feed, known_digest)| {
                 let cached = self.feeds.get(&feed);

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::hash::Digest;
 
 use super::{
-    FeedId, FeedPage, FeedRequest, LANE_COUNT, PERIOD_MARGIN_MS, PageError, VerifiedPage,
-    compute_period, page::compute_digest,
+    FAN_OUT, FeedId, FeedPage, FeedRequest, MAX_REQUESTED_PAGES, PERIOD_MARGIN_MS, PageError,
+    VerifiedPage, compute_period, page::compute_digest,
 };
 use crate::directory::Directory;
 
@@ -27,7 +27,7 @@ impl FeedCursor {
     /// Adds the feeds that may have entries at `log_time_ms`.
     pub fn open_feeds_until(&mut self, log_time_ms: u64) {
         while self.next_period <= compute_period(log_time_ms + PERIOD_MARGIN_MS) {
-            let feeds = (0..LANE_COUNT).map(|lane| FeedId { period: self.next_period, lane });
+            let feeds = (0..FAN_OUT).map(|lane| FeedId { period: self.next_period, lane });
             self.open_feeds.extend(feeds.map(|feed| (feed, BTreeSet::new())));
             self.next_period += 1;
         }
@@ -36,6 +36,14 @@ impl FeedCursor {
     /// Iterates over the open feeds after `previous`, oldest first.
     pub fn iter_open_feeds(&self, previous: Option<FeedId>) -> impl Iterator<Item = FeedId> {
         self.open_feeds.keys().copied().filter(move |&feed| Some(feed) > previous)
+    }
+
+    /// Selects the feeds of a scan's next request, and adds them to `visited`. Returns `None` once
+    /// the scan has visited every open feed, those that [`Self::finish_page`] opened included.
+    pub fn select_feeds(&self, visited: &mut BTreeSet<FeedId>) -> Option<Vec<FeedId>> {
+        let unvisited = self.iter_open_feeds(None).filter(|&feed| visited.insert(feed));
+        Some(unvisited.take(MAX_REQUESTED_PAGES).collect::<Vec<_>>())
+            .filter(|feeds| !feeds.is_empty())
     }
 
     /// Builds the request for the pages of `feeds`, which are open.
@@ -68,11 +76,15 @@ impl FeedCursor {
         !is_repeated
     }
 
-    /// Closes the feed of `page` if that is final and all its envelopes were tried, and opens the
-    /// feeds that a stale directory would hide. Returns whether all were tried.
+    /// Closes the feed of `page` if that is final and all its envelopes were tried. Opens its
+    /// children if it is full, and the feeds that a stale directory would hide. Returns false if an
+    /// envelope was not tried, or the feed may be refusing one.
     pub fn finish_page(&mut self, page: &VerifiedPage) -> bool {
         self.open_feeds_until(page.log_time_ms);
-        let is_complete = self.list_new_envelopes(page).is_empty();
+        for &feed in &page.overflow_feeds {
+            self.open_feeds.entry(feed).or_default();
+        }
+        let is_complete = self.list_new_envelopes(page).is_empty() && !page.is_refusing;
         if is_complete && page.is_final {
             self.open_feeds.remove(&page.feed);
         }

@@ -1,14 +1,14 @@
 //! Feeds: the grow-only sets of envelopes that have fired.
 //!
-//! Each day of log time has 16 feeds, on consecutive shards from a start that changes daily. The
+//! Each day of log time has one feed on each shard, from a start that changes daily. The first 16
+//! are roots, and each feed has up to 16 children, which are used only if its shard is full. The
 //! history therefore spreads over all shards, and a past day's feeds never change.
 
 mod cache;
 mod cursor;
 mod page;
+mod proof;
 mod set;
-
-use std::collections::BTreeMap;
 
 pub(super) use cache::FeedCache;
 pub use cursor::FeedCursor;
@@ -16,51 +16,45 @@ pub use page::{
     FeedAttestation, FeedPage, FeedReply, FeedRequest, MAX_FEED_MESSAGE_BYTES,
     MAX_REQUESTED_ENVELOPES, MAX_REQUESTED_PAGES, PageError, VerifiedPage,
 };
+pub use proof::{AdmissionProof, FiringProof};
 use serde::{Deserialize, Serialize};
 pub(super) use set::FeedSet;
 use tiwa_crypto::{
     envelope::{Envelope, MAX_ENVELOPE_BYTES},
     hash::{Digest, hash_value},
-    signature::{Signature, SigningKey, VerifyingKey},
-    vss::{SHARE_COUNT, THRESHOLD},
+    vss::SHARE_COUNT,
 };
 
 use crate::{
-    directory::{Directory, PeerId},
-    placement::{Configuration, MAX_SEATS_PER_GROUP, ShardId},
+    directory::Directory,
+    placement::{Configuration, ShardId},
 };
 
-const LANE_COUNT: u8 = 16;
-/// An envelope may use this many consecutive lanes, which bounds the effect of replaying it.
-const LANES_PER_ENVELOPE: u8 = 4;
+/// The number of root feeds, and the most children of one feed.
+const FAN_OUT: u32 = 16;
+/// An envelope may use one path from each of this many roots, which bounds the effect of replaying it.
+const PATHS_PER_ENVELOPE: u32 = 4;
 const PERIOD_MS: u64 = 24 * 3_600_000;
 /// Members accept entries this long before and after a period, since their epochs differ.
 const PERIOD_MARGIN_MS: u64 = 60_000;
 
 /// Most entries that a member accepts in one configuration. It then requests a handoff.
 pub(super) const MAX_NEW_ENTRIES: usize = 1024;
-/// A member accepts no entry while its shard's feeds have this many together.
+/// A shard is full, and accepts no further entry, once its manifest has this many.
 pub(super) const MAX_ACCEPTED_ENTRIES: usize = 4096;
 /// Members apply the caps separately, so a merge of their seals can exceed them.
 pub(super) const MAX_FEED_ENTRIES: usize = MAX_ACCEPTED_ENTRIES + SHARE_COUNT * MAX_NEW_ENTRIES;
 /// Bounds an encoded [`FeedEntry`] and its hash.
 pub(super) const MAX_ENTRY_BYTES: usize = MAX_ENVELOPE_BYTES + 400;
 
-const FIRING_DOMAIN: &str = "tiwa/1/release-fired";
-
 /// Names one feed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FeedId {
     /// The day of log time, from 0 at genesis.
     pub period: u32,
-    /// From 0 to 15.
-    pub lane: u8,
+    /// The index in the day's feeds, in breadth-first order.
+    pub lane: u32,
 }
-
-/// The signatures of 5 members that they have fired an envelope, for one day's feeds. One of them
-/// is honest.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct FiringProof(pub BTreeMap<PeerId, Signature>);
 
 /// An envelope for one feed. It names neither its record nor its recipients.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,8 +63,8 @@ pub struct FeedEntry {
     pub feed: FeedId,
     /// The envelope.
     pub envelope: Envelope,
-    /// Shows that the envelope has fired.
-    pub proof: FiringProof,
+    /// Empty until a delivering member has supplied it, and once a manifest has the entry.
+    pub proof: AdmissionProof,
 }
 
 pub(super) fn compute_period(log_time_ms: u64) -> u32 {
@@ -78,11 +72,42 @@ pub(super) fn compute_period(log_time_ms: u64) -> u32 {
 }
 
 impl FeedId {
-    /// Returns the current feed for an envelope that `lane_offset` feeds have failed to take.
-    pub fn select(directory: &Directory, envelope_hash: Digest, lane_offset: u32) -> Self {
-        let lane =
-            envelope_hash.0[0].wrapping_add(lane_offset as u8 % LANES_PER_ENVELOPE) % LANE_COUNT;
-        Self { period: compute_period(directory.log_time_ms()), lane }
+    /// Returns the current day's root feed for an envelope whose delivery failed on `path_index` paths.
+    pub fn select(directory: &Directory, envelope_hash: Digest, path_index: u32) -> Self {
+        Self::select_root(compute_period(directory.log_time_ms()), envelope_hash, path_index)
+    }
+
+    fn select_root(period: u32, envelope_hash: Digest, path_index: u32) -> Self {
+        let lane = (u32::from(envelope_hash.0[0]) + path_index % PATHS_PER_ENVELOPE) % FAN_OUT;
+        Self { period, lane }
+    }
+
+    /// Returns the feed that takes an envelope if this one is full, or `None` for a leaf.
+    pub fn select_child(self, directory: &Directory, envelope_hash: Digest) -> Option<Self> {
+        let children = self.list_children(directory);
+        let random = hash_value("tiwa/1/feed-child", &(self, envelope_hash)).to_u64();
+        Some(children[random.checked_rem(children.len() as u64)? as usize])
+    }
+
+    /// The children of one level's feeds interleave, so a partial last level spreads evenly.
+    fn list_children(self, directory: &Directory) -> Vec<Self> {
+        let (lane, fan_out) = (u64::from(self.lane), u64::from(FAN_OUT));
+        let (mut level_width, mut level_end) = (fan_out, fan_out);
+        while level_end <= lane {
+            level_width *= fan_out;
+            level_end += level_width;
+        }
+        let lanes = (1..=fan_out).map(|child_number| lane + child_number * level_width);
+        let lanes = lanes.take_while(|&lane| lane < u64::from(directory.shard_count()));
+        lanes.map(|lane| Self { lane: lane as u32, ..self }).collect()
+    }
+
+    fn is_on_path(self, directory: &Directory, envelope_hash: Digest) -> bool {
+        (0..PATHS_PER_ENVELOPE).any(|path_index| {
+            let root = Self::select_root(self.period, envelope_hash, path_index);
+            std::iter::successors(Some(root), |feed| feed.select_child(directory, envelope_hash))
+                .any(|feed| feed == self)
+        })
     }
 
     /// Returns the committee that holds the feed.
@@ -97,58 +122,12 @@ impl FeedId {
 
     /// Whether a member accepts entries at `log_time_ms`.
     fn is_open(self, log_time_ms: u64) -> bool {
-        self.lane < LANE_COUNT
-            && self.period <= compute_period(log_time_ms + PERIOD_MARGIN_MS)
+        self.period <= compute_period(log_time_ms + PERIOD_MARGIN_MS)
             && !self.is_closed(log_time_ms)
     }
 
     /// Whether a member that has reached `log_time_ms` never accepts another entry.
     fn is_closed(self, log_time_ms: u64) -> bool {
         (u64::from(self.period) + 1) * PERIOD_MS + PERIOD_MARGIN_MS <= log_time_ms
-    }
-}
-
-impl FiringProof {
-    /// Signs one member's part, for the feeds of the current day of `directory`.
-    pub fn sign_part(directory: &Directory, envelope_hash: Digest, key: &SigningKey) -> Signature {
-        let period = compute_period(directory.log_time_ms());
-        key.sign_value(FIRING_DOMAIN, &(directory.network_id(), period, envelope_hash))
-    }
-
-    pub(super) fn is_valid_part(
-        directory: &Directory,
-        (period, envelope_hash): (u32, Digest),
-        key: &VerifyingKey,
-        signature: &Signature,
-    ) -> bool {
-        let value = (directory.network_id(), period, envelope_hash);
-        key.verify_value(FIRING_DOMAIN, &value, signature).is_ok()
-    }
-}
-
-impl FeedEntry {
-    /// Whether the entry belongs on `shard`, and 5 peers signed it, at most 2 from one group. The
-    /// directory keeps no past configurations, and a proof must outlast the one that made it.
-    pub fn is_valid(&self, directory: &Directory, shard: ShardId) -> bool {
-        let (hash, FeedId { period, lane }) = (self.envelope.compute_hash(), self.feed);
-        let mut group_counts = BTreeMap::<_, usize>::new();
-        self.feed.get_shard(directory) == shard
-            && lane < LANE_COUNT
-            && lane.wrapping_sub(hash.0[0]) % LANE_COUNT < LANES_PER_ENVELOPE
-            && self.envelope.0.len() <= MAX_ENVELOPE_BYTES
-            && self.proof.0.len() == THRESHOLD
-            && self.proof.0.iter().all(|(&peer_id, signature)| {
-                directory.get_known_peer(peer_id).is_some_and(|peer| {
-                    let group_count = group_counts.entry(peer.group).or_default();
-                    *group_count += 1;
-                    *group_count <= MAX_SEATS_PER_GROUP
-                        && FiringProof::is_valid_part(
-                            directory,
-                            (period, hash),
-                            &peer.identity_key,
-                            signature,
-                        )
-                })
-            })
     }
 }

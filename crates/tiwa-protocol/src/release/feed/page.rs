@@ -60,6 +60,17 @@ struct Statement {
     log_time_ms: u64,
     /// Whether a late seal may still add entries.
     is_unconfirmed: bool,
+    capacity: Capacity,
+}
+
+/// Whether a member accepts further entries in its shard's feeds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Capacity {
+    Available,
+    /// The member's seal is full, so it refuses entries until the next configuration.
+    AwaitingHandoff,
+    /// The shard is full, so entries go to each feed's children.
+    Full,
 }
 
 /// The attestations that a guard has for one feed.
@@ -80,6 +91,10 @@ pub struct VerifiedPage {
     pub(super) log_time_ms: u64,
     /// Whether the feed can no longer grow.
     pub(super) is_final: bool,
+    /// The feeds that have taken the envelopes for which this one had no capacity.
+    pub(super) overflow_feeds: Vec<FeedId>,
+    /// Whether a delivery to the feed may be waiting for capacity.
+    pub(super) is_refusing: bool,
     /// Whether a handoff lost too many of the feed's members to confirm its content.
     pub is_unconfirmed: bool,
 }
@@ -94,17 +109,29 @@ pub(super) fn compute_digest<'a>(hashes: impl IntoIterator<Item = &'a Digest>) -
     hash_value("tiwa/1/feed-content", &hashes.into_iter().collect::<Vec<_>>())
 }
 
+/// Whether 7 of `attestations` show that no delivery to `feed` waits for a handoff.
+pub(super) fn has_settled_quorum(feed: FeedId, attestations: &[FeedAttestation]) -> bool {
+    [Capacity::Available, Capacity::Full].into_iter().any(|capacity| {
+        let agreeing = attestations.iter().filter(|attestation| {
+            attestation.statement.capacity == capacity || attestation.is_final(feed)
+        });
+        agreeing.count() >= QUORUM
+    })
+}
+
 impl FeedAttestation {
     pub(super) fn sign(
         context: &Context,
         configuration: ConfigurationId,
         feed: FeedId,
         hashes: &BTreeSet<Digest>,
+        capacity: Capacity,
     ) -> Self {
         let statement = Statement {
             time_ms: context.time_ms,
             log_time_ms: context.directory.log_time_ms(),
             is_unconfirmed: context.member.is_absence_unconfirmed(configuration.shard),
+            capacity,
         };
         let network_id = context.directory.network_id();
         let value = (network_id, configuration, feed, compute_digest(hashes), statement);
@@ -151,7 +178,7 @@ impl FeedPage {
                 && attestation.is_valid(directory, feed, member_index, compute_digest(held.clone()))
             {
                 hashes.extend(held);
-                attestations.push(attestation);
+                attestations.push(*attestation);
             }
         }
         if attestations.len() < QUORUM {
@@ -162,11 +189,19 @@ impl FeedPage {
         let count = |is_counted: &dyn Fn(&FeedAttestation) -> bool| {
             attestations.iter().filter(|attestation| is_counted(attestation)).count()
         };
+        let is_final = count(&|attestation| attestation.is_final(feed)) >= QUORUM;
+        // Only an honest member can show that no envelope went to a child.
+        let may_be_full =
+            count(&|attestation| attestation.statement.capacity != Capacity::Full) < THRESHOLD;
+        let overflow_feeds = if may_be_full { feed.list_children(directory) } else { Vec::new() };
+        let is_full_leaf = may_be_full && overflow_feeds.is_empty();
         Ok(VerifiedPage {
             feed,
             hashes,
             log_time_ms: attestations[THRESHOLD - 1].statement.log_time_ms,
-            is_final: count(&|attestation| attestation.is_final(feed)) >= QUORUM,
+            is_final,
+            overflow_feeds,
+            is_refusing: !is_final && (is_full_leaf || !has_settled_quorum(feed, &attestations)),
             is_unconfirmed: count(&|attestation| attestation.statement.is_unconfirmed) >= THRESHOLD,
         })
     }

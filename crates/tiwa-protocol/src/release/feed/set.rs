@@ -5,19 +5,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tiwa_crypto::{
     encoding::{decode, encode},
-    envelope::Envelope,
+    envelope::{Envelope, MAX_ENVELOPE_BYTES},
     hash::{Digest, hash_value},
 };
 
 use super::{
-    FeedAttestation, FeedEntry, FeedId, FiringProof, MAX_ACCEPTED_ENTRIES, MAX_NEW_ENTRIES,
-    MAX_REQUESTED_ENVELOPES,
+    AdmissionProof, FeedAttestation, FeedEntry, FeedId, MAX_ACCEPTED_ENTRIES, MAX_NEW_ENTRIES,
+    MAX_REQUESTED_ENVELOPES, page::Capacity,
 };
 use crate::{
     directory::PeerId,
     placement::ConfigurationId,
     register::{RecordKey, RecordStore, StoreError},
-    release::{ReleaseMessage, context::Context},
+    release::{EntryState, ReleaseMessage, context::Context},
 };
 
 /// Only the hashes are in memory. Each entry has its own row.
@@ -25,6 +25,8 @@ pub(crate) struct FeedSet {
     configuration: ConfigurationId,
     index: StoredIndex,
     hashes: BTreeMap<FeedId, BTreeSet<Digest>>,
+    /// The entries without an admission proof. Only one process serves a seat, so this is not stored.
+    uncertified: BTreeSet<(FeedId, Digest)>,
     is_index_modified: bool,
 }
 
@@ -48,7 +50,13 @@ impl FeedSet {
         for &(feed, hash) in &index.entries {
             hashes.entry(feed).or_default().insert(hash);
         }
-        Self { configuration, index, hashes, is_index_modified: false }
+        Self {
+            configuration,
+            index,
+            hashes,
+            uncertified: BTreeSet::new(),
+            is_index_modified: false,
+        }
     }
 
     pub fn load(
@@ -66,7 +74,7 @@ impl FeedSet {
     ) {
         let mut set = Self::new(configuration, StoredIndex::default());
         for (&(feed, hash), envelope) in entries {
-            let (envelope, proof) = (envelope.clone(), FiringProof::default());
+            let (envelope, proof) = (envelope.clone(), AdmissionProof::default());
             set.insert_entry(store, hash, &FeedEntry { feed, envelope, proof });
         }
         set.index.carried_count = entries.len();
@@ -103,21 +111,34 @@ impl FeedSet {
     ) -> Result<usize, StoreError> {
         let mut reply_bytes = 0;
         let reply = match request {
-            ReleaseMessage::Deliver(entry) => {
-                let (feed, hash) = (entry.feed, entry.envelope.compute_hash());
-                if !self.contains(feed, hash) {
-                    // Otherwise any peer that has seen entries could replay them to fill other lanes.
-                    if !entry.proof.0.contains_key(&from) || !self.is_admissible(context, &entry) {
-                        return Ok(0);
-                    }
+            ReleaseMessage::Deliver(feed, envelope, proof) => {
+                let (directory, hash) = (context.directory, envelope.compute_hash());
+                if !self.contains(feed, hash)
+                    && self.get_capacity() == Capacity::Available
+                    && envelope.0.len() <= MAX_ENVELOPE_BYTES
+                    && feed.get_shard(directory) == self.configuration.shard
+                    && feed.is_open(directory.log_time_ms())
+                    && feed.is_on_path(directory, hash)
+                    && proof.is_valid(directory, from, (feed.period, hash))
+                {
+                    let entry = FeedEntry { feed, envelope, proof: AdmissionProof::default() };
                     self.insert_entry(context.store, hash, &entry);
+                    self.uncertified.insert((feed, hash));
                 }
-                ReleaseMessage::Held(feed, hash)
+                self.describe_entry(context, feed, hash)
             }
-            ReleaseMessage::Confirm(feed, hash) if self.contains(feed, hash) => {
-                ReleaseMessage::Held(feed, hash)
+            ReleaseMessage::Certify(feed, hash, proof) => {
+                let configuration = context.directory.get_configuration(self.configuration.shard);
+                if self.uncertified.contains(&(feed, hash))
+                    && proof.is_valid(context.directory.network_id(), &configuration, (feed, hash))
+                {
+                    let entry = FeedEntry { proof, ..self.load_entry(context.store, feed, hash)? };
+                    self.save_entry(context.store, hash, &entry);
+                    self.uncertified.remove(&(feed, hash));
+                }
+                self.describe_entry(context, feed, hash)
             }
-            ReleaseMessage::Confirm(feed, hash) => ReleaseMessage::Missing(feed, hash),
+            ReleaseMessage::Confirm(feed, hash) => self.describe_entry(context, feed, hash),
             ReleaseMessage::GetIndex(feed, offset) if is_guard => {
                 let listed = self.index.entries.iter().filter(|(listed, _)| *listed == feed);
                 let hashes: Vec<_> = listed.skip(offset).map(|&(_, hash)| hash).collect();
@@ -127,6 +148,7 @@ impl FeedSet {
                     self.configuration,
                     feed,
                     self.hashes.get(&feed).unwrap_or(&BTreeSet::new()),
+                    self.get_capacity(),
                 );
                 ReleaseMessage::Index { feed, offset, hashes, attestation }
             }
@@ -146,19 +168,49 @@ impl FeedSet {
         Ok(reply_bytes)
     }
 
-    fn is_admissible(&self, context: &Context, entry: &FeedEntry) -> bool {
-        !self.needs_handoff()
-            && self.index.entries.len() < MAX_ACCEPTED_ENTRIES
-            && entry.feed.is_open(context.directory.log_time_ms())
-            && entry.is_valid(context.directory, self.configuration.shard)
+    /// `Full` depends on the manifest alone, so all honest members agree, in all later configurations.
+    fn get_capacity(&self) -> Capacity {
+        if self.index.carried_count >= MAX_ACCEPTED_ENTRIES {
+            Capacity::Full
+        } else if self.needs_handoff() {
+            Capacity::AwaitingHandoff
+        } else {
+            Capacity::Available
+        }
+    }
+
+    fn describe_entry(&self, context: &Context, feed: FeedId, hash: Digest) -> ReleaseMessage {
+        let state = if self.uncertified.contains(&(feed, hash)) {
+            let (network_id, key) = (context.directory.network_id(), context.member.identity_key());
+            EntryState::Admitted(AdmissionProof::sign_part(
+                network_id,
+                self.configuration,
+                (feed, hash),
+                key,
+            ))
+        } else if self.contains(feed, hash) {
+            EntryState::Held
+        } else if self.get_capacity() == Capacity::Full
+            // A recipient may have read a closed feed for the last time before its shard was full.
+            && feed.is_open(context.directory.log_time_ms())
+        {
+            EntryState::Full
+        } else {
+            EntryState::Missing
+        };
+        ReleaseMessage::Entry(feed, hash, state)
     }
 
     fn contains(&self, feed: FeedId, hash: Digest) -> bool {
         self.hashes.get(&feed).is_some_and(|hashes| hashes.contains(&hash))
     }
 
-    fn insert_entry(&mut self, store: &mut dyn RecordStore, hash: Digest, entry: &FeedEntry) {
+    fn save_entry(&self, store: &mut dyn RecordStore, hash: Digest, entry: &FeedEntry) {
         store.put_record(&Row::Entry(entry.feed, hash).get_key(self.configuration), &encode(entry));
+    }
+
+    fn insert_entry(&mut self, store: &mut dyn RecordStore, hash: Digest, entry: &FeedEntry) {
+        self.save_entry(store, hash, entry);
         self.hashes.entry(entry.feed).or_default().insert(hash);
         self.index.entries.push((entry.feed, hash));
         self.is_index_modified = true;

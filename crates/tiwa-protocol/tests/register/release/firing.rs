@@ -188,7 +188,7 @@ fn handoff_carries_an_unacknowledged_certificate_and_an_undelivered_envelope() {
                 ReleaseMessage::Round(_, RoundMessage::Due(_) | RoundMessage::Vote(..))
             )
         },
-        |message| !matches!(message, ReleaseMessage::Deliver(_)),
+        |message| !matches!(message, ReleaseMessage::Deliver(..)),
     ];
     for filter in filters {
         let mut network = Network::start(9);

@@ -1,5 +1,6 @@
 //! Releases on a network of shard hosts, in virtual time.
 
+mod feed_capacity;
 mod feeds;
 mod firing;
 mod liars;

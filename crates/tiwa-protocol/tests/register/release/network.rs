@@ -19,14 +19,14 @@ use tiwa_protocol::{
         generate_local_network,
     },
     handoff::{self, DEFAULT_REPAIR_BYTES_PER_S, HostAction, Message, ShardHost},
-    placement::{Configuration, get_shard},
+    placement::{Configuration, ConfigurationId, get_shard},
     register::{
         IncomingRequest, MemoryStore, Operation, OperationError, Precondition, ReadHint,
         ReadOperation, ReadOutcome, ReadValue, Request, RequestEvent, Version, WriteOperation,
     },
     release::{
         CheckInOperation, ReleaseBatch, ReleaseDraft, ReleaseMessage,
-        feed::{FeedCursor, FeedReply, FeedRequest},
+        feed::{FeedCursor, FeedReply, FeedRequest, MAX_REQUESTED_ENVELOPES},
     },
     time::{MonotonicTime, NetworkClock},
 };
@@ -60,6 +60,8 @@ pub struct Network {
     /// Every release message with its sender, dropped ones included.
     pub sent_messages: Vec<(PeerId, ReleaseMessage)>,
     pub sent_bytes: usize,
+    /// How long the guard may fill its cache before it answers.
+    pub guard_timeout: Duration,
     entries: Vec<Entry>,
 }
 
@@ -97,6 +99,7 @@ impl Network {
             request_filter: Box::new(|_, _| true),
             sent_messages: Vec::new(),
             sent_bytes: 0,
+            guard_timeout: Duration::from_secs(5),
             entries: Vec::new(),
         };
         network.restart_peers(&(0..peer_count.into()).map(PeerId).collect::<Vec<_>>());
@@ -136,6 +139,15 @@ impl Network {
         self.restart_peers(&self.list_members()[8..]);
         self.run_seconds(3);
         assert!(self.get_configuration().id > previous);
+    }
+
+    /// Advances the log time past the end of day 0, without running the peers.
+    pub fn skip_first_day(&mut self) {
+        while self.directory.log_time_ms() < 25 * 3_600_000 {
+            self.now.0 += Duration::from_secs(4);
+            self.directory =
+                Arc::new(self.directory.apply_entries(&[], self.get_time_ms()).unwrap());
+        }
     }
 
     pub fn run_seconds(&mut self, second_count: u64) {
@@ -183,15 +195,24 @@ impl Network {
                 HostAction::SubmitActivation(activation) => {
                     self.entries.push(Entry::Activation(*activation))
                 }
-                _ => {}
             }
         }
     }
 
     /// Delivers `message` about the record's configuration as if `from` had sent it.
     pub fn inject_message(&mut self, from: PeerId, to: PeerId, message: ReleaseMessage) {
-        let active = self.get_configuration().id;
-        let message = Message::Release(ReleaseBatch::from([(active, message)]));
+        self.inject_batch(from, to, self.get_configuration().id, vec![message]);
+    }
+
+    pub fn inject_batch(
+        &mut self,
+        from: PeerId,
+        to: PeerId,
+        active: ConfigurationId,
+        messages: Vec<ReleaseMessage>,
+    ) {
+        let batch: ReleaseBatch = messages.into_iter().map(|message| (active, message)).collect();
+        let message = Message::Release(batch);
         let message = encode(&handoff::Envelope::V1 { active, skipped: Vec::new(), message });
         let Peer { host, store, .. } = &mut self.peers[to.0 as usize];
         host.handle_peer_message(store, from, &message, self.now, &mut self.rng);
@@ -312,26 +333,36 @@ impl Network {
         }
     }
 
-    /// Returns the envelopes after `cursor`, one for each feed that has it.
+    /// Returns the envelopes of a complete scan after `cursor`, one for each feed that has it.
     pub fn read_feeds(&mut self, cursor: &mut FeedCursor) -> Vec<Envelope> {
-        cursor.open_feeds_until(self.directory.log_time_ms());
-        let (feeds, mut envelopes): (Vec<_>, _) =
-            (cursor.iter_open_feeds(None).collect(), Vec::new());
-        let FeedReply::Pages(pages) = self.ask_guard(&cursor.create_request(&feeds)) else {
-            unreachable!()
-        };
-        for (feed, page) in feeds.into_iter().zip(pages) {
-            let page =
-                cursor.verify_page(&self.directory, feed, &page, self.get_time_ms()).unwrap();
-            let request = FeedRequest::Envelopes(cursor.list_new_envelopes(&page));
-            let FeedReply::Envelopes(received) = self.ask_guard(&request) else { unreachable!() };
-            for envelope in received {
-                cursor.insert_envelope(feed, envelope.compute_hash());
-                envelopes.push(envelope);
-            }
-            assert!(cursor.finish_page(&page));
-        }
+        let (envelopes, incomplete_count) = self.scan_feeds(cursor);
+        assert_eq!(incomplete_count, 0);
         envelopes
+    }
+
+    /// Also returns the number of incomplete feeds.
+    pub fn scan_feeds(&mut self, cursor: &mut FeedCursor) -> (Vec<Envelope>, usize) {
+        cursor.open_feeds_until(self.directory.log_time_ms());
+        let (mut visited, mut envelopes, mut incomplete_count) = (BTreeSet::new(), Vec::new(), 0);
+        while let Some(feeds) = cursor.select_feeds(&mut visited) {
+            let FeedReply::Pages(pages) = self.ask_guard(&cursor.create_request(&feeds)) else {
+                unreachable!()
+            };
+            for (feed, page) in feeds.into_iter().zip(pages) {
+                let page =
+                    cursor.verify_page(&self.directory, feed, &page, self.get_time_ms()).unwrap();
+                for items in cursor.list_new_envelopes(&page).chunks(MAX_REQUESTED_ENVELOPES) {
+                    let reply = self.ask_guard(&FeedRequest::Envelopes(items.to_vec()));
+                    let FeedReply::Envelopes(received) = reply else { unreachable!() };
+                    for envelope in received {
+                        cursor.insert_envelope(feed, envelope.compute_hash());
+                        envelopes.push(envelope);
+                    }
+                }
+                incomplete_count += usize::from(!cursor.finish_page(&page));
+            }
+        }
+        (envelopes, incomplete_count)
     }
 
     /// Asserts that exactly the `expected` release, with its content, is in the feeds and collectable.

@@ -115,22 +115,81 @@ pub fn roll_back_voters(cluster: &mut Cluster) {
     cluster.wait_for_handoff();
 }
 
-/// After the firing, only the members whose seals are late still hold the certificates.
-pub fn delay_certificates(cluster: &mut Cluster) {
-    cluster.add_releases(UPDATES.len(), DEADLINE_MS);
-    let members = cluster.shuffle_members();
-    let snapshots = copy_stores(cluster, &members[..4]);
-    cluster.get_interceptor().is_lost = Some(Box::new(move |_, to, _| members[4..6].contains(&to)));
-    cluster.run_until_time(DEADLINE_MS + 2000);
-    collect_all(cluster);
+/// Rolls back `snapshots`, restarts every peer, and waits for a handoff without `late_members`.
+fn restart_without_members(
+    cluster: &mut Cluster,
+    snapshots: Vec<(PeerId, MemoryStore)>,
+    late_members: &[PeerId],
+) {
     restore_stores(cluster, snapshots);
     cluster.peers.iter_mut().for_each(Peer::restart_process);
     cluster.get_interceptor().stop_interfering();
-    cluster.set_partitioned(&members[6..], true);
+    cluster.set_partitioned(late_members, true);
     cluster.wait_for_repair();
-    cluster.set_partitioned(&members[6..], false);
+}
+
+/// Returns the 3 partitioned members that alone still hold the certificates.
+fn hide_certificates(cluster: &mut Cluster, may_fire: bool) -> Vec<PeerId> {
+    cluster.add_releases(UPDATES.len(), DEADLINE_MS);
+    let members = cluster.shuffle_members();
+    let snapshots = copy_stores(cluster, &members[..4]);
+    cluster.get_interceptor().is_lost = Some(Box::new(move |_, to, message| {
+        let is_acknowledgement =
+            matches!(message, RoundMessage::Certificate(_) | RoundMessage::Acknowledge);
+        members[4..6].contains(&to) || (is_acknowledgement && !may_fire)
+    }));
+    cluster.run_until_time(DEADLINE_MS + 2000);
+    if may_fire {
+        collect_all(cluster);
+    }
+    restart_without_members(cluster, snapshots, &members[6..]);
+    members[6..].to_vec()
+}
+
+pub fn delay_certificates(cluster: &mut Cluster) {
+    let late_members = hide_certificates(cluster, true);
+    cluster.set_partitioned(&late_members, false);
     cluster.wait_for_handoff();
     start_updates(cluster);
+}
+
+/// Some check-ins reach 6 members, and the others all 9.
+pub fn check_in_before_late_seals(cluster: &mut Cluster) {
+    let late_members = hide_certificates(cluster, true);
+    for (record_ids, unreachable_count) in cluster.list_release_records().chunks(3).zip([3, 0]) {
+        cluster.releases.unreachable_members =
+            cluster.shuffle_members()[..unreachable_count].into();
+        record_ids
+            .iter()
+            .for_each(|&record_id| cluster.start_update(record_id, Update::CheckIn(0)));
+        cluster.finish_release_operations();
+    }
+    cluster.set_partitioned(&late_members, false);
+    cluster.wait_for_handoff();
+    start_updates(cluster);
+}
+
+pub fn defer_certificates(cluster: &mut Cluster) {
+    let certificate_holders = hide_certificates(cluster, false);
+    let members = cluster.shuffle_members();
+    let snapshots = copy_stores(cluster, &members[..4]);
+    cluster.releases.unreachable_members = members[4..6].into();
+    cluster.start_update(cluster.list_release_records()[0], Update::Delete);
+    cluster.save_updates();
+    cluster.releases.unreachable_members.clear();
+    cluster.set_partitioned(&certificate_holders, false);
+    restart_without_members(cluster, snapshots, &members[6..]);
+    cluster.run_for(Duration::from_secs(40));
+    cluster.set_partitioned(&members[6..], false);
+    cluster.wait_for_handoff();
+    let is_received = cluster.run_until(Duration::from_secs(300), |cluster| {
+        cluster.releases.records.values().skip(1).all(|record| record.is_received)
+    });
+    let certificate_count = cluster.get_interceptor().list_certificates().len();
+    cluster.check_expectation(
+        is_received && certificate_count == UPDATES.len(),
+        "the deferred certificates fire the other releases, without a second vote",
+    );
 }
 
 /// Four members' clocks are up to 30% fast, 2 are up to 30% slow, and the owners' are hours wrong.
