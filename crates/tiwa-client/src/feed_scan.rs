@@ -17,7 +17,7 @@ use tiwa_protocol::{
     },
     time::NetworkClock,
 };
-use tiwa_transport::{Connector, Link, LinkOptions, LinkSender};
+use tiwa_transport::{Link, LinkOptions, LinkSender};
 use tokio::{sync::Mutex, task::JoinSet};
 
 use crate::{Client, ClientError, OpenedEnvelope, stopwatch::Stopwatch};
@@ -108,7 +108,7 @@ impl Client {
 impl Scanner<'_> {
     /// Returns the number of unread feeds, or `None` if the connection fails.
     async fn scan_through_guard(&mut self, guard: &PeerInfo) -> Option<usize> {
-        let connector = Connector::for_client(self.client.network().directory().network_id());
+        let connector = self.client.network().create_connector();
         let connection =
             connector.connect(guard.address, Some(guard.identity_key), LinkPurpose::Feed);
         let (link, sender, writer) = connection.await.ok()?.into_link(FEED_LINK);

@@ -14,7 +14,7 @@ use tiwa_protocol::{
     link::LinkPurpose,
     overlay::{AccessMessage, select_guards},
 };
-use tiwa_transport::{Connection, Connector, LinkOptions, LinkSender};
+use tiwa_transport::{Connection, LinkOptions, LinkSender};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
@@ -160,7 +160,7 @@ impl GuardFinder {
         candidates: Vec<Candidate>,
         purpose: LinkPurpose,
     ) -> Result<(Candidate, GuardLink), String> {
-        let connector = &Connector::for_client(self.get_network().directory().network_id());
+        let connector = &self.get_network().create_connector();
         let mut candidates = candidates.into_iter();
         let mut attempts = FuturesUnordered::new();
         let mut reasons = Vec::new();

@@ -8,12 +8,14 @@ use tiwa_protocol::{
     overlay::Topology,
     placement::{Configuration, get_shard},
 };
+use tiwa_transport::Connector;
 
-/// A verified epoch and the links that follow from it. It holds nothing about a user.
+/// A verified epoch and the links that follow from it. It holds nothing about a user's records.
 #[derive(Clone, Debug)]
 pub struct NetworkView {
     directory: Directory,
     created_at: Instant,
+    proxy: Option<SocketAddr>,
     pub(crate) topology: Arc<Topology>,
     pub(crate) bootstrap_addresses: Arc<[SocketAddr]>,
 }
@@ -29,9 +31,25 @@ impl NetworkView {
         Self {
             topology: Arc::new(Topology::new(&checkpoint)),
             directory: checkpoint,
+            proxy: None,
             created_at: Instant::now(),
             bootstrap_addresses: network.bootstrap_peers.iter().map(|peer| peer.address).collect(),
         }
+    }
+
+    /// With a `proxy`, clients of this view connect only through that SOCKS5 server.
+    pub fn with_proxy(&self, proxy: Option<SocketAddr>) -> Self {
+        Self { proxy, ..self.clone() }
+    }
+
+    /// The SOCKS5 server, or `None` if clients connect directly.
+    pub fn proxy(&self) -> Option<SocketAddr> {
+        self.proxy
+    }
+
+    /// Returns the connector for every connection of a client.
+    pub(crate) fn create_connector(&self) -> Connector {
+        Connector::for_client(self.directory.network_id()).with_proxy(self.proxy)
     }
 
     /// The membership and the committees.
@@ -66,6 +84,7 @@ impl NetworkView {
                 directory,
                 created_at: Instant::now(),
                 topology,
+                proxy: self.proxy,
                 bootstrap_addresses: self.bootstrap_addresses.clone(),
             }
         }))

@@ -44,6 +44,7 @@ impl fmt::Debug for RecordId {
 /// Without the seed, the keys of two records cannot be linked.
 #[derive(Clone, Debug)]
 pub struct RecordKeys {
+    record_id: RecordId,
     record_secret: Secret,
     /// Signs proposals and commits.
     pub owner_key: SigningKey,
@@ -55,18 +56,30 @@ impl RecordKeys {
     /// Derives the keys of record number `record_index` of the owner of `seed` on one network.
     pub fn derive(seed: &Secret, network_id: &Digest, record_index: u64) -> Self {
         let record_secret = seed.derive_secret("tiwa/1/record", &(network_id, record_index));
-        let derive_key =
-            |domain| SigningKey::from_secret(&record_secret.derive_secret(domain, &()));
+        Self::for_writer(&record_secret.derive_secret("tiwa/1/owner-key", &()), record_secret)
+    }
+
+    /// Builds the keys of a record whose `record_secret` grants reading without `owner_seed`.
+    pub fn for_writer(owner_seed: &Secret, record_secret: Secret) -> Self {
+        let owner_key = SigningKey::from_secret(owner_seed);
         Self {
-            owner_key: derive_key("tiwa/1/owner-key"),
-            read_key: derive_key("tiwa/1/read-key"),
+            record_id: RecordId::from_owner_key(&owner_key.verifying_key()),
+            owner_key,
+            read_key: SigningKey::from_secret(&record_secret.derive_secret("tiwa/1/read-key", &())),
             record_secret,
         }
     }
 
+    /// Builds keys that only read a record of [`Self::for_writer`]. Their `owner_key` does not hash
+    /// to `record_id`, so nothing that it signs applies to that record.
+    pub fn for_reader(record_id: RecordId, record_secret: Secret) -> Self {
+        let unused_seed = record_secret.derive_secret("tiwa/1/unused-owner-key", &());
+        Self { record_id, ..Self::for_writer(&unused_seed, record_secret) }
+    }
+
     /// Returns the record's ID.
     pub fn record_id(&self) -> RecordId {
-        RecordId::from_owner_key(&self.owner_key.verifying_key())
+        self.record_id
     }
 
     /// Derives the part of one version's content key that no committee holds.

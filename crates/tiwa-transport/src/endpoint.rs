@@ -20,6 +20,7 @@ use tokio::{
     time::timeout,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_socks::tcp::Socks5Stream;
 
 use crate::{
     tls,
@@ -28,6 +29,8 @@ use crate::{
 
 /// Time allowed for TCP, TLS and the hello together.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Additional time for a proxy to connect. Tor may first have to build a circuit.
+const PROXY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Why a link did not open, or closed. No variant contains an address.
 #[derive(Debug, thiserror::Error)]
@@ -38,6 +41,9 @@ pub enum TransportError {
     /// The other side sent nothing for this long.
     #[error("no response within {0:?}")]
     Timeout(Duration),
+    /// The SOCKS5 proxy is unreachable, or did not connect.
+    #[error("the SOCKS5 proxy did not connect: {0}")]
+    Proxy(tokio_socks::Error),
     /// The hello does not decode.
     #[error("invalid hello: {0}")]
     InvalidHello(#[from] DecodeError),
@@ -70,6 +76,7 @@ pub struct Connector {
     network_id: Digest,
     identity: Option<Arc<CertifiedKey>>,
     source_ip: Option<IpAddr>,
+    proxy: Option<SocketAddr>,
 }
 
 /// Accepts connections.
@@ -82,14 +89,24 @@ pub struct Acceptor {
 impl Connector {
     /// Creates a connector that presents no identity.
     pub fn for_client(network_id: Digest) -> Self {
-        Self { network_id, identity: None, source_ip: None }
+        Self { network_id, identity: None, source_ip: None, proxy: None }
+    }
+
+    /// With a `proxy`, every connection goes through that SOCKS5 server or fails.
+    pub fn with_proxy(self, proxy: Option<SocketAddr>) -> Self {
+        Self { proxy, ..self }
     }
 
     /// Creates a connector that proves `identity_key`, and connects from `source_ip` unless that
     /// is unspecified.
     pub fn for_peer(network_id: Digest, identity_key: &SigningKey, source_ip: IpAddr) -> Self {
         let source_ip = Some(source_ip).filter(|ip| !ip.is_unspecified());
-        Self { network_id, identity: Some(tls::build_identity(identity_key)), source_ip }
+        Self {
+            network_id,
+            identity: Some(tls::build_identity(identity_key)),
+            source_ip,
+            proxy: None,
+        }
     }
 
     /// Connects to the holder of `remote_key` at `address`. `None` accepts any peer, for a
@@ -100,12 +117,15 @@ impl Connector {
         remote_key: Option<VerifyingKey>,
         purpose: LinkPurpose,
     ) -> Result<Connection, TransportError> {
+        let proxied_stream = match self.proxy {
+            Some(proxy) => Some(connect_through_proxy(proxy, address).await?),
+            None => None,
+        };
         run_handshake(async {
-            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            if let Some(source_ip) = self.source_ip.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
-                socket.bind(SocketAddr::new(source_ip, 0))?;
-            }
-            let stream = configure_socket(socket.connect(address).await?)?;
+            let stream = configure_socket(match proxied_stream {
+                Some(stream) => stream,
+                None => self.connect_directly(address).await?,
+            })?;
             let config = Arc::new(tls::build_client_config(self.identity.clone(), remote_key));
             let mut stream =
                 TlsConnector::from(config).connect(address.ip().into(), stream).await?;
@@ -116,6 +136,23 @@ impl Connector {
         })
         .await
     }
+
+    async fn connect_directly(&self, address: SocketAddr) -> io::Result<TcpStream> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        if let Some(source_ip) = self.source_ip.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
+            socket.bind(SocketAddr::new(source_ip, 0))?;
+        }
+        socket.connect(address).await
+    }
+}
+
+async fn connect_through_proxy(
+    proxy: SocketAddr,
+    address: SocketAddr,
+) -> Result<TcpStream, TransportError> {
+    let result = timeout(PROXY_TIMEOUT, Socks5Stream::connect(proxy, address)).await;
+    let result = result.unwrap_or_else(|elapsed| Err(io::Error::from(elapsed).into()));
+    result.map(Socks5Stream::into_inner).map_err(TransportError::Proxy)
 }
 
 impl Acceptor {
