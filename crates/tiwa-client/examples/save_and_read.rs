@@ -22,6 +22,7 @@ async fn save_and_read(vault: Vault) -> Result<(), VaultError> {
     }
 
     vault.remove("notes.txt").await?;
+    vault.delete_unused_chunks(&|_| {}).await?;
     vault.close().await
 }
 

@@ -6,11 +6,11 @@
 mod client;
 mod cover;
 mod error;
-mod export;
 mod feed_scan;
 mod guard_link;
 mod network_view;
 mod operation_driver;
+mod proxy;
 mod record_activity;
 mod release;
 mod session;
@@ -21,6 +21,7 @@ pub use client::{Client, CompletedRead, SavedWrite};
 pub use error::ClientError;
 pub use feed_scan::FeedScan;
 pub use network_view::NetworkView;
+pub use proxy::{ProxyError, parse_proxy};
 pub use release::{CollectedRelease, CompletedCheckIn, OpenedEnvelope, ReleaseStatus};
 pub use tiwa_crypto::{
     envelope::{Fingerprint, Identity, Recipient},

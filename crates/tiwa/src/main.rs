@@ -2,13 +2,14 @@
 
 mod commands;
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use commands::{
     cluster::{self, ClusterCommand},
     demo,
+    device::{self, PhraseCommand},
     failure::UsageError,
     inbox::{self, InboxArguments},
     init::{self, InitArguments},
@@ -20,7 +21,7 @@ use commands::{
     },
     output::{Report, print_outcome},
     records::{self, GetArguments, ListArguments, PutArguments, RemoveArguments},
-    release::{self, ReleaseCommand},
+    release::{self, CheckInArguments, ReleaseCommand},
     session::Session,
 };
 
@@ -44,9 +45,15 @@ struct Arguments {
     /// Do not ask for confirmation
     #[arg(long, short, global = true)]
     yes: bool,
+    /// Connect only through this SOCKS5 proxy, or directly for `none`; init stores it
+    #[arg(long, global = true, env = "TIWA_PROXY", value_name = "IP:PORT", value_parser = tiwa_client::parse_proxy)]
+    proxy: Option<ProxyArgument>,
     #[command(subcommand)]
     command: Command,
 }
+
+/// The alias stops the parser from making the value of `--proxy` optional.
+type ProxyArgument = Option<SocketAddr>;
 
 #[derive(Subcommand)]
 enum Command {
@@ -75,7 +82,12 @@ enum ClientCommand {
     Demo,
     /// Create this device's state, for a new owner or from a recovery phrase
     Init(InitArguments),
-    /// Save a file of up to 2 MiB as a record
+    /// Show or confirm the recovery phrase
+    #[command(subcommand)]
+    Phrase(PhraseCommand),
+    /// Erase this device's keys and state; records and releases stay on the network
+    Wipe,
+    /// Save a file or a directory of up to 8 GiB as a record
     Put(PutArguments),
     /// Read the latest version of a record
     Get(GetArguments),
@@ -87,7 +99,7 @@ enum ClientCommand {
     #[command(subcommand)]
     Release(ReleaseCommand),
     /// Postpone every pending release to its interval from now
-    CheckIn,
+    CheckIn(CheckInArguments),
     /// Print the address with which others release records to you
     Address,
     /// Collect what was released to you
@@ -106,12 +118,14 @@ async fn run_client_command(command: ClientCommand, session: &mut Session) -> Re
     match command {
         ClientCommand::Demo => demo::run_demo(session).await,
         ClientCommand::Init(arguments) => init::create_state(arguments, session).await,
+        ClientCommand::Phrase(command) => device::run_phrase_command(command, session),
+        ClientCommand::Wipe => device::wipe_state(session),
         ClientCommand::Put(arguments) => records::put_record(arguments, session).await,
         ClientCommand::Get(arguments) => records::get_record(arguments, session).await,
         ClientCommand::Ls(arguments) => records::list_records(arguments, session).await,
         ClientCommand::Rm(arguments) => records::remove_record(arguments, session).await,
         ClientCommand::Release(command) => release::run_command(command, session).await,
-        ClientCommand::CheckIn => release::check_in(session).await,
+        ClientCommand::CheckIn(arguments) => release::check_in(arguments, session).await,
         ClientCommand::Address => inbox::show_address(session),
         ClientCommand::Inbox(arguments) => inbox::collect_releases(arguments, session).await,
         ClientCommand::Cluster(command) => cluster::run_command(command, session).await,
@@ -122,6 +136,12 @@ async fn run_client_command(command: ClientCommand, session: &mut Session) -> Re
 
 fn run_command(command: Command, session: &mut Session) -> Result<Report> {
     match command {
+        Command::Peer(_) | Command::Client(ClientCommand::Group(_) | ClientCommand::Network(_))
+            if session.proxy.flatten().is_some() =>
+        {
+            let message = "peer, group and network commands connect directly; pass --proxy none to allow that";
+            Err(UsageError(message.to_owned()).into())
+        }
         Command::Peer(arguments) => peer::run_command(arguments, session),
         Command::Completions { shell } => manual::generate_completions(Arguments::command(), shell),
         Command::ManPages { output_directory } => {
@@ -148,6 +168,7 @@ fn main() -> ExitCode {
         Err(error) => error.exit(),
     };
     let mut session = Session::new(arguments.json, arguments.yes);
+    session.proxy = arguments.proxy;
     let result = run_command(arguments.command, &mut session);
     print_outcome(result, &session)
 }

@@ -29,7 +29,7 @@ const CLAIM_LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 #[derive(Serialize, Deserialize)]
 enum EncodedEntry {
     V1 { base_version: Option<Version> },
-    End,
+    End { is_acknowledged: bool },
 }
 
 pub fn decode_catalog_entry(plaintext: &Plaintext) -> Result<CachedValue, VaultError> {
@@ -37,7 +37,7 @@ pub fn decode_catalog_entry(plaintext: &Plaintext) -> Result<CachedValue, VaultE
         EncodedEntry::V1 { base_version } => {
             CachedValue::CatalogEntry { name: plaintext.name.clone(), base_version }
         }
-        EncodedEntry::End => CachedValue::CatalogEnd,
+        EncodedEntry::End { is_acknowledged } => CachedValue::CatalogEnd { is_acknowledged },
     })
 }
 
@@ -47,7 +47,9 @@ pub fn encode_catalog_entry(value: &CachedValue) -> Option<Plaintext> {
         CachedValue::CatalogEntry { ref name, base_version } => {
             (name.clone(), EncodedEntry::V1 { base_version })
         }
-        CachedValue::CatalogEnd => (String::new(), EncodedEntry::End),
+        CachedValue::CatalogEnd { is_acknowledged } => {
+            (String::new(), EncodedEntry::End { is_acknowledged })
+        }
         _ => return None,
     };
     Some(Plaintext { name, content: encode(&entry) })
@@ -74,12 +76,13 @@ impl Vault {
         }
         for _ in 0..MAX_WRITE_ATTEMPTS {
             let end_index = index.find_catalog_end();
-            let end_marker = index.records.get(&end_index).map(|marker| marker.version);
-            let claim = self.write_record(end_index, encode_catalog_entry(&value), end_marker);
+            let end_marker = index.records.get(&end_index);
+            let marker_version = end_marker.map(|marker| marker.version);
+            let claim = self.write_record(end_index, encode_catalog_entry(&value), marker_version);
             let Err(error) = claim.await else {
-                if end_marker.is_some() {
+                if let Some(end_marker) = end_marker {
                     // If this fails and the next index is unconfirmed, the next listing says so.
-                    let marker = encode_catalog_entry(&CachedValue::CatalogEnd);
+                    let marker = encode_catalog_entry(&end_marker.value);
                     let _ = self.write_record(end_index + 1, marker, None).await;
                 }
                 return Ok(());
@@ -154,7 +157,7 @@ impl Vault {
                 // A caller that continues after the error uses the entries before it.
                 let record =
                     result.or_else(|error| self.cache_records(&records).and(Err(error)))?;
-                has_end_marker = record.1.value == CachedValue::CatalogEnd;
+                has_end_marker = record.1.is_catalog_end();
                 records.push(record);
             }
             index = self.cache_records(&records)?;

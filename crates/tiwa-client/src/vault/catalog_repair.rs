@@ -49,13 +49,14 @@ impl Vault {
         let mut listed_names = BTreeSet::new();
         for entry in &entries {
             let is_last = entry.record_index + 1 == entries.len() as u64;
+            let is_new_marker = is_last && lost_count > 0;
             let value = match &entry.record {
+                _ if is_new_marker => &CachedValue::CatalogEnd { is_acknowledged: false },
                 Some(record) => &record.value,
-                None if is_last => &CachedValue::CatalogEnd,
                 None => &CachedValue::Deleted,
             };
             listed_names.extend(entry.record.as_ref().and_then(CachedRecord::get_name));
-            if entry.is_unconfirmed || (entry.record.is_none() && lost_count > 0) {
+            if entry.is_unconfirmed || is_new_marker {
                 self.overwrite_entry(&index, entry, value).await?;
             }
         }
@@ -67,6 +68,19 @@ impl Vault {
         Ok(lost_count)
     }
 
+    /// Accepts, for all devices, that the entries which a repair lost may have listed releases.
+    /// Returns whether there was such a loss. A later loss is reported again.
+    pub async fn acknowledge_lost_entries(&self) -> Result<bool, VaultError> {
+        let index = self.refresh_catalog().await?;
+        let end_index = index.find_catalog_end();
+        let Some(marker) = index.records.get(&end_index).filter(|_| index.has_lost_entries())
+        else {
+            return Ok(false);
+        };
+        let entry = encode_catalog_entry(&CachedValue::CatalogEnd { is_acknowledged: true });
+        self.write_record(end_index, entry, Some(marker.version)).await.map(|_| true)
+    }
+
     /// Reads every index from 0, up to and including the one that ends the catalog.
     async fn scan_surviving_entries(&self, index: &Index) -> Result<Vec<Survivor>, VaultError> {
         let reads = stream::iter(0..).map(|record_index| self.read_survivor(index, record_index));
@@ -75,7 +89,7 @@ impl Vault {
         while let Some(entry) = reads.try_next().await? {
             lost_run = if entry.record.is_none() { lost_run + 1 } else { 0 };
             let is_last = match &entry.record {
-                Some(record) => record.value == CachedValue::CatalogEnd,
+                Some(record) => record.is_catalog_end(),
                 None => !entry.is_unconfirmed || lost_run == MAX_LOST_RUN,
             };
             let record = entry.record.clone().filter(|_| !entry.is_unconfirmed);

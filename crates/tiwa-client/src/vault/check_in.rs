@@ -1,20 +1,18 @@
 //! Lists or postpones all of an owner's releases. A failure of one record never stops the others.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, future::join_all, stream};
 use rand::seq::SliceRandom;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{
     Vault, VaultError,
-    index::{CachedRecord, CachedValue, Firing, Index, Intent, derive_record_index},
-    remote::MAX_CONCURRENT_READS,
+    deadlines::{draw_check_in_delay, schedule_check_ins},
+    index::{CachedRecord, Firing, Index, Intent, derive_record_index},
+    remote::{MAX_CONCURRENT_READS, delay_read},
 };
-use crate::{Policy, ReleaseNote};
-
-/// Each of several check-ins waits a random time up to this, or up to 1% of its remaining time, so
-/// that they do not reach their committees together.
-const MAX_SPREAD_MS: u64 = 5000;
+use crate::{Policy, ReadHint, ReleaseNote, Version};
 
 /// The releases of one owner.
 #[derive(Debug)]
@@ -23,7 +21,8 @@ pub struct ReleaseReport {
     pub releases: Vec<ReleaseInfo>,
     /// Why the catalog was not read completely. Another device's release may then be missing.
     pub catalog_error: Option<VaultError>,
-    /// Whether a repair has replaced catalog entries of which nothing survived.
+    /// Whether a repair has replaced catalog entries of which nothing survived, until
+    /// [`Vault::acknowledge_lost_entries`].
     pub has_lost_entries: bool,
 }
 
@@ -63,10 +62,37 @@ impl std::fmt::Debug for ReleaseInfo {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Action {
-    Query,
-    CheckIn { is_spread: bool },
+/// Names that are visited together.
+struct Batch<'a> {
+    index: &'a Index,
+    is_check_in: bool,
+    /// An upper bound on the number of releases.
+    release_count: usize,
+    /// Bounds the concurrent reads. A delayed check-in holds no permit.
+    read_permits: Semaphore,
+}
+
+/// What one record's committee answered.
+#[derive(Default)]
+struct Visit {
+    name: String,
+    record_index: u64,
+    /// The latest version, if it was read.
+    version: Option<Version>,
+    check_in_ms: Option<u64>,
+    /// `None` if a quorum confirmed that there is no release.
+    state: Option<Result<ReleaseState, VaultError>>,
+}
+
+impl<'a> Batch<'a> {
+    fn new(index: &'a Index, is_check_in: bool, release_count: usize) -> Self {
+        Self {
+            index,
+            is_check_in,
+            release_count,
+            read_permits: Semaphore::new(MAX_CONCURRENT_READS),
+        }
+    }
 }
 
 impl Vault {
@@ -77,151 +103,181 @@ impl Vault {
 
     /// Postpones every pending release, those of other devices included, to its interval from now.
     /// All are postponed only if no state is an error and there is no `catalog_error`.
+    ///
+    /// It has its own connection, and pauses the chunk transfers of every process on this state.
     pub async fn check_in(&self) -> Result<ReleaseReport, VaultError> {
-        self.visit_releases(true).await
+        let vault = self.fork_connection();
+        let report = tokio::select! {
+            biased;
+            never = self.pause_transfers() => match never {},
+            report = vault.visit_releases(true) => report,
+        };
+        // The checkpoint is only a cache, and a full disk must not hide the outcome.
+        let _ = vault.close().await;
+        report
     }
 
-    /// The releases that this device knows do not wait for the catalog.
+    /// The releases that this device knows do not wait for the catalog, and no check-in waits for
+    /// the download of a record.
     async fn visit_releases(&self, is_check_in: bool) -> Result<ReleaseReport, VaultError> {
         let index = self.state.load_index()?;
-        let known = index.records.values().filter(|record| record.as_release().is_some());
-        let pending_count = known.clone().filter(|record| !record.is_fired()).count();
-        let known_names: BTreeSet<_> =
-            known.filter_map(CachedRecord::get_name).map(str::to_owned).collect();
-        let select_action =
-            |is_spread| if is_check_in { Action::CheckIn { is_spread } } else { Action::Query };
+        let schedule = schedule_check_ins(&self.list_cached_deadlines(&index), &mut rand::rng());
+        let visit_known = async {
+            let batch = Batch::new(&index, is_check_in, schedule.len());
+            let mut visits = Vec::new();
+            for (name, delay) in &schedule {
+                visits.push(self.visit_name(&batch, name.clone(), is_check_in.then_some(*delay)));
+            }
+            join_all(visits).await
+        };
         let visit_others = async {
             let catalog_error = self.refresh_catalog().await.err();
             let index = self.state.load_index()?;
-            let names = &index.list_names() - &known_names;
-            let action = select_action(pending_count + names.len() > 1);
-            let releases = self.visit_names(&index, &names, action).await;
-            let mut entries = index.iter_catalog();
-            let has_lost_entries = entries.any(|(_, entry)| entry.value == CachedValue::CatalogEnd);
-            Ok::<_, VaultError>(ReleaseReport { releases, catalog_error, has_lost_entries })
+            let known_names = schedule.iter().map(|(name, _)| name.clone()).collect();
+            let mut names = Vec::from_iter(&index.list_names() - &known_names);
+            names.shuffle(&mut rand::rng());
+            let batch = Batch::new(&index, is_check_in, schedule.len() + names.len());
+            let visits =
+                join_all(names.into_iter().map(|name| self.visit_name(&batch, name, None))).await;
+            Ok::<_, VaultError>((visits, catalog_error, index))
         };
-        let visit_known = self.visit_names(&index, &known_names, select_action(pending_count > 1));
-        let (mut releases, report) = tokio::join!(visit_known, visit_others);
-        let mut report = report?;
-        report.releases.append(&mut releases);
-        report.releases.sort_by(|left, right| left.name.cmp(&right.name));
-        Ok(report)
+        let (mut visits, others) = tokio::join!(visit_known, visit_others);
+        let (other_visits, catalog_error, index) = others?;
+        visits.extend(other_visits);
+        let check_in_times: Vec<_> = visits
+            .iter()
+            .filter_map(|visit| Some((visit.record_index, visit.check_in_ms?)))
+            .collect();
+        let descriptions =
+            stream::iter(visits).map(|visit| self.describe_visit(&index, visit, is_check_in));
+        let mut releases: Vec<_> = descriptions
+            .buffer_unordered(MAX_CONCURRENT_READS)
+            .flat_map(stream::iter)
+            .collect()
+            .await;
+        releases.sort_by(|left, right| left.name.cmp(&right.name));
+        let _ = self.cache_check_in_times(&check_in_times);
+        Ok(ReleaseReport { releases, catalog_error, has_lost_entries: index.has_lost_entries() })
     }
 
-    async fn visit_names(
+    /// With a `scheduled_delay`, every request waits for it. Otherwise the deadline is read first.
+    async fn visit_name(
         &self,
-        index: &Index,
-        names: &BTreeSet<String>,
-        action: Action,
-    ) -> Vec<ReleaseInfo> {
-        let mut names: Vec<_> = names.iter().cloned().collect();
-        names.shuffle(&mut rand::rng());
-        names.sort_by_cached_key(|name| {
-            let cached = index.records.get(&derive_record_index(&self.seed, name));
-            Some(cached?.as_release()?.policy.interval_ms)
-        });
-        // The queue already spreads these, and a delay would hold up the releases behind it.
-        let action = match action {
-            Action::CheckIn { .. } if names.len() > MAX_CONCURRENT_READS => {
-                Action::CheckIn { is_spread: false }
-            }
-            action => action,
-        };
-        let visits = stream::iter(names).map(|name| self.visit_name(index, name, action));
-        visits.buffer_unordered(MAX_CONCURRENT_READS).flat_map(stream::iter).collect().await
-    }
-
-    /// Returns `None` if a quorum confirms that `name` has no release.
-    async fn visit_name(&self, index: &Index, name: String, action: Action) -> Option<ReleaseInfo> {
+        batch: &Batch<'_>,
+        name: String,
+        scheduled_delay: Option<Duration>,
+    ) -> Visit {
         let record_index = derive_record_index(&self.seed, &name);
-        let latest = match index.records.get(&record_index) {
-            Some(cached) if cached.is_fired() => Ok(cached.clone()),
-            _ => self
-                .read_latest_version(index, record_index)
-                .await
-                .transpose()?
-                .map(|(_, record)| record),
-        };
-        let is_set_unresolved = index.intents.contains(&Intent::for_release(record_index));
-        let mut record = match latest {
-            Ok(record)
-                if action == Action::Query
-                    || record.as_release().is_some()
-                    || !is_set_unresolved =>
-            {
-                record
+        let cached = batch.index.records.get(&record_index);
+        let mut visit = Visit { name, record_index, ..Visit::default() };
+        if let Some(fired) = cached.filter(|record| record.is_fired()) {
+            return Visit {
+                version: Some(fired.version),
+                state: Some(Err(VaultError::Fired)),
+                ..visit
+            };
+        }
+        if let Some(delay) = scheduled_delay.filter(|delay| !delay.is_zero()) {
+            tokio::time::sleep(delay).await;
+        }
+        let permit = batch.read_permits.acquire().await.expect("the semaphore is never closed");
+        let spread_count = if scheduled_delay.is_some() { 1 } else { batch.release_count };
+        delay_read(spread_count).await;
+        let header = self.read_checked(record_index, cached, ReadHint::HeaderOnly).await;
+        visit.version = header.as_ref().ok().and_then(|header| header.version);
+        let is_set_unresolved = batch.index.intents.contains(&Intent::for_release(record_index));
+        let state = match header.map(|header| header.release) {
+            Ok(Some(release)) if release.is_fired => Err(VaultError::Fired),
+            Ok(Some(release)) => {
+                let spread_count = batch.is_check_in.then_some(spread_count);
+                self.visit_policy(&mut visit, &release.policy, spread_count, permit).await
             }
-            Err(error) if action == Action::Query => {
-                return Some(ReleaseInfo { name, terms: None, state: Err(error) });
-            }
+            Ok(None) if !(batch.is_check_in && is_set_unresolved) => return visit,
+            Err(error) if !batch.is_check_in => Err(error),
             // A check-in names no version, so it needs no read.
             _ => {
-                let cached = index.records.get(&record_index).and_then(CachedRecord::as_release);
-                let interval_ms = cached.map_or(0, |release| release.policy.interval_ms);
-                let state = self
-                    .save_check_in(record_index, interval_ms, 0)
+                let release = cached.and_then(CachedRecord::as_release);
+                let interval_ms = release.map_or(0, |release| release.policy.interval_ms);
+                self.save_check_in(&mut visit, interval_ms, 0)
                     .await
-                    .map(|_| ReleaseState::Postponed);
-                return Some(ReleaseInfo { name, terms: None, state });
+                    .map(|()| ReleaseState::Postponed)
             }
         };
-        let release = record.as_release().cloned();
-        let mut state = match &release {
-            Some(_) if record.is_fired() => Some(Err(VaultError::Fired)),
-            Some(release) => Some(self.visit_policy(record_index, &release.policy, action).await),
-            None => None,
-        };
-        if let Some(release) = &release
-            && matches!(state, Some(Err(VaultError::Fired)))
-        {
-            let was_reported = release.firing == Firing::ReportedByCheckIn;
-            state = Some(Ok(ReleaseState::Fired { was_reported }));
-            record.record_firing(match action {
-                Action::Query => Firing::Seen,
-                Action::CheckIn { .. } => Firing::ReportedByCheckIn,
-            });
-        }
-        // The index is only a cache, and a full disk must not hide the outcome.
-        let _ = self.cache_records(&[(record_index, record)]);
-        let terms = release.map(|release| (release.policy, release.note));
-        Some(ReleaseInfo { name, terms, state: state? })
+        Visit { state: Some(state), ..visit }
     }
 
+    /// With a `spread_count` it checks in, delayed as one of that many releases.
     async fn visit_policy(
         &self,
-        record_index: u64,
+        visit: &mut Visit,
         policy: &Policy,
-        action: Action,
+        spread_count: Option<usize>,
+        read_permit: SemaphorePermit<'_>,
     ) -> Result<ReleaseState, VaultError> {
-        let status = match self.query_status(record_index).await {
-            Err(error) if error.is_retryable() && action != Action::Query => {
-                self.save_check_in(record_index, policy.interval_ms, 0).await?;
+        let status = match self.query_status(visit.record_index).await {
+            Err(error) if error.is_retryable() && spread_count.is_some() => {
+                self.save_check_in(visit, policy.interval_ms, 0).await?;
                 return Ok(ReleaseState::Postponed);
             }
             result => result?,
         };
-        let (mut time_ms, mut deadline_ms) =
-            (status.time_ms, policy.compute_deadline_ms(status.check_in_ms));
-        if let Action::CheckIn { is_spread } = action {
-            let max_delay_ms = MAX_SPREAD_MS.min(deadline_ms.saturating_sub(time_ms) / 100);
-            let delay_ms = if is_spread { rand::random_range(0..=max_delay_ms) } else { 0 };
-            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-            time_ms += delay_ms;
-            let check_in_ms = self.save_check_in(record_index, policy.interval_ms, time_ms).await?;
-            deadline_ms = deadline_ms.max(policy.compute_deadline_ms(Some(check_in_ms)));
+        drop(read_permit);
+        let mut time_ms = status.time_ms;
+        visit.check_in_ms = status.check_in_ms;
+        if let Some(spread_count) = spread_count {
+            let remaining_ms =
+                policy.compute_deadline_ms(visit.check_in_ms).saturating_sub(time_ms);
+            let delay = draw_check_in_delay(spread_count, remaining_ms, &mut rand::rng());
+            tokio::time::sleep(delay).await;
+            time_ms += delay.as_millis() as u64;
+            self.save_check_in(visit, policy.interval_ms, time_ms).await?;
         }
+        let deadline_ms = policy.compute_deadline_ms(visit.check_in_ms);
         Ok(ReleaseState::Pending { deadline_ms, remaining_ms: deadline_ms.saturating_sub(time_ms) })
     }
 
-    /// Returns the saved time.
+    /// Updates the cache, and adds the recipients. It downloads a record that has or had a release
+    /// if `index` lacks its latest version.
+    async fn describe_visit(
+        &self,
+        index: &Index,
+        visit: Visit,
+        is_check_in: bool,
+    ) -> Option<ReleaseInfo> {
+        let Visit { name, record_index, version, mut state, .. } = visit;
+        let cached = index.records.get(&record_index);
+        if state.is_none() {
+            cached?.as_release()?;
+        }
+        let mut record = cached.filter(|record| Some(record.version) == version).cloned();
+        if record.is_none() && version.is_some() {
+            let latest = self.read_latest_version(index, record_index).await;
+            record = latest.ok().flatten().map(|(_, record)| record);
+        }
+        let release = record.as_ref().and_then(CachedRecord::as_release).cloned();
+        if matches!(state, Some(Err(VaultError::Fired))) {
+            let firing = release.as_ref().map(|release| release.firing);
+            let was_reported = firing == Some(Firing::ReportedByCheckIn);
+            state = Some(Ok(ReleaseState::Fired { was_reported }));
+            let firing = if is_check_in { Firing::ReportedByCheckIn } else { Firing::Seen };
+            record.iter_mut().for_each(|record| record.record_firing(firing));
+        }
+        // The index is only a cache, and a full disk must not hide the outcome.
+        let _ = self.cache_records(record.map(|record| (record_index, record)).as_slice());
+        let terms = release.map(|release| (release.policy, release.note));
+        Some(ReleaseInfo { name, terms, state: state? })
+    }
+
     async fn save_check_in(
         &self,
-        record_index: u64,
+        visit: &mut Visit,
         interval_ms: u64,
         min_time_ms: u64,
-    ) -> Result<u64, VaultError> {
-        let keys = self.derive_keys(record_index);
+    ) -> Result<(), VaultError> {
+        let keys = self.derive_keys(visit.record_index);
         let result = self.client.check_in_at(&keys, interval_ms, min_time_ms).await;
-        Ok(self.collect_faults(result, |completed| &completed.faults)?.saved.check_in.time_ms)
+        let saved = self.collect_faults(result, |completed| &completed.faults)?.saved;
+        visit.check_in_ms = visit.check_in_ms.max(Some(saved.check_in.time_ms));
+        Ok(())
     }
 }

@@ -8,6 +8,7 @@ use std::{
 use tiwa_crypto::{envelope::MAX_RECIPIENTS, size_class::MAX_NAME_BYTES};
 use tiwa_protocol::directory::GenesisError;
 
+use super::listing::{MAX_ENTRY_COUNT, MAX_PATH_BYTES, MAX_PATH_DEPTH};
 use crate::{ClientError, OperationError, Version};
 
 /// Why a [`super::Vault`] method gave no result. No variant holds a record's name or content.
@@ -69,6 +70,36 @@ pub enum VaultError {
     /// A record decrypted, but is not the catalog entry or the name that its index stands for.
     #[error("a record has an unexpected name or format; a newer Tiwa may have written it")]
     UnexpectedRecord,
+    /// A file, or the files of a directory together, exceed 8 GiB.
+    #[error("the content exceeds the limit of 8 GiB; save it in parts, under several names")]
+    ContentTooLarge,
+    /// A directory exceeds a limit on its entries.
+    #[error(
+        "the directory has over {MAX_ENTRY_COUNT} entries or 16 MiB of paths, or a path of over \
+         {MAX_PATH_BYTES} bytes or {MAX_PATH_DEPTH} levels; save an archive of it instead"
+    )]
+    ListingTooLarge,
+    /// A directory holds this entry, which a record cannot represent.
+    #[error(
+        "{0:?} is a symbolic link or a special file, or its name is not UTF-8; \
+         move or rename it, or save an archive of the directory"
+    )]
+    UnsupportedFile(PathBuf),
+    /// The call needs a file, and the record is a directory.
+    #[error("the record is a directory")]
+    IsDirectory,
+    /// A quorum confirmed that a chunk is absent, or is not the one in its root.
+    #[error("a chunk of the content is missing; the record may have been overwritten or removed")]
+    MissingChunk,
+    /// Another task or process on this device holds the name's chunks or the partial download.
+    #[error("another transfer of this record is running on this device; nothing was changed")]
+    TransferInProgress,
+    /// The source or the destination of the content failed.
+    #[error(transparent)]
+    Stream(io::Error),
+    /// A valid recovery phrase encodes another seed than the vault's.
+    #[error("this is not the recovery phrase of this device's owner; nothing was changed")]
+    WrongPhrase,
     /// The network did not complete a read or a write.
     #[error(transparent)]
     Client(ClientError),
@@ -87,7 +118,7 @@ pub enum VaultError {
     /// The passphrase does not decrypt this identity file.
     #[error("the passphrase is wrong, or {0:?} is damaged")]
     WrongPassphrase(PathBuf),
-    /// This identity file does not decode.
+    /// This identity or settings file is missing or does not decode.
     #[error("{0:?} is damaged, or a newer Tiwa wrote it")]
     UnreadableIdentity(PathBuf),
     /// This index or checkpoint file does not decrypt or decode. Deleting it loses no record.
@@ -127,6 +158,8 @@ impl VaultError {
             Self::Client(_)
             | Self::Contention
             | Self::IncompleteFeeds(_)
+            | Self::MissingChunk
+            | Self::TransferInProgress
             | Self::Rollback
             | Self::Unconfirmed
             | Self::NoSurvivingVersion
@@ -134,6 +167,13 @@ impl VaultError {
             Self::NameNotErased(cause) => cause.is_retryable(),
             _ => false,
         }
+    }
+
+    /// Whether the collection of a release failed because its sender made it invalid. Anyone can
+    /// address such a release to a user, so an inbox skips it.
+    pub fn is_invalid_release(&self) -> bool {
+        matches!(self, Self::MissingChunk | Self::UnexpectedRecord)
+            || (self.as_operation_error().is_some() && !self.is_retryable())
     }
 
     pub(super) fn as_operation_error(&self) -> Option<&OperationError> {

@@ -30,6 +30,28 @@ struct Mailbox {
     envelopes: Vec<OpenedEnvelope>,
 }
 
+/// A text is not an `age` identity file. No variant holds a part of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum IdentityFileError {
+    /// The line with this number, counted from 1, is neither a comment nor a key.
+    #[error("line {0} is not an AGE-SECRET-KEY-1 private key")]
+    InvalidLine(usize),
+    /// The text has only comments.
+    #[error("the file has no key")]
+    NoKey,
+}
+
+/// Parses an identity file as `age-keygen` writes it.
+pub fn parse_identities(text: &str) -> Result<Vec<Identity>, IdentityFileError> {
+    let mut identities = Vec::new();
+    for (line, line_number) in text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..) {
+        if !line.is_empty() && !line.starts_with('#') {
+            identities.push(line.parse().map_err(|_| IdentityFileError::InvalidLine(line_number))?);
+        }
+    }
+    if identities.is_empty() { Err(IdentityFileError::NoKey) } else { Ok(identities) }
+}
+
 impl Vault {
     /// Returns the `age` recipient that owners name in order to release to this user.
     pub fn get_address(&self) -> Recipient {
@@ -63,7 +85,8 @@ impl Vault {
         })
     }
 
-    /// Downloads the record that `envelope` releases. It can be collected any number of times.
+    /// Downloads the record that `envelope` releases. Unlike [`Self::open_release`], it does not
+    /// interpret the root of chunked content or a rehearsal.
     pub async fn collect(&self, envelope: &OpenedEnvelope) -> Result<CollectedRelease, VaultError> {
         let result = self.client.collect(envelope).await;
         Ok(self.collect_faults(result, |collected| &collected.faults)?)

@@ -46,7 +46,16 @@ pub enum CachedValue {
     Content(ContentSummary),
     ContentWithRelease(ContentSummary, CachedRelease),
     /// Ends a repaired catalog, whose next index may be unconfirmed. A claim replaces it.
-    CatalogEnd,
+    CatalogEnd {
+        /// Whether the owner has accepted the loss of entries.
+        is_acknowledged: bool,
+    },
+    /// The root of chunked content. The summary describes that content.
+    Root {
+        summary: ContentSummary,
+        release: Option<CachedRelease>,
+        is_directory: bool,
+    },
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -67,7 +76,7 @@ pub enum Firing {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct ContentSummary {
     pub name: String,
-    /// Determines the size class, which is the read hint.
+    /// Unless the content is chunked, it determines the size class, which is the read hint.
     pub size_bytes: usize,
     pub digest: Digest,
     /// Whether this device wrote the content or returned it from `get`. Listing does not count.
@@ -98,7 +107,7 @@ pub fn derive_record_index(seed: &Secret, name: &str) -> u64 {
 }
 
 pub fn hash_content(content: &[u8]) -> Digest {
-    hash_value("tiwa/1/vault-content", content)
+    hash_value("tiwa/1/vault-content", serde_bytes::Bytes::new(content))
 }
 
 impl Intent {
@@ -111,16 +120,27 @@ impl Intent {
 impl CachedRecord {
     pub fn as_content(&self) -> Option<&ContentSummary> {
         match &self.value {
-            CachedValue::Content(summary) | CachedValue::ContentWithRelease(summary, _) => {
-                Some(summary)
-            }
+            CachedValue::Content(summary)
+            | CachedValue::ContentWithRelease(summary, _)
+            | CachedValue::Root { summary, .. } => Some(summary),
             _ => None,
         }
     }
 
     pub fn as_release(&self) -> Option<&CachedRelease> {
-        let CachedValue::ContentWithRelease(_, release) = &self.value else { return None };
-        Some(release)
+        match &self.value {
+            CachedValue::ContentWithRelease(_, release) => Some(release),
+            CachedValue::Root { release, .. } => release.as_ref(),
+            _ => None,
+        }
+    }
+
+    pub fn is_chunked(&self) -> bool {
+        matches!(self.value, CachedValue::Root { .. })
+    }
+
+    pub fn is_catalog_end(&self) -> bool {
+        matches!(self.value, CachedValue::CatalogEnd { .. })
     }
 
     pub fn is_fired(&self) -> bool {
@@ -128,7 +148,9 @@ impl CachedRecord {
     }
 
     pub fn record_firing(&mut self, firing: Firing) {
-        if let CachedValue::ContentWithRelease(_, release) = &mut self.value {
+        if let CachedValue::ContentWithRelease(_, release)
+        | CachedValue::Root { release: Some(release), .. } = &mut self.value
+        {
             release.firing = firing.max(release.firing);
         }
     }
@@ -142,8 +164,9 @@ impl CachedRecord {
     }
 
     pub fn mark_seen(&mut self) {
-        if let CachedValue::Content(summary) | CachedValue::ContentWithRelease(summary, _) =
-            &mut self.value
+        if let CachedValue::Content(summary)
+        | CachedValue::ContentWithRelease(summary, _)
+        | CachedValue::Root { summary, .. } = &mut self.value
         {
             summary.is_seen = true;
         }
@@ -154,6 +177,7 @@ impl CachedRecord {
         self.as_content().map(|summary| RecordInfo {
             name: summary.name.clone(),
             size_bytes: summary.size_bytes,
+            is_directory: matches!(self.value, CachedValue::Root { is_directory: true, .. }),
             version: self.version,
             proof: self.proof.clone(),
             has_release: self.as_release().is_some(),
@@ -197,12 +221,18 @@ impl Index {
         self.records.values().filter_map(CachedRecord::get_name).map(str::to_owned).collect()
     }
 
+    /// Whether a repair has replaced entries of which nothing survived, and that is unacknowledged.
+    pub fn has_lost_entries(&self) -> bool {
+        let marker = CachedValue::CatalogEnd { is_acknowledged: false };
+        self.iter_catalog().any(|(_, entry)| entry.value == marker)
+    }
+
     /// Returns the lowest catalog index that this device has not seen claimed.
     pub fn find_catalog_end(&self) -> u64 {
         let pairs = self.iter_catalog().zip(0..);
         pairs
             .take_while(|((record_index, record), position)| {
-                record_index == position && record.value != CachedValue::CatalogEnd
+                record_index == position && !record.is_catalog_end()
             })
             .count() as u64
     }

@@ -7,16 +7,20 @@ use tiwa_protocol::release::draw_extension_ms;
 
 use super::{
     MAX_WRITE_ATTEMPTS, RecordInfo, Vault, VaultError, check_name,
+    export::format_release_id,
     index::{CachedRecord, CachedRelease, Intent, derive_record_index, normalize_name},
+    root::{Root, StructuredContent},
 };
 use crate::{
-    Fingerprint, Plaintext, ReadHint, Recipient, ReleaseDraft, ReleaseNote, ReleaseStatus,
-    stopwatch::Stopwatch,
+    Fingerprint, Plaintext, Precondition, ReadHint, Recipient, RecordKeys, ReleaseDraft,
+    ReleaseNote, ReleaseStatus, Secret, stopwatch::Stopwatch,
 };
 
 const MAX_INTERVAL_MS: u64 = 3653 * 24 * 3_600_000;
 /// The deadline of an older plan is checked again before it is set.
 const MAX_PLAN_AGE: Duration = Duration::from_secs(1);
+/// A rehearsal fires this long after it is requested.
+const REHEARSAL_INTERVAL_MS: u64 = 10_000;
 
 /// When a release first fires. The time until then is also the interval of its check-ins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,14 +40,15 @@ pub struct ReleasePlan {
     /// The recipients of the release that this one replaces.
     pub replaced_recipients: Vec<Recipient>,
     plaintext: Plaintext,
+    root: Option<Root>,
     draft: ReleaseDraft,
     age: Stopwatch,
 }
 
 impl ReleasePlan {
-    /// The content that the recipients will get, unless it is overwritten.
-    pub fn content(&self) -> &[u8] {
-        &self.plaintext.content
+    /// The content that the recipients will get, unless it is overwritten. `None` if it is chunked.
+    pub fn content(&self) -> Option<&[u8]> {
+        self.root.is_none().then_some(&self.plaintext.content)
     }
 
     /// The distinct recipients, and whether they will see the sender.
@@ -72,15 +77,7 @@ impl Vault {
         deadline: Deadline,
         is_anonymous: bool,
     ) -> Result<ReleasePlan, VaultError> {
-        let mut note = ReleaseNote { recipients: Vec::new(), is_anonymous };
-        for recipient in recipients {
-            if !note.recipients.contains(recipient) {
-                note.recipients.push(*recipient);
-            }
-        }
-        if !(1..=MAX_RECIPIENTS).contains(&note.recipients.len()) {
-            return Err(VaultError::InvalidRecipientCount(note.recipients.len()));
-        }
+        let note = build_note(recipients, is_anonymous)?;
         let (record_index, record, plaintext) = self.read_unfired_content(name).await?;
         if !record.as_content().is_some_and(|summary| summary.is_seen) {
             return Err(VaultError::UnseenVersion);
@@ -101,12 +98,14 @@ impl Vault {
             Deadline::After(_) => (status.time_ms + interval_ms + extension_ms, interval_ms),
             Deadline::At(time_ms) => (time_ms, interval_ms + extension_ms),
         };
-        let draft = self.draft_release(record_index, &note, first_deadline_ms, interval_ms)?;
+        let keys = self.derive_keys(record_index);
+        let draft = self.draft_release(&keys, &note, first_deadline_ms, interval_ms)?;
         Ok(ReleasePlan {
             record: record.to_info().ok_or(VaultError::NotFound)?,
             deadline_ms: draft.policy.compute_deadline_ms(status.check_in_ms),
             replaced_recipients: (record.as_release())
                 .map_or(Vec::new(), |release| release.note.recipients.clone()),
+            root: Root::from_content(&plaintext.content)?,
             plaintext,
             draft,
             age: Stopwatch::start(),
@@ -114,12 +113,23 @@ impl Vault {
     }
 
     /// Saves the planned release as a new version, and returns once 7 members have signed receipts.
-    pub async fn set_release(&self, plan: ReleasePlan) -> Result<RecordInfo, VaultError> {
+    ///
+    /// The new version and this device drop the owner keys of any chunks, so nobody can delete those.
+    pub async fn set_release(&self, mut plan: ReleasePlan) -> Result<RecordInfo, VaultError> {
         let record_index = derive_record_index(&self.seed, &plan.plaintext.name);
         if !plan.age.is_within(MAX_PLAN_AGE)
             && self.query_status(record_index).await?.time_ms >= plan.deadline_ms
         {
             return Err(VaultError::DeadlinePassed);
+        }
+        if let Some(root) = &plan.root {
+            plan.plaintext.content = root.to_content(true);
+            let ledger = self.state.load_ledger(record_index)?;
+            if root.chunks.iter().any(|chunk| ledger.get_state(&chunk.record_id).is_some()) {
+                let mut file = self.state.lock_ledger(record_index)?;
+                file.ledger.forget_chunks(root);
+                file.store_ledger()?;
+            }
         }
         let content = Some((plan.plaintext, Some(plan.draft)));
         self.state.update_index(|index| index.add_intent(Intent::for_release(record_index)))?;
@@ -146,6 +156,34 @@ impl Vault {
         Err(VaultError::Contention)
     }
 
+    /// Sends `recipients` a marked test through a real release, which fires after about 10 s. It has
+    /// no name or content, and changes no record. Returns the ID that the recipients will see.
+    pub async fn rehearse_release(
+        &self,
+        recipients: &[Recipient],
+        is_anonymous: bool,
+    ) -> Result<String, VaultError> {
+        let note = build_note(recipients, is_anonymous)?;
+        let network_id = self.network().directory().network_id();
+        let keys = RecordKeys::derive(&Secret::generate(&mut rand::rng()), &network_id, 0);
+        let deadline_ms = self.client.get_network_time_ms().await? + REHEARSAL_INTERVAL_MS;
+        let draft = self.draft_release(&keys, &note, deadline_ms, REHEARSAL_INTERVAL_MS)?;
+        let id = format_release_id(draft.policy.envelope_hash);
+        let plaintext =
+            Plaintext { name: String::new(), content: StructuredContent::RehearsalV1.to_bytes() };
+        let content = Some((plaintext, Some(draft)));
+        let result =
+            self.client.write_with_release(&keys, content, Precondition::NotNewerThan(None)).await;
+        self.collect_faults(result, |saved| &saved.faults)?;
+        Ok(id)
+    }
+
+    /// Reads the recipients of the pending release of `name`. Returns `None` if it has no release.
+    pub async fn read_release_note(&self, name: &str) -> Result<Option<ReleaseNote>, VaultError> {
+        let (_, record, _) = self.read_unfired_content(name).await?;
+        Ok(record.as_release().map(|release| release.note.clone()))
+    }
+
     /// Drafts `release` again for a new version, with fresh keys and the same deadline.
     pub(super) fn redraft_release(
         &self,
@@ -153,7 +191,12 @@ impl Vault {
         release: &CachedRelease,
     ) -> Result<ReleaseDraft, VaultError> {
         let CachedRelease { policy, note, .. } = release;
-        self.draft_release(record_index, note, policy.first_deadline_ms, policy.interval_ms)
+        self.draft_release(
+            &self.derive_keys(record_index),
+            note,
+            policy.first_deadline_ms,
+            policy.interval_ms,
+        )
     }
 
     pub(super) async fn query_status(
@@ -166,13 +209,13 @@ impl Vault {
 
     fn draft_release(
         &self,
-        record_index: u64,
+        keys: &RecordKeys,
         note: &ReleaseNote,
         first_deadline_ms: u64,
         interval_ms: u64,
     ) -> Result<ReleaseDraft, VaultError> {
         let draft = ReleaseDraft::new(
-            &self.derive_keys(record_index),
+            keys,
             &note.recipients,
             (!note.is_anonymous).then(|| self.derive_sender_key()).as_ref(),
             first_deadline_ms,
@@ -205,4 +248,17 @@ impl Vault {
     fn derive_sender_key(&self) -> SigningKey {
         SigningKey::from_secret(&self.seed.derive_secret("tiwa/1/sender-key", &()))
     }
+}
+
+fn build_note(recipients: &[Recipient], is_anonymous: bool) -> Result<ReleaseNote, VaultError> {
+    let mut note = ReleaseNote { recipients: Vec::new(), is_anonymous };
+    for recipient in recipients {
+        if !note.recipients.contains(recipient) {
+            note.recipients.push(*recipient);
+        }
+    }
+    if !(1..=MAX_RECIPIENTS).contains(&note.recipients.len()) {
+        return Err(VaultError::InvalidRecipientCount(note.recipients.len()));
+    }
+    Ok(note)
 }

@@ -1,5 +1,7 @@
 //! Reads and writes by record index, with their results merged into the index cache.
 
+use std::time::Duration;
+
 use futures_util::{StreamExt, stream};
 use rand::seq::SliceRandom;
 
@@ -10,6 +12,7 @@ use super::{
         CachedRecord, CachedRelease, CachedValue, ContentSummary, Firing, Index, Intent,
         NAMED_RECORD_BIT, derive_record_index, hash_content,
     },
+    root::Root,
 };
 use crate::{
     ClientError, CompletedRead, MemberFault, OperationError, Plaintext, Precondition, ReadHint,
@@ -20,6 +23,15 @@ use crate::{
 pub const MAX_CONCURRENT_READS: usize = 8;
 /// A listing updates the index file after this many reads, so an interrupted one resumes.
 const READS_PER_INDEX_UPDATE: usize = 64;
+/// Each of several reads first waits a random time up to this, so that they form no burst.
+const MAX_READ_DELAY_MS: u64 = 1000;
+
+/// Waits before one of `read_count` reads of an owner's records.
+pub async fn delay_read(read_count: usize) {
+    if read_count > 1 {
+        tokio::time::sleep(Duration::from_millis(rand::random_range(0..=MAX_READ_DELAY_MS))).await;
+    }
+}
 
 impl Vault {
     /// Reads a record with `hint`. Returns `None` if it was never written, and otherwise its
@@ -31,6 +43,17 @@ impl Vault {
         cached: Option<&CachedRecord>,
         hint: ReadHint,
     ) -> Result<Option<(CachedRecord, Vec<u8>)>, VaultError> {
+        let read = self.read_checked(record_index, cached, hint).await?;
+        self.summarize_read(record_index, cached, read)
+    }
+
+    /// Reads a record with `hint`, and fails if it is unconfirmed or older than `cached`.
+    pub(super) async fn read_checked(
+        &self,
+        record_index: u64,
+        cached: Option<&CachedRecord>,
+        hint: ReadHint,
+    ) -> Result<CompletedRead, VaultError> {
         let result = self.client.read(&self.derive_keys(record_index), hint).await;
         let read =
             self.collect_faults(result, |read| &read.faults).map_err(|error| match error {
@@ -45,7 +68,7 @@ impl Vault {
         if read.version < cached.map(|record| record.version) {
             return Err(VaultError::Rollback);
         }
-        self.summarize_read(record_index, cached, read)
+        Ok(read)
     }
 
     /// Like [`Self::read_record`], but returns the surviving version of an unconfirmed record,
@@ -103,8 +126,12 @@ impl Vault {
     ) -> Result<Index, VaultError> {
         let index = &self.state.load_index()?;
         record_indexes.shuffle(&mut rand::rng());
+        let read_count = record_indexes.len();
         let mut reads = stream::iter(record_indexes)
-            .map(|record_index| self.read_latest_version(index, record_index))
+            .map(|record_index| async move {
+                delay_read(read_count).await;
+                self.read_latest_version(index, record_index).await
+            })
             .buffer_unordered(MAX_CONCURRENT_READS);
         let mut records = Vec::new();
         while let Some(result) = reads.next().await {
@@ -195,9 +222,19 @@ impl Vault {
                     digest: hash_content(content),
                     is_seen: false,
                 };
-                Ok(match release {
-                    Some(release) => CachedValue::ContentWithRelease(summary, release),
-                    None => CachedValue::Content(summary),
+                Ok(match (Root::from_content(content)?, release) {
+                    (Some(root), release) => {
+                        let (size_bytes, digest) =
+                            (root.size_bytes as usize, root.compute_digest());
+                        let summary = ContentSummary { size_bytes, digest, ..summary };
+                        CachedValue::Root {
+                            summary,
+                            release,
+                            is_directory: root.listing_bytes.is_some(),
+                        }
+                    }
+                    (None, Some(release)) => CachedValue::ContentWithRelease(summary, release),
+                    (None, None) => CachedValue::Content(summary),
                 })
             }
             Some(_) => Err(VaultError::UnexpectedRecord),

@@ -5,10 +5,12 @@
 //! wait.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, DirBuilder, File, Permissions},
     io::{self, ErrorKind, Write},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
+    sync::{Mutex, MutexGuard, PoisonError},
 };
 
 use argon2::{Algorithm, Argon2, Block, Params};
@@ -21,12 +23,18 @@ use tiwa_crypto::{
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
-use super::{VaultError, index::Index};
+use super::{
+    VaultError,
+    index::Index,
+    settings::{SETTINGS_FILE_NAME, Settings},
+    wipe::is_state_file,
+};
 use crate::Secret;
 
-const IDENTITY_FILE_NAME: &str = "identity";
+pub const IDENTITY_FILE_NAME: &str = "identity";
 const INDEX_FILE_NAME: &str = "index";
-const INDEX_LOCK_FILE_NAME: &str = "index.lock";
+pub const INDEX_LOCK_FILE_NAME: &str = "index.lock";
+pub const TEMPORARY_PREFIX: &str = ".tiwa-temporary-";
 /// RFC 9106's second recommended option: 64 MiB, 3 passes, 4 lanes.
 const ARGON2_MEMORY_KIB: u32 = 64 << 10;
 const ARGON2_PASS_COUNT: u32 = 3;
@@ -58,13 +66,15 @@ pub struct Identity {
 pub struct StateDirectory {
     pub path: PathBuf,
     index_key: AeadKey,
+    /// If present, it holds the files by name, and `path` is not used.
+    memory: Option<Mutex<BTreeMap<String, Vec<u8>>>>,
 }
 
 /// Replaces the file at `path` with `content`, atomically and durably, with mode 0600.
 pub fn write_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().ok_or(ErrorKind::IsADirectory)?;
-    let mut file = NamedTempFile::new_in(directory)?;
+    let mut file = NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, directory)?;
     file.write_all(content)?;
     file.as_file().sync_all()?;
     file.persist(&path)?;
@@ -114,11 +124,12 @@ impl StateDirectory {
         let key = derive_passphrase_key(passphrase, &salt)?;
         let ciphertext = key.seal_message(&[], &Zeroizing::new(encode(identity)), &mut rand::rng());
         create_private_directory(path).map_err(VaultError::for_path(path))?;
-        let state = Self::new(path, identity);
+        let state = Self::new(path, &identity.seed);
         let _lock = state.lock_index()?;
         if Self::exists(path) || path.join(INDEX_FILE_NAME).exists() {
             return Err(VaultError::AlreadyInitialized(path.to_owned()));
         }
+        state.store_cache(SETTINGS_FILE_NAME, &Settings::default())?;
         state.write_file(IDENTITY_FILE_NAME, &EncodedIdentity::V1 { salt, ciphertext })?;
         Ok(state)
     }
@@ -132,13 +143,18 @@ impl StateDirectory {
         let plaintext = derive_passphrase_key(passphrase, &salt)?
             .open_message(&[], &ciphertext)
             .map_err(|_| VaultError::WrongPassphrase(identity_path.clone()))?;
-        let identity = decode(&Zeroizing::new(plaintext)).map_err(to_unreadable)?;
-        Ok((Self::new(path, &identity), identity))
+        let identity: Identity = decode(&Zeroizing::new(plaintext)).map_err(to_unreadable)?;
+        Ok((Self::new(path, &identity.seed), identity))
     }
 
-    fn new(path: &Path, identity: &Identity) -> Self {
-        let index_key = AeadKey::new(&identity.seed.derive_secret("tiwa/1/index-key", &()));
-        Self { path: path.to_owned(), index_key }
+    /// Creates a state that never uses the disk. It has no lock files, so it cannot create names.
+    pub fn in_memory(seed: &Secret) -> Self {
+        Self { memory: Some(Mutex::default()), ..Self::new(Path::new(""), seed) }
+    }
+
+    fn new(path: &Path, seed: &Secret) -> Self {
+        let index_key = AeadKey::new(&seed.derive_secret("tiwa/1/index-key", &()));
+        Self { path: path.to_owned(), index_key, memory: None }
     }
 
     pub fn load_index(&self) -> Result<Index, VaultError> {
@@ -153,9 +169,34 @@ impl StateDirectory {
         &self,
         file_name: &str,
     ) -> Result<T, VaultError> {
+        Ok(self.load_optional_cache(file_name)?.unwrap_or_default())
+    }
+
+    pub fn load_optional_cache<T: DeserializeOwned>(
+        &self,
+        file_name: &str,
+    ) -> Result<Option<T>, VaultError> {
         let path = self.path.join(file_name);
-        let Some(bytes) = read_optional_file(&path)? else { return Ok(T::default()) };
-        self.decrypt_cache(file_name, &bytes).ok_or(VaultError::UnreadableIndex(path))
+        let bytes = match self.lock_memory() {
+            Some(files) => files.get(file_name).cloned(),
+            None => read_optional_file(&path)?,
+        };
+        let Some(bytes) = bytes else { return Ok(None) };
+        self.decrypt_cache(file_name, &bytes).map(Some).ok_or(VaultError::UnreadableIndex(path))
+    }
+
+    /// Replaces the value of a file. The caller excludes other writers.
+    pub fn store_cache(&self, file_name: &str, value: &impl Serialize) -> Result<(), VaultError> {
+        self.write_file(file_name, &self.encrypt_cache(file_name, value))
+    }
+
+    /// Removes a file durably, if it exists. The caller holds a lock file.
+    pub fn remove_file(&self, file_name: &str) -> Result<(), VaultError> {
+        let path = self.path.join(file_name);
+        match fs::remove_file(&path).and_then(|()| File::open(&self.path)?.sync_all()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.map_err(VaultError::for_path(&path)),
+        }
     }
 
     /// Applies `update` to the latest value of a file, and returns the result. An update that
@@ -169,10 +210,10 @@ impl StateDirectory {
         let mut value = previous.clone();
         update(&mut value);
         if value != previous {
-            let _lock = self.lock_index()?;
+            let _lock = self.memory.is_none().then(|| self.lock_index()).transpose()?;
             value = self.load_cache(file_name)?;
             update(&mut value);
-            self.write_file(file_name, &self.encrypt_cache(file_name, &value))?;
+            self.store_cache(file_name, &value)?;
         }
         Ok(value)
     }
@@ -180,6 +221,10 @@ impl StateDirectory {
     /// Opens an empty file for advisory locking, without locking it.
     pub fn open_lock_file(&self, file_name: &str) -> Result<File, VaultError> {
         let path = self.path.join(file_name);
+        debug_assert!(is_state_file(file_name), "a wipe would not remove {file_name}");
+        if self.memory.is_some() {
+            return Err(VaultError::Io { path, source: ErrorKind::ReadOnlyFilesystem.into() });
+        }
         let result = File::options().create(true).append(true).mode(0o600).open(&path);
         result.map_err(VaultError::for_path(&path))
     }
@@ -190,7 +235,16 @@ impl StateDirectory {
         Ok(file)
     }
 
+    fn lock_memory(&self) -> Option<MutexGuard<'_, BTreeMap<String, Vec<u8>>>> {
+        Some(self.memory.as_ref()?.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
     fn write_file(&self, file_name: &str, value: &impl Serialize) -> Result<(), VaultError> {
+        debug_assert!(is_state_file(file_name), "a wipe would not remove {file_name}");
+        if let Some(mut files) = self.lock_memory() {
+            files.insert(file_name.to_owned(), encode(value));
+            return Ok(());
+        }
         let path = self.path.join(file_name);
         write_private_file(&path, &encode(value)).map_err(VaultError::for_path(&path))
     }

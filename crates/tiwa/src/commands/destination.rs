@@ -2,24 +2,29 @@
 
 use std::{
     fs::File,
-    io::{IsTerminal, Write, stdout},
+    io::{ErrorKind, IsTerminal, Write, stdout},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
-use tiwa_client::vault::write_private_file;
+use anyhow::{Context, Result};
+use tiwa_client::{
+    Vault,
+    vault::{Content, ProgressCallback, VaultError},
+};
+use tokio::sync::mpsc;
 
 use super::{
     input::is_standard_stream,
-    output::{escape_controls, print_progress, write_stream},
+    output::{escape_controls, print_progress},
+    progress::create_progress_display,
 };
 
 pub enum Destination {
     StandardOutput,
     /// A device, a pipe or an inherited file descriptor, which a rename must not replace.
     Stream(File),
-    /// A regular file, which is replaced atomically.
-    RegularFile(PathBuf),
+    /// A regular file or a directory, which is created atomically.
+    Path(PathBuf),
 }
 
 impl Destination {
@@ -30,31 +35,53 @@ impl Destination {
         }
         let is_descriptor =
             ["/dev/stderr", "/dev/fd", "/proc"].iter().any(|prefix| path.starts_with(prefix));
-        if is_descriptor || path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        if is_descriptor
+            || path.metadata().is_ok_and(|metadata| !metadata.is_file() && !metadata.is_dir())
+        {
             return Ok(Self::Stream(File::options().append(true).open(path)?));
         }
-        ensure!(!path.to_string_lossy().ends_with('/'), "the path must name a file");
         let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
         tempfile::tempfile_in(path.parent().context("the path must name a file")?)?;
-        Ok(Self::RegularFile(path))
+        Ok(Self::Path(path))
     }
 
-    pub fn write_content(self, content: &[u8]) -> std::io::Result<()> {
-        match self {
-            Self::StandardOutput => write_content_to_stream(stdout(), content),
-            Self::Stream(file) => write_content_to_stream(file, content),
-            Self::RegularFile(path) => write_private_file(&path, content),
+    /// Downloads `content`. A reader that closes its pipe early, as `head` does, is no error.
+    pub async fn write_content(self, vault: &Vault, content: &Content) -> Result<()> {
+        let on_progress = create_progress_display("Downloading");
+        let (is_terminal, stream): (_, Box<dyn Write + Send>) = match self {
+            Self::Path(path) => {
+                return Ok(vault.save_content(content, &path, &on_progress).await?);
+            }
+            _ if content.is_directory => return Err(VaultError::IsDirectory.into()),
+            Self::StandardOutput => (stdout().is_terminal(), Box::new(stdout())),
+            Self::Stream(file) => (file.is_terminal(), Box::new(file)),
+        };
+        let (sender, receiver) = mpsc::channel(1);
+        let writer =
+            tokio::task::spawn_blocking(move || write_chunks(receiver, stream, is_terminal));
+        let on_progress: ProgressCallback = if is_terminal { &|_| {} } else { &on_progress };
+        let result = vault.send_content(content, sender, on_progress).await;
+        match writer.await? {
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+            Err(error) => Err(error).context("cannot write the output"),
+            Ok(()) => Ok(result?),
         }
     }
 }
 
-fn write_content_to_stream(stream: impl Write + IsTerminal, content: &[u8]) -> std::io::Result<()> {
-    if !stream.is_terminal() {
-        return write_stream(stream, content);
+fn write_chunks(
+    mut chunks: mpsc::Receiver<Vec<u8>>,
+    mut stream: impl Write,
+    is_terminal: bool,
+) -> std::io::Result<()> {
+    let mut is_escaped = false;
+    while let Some(chunk) = chunks.blocking_recv() {
+        let text = is_terminal.then(|| format_for_terminal(&chunk).into_bytes());
+        is_escaped |= text.as_ref().is_some_and(|text| *text != chunk);
+        stream.write_all(&text.unwrap_or(chunk))?;
     }
-    let text = format_for_terminal(content);
-    write_stream(stream, text.as_bytes())?;
-    if text.as_bytes() != content {
+    stream.flush()?;
+    if is_escaped {
         print_progress(
             "\nwarning: content was escaped for the terminal; -o FILE gives exact bytes",
         );

@@ -52,6 +52,11 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
              Start a local cluster with `tiwa cluster up`. If these peers have left, get a current \
              network.toml and run `tiwa init --network FILE --update`",
         ),
+        Some(VaultError::TransferInProgress) => (
+            EXIT_RETRYABLE,
+            "unavailable",
+            "run the same command again when that transfer has ended",
+        ),
         Some(error) if error.is_retryable() => (
             EXIT_RETRYABLE,
             "unavailable",
@@ -75,6 +80,14 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
         ),
         Some(VaultError::NotFound) => (EXIT_NOT_FOUND, "not_found", "`tiwa ls` lists the names"),
         Some(VaultError::InvalidNameLength(_)) => (EXIT_USAGE, "usage", "use another name"),
+        Some(VaultError::IsDirectory) => {
+            (EXIT_USAGE, "usage", "pass -o with a new directory's path")
+        }
+        Some(VaultError::WrongPhrase) => (
+            EXIT_ERROR,
+            "wrong_phrase",
+            "`tiwa phrase show` prints the phrase until it is confirmed",
+        ),
         Some(VaultError::AlreadyExists) => (
             EXIT_ERROR,
             "already_exists",

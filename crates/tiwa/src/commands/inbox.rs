@@ -11,12 +11,16 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use serde_json::{Value, json};
-use tiwa_client::{ClientError, Identity, OpenedEnvelope, Vault, vault::VaultError};
+use tiwa_client::{
+    Identity, OpenedEnvelope, Vault,
+    vault::{REHEARSAL_FILE_NAME, VaultError, parse_identities},
+};
 use zeroize::Zeroizing;
 
 use super::{
     cluster::listen_for_termination,
     output::{PartialReport, Report, escape_controls, print_progress},
+    progress::create_progress_display,
     session::Session,
 };
 
@@ -147,28 +151,34 @@ impl Collector<'_> {
         let label =
             sender.as_ref().map_or("unverified".to_owned(), |sender| format!("verified {sender}"));
         let mut json = json!({ "directory": subdirectory.to_string_lossy(), "sender": sender });
+        let describe_kind =
+            |is_rehearsal| if is_rehearsal { "a REHEARSAL (only a test) " } else { "" };
         if subdirectory.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+            let is_rehearsal = subdirectory.join(REHEARSAL_FILE_NAME).exists();
             json["state"] = json!("present");
-            return Ok((format!("Already collected {subdirectory:?}, sender {label}"), json));
+            json["rehearsal"] = json!(is_rehearsal);
+            let kind = describe_kind(is_rehearsal);
+            return Ok((format!("Already collected {kind}{subdirectory:?}, sender {label}"), json));
         }
-        let collected = match self.vault.collect(envelope).await {
-            Ok(collected) => collected,
-            Err(error) if error.is_retryable() => return Err(error.into()),
-            // Anyone can address an invalid envelope to this user, so it must not fail the command.
-            Err(error @ VaultError::Client(ClientError::Operation { .. })) => {
+        let on_progress = create_progress_display("Downloading");
+        let result =
+            self.vault.export_release(envelope, &self.output_directory, &on_progress).await;
+        let (content, path) = match result {
+            Err(error) if error.is_invalid_release() => {
                 let text = format!("Ignored the invalid release {}: {error}", envelope.get_id());
                 return Ok((text, json!({ "state": "invalid" })));
             }
-            Err(error) => return Err(error.into()),
+            result => result?,
         };
-        let result = envelope.export_release(&collected, &self.output_directory);
-        let path = result.with_context(|| format!("cannot create {subdirectory:?}"))?;
-        let size_bytes = collected.plaintext.content.len();
+        let size_bytes = content.size_bytes;
         json["state"] = json!("collected");
-        json["name"] = json!(collected.plaintext.name);
+        json["name"] = json!(content.name);
         json["path"] = json!(path.to_string_lossy());
         json["size_bytes"] = json!(size_bytes);
-        Ok((format!("Collected {path:?}, {size_bytes} bytes, sender {label}"), json))
+        json["is_directory"] = json!(content.is_directory);
+        json["rehearsal"] = json!(content.is_rehearsal);
+        let kind = describe_kind(content.is_rehearsal);
+        Ok((format!("Collected {kind}{path:?}, {size_bytes} bytes, sender {label}"), json))
     }
 }
 
@@ -181,13 +191,5 @@ fn read_identity_file(path: &Path) -> Result<Vec<Identity>> {
         text.len() <= MAX_IDENTITY_FILE_BYTES,
         "the file exceeds {MAX_IDENTITY_FILE_BYTES} bytes"
     );
-    let mut identities = Vec::new();
-    for (line, line_number) in text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..) {
-        if !line.is_empty() && !line.starts_with('#') {
-            let context = || format!("line {line_number} is not an AGE-SECRET-KEY-1 private key");
-            identities.push(line.parse().with_context(context)?);
-        }
-    }
-    ensure!(!identities.is_empty(), "the file has no key");
-    Ok(identities)
+    Ok(parse_identities(&text)?)
 }

@@ -1,12 +1,12 @@
 //! `tiwa init`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow};
 use serde_json::json;
 use tiwa_client::{
     Secret, Vault,
-    vault::{VaultError, format_recovery_phrase},
+    vault::{SignedGenesis, VaultError, format_recovery_phrase},
 };
 
 use super::{
@@ -23,7 +23,7 @@ pub struct InitArguments {
     /// Read an existing owner's 24-word recovery phrase from standard input
     #[arg(long)]
     recover: bool,
-    /// Replace only this device's bootstrap peers, with those in a newer FILE of the same network
+    /// Replace only this device's bootstrap peers, with those in FILE, and with --proxy its proxy
     #[arg(long, conflicts_with = "recover")]
     update: bool,
 }
@@ -33,12 +33,14 @@ pub async fn create_state(arguments: InitArguments, session: &mut Session) -> Re
     if Vault::exists(&directory) && !arguments.update {
         return Err(VaultError::AlreadyInitialized(directory).into());
     }
-    let genesis = tiwa_peer::read_network_file(&arguments.network).map_err(add_network_hint)?;
+    let genesis = read_network(&arguments.network)?;
     let network_id = genesis.verify().map_err(add_network_hint)?.network_id();
     let mut report =
         Report::from_json(json!({ "home": directory.to_string_lossy(), "network_id": network_id }));
     if arguments.update {
-        session.open_vault()?.update_bootstrap_peers(&genesis)?;
+        let vault = session.open_vault()?;
+        vault.update_bootstrap_peers(&genesis)?;
+        store_proxy(vault, &mut report)?;
         let peer_count = genesis.bootstrap_peers.len();
         print_progress(&format!("Bootstrap peers stored: {peer_count}."));
         report.json["bootstrap_peer_count"] = json!(peer_count);
@@ -50,20 +52,41 @@ pub async fn create_state(arguments: InitArguments, session: &mut Session) -> Re
         Secret::generate(&mut rand::rng())
     };
     let phrase = format_recovery_phrase(&seed);
-    let vault =
-        session.set_vault(Vault::create(&directory, &read_new_passphrase()?, &genesis, seed)?);
+    let vault = session.set_vault(Vault::create(
+        &directory,
+        &read_new_passphrase()?,
+        &genesis,
+        seed.clone(),
+    )?);
+    store_proxy(vault, &mut report)?;
     print_progress(&format!("Initialized {directory:?}."));
     report.json["recovery_phrase"] = json!(*phrase);
     if arguments.recover {
+        vault.confirm_phrase(&seed)?;
         report.json["record_count"] = json!(recover_records(vault).await);
     } else {
         print_progress(
-            "Write down this recovery phrase and keep it away from this device. It is not shown \
-             again.\nAnyone who has it can read, change and remove all your records.",
+            "Write down this recovery phrase and keep it away from this device. You will type it \
+             before your first release.\nAnyone who has it can read, change and remove all your records.",
         );
         report.text = format!("{}\n", *phrase);
     }
     Ok(report)
+}
+
+/// Reads the file of `--network`.
+pub fn read_network(path: &Path) -> Result<SignedGenesis> {
+    tiwa_peer::read_network_file(path).map_err(add_network_hint)
+}
+
+fn store_proxy(vault: &Vault, report: &mut Report) -> Result<()> {
+    vault.store_proxy()?;
+    let proxy = vault.network().proxy();
+    report.json["proxy"] = json!(proxy);
+    if let Some(proxy) = proxy {
+        print_progress(&format!("This device connects only through the SOCKS5 proxy {proxy}."));
+    }
+    Ok(())
 }
 
 fn add_network_hint(error: impl std::error::Error) -> anyhow::Error {

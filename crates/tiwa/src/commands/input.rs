@@ -1,4 +1,4 @@
-//! Bounded reads of files, passphrases, recovery phrases and confirmations.
+//! Bounded reads of passphrases, recovery phrases and confirmations.
 
 use std::{
     fs::File,
@@ -11,7 +11,6 @@ use tiwa_client::{
     Secret,
     vault::{RECOVERY_WORD_COUNT, parse_recovery_phrase, split_recovery_words},
 };
-use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
 use zeroize::Zeroizing;
 
 use super::output::print_progress;
@@ -28,23 +27,6 @@ pub fn get_path_variable(name: &str) -> Option<PathBuf> {
 /// Whether `path` is `-`, which stands for standard input or standard output.
 pub fn is_standard_stream(path: &Path) -> bool {
     path.as_os_str() == "-"
-}
-
-/// Reads a record's content, and stops at the first byte above the limit.
-pub fn read_content(path: &Path) -> Result<Vec<u8>> {
-    let (mut content, limit) = (Vec::new(), MAX_CONTENT_BYTES as u64 + 1);
-    let result = if is_standard_stream(path) {
-        stdin().take(limit).read_to_end(&mut content)
-    } else {
-        File::open(path).and_then(|file| file.take(limit).read_to_end(&mut content))
-    };
-    result.with_context(|| format!("cannot read {path:?}"))?;
-    ensure!(
-        content.len() <= MAX_CONTENT_BYTES,
-        "the input exceeds the limit of 2 MiB ({MAX_CONTENT_BYTES} bytes) for a record; \
-         compress it, or split it with `split -b 2M`"
-    );
-    Ok(content)
 }
 
 /// Reads the passphrase from `TIWA_PASSPHRASE_FILE`, or from the terminal.

@@ -7,8 +7,13 @@ use std::{
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
+use tiwa_client::vault::ApproachingDeadline;
 
-use super::{failure::classify_error, session::Session};
+use super::{
+    deadline::{format_duration, format_time},
+    failure::classify_error,
+    session::Session,
+};
 
 /// What a command prints on standard output. The default prints nothing.
 #[derive(Clone, Default)]
@@ -56,7 +61,7 @@ impl Report {
 }
 
 /// Writes `bytes` to `stream`. A reader that closes its pipe early, as `head` does, is no error.
-pub fn write_stream(mut stream: impl Write, bytes: &[u8]) -> io::Result<()> {
+fn write_stream(mut stream: impl Write, bytes: &[u8]) -> io::Result<()> {
     match stream.write_all(bytes).and_then(|()| stream.flush()) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         result => result,
@@ -106,7 +111,29 @@ pub fn print_outcome(result: Result<Report>, session: &Session) -> ExitCode {
         };
         report.json["faults"] = faults.iter().map(describe_fault).collect();
     }
+    warn_of_deadlines(session, &mut report);
     report.print(session).map_or_else(|error| report_error(&error).1, |()| exit_code)
+}
+
+fn warn_of_deadlines(session: &Session, report: &mut Report) {
+    let mut rows = Vec::new();
+    for ApproachingDeadline { name, deadline_ms, remaining_ms, .. } in
+        session.list_deadline_warnings()
+    {
+        let status = match remaining_ms {
+            0 => "was due".to_owned(),
+            _ => format!("fires in {},", format_duration(remaining_ms)),
+        };
+        print_progress(&format!(
+            "warning: as far as this device knows, the release of {name:?} {status} on {}; \
+             `tiwa check-in` postpones it",
+            format_time(deadline_ms)
+        ));
+        rows.push(json!({ "name": name, "deadline_unix_ms": deadline_ms }));
+    }
+    if !rows.is_empty() && report.json.is_object() {
+        report.json["approaching_deadlines"] = json!(rows);
+    }
 }
 
 /// Prints `error` on standard error, and returns its JSON report and exit code.

@@ -4,19 +4,24 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
-use tiwa_client::vault::{PutMode, RecordInfo, VaultError};
+use tiwa_client::{
+    Vault,
+    vault::{PutMode, RecordInfo, VaultError, stream_reader},
+};
+use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
 
 use super::{
     destination::Destination,
     failure::UsageError,
-    input::{ask_confirmation, is_standard_stream, read_content},
+    input::{ask_confirmation, is_standard_stream},
     output::{Report, escape_controls, print_progress},
+    progress::create_progress_display,
     session::Session,
 };
 
 #[derive(clap::Args)]
 pub struct PutArguments {
-    /// The file to save, or - for standard input
+    /// The file or directory to save, or - for standard input
     file: PathBuf,
     /// The record's name, of 1 to 255 bytes [default: the file name]
     #[arg(long)]
@@ -30,7 +35,7 @@ pub struct PutArguments {
 pub struct GetArguments {
     /// The record's name
     name: String,
-    /// The file to create or replace, with mode 0600, or - for standard output
+    /// The file to create or replace, the directory to create, or - for standard output
     #[arg(long, short, value_name = "FILE", default_value = "-")]
     output: PathBuf,
     /// If the record is unconfirmed, read its surviving version, which may not be the latest
@@ -49,6 +54,9 @@ pub struct ListArguments {
     /// As --accept-unconfirmed, and save the surviving list of names as the confirmed one
     #[arg(long, conflicts_with = "cached")]
     repair: bool,
+    /// Accept that names lost before a repair stay unlisted, so that check-in succeeds again
+    #[arg(long, conflicts_with = "cached")]
+    acknowledge_loss: bool,
 }
 
 #[derive(clap::Args)]
@@ -62,12 +70,17 @@ pub async fn put_record(arguments: PutArguments, session: &mut Session) -> Resul
         Some(name) => name,
         None => get_default_name(&arguments.file)?,
     };
-    let content = read_content(&arguments.file)?;
     let mode = if arguments.overwrite { PutMode::Overwrite } else { PutMode::Create };
     let vault = session.open_vault()?;
     let cached_records = vault.list_cached()?;
-    let record =
-        vault.put(name, content, mode).await.with_context(|| format!("cannot save {name:?}"))?;
+    let on_progress = create_progress_display("Uploading");
+    let result = if is_standard_stream(&arguments.file) {
+        vault.put_stream(name, None, stream_reader(std::io::stdin()), mode, &on_progress).await
+    } else {
+        vault.put_path(name, &arguments.file, mode, &on_progress).await
+    };
+    drop(on_progress);
+    let record = result.with_context(|| format!("cannot save {name:?}"))?;
     let signers = record.list_receipt_signers();
     print_progress(&format!(
         "Saved {name:?}: {} bytes, version {}, {} signed receipts.",
@@ -84,6 +97,7 @@ pub async fn put_record(arguments: PutArguments, session: &mut Session) -> Resul
             "warning: this record no longer has a release; set one with `tiwa release set`",
         );
     }
+    delete_unused_chunks(vault).await;
     let mut json = describe_record(&record);
     json["receipts"] = signers.iter().map(|peer_id| json!({ "peer_id": peer_id })).collect();
     Ok(Report::from_json(json))
@@ -91,25 +105,31 @@ pub async fn put_record(arguments: PutArguments, session: &mut Session) -> Resul
 
 pub async fn get_record(arguments: GetArguments, session: &mut Session) -> Result<Report> {
     let GetArguments { name, output, accept_unconfirmed } = arguments;
-    let describe_write_error = || format!("cannot write to {output:?}");
-    let destination = Destination::open(&output).with_context(describe_write_error)?;
+    let destination =
+        Destination::open(&output).with_context(|| format!("cannot write to {output:?}"))?;
+    let is_embedded = session.is_json && matches!(destination, Destination::StandardOutput);
+    let describe_error = || format!("cannot read {name:?}");
     let vault = session.open_vault()?;
-    let mut result = vault.get(&name).await;
+    let mut result = vault.open_record(&name).await;
     let is_unconfirmed = accept_unconfirmed && matches!(result, Err(VaultError::Unconfirmed));
     if is_unconfirmed {
-        result = vault.get_surviving(&name).await;
+        result = vault.open_surviving_record(&name).await;
     }
-    let (record, content) = result.with_context(|| format!("cannot read {name:?}"))?;
+    let (record, content) = result.with_context(describe_error)?;
     if is_unconfirmed {
         print_progress("warning: the record is unconfirmed; a later version may have been saved");
     }
     let mut json = describe_record(&record);
     json["unconfirmed"] = json!(is_unconfirmed);
-    if session.is_json && matches!(destination, Destination::StandardOutput) {
+    if is_embedded && !content.is_directory {
+        if record.size_bytes > MAX_CONTENT_BYTES {
+            return Err(UsageError("--json embeds at most 2 MiB; pass -o FILE".to_owned()).into());
+        }
+        let content = vault.read_content(&content).await.with_context(describe_error)?;
         json["content"] = json!(str::from_utf8(&content).ok());
         json["content_hex"] = json!(hex::encode(&content));
     } else {
-        destination.write_content(&content).with_context(describe_write_error)?;
+        destination.write_content(vault, &content).await.with_context(describe_error)?;
     }
     Ok(Report::from_json(json))
 }
@@ -118,11 +138,25 @@ pub async fn list_records(arguments: ListArguments, session: &mut Session) -> Re
     if arguments.repair && !session.is_confirmed {
         ask_confirmation("Keep the surviving names, without waiting for the missing members?")?;
     }
+    if arguments.acknowledge_loss && !session.is_confirmed {
+        ask_confirmation(
+            "A release of an unlisted name will fire although you check in. Accept that?",
+        )?;
+    }
     let vault = session.open_vault()?;
     if arguments.repair && vault.repair_catalog().await.context("cannot repair the list")? > 0 {
         print_progress(
             "warning: names may be missing; run `tiwa ls --repair` on your other devices too",
         );
+    }
+    if arguments.acknowledge_loss {
+        let result = vault.acknowledge_lost_entries().await;
+        let had_loss = result.context("the loss is NOT acknowledged")?;
+        print_progress(if had_loss {
+            "Acknowledged the loss."
+        } else {
+            "There is no loss to acknowledge."
+        });
     }
     let result = if arguments.cached {
         vault.list_cached()
@@ -133,7 +167,8 @@ pub async fn list_records(arguments: ListArguments, session: &mut Session) -> Re
     };
     let records = result.context("cannot list the records")?;
     let format_row = |record: &RecordInfo| {
-        format!("{:>7}  {}\n", record.size_bytes, escape_controls(&record.name, &[]))
+        let suffix = if record.is_directory { "  (directory)" } else { "" };
+        format!("{:>7}  {}{suffix}\n", record.size_bytes, escape_controls(&record.name, &[]))
     };
     Ok(Report {
         text: records.iter().map(format_row).collect(),
@@ -159,9 +194,20 @@ pub async fn remove_record(arguments: RemoveArguments, session: &mut Session) ->
     if !session.is_confirmed {
         ask_confirmation(&format!("Remove {name:?} permanently, for all devices?"))?;
     }
-    session.open_vault()?.remove(&name).await.with_context(|| format!("cannot remove {name:?}"))?;
+    let vault = session.open_vault()?;
+    vault.remove(&name).await.with_context(|| format!("cannot remove {name:?}"))?;
     print_progress(&format!("Removed {name:?}."));
+    delete_unused_chunks(vault).await;
     Ok(Report::from_json(json!({ "name": name, "removed": true })))
+}
+
+/// A failure is only a warning, because no record holds the keys of these chunks any more.
+async fn delete_unused_chunks(vault: &Vault) {
+    let result =
+        vault.delete_unused_chunks(&create_progress_display("Deleting unused chunks")).await;
+    if let Err(error) = result {
+        print_progress(&format!("warning: unused chunks remain until the next put or rm: {error}"));
+    }
 }
 
 fn get_default_name(path: &Path) -> Result<&str, UsageError> {
@@ -174,11 +220,12 @@ fn get_default_name(path: &Path) -> Result<&str, UsageError> {
 }
 
 /// `random` is hexadecimal because many JSON parsers round integers above 2^53.
-fn describe_record(record: &RecordInfo) -> Value {
+pub fn describe_record(record: &RecordInfo) -> Value {
     let version = record.version;
     json!({
         "name": record.name,
         "size_bytes": record.size_bytes,
+        "is_directory": record.is_directory,
         "has_release": record.has_release,
         "version": { "counter": version.counter, "random": format!("{:016x}", version.random) },
     })

@@ -1,20 +1,22 @@
 //! `tiwa release set`, `list` and `cancel`, and `tiwa check-in`.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tiwa_client::{
-    Recipient,
+    Recipient, ReleaseNote, Vault,
     vault::{Deadline, ReleaseInfo, ReleasePlan, ReleaseReport, ReleaseState, VaultError},
 };
 
 use super::{
     deadline::{format_duration, format_time, format_utc, parse_duration, parse_time},
+    device::confirm_phrase,
     failure::UsageError,
-    input::ask_confirmation,
+    init::read_network,
+    input::{ask_confirmation, read_recovery_phrase},
     output::{PartialReport, Report, escape_controls, print_progress},
-    session::Session,
+    session::{Session, get_state_directory},
 };
 
 const PREVIEW_CHARACTER_COUNT: usize = 60;
@@ -23,6 +25,8 @@ const PREVIEW_CHARACTER_COUNT: usize = 60;
 pub enum ReleaseCommand {
     /// Release a record to recipients unless you check in before the deadline
     Set(SetArguments),
+    /// Send recipients a marked test, without the name or the content of any record
+    Rehearse(RehearseArguments),
     /// Show each release and its deadline; this is not a check-in
     List,
     /// Cancel a record's release and keep the record
@@ -51,12 +55,39 @@ pub struct SetArguments {
     anonymous: bool,
 }
 
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("target").required(true))]
+pub struct RehearseArguments {
+    /// Use the recipients of this record's release
+    #[arg(group = "target")]
+    name: Option<String>,
+    /// 1 to 8 addresses, as `tiwa address` prints them
+    #[arg(long = "to", value_name = "RECIPIENT", group = "target", num_args = 1.., value_delimiter = ',')]
+    recipients: Vec<String>,
+    /// Do not sign the test, so that recipients see its sender as unverified
+    #[arg(long)]
+    anonymous: bool,
+}
+
+#[derive(clap::Args)]
+pub struct CheckInArguments {
+    /// Write nothing to disk; without a state, read the recovery phrase from standard input
+    #[arg(long)]
+    ephemeral: bool,
+    /// The network file, for use with the recovery phrase [default: network.toml]
+    #[arg(long, value_name = "FILE", requires = "ephemeral")]
+    network: Option<PathBuf>,
+}
+
 pub async fn run_command(command: ReleaseCommand, session: &mut Session) -> Result<Report> {
     match command {
         ReleaseCommand::Set(arguments) => set_release(arguments, session).await,
+        ReleaseCommand::Rehearse(arguments) => rehearse_release(arguments, session).await,
         ReleaseCommand::List => {
             let report = session.open_vault()?.list_releases().await?;
-            describe_releases(report, false).into_result(session)
+            let outcome = describe_releases(report, false);
+            session.shows_deadlines = outcome.error.is_none();
+            outcome.into_result(session)
         }
         ReleaseCommand::Cancel { name } => {
             let result = session.open_vault()?.cancel_release(&name).await;
@@ -72,26 +103,78 @@ pub async fn run_command(command: ReleaseCommand, session: &mut Session) -> Resu
     }
 }
 
-pub async fn check_in(session: &mut Session) -> Result<Report> {
+pub async fn check_in(arguments: CheckInArguments, session: &mut Session) -> Result<Report> {
     const FAILURE: &str = "the check-in is NOT saved";
-    let report = session.open_vault().context(FAILURE)?.check_in().await.context(FAILURE)?;
-    describe_releases(report, true).into_result(session)
+    let vault = if arguments.ephemeral {
+        open_ephemeral_vault(arguments.network, session)
+    } else {
+        session.open_vault()
+    };
+    let outcome =
+        describe_releases(vault.context(FAILURE)?.check_in().await.context(FAILURE)?, true);
+    session.shows_deadlines = outcome.error.is_none();
+    outcome.into_result(session)
 }
 
-async fn set_release(arguments: SetArguments, session: &mut Session) -> Result<Report> {
-    let SetArguments { name, recipients, after, at, anonymous } = arguments;
+/// Uses the recovery phrase if there is a `network_path` or no state, and otherwise that state's seed.
+fn open_ephemeral_vault(network_path: Option<PathBuf>, session: &mut Session) -> Result<&Vault> {
+    let has_state = get_state_directory().is_ok_and(|directory| Vault::exists(&directory));
+    let vault = if has_state && network_path.is_none() {
+        session.open_vault()?.clone().into_ephemeral()
+    } else if has_state && session.proxy.is_none() {
+        let message = "with --network, a proxy that this device has stored would be ignored; \
+                       omit --network, or pass --proxy ADDRESS or --proxy none";
+        return Err(UsageError(message.to_owned()).into());
+    } else {
+        let genesis = read_network(&network_path.unwrap_or("network.toml".into()))?;
+        Vault::create_ephemeral(&genesis, read_recovery_phrase()?)?
+    };
+    Ok(session.set_vault(vault))
+}
+
+fn parse_recipients(texts: &[String]) -> Result<Vec<Recipient>, UsageError> {
     // The parser's own error would print the value, which may be a private key.
     let parse_recipient = |(text, number): (&String, usize)| {
         text.parse().map_err(|error| UsageError(format!("recipient {number}: {error}")))
     };
-    let recipients = recipients.iter().filter(|text| !text.trim().is_empty());
-    let recipients: Vec<Recipient> =
-        recipients.zip(1..).map(parse_recipient).collect::<Result<_, _>>()?;
+    texts.iter().filter(|text| !text.trim().is_empty()).zip(1..).map(parse_recipient).collect()
+}
+
+async fn rehearse_release(arguments: RehearseArguments, session: &mut Session) -> Result<Report> {
+    let recipients = parse_recipients(&arguments.recipients)?;
+    let vault = session.open_vault()?;
+    let note = match &arguments.name {
+        Some(name) => (vault.read_release_note(name).await?).ok_or_else(|| {
+            UsageError(format!("{name:?} has no release; pass --to RECIPIENT instead of its name"))
+        })?,
+        None => ReleaseNote { recipients, is_anonymous: false },
+    };
+    let is_anonymous = note.is_anonymous || arguments.anonymous;
+    let result = vault.rehearse_release(&note.recipients, is_anonymous).await;
+    let (id, addresses) =
+        (result.context("cannot send the rehearsal")?, list_addresses(&note.recipients));
+    print_progress(&format!(
+        "Sent rehearsal {id}, which holds no name and no content, to:\n  {}\n\
+         In a minute, ask each recipient to run `tiwa inbox`.",
+        addresses.join("\n  ")
+    ));
+    Ok(Report::from_json(json!({ "id": id, "recipients": addresses, "anonymous": is_anonymous })))
+}
+
+async fn set_release(arguments: SetArguments, session: &mut Session) -> Result<Report> {
+    let SetArguments { name, recipients, after, at, anonymous } = arguments;
+    let recipients = parse_recipients(&recipients)?;
     let deadline = after.map(Deadline::After).or(at.map(Deadline::At));
     let deadline = deadline.expect("the parser requires --after or --at");
     let is_confirmed = session.is_confirmed;
     let describe_error = || format!("cannot set the release of {name:?}");
     let vault = session.open_vault()?;
+    if !is_confirmed && !vault.is_phrase_confirmed()? {
+        print_progress("If you lose this device, only the recovery phrase can stop a release.");
+        confirm_phrase(vault).context(
+            "the first release needs the recovery phrase on standard input, or --yes; nothing was changed",
+        )?;
+    }
     let plan = vault.plan_release(&name, &recipients, deadline, anonymous).await;
     let plan = plan.with_context(describe_error)?;
     let sender =
@@ -123,9 +206,14 @@ async fn set_release(arguments: SetArguments, session: &mut Session) -> Result<R
 
 fn describe_plan(plan: &ReleasePlan, sender: &str) -> String {
     let record = &plan.record;
-    let preview = str::from_utf8(plan.content()).map_or("not text".to_owned(), |text| {
-        format!("starts {:?}", text.chars().take(PREVIEW_CHARACTER_COUNT).collect::<String>())
-    });
+    let preview = match plan.content().map(str::from_utf8) {
+        Some(Ok(text)) => {
+            format!("starts {:?}", text.chars().take(PREVIEW_CHARACTER_COUNT).collect::<String>())
+        }
+        Some(Err(_)) => "not text".to_owned(),
+        None if record.is_directory => "a directory with all its files".to_owned(),
+        None => "a large file".to_owned(),
+    };
     let mut text =
         format!("Content:    {:?}, {} bytes, {preview}\n", record.name, record.size_bytes);
     let recipients = &plan.note().recipients;
@@ -149,7 +237,7 @@ fn list_addresses(recipients: &[Recipient]) -> Vec<String> {
     recipients.iter().map(Recipient::to_string).collect()
 }
 
-fn describe_releases(report: ReleaseReport, is_check_in: bool) -> PartialReport {
+pub fn describe_releases(report: ReleaseReport, is_check_in: bool) -> PartialReport {
     let ReleaseReport { releases, catalog_error, has_lost_entries } = report;
     let (text, rows): (String, Vec<_>) =
         releases.iter().map(|release| describe_release(release, is_check_in)).unzip();
@@ -157,7 +245,8 @@ fn describe_releases(report: ReleaseReport, is_check_in: bool) -> PartialReport 
     let loss_error = has_lost_entries.then(|| {
         anyhow::anyhow!(
             "the list of names lost entries, so a release that this device never saw may be \
-             missing; `tiwa ls --repair` on the device that set it adds it again"
+             missing; `tiwa ls --repair` on the device that set it adds it again, and \
+             `tiwa ls --acknowledge-loss` ends this error"
         )
     });
     if releases.is_empty() && is_complete {

@@ -1,9 +1,12 @@
 //! The global options and the vault of one invocation.
 
-use std::path::PathBuf;
+use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::{Context, Result};
-use tiwa_client::{MemberFault, Vault, vault::VaultError};
+use tiwa_client::{
+    MemberFault, Vault,
+    vault::{ApproachingDeadline, VaultError},
+};
 
 use super::{
     input::{get_path_variable, read_passphrase},
@@ -15,6 +18,10 @@ pub struct Session {
     pub is_json: bool,
     /// `--yes`.
     pub is_confirmed: bool,
+    /// `--proxy`, which replaces the stored proxy. `Some(None)` connects directly.
+    pub proxy: Option<Option<SocketAddr>>,
+    /// Whether the command prints deadlines itself, so that warnings would repeat them.
+    pub shows_deadlines: bool,
     vault: Option<Vault>,
     /// Printed if the command fails.
     pub partial_report: Report,
@@ -34,6 +41,8 @@ impl Session {
         Self {
             is_json,
             is_confirmed,
+            proxy: None,
+            shows_deadlines: false,
             vault: None,
             partial_report: Report::default(),
             temporary_directory: None,
@@ -49,9 +58,13 @@ impl Session {
         Ok(self.set_vault(Vault::open(&directory, &read_passphrase()?)?))
     }
 
-    /// Keeps `vault`, so that it is closed and its faults are reported however the command ends.
+    /// Applies `--proxy` and keeps `vault`, so that it is closed and its faults are reported however
+    /// the command ends.
     pub fn set_vault(&mut self, vault: Vault) -> &Vault {
-        self.vault.insert(vault)
+        self.vault.insert(match self.proxy {
+            Some(proxy) => vault.with_proxy(proxy),
+            None => vault,
+        })
     }
 
     pub async fn close_vault(&self) {
@@ -61,6 +74,11 @@ impl Session {
             let error = anyhow::Error::from(error);
             print_progress(&format!("warning: the directory checkpoint was not saved: {error:#}"));
         }
+    }
+
+    pub fn list_deadline_warnings(&self) -> Vec<ApproachingDeadline> {
+        let vault = self.vault.as_ref().filter(|_| !self.shows_deadlines);
+        vault.and_then(|vault| vault.list_approaching_deadlines().ok()).unwrap_or_default()
     }
 
     /// Returns `None` if the command used no vault.

@@ -2,7 +2,10 @@
 
 use std::fs::{self, File};
 
-use super::support::{CommandAssertions, TestNetwork};
+use super::{
+    socks_proxy::SocksProxy,
+    support::{CommandAssertions, TestNetwork},
+};
 
 #[test]
 fn init_rejects_invalid_input_and_never_replaces_state() {
@@ -38,12 +41,32 @@ fn passphrase_file_ignores_surrounding_whitespace_and_a_byte_order_mark() {
 #[test]
 fn put_rejects_oversized_input_and_invalid_names() {
     let (device, _) = TestNetwork::create().create_owner();
-    device.build_put("large", vec![0; (2 << 20) + 1]).expect_error(1, "2 MiB");
-    device
-        .build_put("endless", "")
-        .stdin(File::open("/dev/zero").unwrap())
-        .expect_error(1, "2 MiB");
+    File::create(device.get_path("sparse")).unwrap().set_len((8 << 30) + 1).unwrap();
+    device.build_command("put sparse").expect_error(1, "8 GiB");
     device.build_put(&"x".repeat(256), "").expect_error(2, "256 bytes");
     device.build_put("", "").expect_error(2, "0 bytes");
     device.build_command("put -").expect_error(2, "--name");
+}
+
+#[test]
+fn proxy_is_never_bypassed_or_resolved() {
+    let (device, _) = TestNetwork::create().create_owner();
+    device.build_command("ls --proxy proxy.invalid:9050").expect_error(2, "DNS");
+    device.build_command("check-in --ephemeral --network network.toml").expect_error(2, "--proxy");
+    let mut status = device.build_command("peer status --proxy");
+    status.arg(SocksProxy::start().address.to_string()).expect_error(2, "connect directly");
+    fs::remove_file(device.get_path("home/settings")).unwrap();
+    device.build_command("ls").expect_error(1, "settings");
+}
+
+#[test]
+fn wipe_needs_no_passphrase_and_keeps_other_files() {
+    let (device, _) = TestNetwork::create().create_owner();
+    fs::rename(device.get_path("passphrase"), device.get_path("home/other")).unwrap();
+    fs::hard_link(device.get_path("home/identity"), device.get_path("link")).unwrap();
+    device.build_command("wipe --yes").expect_error(0, "other files");
+    assert_eq!(fs::read_dir(device.get_path("home")).unwrap().count(), 1);
+    assert!(device.get_path("home/other").exists());
+    assert!(fs::read(device.get_path("link")).unwrap().iter().all(|&byte| byte == 0));
+    device.build_command("wipe --yes").expect_error(1, "not initialized");
 }

@@ -75,4 +75,6 @@ fn unconfirmed_record_is_refused_until_it_is_accepted_or_overwritten() {
     device.build_put("other --overwrite", "").expect_exit(0);
     assert_eq!(network.recover_device(&phrase).list_names(), ["notes", "other"]);
     device.build_command("check-in").expect_error(1, "lost entries");
+    device.build_command("ls --acknowledge-loss").expect_exit(0);
+    device.build_command("check-in --ephemeral").expect_exit(0);
 }

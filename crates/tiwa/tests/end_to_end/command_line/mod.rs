@@ -7,4 +7,6 @@ mod local_state;
 mod membership;
 mod records;
 mod releases;
+mod reporter;
+mod socks_proxy;
 pub mod support;

@@ -17,14 +17,14 @@ use super::support::{CommandAssertions, Device, TestNetwork, generate_content};
 const AGE_IDENTITY: &str =
     "AGE-SECRET-KEY-1GQ9778VQXMMJVE8SK7J6VT8UJ4HDQAJUVSFCWCM02D8GEWQ72PVQ2Y5J33";
 
-fn get_address(device: &Device) -> String {
+pub fn get_address(device: &Device) -> String {
     String::from_utf8(device.build_command("address").expect_exit(0).stdout)
         .unwrap()
         .trim()
         .to_owned()
 }
 
-fn wait_for_inbox(device: &Device, arguments: &str) -> Value {
+pub fn wait_for_inbox(device: &Device, arguments: &str) -> Value {
     let deadline = Instant::now() + Duration::from_secs(240);
     loop {
         let output = device.build_command(arguments).arg("--json").output().unwrap();
@@ -36,7 +36,7 @@ fn wait_for_inbox(device: &Device, arguments: &str) -> Value {
     }
 }
 
-fn list_states(result: &Value) -> Vec<(&str, &str)> {
+pub fn list_states(result: &Value) -> Vec<(&str, &str)> {
     let releases = result["releases"].as_array().unwrap().iter();
     releases
         .map(|release| (release["name"].as_str().unwrap(), release["state"].as_str().unwrap()))
@@ -48,7 +48,7 @@ fn fire_and_collect(network: &TestNetwork, recipient: &Device) -> Value {
     owner.build_put("../evidence", &content).expect_exit(0);
     let lawyer = AGE_IDENTITY.parse::<Identity>().unwrap().to_recipient();
     let set =
-        format!("release set ../evidence --to {} --to {lawyer} --after", get_address(recipient));
+        format!("release set ../evidence -y --to {} --to {lawyer} --after", get_address(recipient));
     owner.build_command(&set).arg("1h").expect_exit(0);
     assert_eq!(recipient.build_command("inbox").expect_json(0)["releases"], json!([]));
     owner.build_command(&set).arg("5s").expect_exit(0);
@@ -89,7 +89,8 @@ fn change_from_two_devices(network: &TestNetwork, recipient: &Device) {
     let (desktop, kept, removed) =
         (network.recover_device(&phrase), get_address(&laptop), get_address(recipient));
     laptop.build_put("notes", "first").expect_exit(0);
-    let set = |arguments: String| laptop.build_command(&format!("release set notes {arguments}"));
+    let set =
+        |arguments: String| laptop.build_command(&format!("release set notes -y {arguments}"));
     set(format!("--to {kept} --at 2020-01-01T00:00Z")).expect_error(2, "already passed");
     // With --after, the random extension could exceed what the check-in adds.
     let deadline = jiff::Timestamp::now() + Duration::from_secs(7200);

@@ -1,0 +1,216 @@
+//! Decides which chunks of one name an upload may reuse, and which may be deleted.
+//!
+//! A chunk becomes unused only after a saved write whose content omits it, or if no root that holds
+//! it was ever sent. A read is not enough, since a root without receipts can surface later.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::keys::RecordId;
+
+use super::root::{ChunkSecret, Root};
+use crate::{Secret, Version};
+
+/// The chunks of one name that this device may have to delete.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ChunkLedger {
+    upload: Option<Upload>,
+    pub chunks: BTreeMap<RecordId, (ChunkSecret, ChunkState)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Upload {
+    secret: Secret,
+    /// The record's version when the upload began, or before the latest write of its root.
+    base_version: Option<Version>,
+    /// Whether such a write was started.
+    is_published: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChunkState {
+    /// Part of the upload, and possibly stored.
+    Started,
+    /// Part of the upload, with 7 receipts.
+    Saved,
+    /// A root that is, or may become, the latest version may hold it.
+    Replaced,
+    /// No root that holds it can be the latest version again.
+    Unused,
+}
+
+/// The result of a read of the named record.
+pub struct LatestVersion {
+    pub version: Option<Version>,
+    /// Present if the version is chunked and confirmed.
+    pub root: Option<Root>,
+    pub is_confirmed: bool,
+}
+
+impl ChunkLedger {
+    /// Returns the secret of the interrupted upload if its chunks are sure to exist, and otherwise
+    /// that of a new one. `is_published` is not trusted here, since the file may be from a backup.
+    pub fn begin_upload(&mut self, latest: &LatestVersion) -> Secret {
+        self.end_outdated_upload(latest);
+        let secret = Secret::generate(&mut rand::rng());
+        let upload = Upload { secret, base_version: latest.version, is_published: false };
+        self.upload.get_or_insert(upload).secret.clone()
+    }
+
+    pub fn get_state(&self, record_id: &RecordId) -> Option<ChunkState> {
+        self.chunks.get(record_id).map(|&(_, state)| state)
+    }
+
+    /// Prepares a write over `latest`.
+    pub fn prepare_write(&mut self, latest: &LatestVersion) {
+        if self.upload.as_ref().is_some_and(|upload| upload.is_published) {
+            self.end_outdated_upload(latest);
+        }
+        let Some(Root { chunks, upload_secret: Some(upload_secret), .. }) = &latest.root else {
+            return;
+        };
+        for (chunk_index, chunk) in chunks.iter().enumerate() {
+            let secret = ChunkSecret::derive(upload_secret, chunk_index, chunk.digest);
+            self.chunks.entry(chunk.record_id).or_insert((secret, ChunkState::Replaced));
+        }
+    }
+
+    /// Prepares a write of the upload's root over `version`. Returns false if the upload has ended.
+    pub fn publish_upload(&mut self, version: Option<Version>) -> bool {
+        let Some(upload) = &mut self.upload else { return false };
+        (upload.base_version, upload.is_published) = (version, true);
+        true
+    }
+
+    /// Applies a saved write, whose content is `root` if it is chunked.
+    pub fn record_saved_write(&mut self, root: Option<&Root>) {
+        root.into_iter().for_each(|root| self.forget_chunks(root));
+        self.upload = None;
+        self.chunks.values_mut().for_each(|(_, state)| *state = ChunkState::Unused);
+    }
+
+    /// Drops everything that grants write access to the chunks of `root`.
+    pub fn forget_chunks(&mut self, root: &Root) {
+        if self.is_own_root(root) {
+            self.end_upload(ChunkState::Replaced);
+        }
+        for chunk in &root.chunks {
+            self.chunks.remove(&chunk.record_id);
+        }
+    }
+
+    /// Ends the upload unless a root of it may exist.
+    pub fn abandon_upload(&mut self) {
+        if self.upload.as_ref().is_some_and(|upload| !upload.is_published) {
+            self.end_upload(ChunkState::Unused);
+        }
+    }
+
+    pub fn list_unused_chunks(&self) -> Vec<(RecordId, ChunkSecret)> {
+        let unused = self.chunks.iter().filter(|(_, (_, state))| *state == ChunkState::Unused);
+        unused.map(|(&record_id, (secret, _))| (record_id, secret.clone())).collect()
+    }
+
+    /// A device that replaced a root of this upload has also deleted its chunks.
+    fn end_outdated_upload(&mut self, latest: &LatestVersion) {
+        let is_unchanged =
+            self.upload.as_ref().is_some_and(|upload| upload.base_version == latest.version);
+        let is_own = latest.root.as_ref().is_some_and(|root| self.is_own_root(root));
+        if !(latest.is_confirmed && (is_unchanged || is_own)) {
+            self.end_upload(ChunkState::Replaced);
+        }
+    }
+
+    /// Whether `root` holds chunks of the current upload.
+    fn is_own_root(&self, root: &Root) -> bool {
+        root.chunks.iter().any(|chunk| self.get_state(&chunk.record_id) == Some(ChunkState::Saved))
+    }
+
+    fn end_upload(&mut self, next_state: ChunkState) {
+        self.upload = None;
+        for (_, state) in self.chunks.values_mut() {
+            if matches!(state, ChunkState::Started | ChunkState::Saved) {
+                *state = next_state;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::root::tests::build_root, ChunkState::*, *};
+
+    const ABSENT: LatestVersion = LatestVersion { version: None, root: None, is_confirmed: true };
+    const LATER_VERSION: Option<Version> = Some(Version { counter: 2, random: 0 });
+
+    fn upload_chunks(
+        ledger: &mut ChunkLedger,
+        latest: &LatestVersion,
+        digest_bytes: &[u8],
+    ) -> Root {
+        let upload_secret = ledger.begin_upload(latest);
+        let root = build_root(&upload_secret, digest_bytes);
+        for (chunk_index, chunk) in root.chunks.iter().enumerate() {
+            let secret = ChunkSecret::derive(&upload_secret, chunk_index, chunk.digest);
+            ledger.chunks.insert(chunk.record_id, (secret, Saved));
+        }
+        root
+    }
+
+    fn list_states(ledger: &ChunkLedger, root: &Root) -> Vec<Option<ChunkState>> {
+        root.chunks.iter().map(|chunk| ledger.get_state(&chunk.record_id)).collect()
+    }
+
+    #[test]
+    fn only_a_saved_write_makes_the_chunks_that_it_omits_unused() {
+        let mut ledger = ChunkLedger::default();
+        let previous = build_root(&Secret::from_bytes([7; 32]), &[1]);
+        let first = upload_chunks(&mut ledger, &ABSENT, &[1, 2]);
+        ledger.prepare_write(&LatestVersion { root: Some(previous.clone()), ..ABSENT });
+        assert!(ledger.publish_upload(None));
+        ledger.abandon_upload();
+        assert!(ledger.list_unused_chunks().is_empty());
+
+        let latest = LatestVersion { version: LATER_VERSION, root: Some(first.clone()), ..ABSENT };
+        let second = upload_chunks(&mut ledger, &latest, &[1, 3]);
+        ledger.record_saved_write(Some(&second));
+        assert_eq!(list_states(&ledger, &previous), [Some(Unused)]);
+        assert_eq!(list_states(&ledger, &first), [None, Some(Unused)]);
+        assert_eq!(list_states(&ledger, &second), [None, None]);
+        assert!(ledger.upload.is_none());
+    }
+
+    #[test]
+    fn upload_is_not_reused_once_another_device_may_have_deleted_it() {
+        for (is_published, version, is_confirmed, expected) in [
+            (false, LATER_VERSION, true, Saved),
+            (true, None, true, Saved),
+            (true, None, false, Replaced),
+            (true, LATER_VERSION, true, Replaced),
+        ] {
+            let mut ledger = ChunkLedger::default();
+            let root = upload_chunks(&mut ledger, &ABSENT, &[1]);
+            assert!(!is_published || ledger.publish_upload(None));
+            ledger.prepare_write(&LatestVersion { version, root: None, is_confirmed });
+            assert_eq!(list_states(&ledger, &root), [Some(expected)]);
+            assert_eq!(ledger.publish_upload(version), expected == Saved);
+        }
+    }
+
+    #[test]
+    fn upload_resumes_only_while_the_record_is_unchanged() {
+        let mut ledger = ChunkLedger::default();
+        let changed = LatestVersion { version: LATER_VERSION, ..ABSENT };
+        let [first, resumed, restarted] = [&ABSENT, &ABSENT, &changed]
+            .map(|latest| upload_chunks(&mut ledger, latest, &[1]).chunks[0].record_id);
+        assert!(first == resumed && first != restarted);
+    }
+
+    #[test]
+    fn abandoned_upload_without_a_root_is_unused() {
+        let mut ledger = ChunkLedger::default();
+        let root = upload_chunks(&mut ledger, &ABSENT, &[1]);
+        ledger.abandon_upload();
+        assert_eq!(list_states(&ledger, &root), [Some(Unused)]);
+    }
+}

@@ -1,0 +1,132 @@
+//! The deadlines that this device last learned, and the order of check-ins that follows from them.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use rand::{Rng, RngExt};
+
+use super::{Vault, VaultError, index::Index};
+
+/// Holds the highest known check-in time of each release, by record index.
+const CHECK_IN_FILE_NAME: &str = "check-in";
+/// A deadline is approaching within this time, or in the last quarter of its interval.
+const WARNING_PERIOD_MS: u64 = 24 * 3_600_000;
+/// Check-ins are spread over this time for each release, within [`SPREAD_RANGE_MS`].
+const SPREAD_PER_RELEASE_MS: u64 = 500;
+const SPREAD_RANGE_MS: (u64, u64) = (5000, 30_000);
+
+/// A release that is due soon, unless another device has postponed or cancelled it.
+#[derive(Clone, PartialEq, Eq)]
+pub struct ApproachingDeadline {
+    /// The record's name.
+    pub name: String,
+    /// The Unix time of the deadline.
+    pub deadline_ms: u64,
+    /// By the later of the device's clock and the network's. It is 0 after the deadline.
+    pub remaining_ms: u64,
+    interval_ms: u64,
+}
+
+/// Draws the delay of one of `release_count` check-ins, so that they do not reach their committees
+/// together. It is at most 1% of `remaining_ms`.
+pub fn draw_check_in_delay(
+    release_count: usize,
+    remaining_ms: u64,
+    rng: &mut impl Rng,
+) -> Duration {
+    let (min_ms, max_ms) = SPREAD_RANGE_MS;
+    let spread_ms = (release_count as u64 * SPREAD_PER_RELEASE_MS).clamp(min_ms, max_ms);
+    let max_delay_ms = if release_count > 1 { spread_ms.min(remaining_ms / 100) } else { 0 };
+    Duration::from_millis(rng.random_range(0..=max_delay_ms))
+}
+
+/// Returns a delay for each name, in the order of the deadlines. Sorting the delays keeps each
+/// within its limit, because the limits are sorted too.
+pub fn schedule_check_ins(
+    deadlines: &[ApproachingDeadline],
+    rng: &mut impl Rng,
+) -> Vec<(String, Duration)> {
+    let mut deadlines = deadlines.to_vec();
+    deadlines.sort_by_key(|deadline| deadline.deadline_ms);
+    let mut delays: Vec<_> = (deadlines.iter())
+        .map(|deadline| draw_check_in_delay(deadlines.len(), deadline.remaining_ms, rng))
+        .collect();
+    delays.sort_unstable();
+    deadlines.into_iter().map(|deadline| deadline.name).zip(delays).collect()
+}
+
+impl Vault {
+    /// Lists the deadlines within 24 hours or the last quarter of their interval, earliest first,
+    /// without using the network.
+    pub fn list_approaching_deadlines(&self) -> Result<Vec<ApproachingDeadline>, VaultError> {
+        let mut deadlines = self.list_cached_deadlines(&self.state.load_index()?);
+        deadlines.retain(|due| due.remaining_ms <= WARNING_PERIOD_MS.max(due.interval_ms / 4));
+        deadlines.sort_by_key(|deadline| deadline.deadline_ms);
+        Ok(deadlines)
+    }
+
+    /// Lists the releases in `index` that are not known to have fired.
+    pub(super) fn list_cached_deadlines(&self, index: &Index) -> Vec<ApproachingDeadline> {
+        // A damaged file only makes deadlines seem earlier, so it must not stop a check-in.
+        let check_in_times: BTreeMap<u64, u64> =
+            self.state.load_cache(CHECK_IN_FILE_NAME).unwrap_or_default();
+        let device_time_ms = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+        let time_ms = device_time_ms.max(self.network().estimate_time_ms());
+        let pending = index.records.iter().filter(|(_, record)| !record.is_fired());
+        let deadlines = pending.filter_map(|(record_index, record)| {
+            let policy = record.as_release()?.policy;
+            let deadline_ms = policy.compute_deadline_ms(check_in_times.get(record_index).copied());
+            Some(ApproachingDeadline {
+                name: record.get_name()?.to_owned(),
+                deadline_ms,
+                remaining_ms: deadline_ms.saturating_sub(time_ms),
+                interval_ms: policy.interval_ms,
+            })
+        });
+        deadlines.collect()
+    }
+
+    /// Merges `(record_index, check_in_ms)` pairs, and drops the records that have no release.
+    pub(super) fn cache_check_in_times(&self, times: &[(u64, u64)]) -> Result<(), VaultError> {
+        let records = self.state.load_index()?.records;
+        let update = |cached: &mut BTreeMap<u64, u64>| {
+            for &(record_index, time_ms) in times {
+                let cached_ms = cached.entry(record_index).or_default();
+                *cached_ms = time_ms.max(*cached_ms);
+            }
+            cached.retain(|key, _| {
+                records.get(key).is_some_and(|record| record.as_release().is_some())
+            });
+        };
+        self.state.update_cache(CHECK_IN_FILE_NAME, update).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn many_check_ins_are_spread_in_deadline_order_within_their_limits() {
+        // The earliest deadline has the longest interval.
+        let build_deadline = |index: u64| ApproachingDeadline {
+            name: index.to_string(),
+            deadline_ms: index * 100_000,
+            remaining_ms: index * 100_000,
+            interval_ms: u64::MAX - index,
+        };
+        let deadlines: Vec<_> = (0..40).rev().map(build_deadline).collect();
+        let schedule = schedule_check_ins(&deadlines, &mut ChaCha8Rng::seed_from_u64(1));
+        for ((name, delay), index) in schedule.iter().zip(0..) {
+            assert_eq!(*name, u64::to_string(&index));
+            assert!(*delay <= Duration::from_secs(index.min(20)));
+        }
+        assert!(schedule.is_sorted_by(|earlier, later| earlier.1 < later.1));
+        assert!(schedule[39].1 > Duration::from_secs(10));
+    }
+}

@@ -1,0 +1,234 @@
+//! Opens records and releases, and streams their content.
+
+use std::ops::Range;
+
+use tiwa_crypto::size_class::SizeClass;
+use tokio::sync::mpsc;
+
+use super::{
+    DirectoryEntry, ProgressCallback, RecordInfo, Vault, VaultError, check_name,
+    index::{CachedRecord, derive_record_index, normalize_name},
+    listing::{NameSource, convert_file_name, decode_listing},
+    root::{CHUNK_BYTES, Root, StructuredContent},
+    transfer::{ChunkJob, Transfer},
+};
+use crate::{OpenedEnvelope, Plaintext, ReadHint};
+
+/// The file name of a collected rehearsal. No name that a sender chooses is converted to it.
+pub const REHEARSAL_FILE_NAME: &str = "(REHEARSAL).txt";
+const REHEARSAL_TEXT: &str = "\
+THIS IS A REHEARSAL. Nothing has been released, and the sender has not missed a check-in.
+The sender is testing that a release would reach you. Tell them that this test arrived.
+";
+/// Most chunks that are in flight or wait for an earlier one.
+const MAX_BUFFERED_CHUNKS: usize = 64;
+
+/// One version of a file or directory. Its chunks, if it has any, are not downloaded yet.
+pub struct Content {
+    /// It may hold control characters and path separators.
+    pub name: String,
+    /// The length of the file, or the total of the directory's files.
+    pub size_bytes: u64,
+    /// Whether it is a directory.
+    pub is_directory: bool,
+    /// Whether it is a test from [`Vault::rehearse_release`]. The content is then a fixed text.
+    pub is_rehearsal: bool,
+    pub(super) body: Body,
+    /// The version that counts as seen after the download, or `None` for a release.
+    own_record: Option<CachedRecord>,
+}
+
+pub enum Body {
+    Inline(Vec<u8>),
+    Chunked(Root),
+}
+
+impl Content {
+    fn new(plaintext: Plaintext, own_record: Option<CachedRecord>) -> Result<Self, VaultError> {
+        let structured = StructuredContent::from_bytes(&plaintext.content)?;
+        let is_rehearsal = matches!(structured, Some(StructuredContent::RehearsalV1));
+        let (name, body) = match structured {
+            None => (plaintext.name, Body::Inline(plaintext.content)),
+            Some(StructuredContent::RootV1(root)) => (plaintext.name, Body::Chunked(root)),
+            Some(StructuredContent::RehearsalV1) => {
+                (REHEARSAL_FILE_NAME.to_owned(), Body::Inline(REHEARSAL_TEXT.into()))
+            }
+        };
+        let (size_bytes, is_directory) = match &body {
+            Body::Inline(content) => (content.len() as u64, false),
+            Body::Chunked(root) => (root.size_bytes, root.listing_bytes.is_some()),
+        };
+        Ok(Self { name, size_bytes, is_directory, is_rehearsal, body, own_record })
+    }
+
+    /// Converts the name to one path component. That of a release is also inert in a shell.
+    pub fn get_file_name(&self) -> String {
+        let source = if self.is_rehearsal { NameSource::Owner } else { self.get_name_source() };
+        convert_file_name(&self.name, source)
+    }
+
+    pub(super) fn decode_entries(&self, listing: &[u8]) -> Result<Vec<DirectoryEntry>, VaultError> {
+        decode_listing(listing, self.size_bytes, self.get_name_source())
+    }
+
+    fn get_name_source(&self) -> NameSource {
+        if self.own_record.is_some() { NameSource::Owner } else { NameSource::Sender }
+    }
+}
+
+impl Vault {
+    /// Returns the latest saved version of the file `name` and its content, in memory.
+    pub async fn get(&self, name: &str) -> Result<(RecordInfo, Vec<u8>), VaultError> {
+        let (info, content) = self.open_record(name).await?;
+        Ok((info, self.read_content(&content).await?))
+    }
+
+    /// Downloads a file into memory.
+    pub async fn read_content(&self, content: &Content) -> Result<Vec<u8>, VaultError> {
+        if content.is_directory {
+            return Err(VaultError::IsDirectory);
+        }
+        let (sender, receiver) = mpsc::channel(1);
+        let (result, bytes) =
+            tokio::join!(self.send_content(content, sender, &|_| {}), receive_all(receiver));
+        result.map(|()| bytes)
+    }
+
+    /// Reads the latest saved version of `name`, always from the network. This device may overwrite
+    /// it once [`Self::send_content`] or [`Self::save_content`] has succeeded.
+    pub async fn open_record(&self, name: &str) -> Result<(RecordInfo, Content), VaultError> {
+        let name = normalize_name(name)?;
+        let record_index = derive_record_index(&self.seed, &name);
+        let cached = self.state.load_index()?.records.remove(&record_index);
+        let hint = (cached.as_ref().filter(|record| !record.is_chunked()))
+            .and_then(|record| SizeClass::from_content_bytes(record.as_content()?.size_bytes))
+            .map_or(ReadHint::None, ReadHint::SizeClass);
+        let latest = self.read_record(record_index, cached.as_ref(), hint).await?;
+        self.accept_content(name, latest, cached)?.ok_or(VaultError::NotFound)
+    }
+
+    /// Reads the surviving version of `name` after [`VaultError::Unconfirmed`]. It may be older
+    /// than the latest saved version, so only the owner's explicit request justifies this call.
+    pub async fn open_surviving_record(
+        &self,
+        name: &str,
+    ) -> Result<(RecordInfo, Content), VaultError> {
+        let name = normalize_name(name)?;
+        let surviving = self.read_surviving_record(derive_record_index(&self.seed, &name)).await?;
+        self.accept_content(name, surviving, None)?.ok_or(VaultError::NoSurvivingVersion)
+    }
+
+    /// Reads the record that `envelope` releases. It can be opened any number of times.
+    pub async fn open_release(&self, envelope: &OpenedEnvelope) -> Result<Content, VaultError> {
+        Content::new(self.collect(envelope).await?.plaintext, None)
+    }
+
+    /// Lists a directory, with unique relative paths and each entry after its parent. The names in
+    /// a release are converted as by [`Content::get_file_name`]. A file has no entries.
+    pub async fn list_entries(&self, content: &Content) -> Result<Vec<DirectoryEntry>, VaultError> {
+        let Body::Chunked(root @ Root { listing_bytes: Some(_), .. }) = &content.body else {
+            return Ok(Vec::new());
+        };
+        let ((sender, receiver), range) =
+            (mpsc::channel(1), root.size_bytes..root.get_stream_bytes());
+        let (result, listing) =
+            tokio::join!(self.download_range(root, range, sender, &|_| {}), receive_all(receiver));
+        result.and_then(|()| content.decode_entries(&listing))
+    }
+
+    /// Sends a file to `output`, or the files of a directory in the order of
+    /// [`Self::list_entries`]. Every byte is verified before it is sent.
+    pub async fn send_content(
+        &self,
+        content: &Content,
+        output: mpsc::Sender<Vec<u8>>,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<(), VaultError> {
+        match &content.body {
+            Body::Inline(bytes) => send_bytes(&output, bytes.clone()).await?,
+            Body::Chunked(root) => {
+                self.download_range(root, 0..root.size_bytes, output, on_progress).await?
+            }
+        }
+        self.mark_seen(content)
+    }
+
+    /// Sends the bytes in `range` of the stream of `root` to `output`, in order.
+    pub(super) async fn download_range(
+        &self,
+        root: &Root,
+        range: Range<u64>,
+        output: mpsc::Sender<Vec<u8>>,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<(), VaultError> {
+        if range.is_empty() {
+            return Ok(());
+        }
+        let get_offset = |chunk_index: usize| {
+            (chunk_index as u64 * CHUNK_BYTES as u64).min(root.get_stream_bytes())
+        };
+        let mut output_index = (range.start / CHUNK_BYTES as u64) as usize;
+        let mut unrequested = output_index..range.end.div_ceil(CHUNK_BYTES as u64) as usize;
+        let mut transfer = Transfer::new(self, Some(range.end), on_progress);
+        let mut received = std::collections::BTreeMap::new();
+        transfer.add_completed_bytes(range.start);
+        loop {
+            while transfer.has_capacity()
+                && unrequested.start < output_index + MAX_BUFFERED_CHUNKS
+                && let Some(chunk_index) = unrequested.next()
+            {
+                let byte_count = (get_offset(chunk_index + 1) - get_offset(chunk_index)) as usize;
+                let job = ChunkJob::Read(root.chunks[chunk_index].clone(), byte_count);
+                transfer.add_job(chunk_index, job);
+            }
+            let Some((chunk_index, _, mut bytes)) = transfer.wait_for_job().await? else {
+                return Ok(());
+            };
+            let offset = get_offset(chunk_index);
+            bytes.truncate((range.end - offset).min(CHUNK_BYTES as u64) as usize);
+            bytes.drain(..range.start.saturating_sub(offset) as usize);
+            transfer.add_completed_bytes(bytes.len() as u64);
+            received.insert(chunk_index, bytes);
+            while let Some(bytes) = received.remove(&output_index) {
+                send_bytes(&output, bytes).await?;
+                output_index += 1;
+            }
+        }
+    }
+
+    pub(super) fn mark_seen(&self, content: &Content) -> Result<(), VaultError> {
+        let Some(mut record) = content.own_record.clone() else { return Ok(()) };
+        record.mark_seen();
+        self.cache_records(&[(derive_record_index(&self.seed, &content.name), record)]).map(drop)
+    }
+
+    /// Caches the result of a `read` of `name`. Returns `None` unless it has content.
+    fn accept_content(
+        &self,
+        name: String,
+        read: Option<(CachedRecord, Vec<u8>)>,
+        cached: Option<CachedRecord>,
+    ) -> Result<Option<(RecordInfo, Content)>, VaultError> {
+        let Some((mut record, content)) = read else { return Ok(None) };
+        check_name(record.as_content(), &name)?;
+        record.proof = cached
+            .filter(|cached| cached.version == record.version)
+            .and_then(|cached| cached.proof);
+        self.cache_records(&[(derive_record_index(&self.seed, &name), record.clone())])?;
+        let Some(info) = record.to_info() else { return Ok(None) };
+        Ok(Some((info, Content::new(Plaintext { name, content }, Some(record))?)))
+    }
+}
+
+async fn send_bytes(output: &mpsc::Sender<Vec<u8>>, bytes: Vec<u8>) -> Result<(), VaultError> {
+    let result = output.send(bytes).await;
+    result.map_err(|_| VaultError::Stream(std::io::ErrorKind::BrokenPipe.into()))
+}
+
+async fn receive_all(mut receiver: mpsc::Receiver<Vec<u8>>) -> Vec<u8> {
+    let mut content = Vec::new();
+    while let Some(bytes) = receiver.recv().await {
+        content.extend(bytes);
+    }
+    content
+}

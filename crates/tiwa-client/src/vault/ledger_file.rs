@@ -1,0 +1,145 @@
+//! The encrypted file of one name's [`ChunkLedger`], and the deletion of unused chunks.
+
+use std::{
+    fs::{self, File, TryLockError},
+    os::unix::fs::MetadataExt,
+    time::Duration,
+};
+
+use super::{
+    ProgressCallback, Vault, VaultError,
+    chunk_ledger::ChunkLedger,
+    root::CHUNK_BYTES,
+    state::StateDirectory,
+    transfer::{ChunkJob, Transfer},
+};
+
+/// An upload that has not advanced for this long is abandoned.
+const UPLOAD_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
+
+/// Exclusive access to a ledger. Its file exists only while it lists a chunk.
+pub struct LedgerFile<'a> {
+    pub ledger: ChunkLedger,
+    state: &'a StateDirectory,
+    file_name: String,
+    _lock_file: File,
+}
+
+fn format_file_name(record_index: u64) -> String {
+    format!("chunks-{record_index:016x}")
+}
+
+/// Returns the record index if `file_name` is that of a ledger.
+pub fn parse_ledger_file_name(file_name: &str) -> Option<u64> {
+    let record_index = u64::from_str_radix(file_name.strip_prefix("chunks-")?, 16).ok()?;
+    (format_file_name(record_index) == file_name).then_some(record_index)
+}
+
+impl StateDirectory {
+    /// Returns a copy of a ledger, without locking it.
+    pub fn load_ledger(&self, record_index: u64) -> Result<ChunkLedger, VaultError> {
+        self.load_cache(&format_file_name(record_index))
+    }
+
+    /// Fails at once if another task or process holds the ledger.
+    pub fn lock_ledger(&self, record_index: u64) -> Result<LedgerFile<'_>, VaultError> {
+        let file_name = format_file_name(record_index);
+        loop {
+            let lock_file = self.open_lock_file(&format!("{file_name}.lock"))?;
+            if lock_linked_file(&lock_file)? {
+                let ledger = self.load_ledger(record_index)?;
+                return Ok(LedgerFile { ledger, state: self, file_name, _lock_file: lock_file });
+            }
+        }
+    }
+}
+
+/// Locks `file` without waiting. Returns false if its previous holder has removed it.
+pub fn lock_linked_file(file: &File) -> Result<bool, VaultError> {
+    match file.try_lock() {
+        Ok(()) => Ok(file.metadata().map_err(VaultError::Stream)?.nlink() > 0),
+        Err(TryLockError::WouldBlock) => Err(VaultError::TransferInProgress),
+        Err(TryLockError::Error(error)) => Err(VaultError::Stream(error)),
+    }
+}
+
+impl LedgerFile<'_> {
+    pub fn store_ledger(&self) -> Result<(), VaultError> {
+        if self.ledger.chunks.is_empty() {
+            self.state.remove_file(&self.file_name)
+        } else {
+            self.state.store_cache(&self.file_name, &self.ledger)
+        }
+    }
+}
+
+impl Drop for LedgerFile<'_> {
+    /// Remaining lock files would show how many large records the owner has.
+    fn drop(&mut self) {
+        let _ = fs::remove_file(self.state.path.join(format!("{}.lock", self.file_name)));
+    }
+}
+
+impl Vault {
+    /// Deletes the chunks of the content that this device has overwritten or removed, and of uploads
+    /// that it has not resumed for 14 days. An application calls this after each put and removal.
+    /// An error affects no record, and the next call continues.
+    pub async fn delete_unused_chunks(
+        &self,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<(), VaultError> {
+        let entries =
+            fs::read_dir(&self.state.path).map_err(VaultError::for_path(&self.state.path))?;
+        for entry in entries.flatten().collect::<Vec<_>>() {
+            let Some(record_index) = entry.file_name().to_str().and_then(parse_ledger_file_name)
+            else {
+                continue;
+            };
+            let modified_at = entry.metadata().and_then(|metadata| metadata.modified());
+            let age = modified_at.ok().and_then(|time| time.elapsed().ok());
+            let is_expired = age > Some(UPLOAD_RETENTION);
+            if !is_expired && self.state.load_ledger(record_index)?.list_unused_chunks().is_empty()
+            {
+                continue;
+            }
+            let mut file = match self.state.lock_ledger(record_index) {
+                Err(VaultError::TransferInProgress) => continue,
+                result => result?,
+            };
+            // A ledger from a backup may list chunks that the record has since come to hold.
+            let index = self.refresh_records(vec![record_index]).await?;
+            let latest =
+                self.read_root(record_index, index.records.get(&record_index), true).await?;
+            latest.root.iter().for_each(|root| file.ledger.forget_chunks(root));
+            if is_expired {
+                file.ledger.abandon_upload();
+            }
+            file.store_ledger()?;
+            self.delete_listed_chunks(&mut file, on_progress).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete_listed_chunks(
+        &self,
+        file: &mut LedgerFile<'_>,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<(), VaultError> {
+        let mut unused = file.ledger.list_unused_chunks();
+        let total_bytes = unused.len() as u64 * CHUNK_BYTES as u64;
+        let mut transfer = Transfer::new(self, Some(total_bytes), on_progress);
+        loop {
+            while transfer.has_capacity()
+                && let Some((record_id, secret)) = unused.pop()
+            {
+                transfer.add_job(record_id, ChunkJob::Delete(secret));
+            }
+            let Some((record_id, ..)) = transfer.wait_for_job().await? else { break };
+            file.ledger.chunks.remove(&record_id);
+            file.store_ledger()?;
+            transfer.add_completed_bytes(CHUNK_BYTES as u64);
+        }
+        transfer.close().await;
+        Ok(())
+    }
+}

@@ -1,0 +1,84 @@
+//! A device's proxy, its confirmation of the recovery phrase, and an application's own data.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use zeroize::Zeroizing;
+
+use super::{Vault, VaultError, format_recovery_phrase, state::StateDirectory};
+use crate::Secret;
+
+pub const SETTINGS_FILE_NAME: &str = "settings";
+const APPLICATION_FILE_NAME: &str = "application";
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    pub proxy: Option<SocketAddr>,
+    is_phrase_confirmed: bool,
+}
+
+impl StateDirectory {
+    /// A missing or damaged file is an error, because the default would bypass the proxy.
+    pub fn load_settings(&self) -> Result<Settings, VaultError> {
+        match self.load_optional_cache(SETTINGS_FILE_NAME) {
+            Ok(Some(settings)) => Ok(settings),
+            Ok(None) | Err(VaultError::UnreadableIndex(_)) => {
+                Err(VaultError::UnreadableIdentity(self.path.join(SETTINGS_FILE_NAME)))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn update_settings(&self, update: impl Fn(&mut Settings)) -> Result<(), VaultError> {
+        self.update_cache(SETTINGS_FILE_NAME, update).map(drop)
+    }
+}
+
+impl Vault {
+    /// Returns a handle that connects only through the SOCKS5 server `proxy`, or directly for `None`.
+    pub fn with_proxy(self, proxy: Option<SocketAddr>) -> Self {
+        let network = self.network().with_proxy(proxy);
+        Self::connect(self.seed, self.state, network.into(), self.shared)
+    }
+
+    /// Makes every later [`Self::open`] use the proxy of this handle.
+    pub fn store_proxy(&self) -> Result<(), VaultError> {
+        self.state.update_settings(|settings| settings.proxy = self.network().proxy())
+    }
+
+    /// Whether [`Self::confirm_phrase`] has succeeded on this device. An application checks this
+    /// before it sets a release, since only the phrase can stop that release from another device.
+    pub fn is_phrase_confirmed(&self) -> Result<bool, VaultError> {
+        Ok(self.state.load_settings()?.is_phrase_confirmed)
+    }
+
+    /// Returns the recovery phrase, until it is confirmed.
+    pub fn get_unconfirmed_phrase(&self) -> Result<Option<Zeroizing<String>>, VaultError> {
+        Ok((!self.is_phrase_confirmed()?).then(|| format_recovery_phrase(&self.seed)))
+    }
+
+    /// Records that the owner has a copy of the recovery phrase, if `seed` is the vault's.
+    pub fn confirm_phrase(&self, seed: &Secret) -> Result<(), VaultError> {
+        // The comparison's duration must not depend on the seed.
+        let hash_seed = |seed: &Secret| seed.derive_secret("tiwa/1/phrase-check", &());
+        if hash_seed(seed).expose_bytes() != hash_seed(&self.seed).expose_bytes() {
+            return Err(VaultError::WrongPhrase);
+        }
+        self.state.update_settings(|settings| settings.is_phrase_confirmed = true)
+    }
+
+    /// Returns the application's encrypted value, such as its contacts. It stays on this device.
+    pub fn load_application_data<T: Default + DeserializeOwned>(&self) -> Result<T, VaultError> {
+        self.state.load_cache(APPLICATION_FILE_NAME)
+    }
+
+    /// Changes that value atomically, and returns the result. `update` may run twice.
+    pub fn update_application_data<
+        T: Clone + Default + PartialEq + Serialize + DeserializeOwned,
+    >(
+        &self,
+        update: impl Fn(&mut T),
+    ) -> Result<T, VaultError> {
+        self.state.update_cache(APPLICATION_FILE_NAME, update)
+    }
+}

@@ -1,0 +1,114 @@
+//! Reads files and directories as byte streams, without blocking the runtime.
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    path::{Path, PathBuf},
+};
+
+use futures_util::{Stream, stream};
+use walkdir::WalkDir;
+
+use super::{DirectoryEntry, VaultError, listing::MAX_ENTRY_COUNT, root::CHUNK_BYTES};
+
+/// Concatenates files, and fails if one does not have its listed length.
+pub struct DirectoryReader {
+    files: std::vec::IntoIter<(PathBuf, u64)>,
+    /// The open file and the number of its unread bytes.
+    current: Option<(PathBuf, File, u64)>,
+}
+
+/// Runs `task` on the runtime's threads for blocking calls.
+pub async fn run_blocking<T: Send + 'static>(task: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(task).await.expect("file operations do not panic")
+}
+
+/// Adapts a blocking `reader` for [`super::Vault::put_stream`].
+pub fn stream_reader(
+    reader: impl Read + Send + 'static,
+) -> impl Stream<Item = io::Result<Vec<u8>>> + Send {
+    stream::try_unfold(reader, |mut reader| {
+        run_blocking(move || {
+            let mut bytes = Vec::with_capacity(CHUNK_BYTES);
+            let byte_count = reader.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut bytes)?;
+            Ok((byte_count > 0).then_some((bytes, reader)))
+        })
+    })
+}
+
+/// Lists `directory` recursively, in name order. It fails rather than omit an entry.
+pub fn list_directory(directory: &Path) -> Result<Vec<DirectoryEntry>, VaultError> {
+    let convert_entry = |entry: walkdir::Result<walkdir::DirEntry>| {
+        let convert_error = |error: walkdir::Error| VaultError::Stream(error.into());
+        let entry = entry.map_err(convert_error)?;
+        let metadata = entry.metadata().map_err(convert_error)?;
+        let path = entry.path().strip_prefix(directory).ok().and_then(Path::to_str);
+        let path = (path.filter(|_| metadata.is_file() || metadata.is_dir()))
+            .ok_or_else(|| VaultError::UnsupportedFile(entry.path().to_owned()))?;
+        let size_bytes = metadata.is_file().then_some(metadata.len());
+        Ok(DirectoryEntry { path: path.to_owned(), size_bytes })
+    };
+    let entries = WalkDir::new(directory).min_depth(1).sort_by_file_name().into_iter();
+    // One entry above the limit makes the encoding of the listing fail.
+    entries.take(MAX_ENTRY_COUNT + 1).map(convert_entry).collect()
+}
+
+impl DirectoryReader {
+    pub fn new(directory: &Path, entries: &[DirectoryEntry]) -> Self {
+        let locate_file =
+            |entry: &DirectoryEntry| Some((directory.join(&entry.path), entry.size_bytes?));
+        let files: Vec<_> = entries.iter().filter_map(locate_file).collect();
+        Self { files: files.into_iter(), current: None }
+    }
+}
+
+impl Read for DirectoryReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let add_path = |path: &Path, error: io::Error| {
+            io::Error::new(error.kind(), format!("{path:?}: {error}"))
+        };
+        while !buffer.is_empty() {
+            if let Some((path, file, unread_bytes)) = &mut self.current {
+                let byte_count = file.read(buffer).map_err(|error| add_path(path, error))?;
+                if byte_count as u64 > *unread_bytes || (byte_count == 0 && *unread_bytes > 0) {
+                    return Err(add_path(
+                        path,
+                        io::Error::other("its size changed during the upload"),
+                    ));
+                } else if byte_count > 0 {
+                    *unread_bytes -= byte_count as u64;
+                    return Ok(byte_count);
+                }
+            }
+            let Some((path, size_bytes)) = self.files.next() else { break };
+            let file = File::open(&path).map_err(|error| add_path(&path, error))?;
+            self.current = Some((path, file, size_bytes));
+        }
+        Ok(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn resized_file_and_symbolic_link_are_errors() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        for (name, content) in [("a", "first"), ("b", ""), ("c", "last")] {
+            fs::write(path.join(name), content).unwrap();
+        }
+        let entries = list_directory(path).unwrap();
+        let read_files = || io::read_to_string(DirectoryReader::new(path, &entries));
+        assert_eq!(read_files().unwrap(), "firstlast");
+        for content in ["fir", "first!"] {
+            fs::write(path.join("a"), content).unwrap();
+            assert!(read_files().unwrap_err().to_string().contains("size changed"));
+        }
+        std::os::unix::fs::symlink("a", path.join("link")).unwrap();
+        assert!(matches!(list_directory(path), Err(VaultError::UnsupportedFile(_))));
+    }
+}

@@ -1,0 +1,295 @@
+//! Runs chunk operations in a window that follows the link's speed, and pauses for check-ins.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    fs::{File, TryLockError},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tiwa_crypto::{size_class::SizeClass, vss::THRESHOLD};
+use tiwa_protocol::register::{FaultKind, Refusal};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use super::{
+    Vault, VaultError,
+    index::hash_content,
+    root::{ChunkReference, ChunkSecret},
+};
+use crate::{ClientError, OperationError, Plaintext, Precondition, ReadHint, ReadValue};
+
+/// A check-in holds an exclusive lock on this file, and transfers poll it.
+const CHECK_IN_LOCK_FILE_NAME: &str = "check-in.lock";
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A transfer continues after this long, in case the process that holds the lock is suspended.
+const MAX_PAUSE: Duration = Duration::from_secs(180);
+/// Most chunks in flight: about 3 s of uploads at 50 Mbit/s.
+const MAX_WINDOW: usize = 20;
+/// The window grows after a faster chunk and shrinks after a slower one. That keeps the queue on a
+/// slow link far below the 20 s after which an operation stalls.
+const TARGET_LATENCY: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// A transfer ends when its chunks have only failed for this long.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// How far an upload, a download or a deletion of chunks has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// Includes what an interrupted attempt completed.
+    pub completed_bytes: u64,
+    /// `None` for a stream of unknown length.
+    pub total_bytes: Option<u64>,
+    /// What the transfer is doing.
+    pub state: TransferState,
+}
+
+/// What a transfer is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransferState {
+    /// Chunks are in flight.
+    Running,
+    /// A check-in on this device has the link to itself.
+    PausedForCheckIn,
+    /// The latest chunk failed. The transfer retries for up to 10 minutes.
+    Retrying,
+}
+
+/// Called whenever the [`Progress`] of chunked content changes.
+pub type ProgressCallback<'a> = &'a (dyn Fn(Progress) + Sync);
+
+#[derive(Clone)]
+pub enum ChunkJob {
+    Write(ChunkSecret, Arc<[u8]>),
+    /// The value is the chunk's length.
+    Read(ChunkReference, usize),
+    Delete(ChunkSecret),
+}
+
+/// Decides whether to retry after consecutive failures.
+#[derive(Default)]
+pub struct Outage {
+    started_at: Option<Instant>,
+}
+
+/// The chunk jobs of one call. `Key` identifies a job, and lower keys are retried first.
+pub struct Transfer<'a, Key> {
+    /// Has its own guard connection, so that other operations never queue behind chunks.
+    vault: Vault,
+    on_progress: ProgressCallback<'a>,
+    progress: Progress,
+    /// Every unfinished job.
+    jobs: BTreeMap<Key, ChunkJob>,
+    waiting_keys: BTreeSet<Key>,
+    running: JoinSet<(Key, Duration, Result<Vec<u8>, VaultError>)>,
+    window: usize,
+    outage: Outage,
+    retry_at: Instant,
+    check_in_lock: Option<File>,
+    paused_at: Option<Instant>,
+}
+
+impl Outage {
+    /// Returns the delay before a retry, or `error` unless a retry may succeed.
+    pub fn record_failure(&mut self, error: VaultError) -> Result<Duration, VaultError> {
+        let is_transient = matches!(error, VaultError::Client(_))
+            && error.is_retryable()
+            && !matches!(error.as_operation_error(), Some(OperationError::NoCapacity(_)));
+        let duration = self.started_at.get_or_insert_with(Instant::now).elapsed();
+        if is_transient && duration < OUTAGE_TIMEOUT { Ok(RETRY_DELAY) } else { Err(error) }
+    }
+}
+
+impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
+    pub fn new(vault: &Vault, total_bytes: Option<u64>, on_progress: ProgressCallback<'a>) -> Self {
+        Self {
+            vault: vault.fork_connection(),
+            on_progress,
+            progress: Progress { completed_bytes: 0, total_bytes, state: TransferState::Running },
+            jobs: BTreeMap::new(),
+            waiting_keys: BTreeSet::new(),
+            running: JoinSet::new(),
+            window: 1,
+            outage: Outage::default(),
+            retry_at: Instant::now(),
+            check_in_lock: vault.state.open_lock_file(CHECK_IN_LOCK_FILE_NAME).ok(),
+            paused_at: None,
+        }
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.jobs.len() < self.window
+    }
+
+    /// The job starts in [`Self::wait_for_job`].
+    pub fn add_job(&mut self, key: Key, job: ChunkJob) {
+        self.jobs.insert(key, job);
+        self.waiting_keys.insert(key);
+    }
+
+    pub fn add_completed_bytes(&mut self, byte_count: u64) {
+        self.progress.completed_bytes += byte_count;
+        (self.on_progress)(self.progress);
+    }
+
+    /// Returns the next job that succeeds, with the content that it read, or `None` without jobs.
+    pub async fn wait_for_job(&mut self) -> Result<Option<(Key, ChunkJob, Vec<u8>)>, VaultError> {
+        while !self.jobs.is_empty() {
+            self.schedule_jobs();
+            let (key, latency, result) =
+                match timeout(POLL_INTERVAL, self.running.join_next()).await {
+                    Ok(Some(output)) => output.expect("a chunk job does not panic"),
+                    Ok(None) => {
+                        sleep(POLL_INTERVAL).await;
+                        continue;
+                    }
+                    Err(_) => continue,
+                };
+            match result {
+                Ok(content) => {
+                    let change = if latency < TARGET_LATENCY { 1 } else { -1 };
+                    self.window = self.window.saturating_add_signed(change).clamp(1, MAX_WINDOW);
+                    self.outage = Outage::default();
+                    self.set_state(TransferState::Running);
+                    return Ok(self.jobs.remove(&key).map(|job| (key, job, content)));
+                }
+                Err(error) => self.handle_failure(key, error)?,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Waits for saved chunks to reach their remaining members.
+    pub async fn close(self) {
+        self.vault.client.close().await;
+    }
+
+    fn handle_failure(&mut self, key: Key, error: VaultError) -> Result<(), VaultError> {
+        self.retry_at = Instant::now() + self.outage.record_failure(error)?;
+        self.window = self.window.div_ceil(2);
+        self.waiting_keys.insert(key);
+        self.set_state(TransferState::Retrying);
+        if self.running.is_empty() {
+            self.reset_connection();
+        }
+        Ok(())
+    }
+
+    fn schedule_jobs(&mut self) {
+        if !self.is_check_in_running() {
+            self.paused_at = None;
+        } else if self.paused_at.get_or_insert_with(Instant::now).elapsed() < MAX_PAUSE {
+            if !self.running.is_empty() {
+                self.reset_connection();
+            }
+            return self.set_state(TransferState::PausedForCheckIn);
+        }
+        if self.progress.state == TransferState::PausedForCheckIn {
+            self.set_state(TransferState::Running);
+        }
+        while self.running.len() < self.window
+            && self.retry_at <= Instant::now()
+            && let Some(key) = self.waiting_keys.pop_first()
+        {
+            let (vault, job) = (self.vault.clone(), self.jobs[&key].clone());
+            self.running.spawn(async move {
+                let started_at = Instant::now();
+                let result = vault.run_chunk_job(job).await;
+                (key, started_at.elapsed(), result)
+            });
+        }
+    }
+
+    /// Aborts the running jobs, and discards their queued requests by closing the connection.
+    fn reset_connection(&mut self) {
+        self.running = JoinSet::new();
+        self.waiting_keys = self.jobs.keys().copied().collect();
+        self.vault = self.vault.fork_connection();
+    }
+
+    fn set_state(&mut self, state: TransferState) {
+        if std::mem::replace(&mut self.progress.state, state) != state {
+            (self.on_progress)(self.progress);
+        }
+    }
+
+    fn is_check_in_running(&self) -> bool {
+        self.check_in_lock.as_ref().is_some_and(|file| {
+            let result = file.try_lock_shared();
+            let _ = file.unlock();
+            matches!(result, Err(TryLockError::WouldBlock))
+        })
+    }
+}
+
+impl Vault {
+    /// Pauses every transfer on this state directory until the future is dropped.
+    pub(super) async fn pause_transfers(&self) -> Infallible {
+        let lock_file = self.state.open_lock_file(CHECK_IN_LOCK_FILE_NAME).ok();
+        while lock_file.as_ref().is_some_and(|file| file.try_lock().is_err()) {
+            sleep(POLL_INTERVAL).await;
+        }
+        std::future::pending().await
+    }
+
+    async fn run_chunk_job(&self, job: ChunkJob) -> Result<Vec<u8>, VaultError> {
+        let (keys, plaintext, known_version) = match job {
+            ChunkJob::Read(chunk, byte_count) => return self.read_chunk(&chunk, byte_count).await,
+            ChunkJob::Write(secret, content) => {
+                let plaintext = Plaintext { name: String::new(), content: content.to_vec() };
+                (secret.derive_keys(), Some(plaintext), None)
+            }
+            ChunkJob::Delete(secret) => {
+                let keys = secret.derive_keys();
+                // Deleting a chunk that was never committed would create a record.
+                let version = match self.client.read(&keys, ReadHint::HeaderOnly).await {
+                    Err(ClientError::Operation {
+                        error: OperationError::Unconfirmed(version),
+                        ..
+                    }) => version,
+                    result => result?.version,
+                };
+                if version.is_none() {
+                    return Ok(Vec::new());
+                }
+                (keys, None, version)
+            }
+        };
+        let result =
+            self.client.write(&keys, plaintext, Precondition::Overwrite(known_version)).await;
+        self.collect_faults(result, |saved| &saved.faults)?;
+        Ok(Vec::new())
+    }
+
+    async fn read_chunk(
+        &self,
+        chunk: &ChunkReference,
+        byte_count: usize,
+    ) -> Result<Vec<u8>, VaultError> {
+        let keys = chunk.derive_keys();
+        let hint = SizeClass::from_content_bytes(byte_count).map(ReadHint::SizeClass);
+        let mut result = self.client.read(&keys, hint.unwrap_or_default()).await;
+        let mut missing_error = VaultError::MissingChunk;
+        if let Err(client_error @ ClientError::Operation { error, faults }) = &result {
+            let unauthorized = FaultKind::Refused(Refusal::Unauthorized);
+            if faults.iter().filter(|fault| fault.kind == unauthorized).count() >= THRESHOLD {
+                return Err(missing_error);
+            } else if matches!(error, OperationError::Unconfirmed(_)) {
+                // The digest decides whether the surviving version is the chunk.
+                missing_error = client_error.clone().into();
+                result = self.client.read_unconfirmed(&keys).await;
+            }
+        }
+        match self.collect_faults(result, |read| &read.faults)?.value {
+            ReadValue::Found(Plaintext { content, .. })
+                if content.len() == byte_count && hash_content(&content) == chunk.digest =>
+            {
+                Ok(content)
+            }
+            _ => Err(missing_error),
+        }
+    }
+}

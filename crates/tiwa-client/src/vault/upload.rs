@@ -1,0 +1,202 @@
+//! Saves content of any size: as one record up to 2 MiB, and otherwise as chunks and a root.
+
+use std::{
+    collections::VecDeque,
+    fs::File,
+    io::{self, Read},
+    path::Path,
+};
+
+use futures_util::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
+use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
+
+use super::{
+    DirectoryEntry, ProgressCallback, PutMode, RecordInfo, Vault, VaultError,
+    chunk_ledger::{ChunkState, LatestVersion},
+    index::{derive_record_index, hash_content, normalize_name},
+    ledger_file::LedgerFile,
+    listing::{encode_listing, sum_file_sizes},
+    root::{CHUNK_BYTES, ChunkSecret, MAX_TOTAL_BYTES, Root, STRUCTURED_PREFIX},
+    source::{DirectoryReader, list_directory, run_blocking, stream_reader},
+    transfer::{ChunkJob, Outage, Transfer},
+    write::Change,
+};
+
+/// Splits files, followed by their listing, into chunks.
+struct Chunker<'a> {
+    /// `None` once it has ended.
+    files: Option<BoxStream<'a, io::Result<Vec<u8>>>>,
+    listing: Option<Vec<u8>>,
+    /// The files must have this length if there is a listing. Otherwise it is an estimate.
+    expected_bytes: Option<u64>,
+    file_bytes: u64,
+    buffer: VecDeque<u8>,
+}
+
+impl<'a> Chunker<'a> {
+    fn new(
+        files: BoxStream<'a, io::Result<Vec<u8>>>,
+        entries: Option<&[DirectoryEntry]>,
+    ) -> Result<Self, VaultError> {
+        Ok(Self {
+            files: Some(files),
+            listing: entries.map(encode_listing).transpose()?,
+            expected_bytes: entries.map(sum_file_sizes),
+            file_bytes: 0,
+            buffer: VecDeque::new(),
+        })
+    }
+
+    /// Reads until the buffer has `byte_count` bytes or the stream has ended.
+    async fn fill_buffer(&mut self, byte_count: usize) -> Result<(), VaultError> {
+        while self.buffer.len() < byte_count
+            && let Some(files) = &mut self.files
+        {
+            let bytes = files.try_next().await.map_err(VaultError::Stream)?;
+            self.file_bytes += bytes.as_ref().map_or(0, Vec::len) as u64;
+            if self.expected_bytes.max(Some(self.file_bytes)) > Some(MAX_TOTAL_BYTES) {
+                return Err(VaultError::ContentTooLarge);
+            }
+            if bytes.is_none() {
+                self.files = None;
+                if self.listing.is_some() && self.expected_bytes != Some(self.file_bytes) {
+                    let message = "the content's length differs from the total of the entries";
+                    return Err(VaultError::Stream(io::Error::other(message)));
+                }
+            }
+            self.buffer.extend(bytes.as_deref().or(self.listing.as_deref()).unwrap_or_default());
+        }
+        Ok(())
+    }
+
+    async fn read_chunk(&mut self) -> Result<Option<Vec<u8>>, VaultError> {
+        self.fill_buffer(CHUNK_BYTES).await?;
+        let mut chunk = vec![0; self.buffer.len().min(CHUNK_BYTES)];
+        self.buffer.read_exact(&mut chunk).expect("the buffer has that many bytes");
+        Ok((!chunk.is_empty()).then_some(chunk))
+    }
+}
+
+impl Vault {
+    /// Saves `content` under `name`, and returns once 7 members have signed receipts.
+    ///
+    /// An overwrite keeps the latest version's release and its deadline. It drops the release of an
+    /// unconfirmed record, which a lost version may have cancelled.
+    pub async fn put(
+        &self,
+        name: &str,
+        content: Vec<u8>,
+        mode: PutMode,
+    ) -> Result<RecordInfo, VaultError> {
+        self.put_stream(name, None, stream::iter([Ok(content)]), mode, &|_| {}).await
+    }
+
+    /// Like [`Self::put_stream`], for the file or directory at `path`.
+    pub async fn put_path(
+        &self,
+        name: &str,
+        path: &Path,
+        mode: PutMode,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<RecordInfo, VaultError> {
+        let file = File::open(path).map_err(VaultError::for_path(path))?;
+        let metadata = file.metadata().map_err(VaultError::for_path(path))?;
+        let chunker = if metadata.is_dir() {
+            let directory = path.to_owned();
+            let entries = run_blocking(move || list_directory(&directory)).await?;
+            let files = stream_reader(DirectoryReader::new(path, &entries));
+            Chunker::new(files.boxed(), Some(&entries))?
+        } else {
+            let expected_bytes = metadata.is_file().then_some(metadata.len());
+            Chunker { expected_bytes, ..Chunker::new(stream_reader(file).boxed(), None)? }
+        };
+        self.put_content(name, chunker, mode, on_progress).await
+    }
+
+    /// Like [`Self::put`], for up to 8 GiB in bounded memory. With `entries` it saves a directory,
+    /// and `content` is the concatenation of its files in that order.
+    ///
+    /// After an interruption, the next call for `name` skips the unchanged chunks that are saved.
+    pub async fn put_stream(
+        &self,
+        name: &str,
+        entries: Option<&[DirectoryEntry]>,
+        content: impl Stream<Item = io::Result<Vec<u8>>> + Send,
+        mode: PutMode,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<RecordInfo, VaultError> {
+        self.put_content(name, Chunker::new(content.boxed(), entries)?, mode, on_progress).await
+    }
+
+    async fn put_content(
+        &self,
+        name: &str,
+        mut chunker: Chunker<'_>,
+        mode: PutMode,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<RecordInfo, VaultError> {
+        let name = normalize_name(name)?;
+        chunker.fill_buffer(MAX_CONTENT_BYTES + 1).await?;
+        let is_inline = chunker.listing.is_none()
+            && chunker.buffer.len() <= MAX_CONTENT_BYTES
+            && !chunker.buffer.make_contiguous().starts_with(STRUCTURED_PREFIX);
+        let record = if is_inline {
+            let change = Change::Inline(chunker.buffer.make_contiguous());
+            self.apply_change(&name, change, mode, &mut None).await?
+        } else {
+            let mut file = self.state.lock_ledger(derive_record_index(&self.seed, &name))?;
+            let latest = self.check_upload(&name, mode).await?;
+            let root = self.upload_chunks(chunker, &latest, &mut file, on_progress).await?;
+            let (mut file, mut outage) = (Some(file), Outage::default());
+            loop {
+                match self.apply_change(&name, Change::Chunked(&root), mode, &mut file).await {
+                    Ok(record) => break record,
+                    Err(error) => tokio::time::sleep(outage.record_failure(error)?).await,
+                }
+            }
+        };
+        Ok(record.to_info().expect("the saved version has content"))
+    }
+
+    /// Returns the root once every chunk is saved. The ledger lists a chunk before it is sent.
+    async fn upload_chunks(
+        &self,
+        mut chunker: Chunker<'_>,
+        latest: &LatestVersion,
+        file: &mut LedgerFile<'_>,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<Root, VaultError> {
+        let listing_bytes = chunker.listing.as_ref().map(|listing| listing.len() as u64);
+        let total_bytes = chunker.expected_bytes.map(|bytes| bytes + listing_bytes.unwrap_or(0));
+        let mut transfer = Transfer::new(self, total_bytes, on_progress);
+        let (upload_secret, mut chunks) = (file.ledger.begin_upload(latest), Vec::new());
+        transfer.add_completed_bytes(0);
+        loop {
+            while transfer.has_capacity()
+                && let Some(content) = chunker.read_chunk().await?
+            {
+                let digest = hash_content(&content);
+                let secret = ChunkSecret::derive(&upload_secret, chunks.len(), digest);
+                let chunk = secret.to_reference(digest);
+                if file.ledger.get_state(&chunk.record_id) == Some(ChunkState::Saved) {
+                    transfer.add_completed_bytes(content.len() as u64);
+                } else {
+                    file.ledger
+                        .chunks
+                        .insert(chunk.record_id, (secret.clone(), ChunkState::Started));
+                    transfer.add_job(chunk.record_id, ChunkJob::Write(secret, content.into()));
+                }
+                chunks.push(chunk);
+            }
+            file.store_ledger()?;
+            let Some((record_id, job, _)) = transfer.wait_for_job().await? else { break };
+            if let ChunkJob::Write(secret, content) = job {
+                file.ledger.chunks.insert(record_id, (secret, ChunkState::Saved));
+                transfer.add_completed_bytes(content.len() as u64);
+            }
+        }
+        transfer.close().await;
+        let size_bytes = chunker.file_bytes;
+        Ok(Root { size_bytes, listing_bytes, chunks, upload_secret: Some(upload_secret) })
+    }
+}

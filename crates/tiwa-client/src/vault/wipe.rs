@@ -1,0 +1,70 @@
+//! Erases a device's state.
+
+use std::{
+    fs::{self, File},
+    io::{self, Read},
+    path::Path,
+};
+
+use super::{
+    Vault, VaultError,
+    ledger_file::parse_ledger_file_name,
+    state::{IDENTITY_FILE_NAME, INDEX_LOCK_FILE_NAME, TEMPORARY_PREFIX},
+};
+
+/// With or without `.lock`.
+const STATE_FILE_STEMS: [&str; 9] = [
+    "application",
+    "catalog",
+    "check-in",
+    "checkpoint",
+    "identity",
+    "inbox",
+    "index",
+    "settings",
+    "wallet",
+];
+
+/// Whether a vault creates files of this name.
+pub fn is_state_file(file_name: &str) -> bool {
+    let stem = file_name.strip_suffix(".lock").unwrap_or(file_name);
+    STATE_FILE_STEMS.contains(&stem)
+        || parse_ledger_file_name(stem).is_some()
+        || file_name.starts_with(TEMPORARY_PREFIX)
+}
+
+impl Vault {
+    /// Overwrites and removes the vault's files, and then `directory` unless it holds other files.
+    /// It needs no passphrase and no network. Records stay saved, and releases stay set.
+    pub fn wipe(directory: &Path) -> Result<(), VaultError> {
+        if !Self::exists(directory) && !directory.join(INDEX_LOCK_FILE_NAME).exists() {
+            return Err(VaultError::NotInitialized(directory.to_owned()));
+        }
+        let entries = fs::read_dir(directory).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let entries = entries.map_err(VaultError::for_path(directory))?.into_iter();
+        let mut file_names: Vec<_> = (entries
+            .filter_map(|entry| entry.file_name().into_string().ok()))
+        .filter(|file_name| is_state_file(file_name))
+        .collect();
+        // The identity holds the key of every other file. The lock file marks an interrupted wipe.
+        file_names.sort_by_key(|name| (name != IDENTITY_FILE_NAME, name == INDEX_LOCK_FILE_NAME));
+        for path in file_names.iter().map(|file_name| directory.join(file_name)) {
+            erase_file(&path).map_err(VaultError::for_path(&path))?;
+        }
+        let result = File::open(directory).and_then(|handle| handle.sync_all());
+        let _ = fs::remove_dir(directory);
+        result.map_err(VaultError::for_path(directory))
+    }
+}
+
+fn erase_file(path: &Path) -> io::Result<()> {
+    let metadata = path.symlink_metadata()?;
+    if metadata.is_dir() {
+        return Ok(());
+    } else if metadata.is_file() {
+        let mut file = File::options().write(true).open(path)?;
+        io::copy(&mut io::repeat(0).take(metadata.len()), &mut file)?;
+        file.sync_all()?;
+    }
+    fs::remove_file(path)
+}

@@ -1,0 +1,235 @@
+//! Conditional writes of a named record, which never discard content that the owner has not seen.
+
+use super::{
+    MAX_WRITE_ATTEMPTS, PutMode, Vault, VaultError, check_name,
+    chunk_ledger::LatestVersion,
+    index::{
+        CachedRecord, ContentSummary, Index, Intent, derive_record_index, hash_content,
+        normalize_name,
+    },
+    ledger_file::LedgerFile,
+    root::Root,
+};
+use crate::{Plaintext, ReadHint};
+
+/// The next version of a named record.
+#[derive(Clone, Copy)]
+pub enum Change<'a> {
+    Inline(&'a [u8]),
+    Chunked(&'a Root),
+    Deletion,
+}
+
+impl<'a> Change<'a> {
+    fn to_intent(self, record_index: u64) -> Intent {
+        let content_digest = match self {
+            Self::Inline(content) => Some(hash_content(content)),
+            Self::Chunked(root) => Some(root.compute_digest()),
+            Self::Deletion => None,
+        };
+        Intent { record_index, content_digest }
+    }
+
+    fn to_plaintext(self, name: &str, has_release: bool) -> Option<Plaintext> {
+        let content = match self {
+            Self::Inline(content) => content.to_vec(),
+            Self::Chunked(root) => root.to_content(has_release),
+            Self::Deletion => return None,
+        };
+        Some(Plaintext { name: name.to_owned(), content })
+    }
+
+    fn as_root(self) -> Option<&'a Root> {
+        let Self::Chunked(root) = self else { return None };
+        Some(root)
+    }
+}
+
+impl Vault {
+    /// Deletes the content of `name`, provided that this device has read or written it, and then
+    /// erases the name from the catalog. It also discards an interrupted upload of `name`.
+    pub async fn remove(&self, name: &str) -> Result<(), VaultError> {
+        let name = normalize_name(name)?;
+        let record_index = derive_record_index(&self.seed, &name);
+        if !self.state.load_ledger(record_index)?.chunks.is_empty() {
+            // The intent permits the deletion of a name that has no content yet.
+            let intent = Change::Deletion.to_intent(record_index);
+            self.state.update_index(|index| index.add_intent(intent))?;
+        }
+        let deletion =
+            self.apply_change(&name, Change::Deletion, PutMode::Overwrite, &mut None).await?;
+        let result = self.erase_catalog_entries(&name, deletion.version).await;
+        result.map_err(|error| VaultError::NameNotErased(Box::new(error)))?;
+        self.state.update_index(|index| {
+            index.intents.retain(|other| other.record_index != record_index)
+        })?;
+        Ok(())
+    }
+
+    /// Reads the record, checks that the write is allowed, and writes over exactly that version. It
+    /// locks `ledger_file` if chunks are involved and the caller has not.
+    ///
+    /// A retry writes again even if the earlier write is visible: only receipts prove that no
+    /// concurrent write will replace it.
+    pub(super) async fn apply_change<'a>(
+        &'a self,
+        name: &str,
+        change: Change<'_>,
+        mode: PutMode,
+        ledger_file: &mut Option<LedgerFile<'a>>,
+    ) -> Result<CachedRecord, VaultError> {
+        let record_index = derive_record_index(&self.seed, name);
+        let intent = change.to_intent(record_index);
+        let (has_content, mut conflicting_version) = (intent.content_digest.is_some(), None);
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            let (index, is_confirmed) = self.read_write_base(name, mode, has_content).await?;
+            let latest = index.records.get(&record_index);
+            let existing = latest.and_then(CachedRecord::as_content);
+            check_intent(intent, mode, existing, &index.intents)?;
+            let base_version = latest.map(|record| record.version);
+            if ledger_file.is_none()
+                && (latest.is_some_and(CachedRecord::is_chunked)
+                    || !self.state.load_ledger(record_index)?.chunks.is_empty())
+            {
+                *ledger_file = Some(self.state.lock_ledger(record_index)?);
+            }
+            if let Some(file) = ledger_file {
+                let latest = self.read_root(record_index, latest, is_confirmed).await?;
+                file.ledger.prepare_write(&latest);
+                if change.as_root().is_some() && !file.ledger.publish_upload(base_version) {
+                    return Err(VaultError::Contention);
+                }
+                file.store_ledger()?;
+            }
+            if has_content && existing.is_none() {
+                self.add_catalog_entry(name, base_version).await?;
+            }
+            self.state.update_index(|index| index.add_intent(intent))?;
+            // If the record is still unconfirmed after a conflict, that version is unreadable.
+            let replaced_version = base_version.max(conflicting_version.filter(|_| !is_confirmed));
+            let release = latest.and_then(CachedRecord::as_release).filter(|_| is_confirmed);
+            let draft = release.map(|release| self.redraft_release(record_index, release));
+            let content = change.to_plaintext(name, draft.is_some()).zip(Some(draft.transpose()?));
+            let record =
+                match self.write_version(record_index, content, replaced_version, true).await {
+                    Ok(record) => record,
+                    Err(error) => {
+                        conflicting_version = Some(error.get_conflicting_version().ok_or(error)?);
+                        continue;
+                    }
+                };
+            if let Some(file) = ledger_file {
+                file.ledger.record_saved_write(change.as_root());
+                file.store_ledger()?;
+            }
+            if has_content {
+                self.state.update_index(|index| index.intents.retain(|other| *other != intent))?;
+            }
+            return Ok(record);
+        }
+        Err(VaultError::Contention)
+    }
+
+    /// Fails before the first chunk is sent if the root could not be saved.
+    pub(super) async fn check_upload(
+        &self,
+        name: &str,
+        mode: PutMode,
+    ) -> Result<LatestVersion, VaultError> {
+        let record_index = derive_record_index(&self.seed, name);
+        let (index, is_confirmed) = self.read_write_base(name, mode, true).await?;
+        let latest = index.records.get(&record_index);
+        if let Some(existing) = latest.and_then(CachedRecord::as_content) {
+            // The digest is not known yet. Only a creation is assumed to repeat the same content.
+            let content_digest = Some(existing.digest).filter(|_| mode == PutMode::Create);
+            let intent = Intent { record_index, content_digest };
+            check_intent(intent, mode, Some(existing), &index.intents)?;
+        }
+        self.read_root(record_index, latest, is_confirmed).await
+    }
+
+    /// Returns an index with the version of `name` that a write replaces, and whether that version
+    /// is confirmed. Only an overwrite that `has_content` may replace an unconfirmed one.
+    async fn read_write_base(
+        &self,
+        name: &str,
+        mode: PutMode,
+        has_content: bool,
+    ) -> Result<(Index, bool), VaultError> {
+        let record_index = derive_record_index(&self.seed, name);
+        let (index, is_confirmed) = match self.refresh_records(vec![record_index]).await {
+            Err(VaultError::Unconfirmed) if mode == PutMode::Overwrite && has_content => {
+                let surviving = self.read_surviving_record(record_index).await?;
+                let surviving = surviving.map(|(record, _)| (record_index, record));
+                (self.cache_records(surviving.as_slice())?, false)
+            }
+            result => (result?, true),
+        };
+        let latest = index.records.get(&record_index);
+        check_name(latest.and_then(CachedRecord::as_content), name)?;
+        if mode == PutMode::Overwrite && latest.is_some_and(CachedRecord::is_fired) {
+            return Err(VaultError::Fired);
+        }
+        Ok((index, is_confirmed))
+    }
+
+    /// Downloads the root of exactly the version `latest`, if that is chunked and confirmed.
+    pub(super) async fn read_root(
+        &self,
+        record_index: u64,
+        latest: Option<&CachedRecord>,
+        is_confirmed: bool,
+    ) -> Result<LatestVersion, VaultError> {
+        let (version, mut root) = (latest.map(|record| record.version), None);
+        if is_confirmed && latest.is_some_and(CachedRecord::is_chunked) {
+            let read = self.read_record(record_index, latest, ReadHint::None).await?;
+            let read = read.filter(|(record, _)| Some(record.version) == version);
+            root = Root::from_content(&read.ok_or(VaultError::Contention)?.1)?;
+        }
+        Ok(LatestVersion { version, root, is_confirmed })
+    }
+}
+
+/// Decides whether `intent` may replace `existing`, given this device's `unresolved` intents.
+fn check_intent(
+    intent: Intent,
+    mode: PutMode,
+    existing: Option<&ContentSummary>,
+    unresolved: &[Intent],
+) -> Result<(), VaultError> {
+    let Some(existing) = existing else {
+        let is_allowed = intent.content_digest.is_some() || unresolved.contains(&intent);
+        return if is_allowed { Ok(()) } else { Err(VaultError::NotFound) };
+    };
+    let existing_intent = Intent { content_digest: Some(existing.digest), ..intent };
+    let (is_own_write, is_identical) =
+        (unresolved.contains(&existing_intent), existing_intent == intent);
+    match mode {
+        PutMode::Create if is_own_write && is_identical => Ok(()),
+        PutMode::Create => Err(VaultError::AlreadyExists),
+        PutMode::Overwrite if existing.is_seen || is_own_write || is_identical => Ok(()),
+        PutMode::Overwrite => Err(VaultError::UnseenVersion),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{PutMode::*, VaultError::*, *};
+
+    #[test]
+    fn unresolved_intent_permits_only_its_own_retry_or_an_overwrite() {
+        let digest = hash_content(b"draft");
+        let [draft, other, removal] = [Some(digest), Some(hash_content(b"other")), None]
+            .map(|content_digest| Intent { record_index: 1, content_digest });
+        let unseen =
+            Some(&ContentSummary { name: String::new(), size_bytes: 5, digest, is_seen: false });
+        assert!(check_intent(draft, Create, unseen, &[draft]).is_ok());
+        assert!(check_intent(other, Overwrite, unseen, &[draft]).is_ok());
+        assert!(check_intent(removal, Overwrite, None, &[removal]).is_ok());
+        assert!(matches!(check_intent(draft, Create, unseen, &[]), Err(AlreadyExists)));
+        assert!(matches!(check_intent(other, Create, unseen, &[draft, other]), Err(AlreadyExists)));
+        assert!(matches!(check_intent(other, Overwrite, unseen, &[other]), Err(UnseenVersion)));
+        assert!(matches!(check_intent(removal, Overwrite, unseen, &[removal]), Err(UnseenVersion)));
+        assert!(matches!(check_intent(removal, Overwrite, None, &[draft]), Err(NotFound)));
+    }
+}

@@ -1,0 +1,99 @@
+//! A SOCKS5 proxy to a test cluster, which counts, throttles and drops connections.
+
+use std::{
+    io::{self, Read, Write},
+    net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream},
+    sync::{Arc, Mutex, MutexGuard},
+    thread,
+    time::{Duration, Instant},
+};
+
+pub struct SocksProxy {
+    pub address: SocketAddr,
+    state: Arc<Mutex<ProxyState>>,
+}
+
+#[derive(Default)]
+pub struct ProxyState {
+    /// Shared by all connections, in each direction.
+    pub bytes_per_second: Option<u32>,
+    pub is_refusing: bool,
+    pub connection_count: usize,
+    /// From the clients, and to them.
+    pub byte_counts: [usize; 2],
+    idle_times: [Option<Instant>; 2],
+    client_streams: Vec<TcpStream>,
+}
+
+impl SocksProxy {
+    pub fn start() -> Self {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let proxy = Self { address: listener.local_addr().unwrap(), state: Arc::default() };
+        let state = proxy.state.clone();
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let state = state.clone();
+                thread::spawn(move || serve_client(client, &state));
+            }
+        });
+        proxy
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, ProxyState> {
+        self.state.lock().unwrap()
+    }
+
+    pub fn drop_connections(&self) {
+        for stream in self.lock_state().client_streams.drain(..) {
+            let _ = stream.shutdown(Shutdown::Both);
+        }
+    }
+}
+
+fn serve_client(mut client: TcpStream, state: &Mutex<ProxyState>) -> io::Result<()> {
+    let (mut greeting, mut request) = ([0; 3], [0; 10]);
+    client.read_exact(&mut greeting)?;
+    client.write_all(&[5, 0])?;
+    client.read_exact(&mut request)?;
+    // Only CONNECT to the literal address 127.0.0.1 is served.
+    if request[..8] != [5, 1, 0, 1, 127, 0, 0, 1] || state.lock().unwrap().is_refusing {
+        return client.write_all(&[5, 2, 0, 1, 0, 0, 0, 0, 0, 0]);
+    }
+    let port = u16::from_be_bytes([request[8], request[9]]);
+    let server = TcpStream::connect((Ipv4Addr::LOCALHOST, port))?;
+    client.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0])?;
+    state.lock().unwrap().connection_count += 1;
+    state.lock().unwrap().client_streams.push(client.try_clone()?);
+    thread::scope(|scope| {
+        for (direction_index, streams) in
+            [[&client, &server], [&server, &client]].into_iter().enumerate()
+        {
+            scope.spawn(move || {
+                let _ = forward_bytes(streams, direction_index, state);
+                streams.map(|stream| stream.shutdown(Shutdown::Both))
+            });
+        }
+    });
+    Ok(())
+}
+
+fn forward_bytes(
+    [mut source, mut destination]: [&TcpStream; 2],
+    direction_index: usize,
+    state: &Mutex<ProxyState>,
+) -> io::Result<()> {
+    let mut buffer = [0; 4096];
+    destination.set_nodelay(true)?;
+    while let byte_count @ 1.. = source.read(&mut buffer)? {
+        let (mut state, now) = (state.lock().unwrap(), Instant::now());
+        let duration = (state.bytes_per_second)
+            .map_or(Duration::ZERO, |rate| Duration::from_secs(byte_count as u64) / rate);
+        let idle_at = state.idle_times[direction_index].unwrap_or(now).max(now) + duration;
+        state.idle_times[direction_index] = Some(idle_at);
+        state.byte_counts[direction_index] += byte_count;
+        drop(state);
+        thread::sleep(idle_at - now);
+        destination.write_all(&buffer[..byte_count])?;
+    }
+    Ok(())
+}
