@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use crate::{
-    ClientError, NetworkView,
+    ClientError, MemoryWalletStore, NetworkView, WalletStore,
     feed_scan::ScanClock,
     guard_link::GuardFinder,
     operation_driver::OperationDriver,
@@ -40,6 +40,7 @@ pub struct Client {
     pub(crate) scan_clock: ScanClock,
     /// Selects the guards.
     pub(crate) seed: Secret,
+    pub(crate) wallet_store: Arc<dyn WalletStore>,
 }
 
 /// A successful read.
@@ -100,6 +101,7 @@ impl Client {
             active_records: ActiveRecords::default(),
             clock,
             scan_clock: ScanClock::default(),
+            wallet_store: Arc::new(MemoryWalletStore::default()),
             seed: seed.clone(),
         }
     }
@@ -199,6 +201,9 @@ impl Client {
             Precondition::NotNewerThan(_) => drop(activity.commit_lock.lock().await),
         }
         let mut driver = self.start_driver().await?;
+        if let Precondition::NotNewerThan(None) | Precondition::Overwrite(None) = precondition {
+            driver.fetch_token(keys.record_id()).await;
+        }
         let configuration = self.network().get_configuration(&keys.record_id());
         let mut operation = WriteOperation::with_release(
             keys.clone(),

@@ -1,7 +1,9 @@
 //! Errors of reads and writes.
 
 use tiwa_crypto::record::SizeError;
-use tiwa_protocol::register::{MemberFault, OperationError};
+use tiwa_protocol::register::{FaultKind, MemberFault, OperationError, Refusal};
+
+use crate::TokenError;
 
 /// Why a read or a write gave no result.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -12,6 +14,9 @@ pub enum ClientError {
     /// None of the client's guards accepted a connection, for this reason. Nothing was sent.
     #[error("no guard is reachable: {0}")]
     GuardUnreachable(String),
+    /// A storage token or a voucher is needed, and there is none. Nothing was written.
+    #[error(transparent)]
+    Token(#[from] TokenError),
     /// The committee did not complete the operation.
     #[error("{error}")]
     Operation {
@@ -20,4 +25,17 @@ pub enum ClientError {
         /// The members that refused or misbehaved.
         faults: Vec<MemberFault>,
     },
+}
+
+impl ClientError {
+    /// Returns `token_error` if that caused the members' refusal, and otherwise `error`.
+    pub(crate) fn for_operation(
+        error: OperationError,
+        faults: Vec<MemberFault>,
+        token_error: Option<TokenError>,
+    ) -> Self {
+        let lacks_token = error == OperationError::Refused
+            && faults.iter().any(|fault| fault.kind == FaultKind::Refused(Refusal::TokenRequired));
+        token_error.filter(|_| lacks_token).map_or(Self::Operation { error, faults }, Self::Token)
+    }
 }

@@ -15,6 +15,7 @@ mod record_activity;
 mod release;
 mod session;
 mod stopwatch;
+mod tokens;
 pub mod vault;
 
 pub use client::{Client, CompletedRead, SavedWrite};
@@ -34,4 +35,6 @@ pub use tiwa_protocol::register::{
     Version,
 };
 pub use tiwa_protocol::release::{Policy, ReleaseDraft, ReleaseNote, feed::FeedCursor};
+pub use tiwa_protocol::token::{Invitation, TokenBalance, Wallet};
+pub use tokens::{MemoryWalletStore, TokenError, WalletStore};
 pub use vault::Vault;

@@ -1,10 +1,11 @@
 //! Connects one operation's state machine to the session.
 
-use tiwa_protocol::register::{MemberFault, Operation, RequestEvent, RequestId};
+use tiwa_crypto::keys::RecordId;
+use tiwa_protocol::register::{AdmissionTracker, MemberFault, Operation, RequestEvent, RequestId};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::{
-    Client, ClientError,
+    Client, ClientError, TokenError,
     session::{Command, EventSender},
 };
 
@@ -12,13 +13,23 @@ pub(crate) struct OperationDriver {
     client: Client,
     event_sender: EventSender,
     events: mpsc::UnboundedReceiver<(RequestId, RequestEvent)>,
+    admission: AdmissionTracker,
+    /// Reported only if members demand the token, because the record may exist.
+    token_error: Option<TokenError>,
     _permit: OwnedSemaphorePermit,
 }
 
 impl OperationDriver {
     pub fn new(client: Client, permit: OwnedSemaphorePermit) -> Self {
         let (event_sender, events) = mpsc::unbounded_channel();
-        Self { client, event_sender, events, _permit: permit }
+        Self {
+            client,
+            event_sender,
+            events,
+            admission: AdmissionTracker::default(),
+            token_error: None,
+            _permit: permit,
+        }
     }
 
     /// Returns once `condition` holds or the operation has ended.
@@ -37,7 +48,9 @@ impl OperationDriver {
                 let faults = operation.faults().iter().copied().collect();
                 return match result {
                     Ok(output) => Ok((output, faults)),
-                    Err(error) => Err(ClientError::Operation { error, faults }),
+                    Err(error) => {
+                        Err(ClientError::for_operation(error, faults, self.token_error.take()))
+                    }
                 };
             }
             let is_running = self.advance_operation(operation).await;
@@ -57,7 +70,16 @@ impl OperationDriver {
             () = clock.sleep_until(Some(deadline)) => {}
         }
         for (request_id, event) in events {
-            operation.handle_event(request_id, event, clock.now(), &mut rand::rng());
+            self.admission.handle_event(
+                operation,
+                request_id,
+                event,
+                clock.now(),
+                &mut rand::rng(),
+            );
+        }
+        if let Some(record_id) = self.admission.poll_token_request() {
+            self.fetch_token(record_id).await;
         }
         let network = self.client.network.borrow_and_update().clone();
         let configuration =
@@ -67,8 +89,17 @@ impl OperationDriver {
         true
     }
 
-    fn send_requests(&self, operation: &mut impl Operation) {
-        let requests = operation.poll_requests(self.client.clock.now());
+    pub async fn fetch_token(&mut self, record_id: RecordId) {
+        let result = self.client.fetch_token(record_id).await;
+        self.token_error = result.as_ref().err().cloned();
+        if let Some(result) = result.transpose() {
+            self.admission.set_token(result.ok());
+        }
+    }
+
+    fn send_requests(&mut self, operation: &mut impl Operation) {
+        let now = self.client.clock.now();
+        let requests = self.admission.poll_requests(operation, now, &mut rand::rng());
         if !requests.is_empty() {
             // If the runtime has dropped the session, the operation ends at its stall timeout.
             let _ = self.client.commands.send(Command::Send(self.event_sender.clone(), requests));

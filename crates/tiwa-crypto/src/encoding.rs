@@ -1,6 +1,8 @@
 //! The binary encoding (postcard) of every signed, stored and transmitted value.
 
+use bech32::{Bech32m, Hrp};
 use serde::{Serialize, de::DeserializeOwned};
+use zeroize::Zeroizing;
 
 /// The input is not exactly one encoded value of the expected type.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +29,21 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
         (value, []) => Ok(value),
         (_, remainder) => Err(DecodeError::TrailingBytes(remainder.len())),
     }
+}
+
+/// Encodes a secret `value` of up to 600 bytes as Bech32m text that starts with `prefix`.
+pub fn encode_text_code(prefix: &str, value: &impl Serialize) -> Zeroizing<String> {
+    let bytes = Zeroizing::new(encode(value));
+    let code = bech32::encode::<Bech32m>(Hrp::parse_unchecked(prefix), &bytes);
+    Zeroizing::new(code.expect("the value is within the checksum's length limit"))
+}
+
+/// Decodes the output of [`encode_text_code`], ignoring letter case and whitespace.
+pub fn decode_text_code<T: DeserializeOwned>(prefix: &str, text: &str) -> Option<T> {
+    let mut code = Zeroizing::new(text.split_whitespace().collect::<String>());
+    code.make_ascii_lowercase();
+    let (actual_prefix, bytes) = bech32::decode(code.trim_start_matches('\u{feff}')).ok()?;
+    decode(&Zeroizing::new(bytes)).ok().filter(|_| actual_prefix.as_str() == prefix)
 }
 
 /// Serde adapter for byte arrays: hexadecimal in text formats, raw bytes in binary formats.

@@ -3,6 +3,7 @@
 //! Every function takes its randomness as an argument, so a seeded generator replays a run.
 
 pub mod aead;
+pub mod blind_rsa;
 pub mod encoding;
 pub mod envelope;
 pub mod erasure;

@@ -94,6 +94,10 @@ impl<S: RecordStore> RecordStore for BatchedStore<S> {
     fn is_full(&self) -> bool {
         self.store.is_full()
     }
+
+    fn has_piece_space(&self) -> bool {
+        self.store.has_piece_space()
+    }
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 use std::{
     fs,
     net::SocketAddr,
+    num::NonZero,
     path::{Path, PathBuf},
 };
 
@@ -17,6 +18,7 @@ use tiwa_protocol::{
     directory::{Credential, PeerKeys},
     handoff::DEFAULT_REPAIR_BYTES_PER_S,
 };
+use tiwa_storage::MIN_DISK_CAP_BYTES;
 use zeroize::Zeroizing;
 
 use crate::{
@@ -42,10 +44,12 @@ pub struct PeerConfig {
     pub listen_address: SocketAddr,
     /// Where others connect, if that is not `listen_address`.
     pub advertised_address: Option<SocketAddr>,
-    /// The largest size of the store.
+    /// The largest size of the files in `data_dir`.
     pub max_disk: Option<ByteSize>,
     /// The most bytes that the peer sends and receives together in any 31 days.
     pub max_monthly_traffic: Option<ByteSize>,
+    /// The most Mbit/s that the peer sends, and the most that it receives.
+    pub max_bandwidth_mbit_s: Option<NonZero<u32>>,
     /// The most fragment bytes a second that the peer fetches for repair.
     #[serde(default = "get_default_repair_rate")]
     pub repair_bytes_per_s: u64,
@@ -95,6 +99,7 @@ impl PeerConfig {
             advertised_address: None,
             max_disk: None,
             max_monthly_traffic: None,
+            max_bandwidth_mbit_s: None,
             repair_bytes_per_s: DEFAULT_REPAIR_BYTES_PER_S,
             metrics_address: None,
             log_level: LogLevel::default(),
@@ -138,6 +143,12 @@ impl PeerConfig {
                 ));
             }
         }
+        if self.max_disk.is_some_and(|cap| cap.as_u64() < MIN_DISK_CAP_BYTES) {
+            return Err(format!(
+                "max_disk must be at least {} MB",
+                MIN_DISK_CAP_BYTES / bytesize::MB
+            ));
+        }
         if self.repair_bytes_per_s == 0 {
             return Err("repair_bytes_per_s must be positive".to_owned());
         }
@@ -152,6 +163,11 @@ impl PeerConfig {
     /// Returns the directory of the peer's shares and pieces.
     pub fn get_store_path(&self) -> PathBuf {
         self.data_dir.join("store")
+    }
+
+    /// Returns the file that holds the peer's private keys as an issuer of storage tokens.
+    pub fn get_issuer_key_path(&self) -> PathBuf {
+        self.seed_file.with_file_name("issuer.key")
     }
 
     /// Reads the peer's seed, and derives its identity key.
@@ -228,6 +244,7 @@ mod tests {
             ("20 TB", "1,5 TB", "1,5 TB"),
             ("20 TB", "20 Mbit/s", "20 Mbit/s"),
             ("max_disk =", "max_disc =", "max_disc"),
+            ("3 GiB", "20 MB", "at least 150 MB"),
             ("192.0.2.1", "0.0.0.0", "advertised address 0.0.0.0:7400"),
             ("repair_bytes_per_s = ", "repair_bytes_per_s = 0 #", "must be positive"),
         ] {

@@ -11,7 +11,7 @@ pub(crate) fn format_setting(key: &str, value: impl Serialize) -> String {
 }
 
 /// Writes an unset value as a comment with `example`.
-fn format_optional(key: &str, value: Option<impl Serialize>, example: &str) -> String {
+fn format_optional(key: &str, value: Option<impl Serialize>, example: impl Serialize) -> String {
     match value {
         Some(value) => format_setting(key, value),
         None => format!("# {}", format_setting(key, example)),
@@ -40,13 +40,18 @@ pub(crate) fn format_config(config: &PeerConfig) -> String {
             format_optional("advertised_address", config.advertised_address, "203.0.113.7:7400"),
         ),
         (
-            "At this size the store refuses new records and new seats.",
+            "The most disk space for data_dir. The peer refuses new records well before that.",
             format_optional("max_disk", max_disk, "50 GB"),
         ),
         (
             "The most traffic in any 31 days, sent plus received, with cover and repair.\n\
              # Shortly before it is used up, the peer hands off its seats and stops.",
             format_optional("max_monthly_traffic", max_monthly_traffic, "20 TB"),
+        ),
+        (
+            "The most Mbit/s in each direction, with cover and repair, as a number.\n\
+             # If the network's highest link rate needs more, the peer hands off its seats and stops.",
+            format_optional("max_bandwidth_mbit_s", config.max_bandwidth_mbit_s, 250),
         ),
         (
             "The highest rate at which the peer fetches data for repair.",

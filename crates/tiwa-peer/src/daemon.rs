@@ -27,6 +27,7 @@ use crate::{
     direct_links::DirectLinks,
     directory_driver::{DirectoryChannels, DirectoryCommand, run_directory},
     feed_server::FeedServer,
+    issuer_driver::IssuerDriver,
     listener::Listener,
     monitor::{Monitor, publish_membership},
     overlay_driver::run_overlay,
@@ -139,6 +140,7 @@ async fn run_threads(
         circuit_observer,
     });
 
+    let (issuer, issuer_queue) = IssuerDriver::new(context.clone(), reply_sender.clone());
     let monitor = Monitor::new(context.clone(), config_path)?;
     let (direct_links, inboxes) = DirectLinks::new(context.clone());
     let (overlay_links, overlay_acceptor) = OverlayLinks::new(context.clone());
@@ -173,7 +175,8 @@ async fn run_threads(
         result = run_thread("directory", || run_directory(directory_channels)) => result,
         result = run_thread("storage", || run_storage(storage_channels)) => result,
         result = run_thread("monitor", || monitor.run()) => result,
-        never = run_overlay(&context, overlay_links, request_sender, replies) => never,
+        result = run_thread("issuer", || issuer.run()) => result,
+        never = run_overlay(&context, overlay_links, request_sender, issuer_queue, replies) => never,
     }?;
     publish_membership(&context).map_or(Ok(()), |cause| Err(PeerError::Departed(cause)))
 }

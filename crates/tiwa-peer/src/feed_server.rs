@@ -10,11 +10,12 @@ use tiwa_protocol::{
 };
 use tiwa_transport::{Connection, LinkOptions};
 use tokio::{
-    sync::{Semaphore, mpsc, oneshot},
+    sync::{mpsc, oneshot},
     time::{Instant, sleep, timeout},
 };
 
-const MAX_CONNECTIONS: usize = 512;
+/// The listener enforces this.
+pub const MAX_CONNECTIONS: usize = 512;
 /// After this long, a request gets what the cache has.
 const CACHE_FILL_TIMEOUT: Duration = Duration::from_secs(5);
 const CACHE_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,7 +39,6 @@ pub struct FeedQuery {
 
 pub struct FeedServer {
     queries: mpsc::Sender<FeedQuery>,
-    permits: Semaphore,
 }
 
 impl FeedQuery {
@@ -51,12 +51,11 @@ impl FeedQuery {
 impl FeedServer {
     pub fn new() -> (Self, mpsc::Receiver<FeedQuery>) {
         let (queries, receiver) = mpsc::channel(MAX_CONNECTIONS);
-        (Self { queries, permits: Semaphore::new(MAX_CONNECTIONS) }, receiver)
+        (Self { queries }, receiver)
     }
 
     /// Answers one request at a time until the recipient closes the connection.
     pub async fn serve_connection(&self, connection: Connection) {
-        let Ok(_permit) = self.permits.try_acquire() else { return };
         let (mut link, sender, writer) = connection.into_link(FEED_LINK);
         let answer_requests = async {
             while let Ok(Ok(request)) = link.receive_message().await.as_deref().map(decode)

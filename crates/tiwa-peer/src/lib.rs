@@ -6,6 +6,7 @@
 mod batched_store;
 mod config;
 mod config_template;
+mod connection_pool;
 mod daemon;
 mod dial_back;
 mod direct_links;
@@ -13,6 +14,7 @@ mod directory_driver;
 mod error;
 mod feed_server;
 mod files;
+mod issuer_driver;
 mod listener;
 mod metrics;
 mod monitor;
@@ -35,5 +37,6 @@ pub use monitor::DepartureCause;
 pub use resource_usage::{ResourceUsage, count_stored_configurations};
 pub use status::{PeerStatus, ShardReport, read_status};
 pub use traffic_estimate::{
-    compute_cover_bytes_per_s, compute_min_traffic_cap, estimate_monthly_traffic,
+    compute_cover_bytes_per_s, compute_min_bandwidth_cap, compute_min_traffic_cap,
+    estimate_monthly_traffic,
 };

@@ -4,11 +4,12 @@
 //! it may be a client's.
 
 use std::{
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
+use nix::sys::resource::{Resource, getrlimit};
 use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{
     directory::MAX_SYNC_RESPONSE_BYTES, link::LinkPurpose, overlay::AccessMessage,
@@ -16,15 +17,24 @@ use tiwa_protocol::{
 use tiwa_transport::{Acceptor, Connection, LinkOptions};
 use tokio::{
     net::{TcpListener, TcpSocket},
-    sync::Semaphore,
+    time::{Instant, sleep_until},
 };
 
 use crate::{
-    PeerError, daemon::PeerContext, dial_back::DialBackService, direct_links::DirectLinks,
-    feed_server::FeedServer, overlay_links::LinkSpawner,
+    PeerError,
+    connection_pool::{ConnectionPool, compute_source_id},
+    daemon::PeerContext,
+    dial_back::DialBackService,
+    direct_links::DirectLinks,
+    feed_server::{self, FeedServer},
+    overlay_links::LinkSpawner,
 };
 
-/// Most connections in a handshake or from parties that the directory does not list.
+/// Most handshakes from the addresses of listed peers, and separately from all other addresses.
+const MAX_HANDSHAKES: usize = 512;
+/// A handshake from another address keeps its slot this long, which bounds their rate and CPU time.
+const MIN_HANDSHAKE_DURATION: Duration = Duration::from_secs(1);
+/// Most connections from parties that the directory does not list.
 const MAX_UNLISTED_CONNECTIONS: usize = 8192;
 const MAX_BOOTSTRAP_CONNECTIONS: usize = 32;
 const LISTEN_BACKLOG: u32 = 1024;
@@ -43,7 +53,11 @@ pub struct Listener {
     overlay_links: LinkSpawner,
     direct_links: Arc<DirectLinks>,
     feed_server: FeedServer,
-    bootstrap_permits: Semaphore,
+    peer_handshakes: ConnectionPool,
+    anonymous_handshakes: ConnectionPool,
+    unlisted_connections: ConnectionPool,
+    bootstrap_connections: ConnectionPool,
+    feed_connections: ConnectionPool,
     dial_back: DialBackService,
 }
 
@@ -58,7 +72,9 @@ impl Listener {
         let socket = bind_socket(address).map_err(|error| PeerError::Listen(address, error))?;
         let acceptor =
             Acceptor::new(context.view.borrow().directory.network_id(), &context.identity_key);
-        let bootstrap_permits = Semaphore::new(MAX_BOOTSTRAP_CONNECTIONS);
+        // The pools leave open files for the peer's own links and its store.
+        let file_limit =
+            getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize);
         Ok(Arc::new(Self {
             context,
             socket,
@@ -66,52 +82,77 @@ impl Listener {
             overlay_links,
             direct_links,
             feed_server,
-            bootstrap_permits,
+            peer_handshakes: ConnectionPool::new(MAX_HANDSHAKES),
+            anonymous_handshakes: ConnectionPool::new(MAX_HANDSHAKES.min(file_limit / 8)),
+            unlisted_connections: ConnectionPool::new(MAX_UNLISTED_CONNECTIONS.min(file_limit / 2)),
+            bootstrap_connections: ConnectionPool::new(MAX_BOOTSTRAP_CONNECTIONS),
+            feed_connections: ConnectionPool::new(feed_server::MAX_CONNECTIONS.min(file_limit / 8)),
             dial_back: DialBackService::new(),
         }))
     }
 
     pub async fn run(self: Arc<Self>) {
-        let permits = Arc::new(Semaphore::new(MAX_UNLISTED_CONNECTIONS));
         loop {
             let Ok((stream, source)) = self.socket.accept().await else {
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             };
-            let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
-            let listener = self.clone();
-            tokio::spawn(async move {
-                let Ok(connection) = listener.acceptor.accept(stream).await else { return };
-                let is_listed = connection.remote_key.is_some_and(|key| {
-                    listener.context.view.borrow().directory.find_peer(&key).is_some()
-                });
-                let _permit = (!is_listed).then_some(permit);
-                match connection.purpose {
-                    LinkPurpose::Direct(channel) => {
-                        listener.direct_links.serve_connection(connection, channel).await
-                    }
-                    LinkPurpose::Bootstrap => listener.serve_bootstrap(connection).await,
-                    LinkPurpose::DialBack { port } => {
-                        let target = SocketAddr::new(source.ip().to_canonical(), port);
-                        listener
-                            .dial_back
-                            .serve_request(&listener.context, connection, target)
-                            .await
-                    }
-                    LinkPurpose::Feed
-                        if listener.context.accepts_clients.load(Ordering::Relaxed) =>
-                    {
-                        listener.feed_server.serve_connection(connection).await
-                    }
-                    _ => listener.overlay_links.serve_connection(connection).await,
+            let source_ip = source.ip().to_canonical();
+            let is_peer_address = (self.context.view.borrow().directory.iter_peers())
+                .any(|(_, peer)| peer.address.ip().to_canonical() == source_ip);
+            let (pool, min_duration) = match is_peer_address {
+                true => (&self.peer_handshakes, Duration::ZERO),
+                false => (&self.anonymous_handshakes, MIN_HANDSHAKE_DURATION),
+            };
+            let Some(mut slot) = pool.acquire_slot(compute_source_id(source_ip)) else { continue };
+            let (listener, free_at) = (self.clone(), Instant::now() + min_duration);
+            let run_handshake = async move {
+                if let Ok(connection) = listener.acceptor.accept(stream).await {
+                    tokio::spawn(listener.admit_connection(connection, source_ip));
                 }
-            });
+                sleep_until(free_at).await;
+            };
+            tokio::spawn(async move { slot.run_task(run_handshake).await });
+        }
+    }
+
+    /// Serves a listed peer without limits, and anyone else within those of its source address.
+    async fn admit_connection(self: Arc<Self>, connection: Connection, source_ip: IpAddr) {
+        let is_listed = (connection.remote_key)
+            .is_some_and(|key| self.context.view.borrow().directory.find_peer(&key).is_some());
+        let pool = match connection.purpose {
+            LinkPurpose::Bootstrap => &self.bootstrap_connections,
+            LinkPurpose::Feed => &self.feed_connections,
+            _ if is_listed => return self.serve_connection(connection, source_ip).await,
+            _ => &self.unlisted_connections,
+        };
+        if let Some(mut slot) = pool.acquire_slot(compute_source_id(source_ip)) {
+            let task = self.serve_connection(connection, source_ip);
+            slot.run_task(slot.throttle.clone().limit_links(task)).await;
+        }
+    }
+
+    async fn serve_connection(&self, connection: Connection, source_ip: IpAddr) {
+        match connection.purpose {
+            LinkPurpose::Direct(channel) => {
+                self.direct_links.serve_connection(connection, channel).await
+            }
+            LinkPurpose::Bootstrap => self.serve_bootstrap(connection).await,
+            LinkPurpose::DialBack { port } => {
+                let target = SocketAddr::new(source_ip, port);
+                self.dial_back.serve_request(&self.context, connection, target).await
+            }
+            LinkPurpose::Feed if self.context.accepts_clients.load(Ordering::Relaxed) => {
+                self.feed_server.serve_connection(connection).await
+            }
+            _ => {
+                self.overlay_links.serve_connection(connection, compute_source_id(source_ip)).await
+            }
         }
     }
 
     /// Answers one subscription, and waits for the client to close the connection.
     async fn serve_bootstrap(&self, connection: Connection) {
-        let Ok(_permit) = self.bootstrap_permits.try_acquire() else { return };
         let (mut link, sender, writer) = connection.into_link(BOOTSTRAP_LINK);
         let answer_request = async {
             if let Ok(Ok(AccessMessage::Subscribe(request))) =

@@ -1,4 +1,4 @@
-//! Enforces the traffic cap, publishes the peer's standing in the directory and serves metrics.
+//! Enforces the traffic caps, publishes the peer's standing in the directory and serves metrics.
 
 use std::{cell::Cell, path::Path, sync::Arc, time::Duration};
 
@@ -8,12 +8,15 @@ use tiwa_protocol::directory::{Directory, DrainReason, EntryError, Membership};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    PeerError, ResourceUsage,
+    PeerConfig, PeerError, ResourceUsage,
     daemon::PeerContext,
     directory_driver::DirectoryCommand,
     metrics::{MetricsServer, format_metrics},
     peer_view::PeerView,
-    traffic_estimate::{add_packet_overhead, compute_departure_reserve, compute_min_traffic_cap},
+    traffic_estimate::{
+        add_packet_overhead, compute_departure_reserve, compute_min_bandwidth_cap,
+        compute_min_traffic_cap, compute_payload_rate,
+    },
     traffic_ledger::{CHARGE_UNIT_BYTES, TrafficLedger, get_current_day},
 };
 
@@ -37,6 +40,9 @@ pub enum DepartureCause {
     /// Only the reserve for handoffs is left of the cap.
     #[error("max_monthly_traffic is used up; raise it, or start the peer again on a later day")]
     TrafficCapReached,
+    /// The cap is below this many Mbit/s, which the highest link rate needs.
+    #[error("the network's highest link rate needs a max_bandwidth_mbit_s of at least {0}")]
+    BandwidthCapTooLow(u32),
 }
 
 pub(crate) struct Monitor {
@@ -55,6 +61,9 @@ impl Monitor {
         let directory = context.view.borrow().directory.clone();
         if config.max_monthly_traffic.is_some_and(|cap| is_cap_reached(cap, usage, &directory)) {
             return Err(PeerError::Departed(DepartureCause::TrafficCapReached));
+        }
+        if let Some(cap) = config.max_bandwidth_mbit_s {
+            tiwa_transport::limit_process_bandwidth(compute_payload_rate(cap.get()));
         }
         let metrics_server = config.metrics_address.map(MetricsServer::bind).transpose()?;
         Ok(Self { context, ledger, metrics_server })
@@ -86,10 +95,8 @@ impl Monitor {
             }
             let view = context.view.borrow().clone();
             publish_membership(&context);
-            if view.membership == Membership::Refused(EntryError::Revoked) {
-                return Err(PeerError::Departed(DepartureCause::Revoked));
-            }
-            if let Some(cause) = self.check_traffic(&view, sample.get().disk_bytes)?
+            let traffic_cause = self.check_traffic(&view, sample.get().disk_bytes)?;
+            if let Some(cause) = traffic_cause.or(check_bandwidth(&context.config, &view))
                 && !is_leaving
             {
                 tracing::warn!(%cause, "leaving the network");
@@ -138,6 +145,14 @@ fn evaluate_cap(
     } else {
         Ok(is_cap_reached(cap, usage, &view.directory).then_some(DepartureCause::TrafficCapReached))
     }
+}
+
+fn check_bandwidth(config: &PeerConfig, view: &PeerView) -> Option<DepartureCause> {
+    // Until the peer is listed, its directory may be out of date.
+    view.get_peer_id()?;
+    let min_cap = compute_min_bandwidth_cap(&view.directory);
+    (config.max_bandwidth_mbit_s?.get() < min_cap)
+        .then_some(DepartureCause::BandwidthCapTooLow(min_cap))
 }
 
 fn is_cap_reached(cap: ByteSize, usage: ResourceUsage, directory: &Directory) -> bool {

@@ -13,7 +13,8 @@ use tokio::sync::mpsc;
 use crate::{
     daemon::PeerContext,
     directory_driver::DirectoryCommand,
-    overlay_links::{LinkEvent, OverlayLinks},
+    issuer_driver::IssuerQueue,
+    overlay_links::{LinkEvent, OverlayLinks, Remote},
     ticker::Ticker,
 };
 
@@ -23,6 +24,7 @@ pub async fn run_overlay(
     context: &PeerContext,
     mut links: OverlayLinks,
     requests: mpsc::Sender<(CircuitHandle, IncomingRequest)>,
+    issuer_queue: IssuerQueue,
     mut replies: mpsc::Receiver<(CircuitHandle, Vec<u8>)>,
 ) -> ! {
     let (clock, mut view) = (context.clock, context.view.clone());
@@ -37,7 +39,7 @@ pub async fn run_overlay(
             biased;
             () = ticker.wait_for_tick(!guard.has_entry_link()) => {
                 links.send_messages(relay.handle_tick(clock.now(), &mut rand::rng()));
-                guard.handle_tick(clock.now());
+                guard.handle_tick(clock.now(), &mut rand::rng());
                 guard.send_cover_circuits(clock.now(), &mut rand::rng());
                 // Lets the writers send the frames before more input is processed.
                 tokio::task::yield_now().await;
@@ -60,7 +62,9 @@ pub async fn run_overlay(
         }
         links.send_messages(guard.poll_messages());
         for (handle, request) in relay.poll_requests() {
-            if requests.try_send((handle, request)).is_err() {
+            let is_queued = (issuer_queue.offer_request(handle, &request.message))
+                .unwrap_or_else(|| requests.try_send((handle, request)).is_ok());
+            if !is_queued {
                 relay.fail_circuit(handle, FailureReason::Overloaded);
             }
         }
@@ -93,8 +97,8 @@ fn handle_link_event(
     now: MonotonicTime,
 ) {
     match event {
-        LinkEvent::Opened(None) => guard.add_client_link(link_id),
-        LinkEvent::Opened(Some(AssignedLink { remote_id, purpose, is_outgoing })) => {
+        LinkEvent::Opened(Remote::Client(source_id)) => guard.add_client_link(link_id, source_id),
+        LinkEvent::Opened(Remote::Peer(AssignedLink { remote_id, purpose, is_outgoing })) => {
             match purpose {
                 LinkPurpose::Ring { .. } => relay.add_ring_link(link_id, remote_id),
                 _ if is_outgoing => guard.add_entry_link(link_id, remote_id),

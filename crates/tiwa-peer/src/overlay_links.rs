@@ -12,7 +12,7 @@ use std::{
 
 use tiwa_protocol::{
     directory::{PeerInfo, Role},
-    link::{LinkId, LinkPurpose},
+    link::{LinkId, LinkPurpose, SourceId},
     overlay::{AssignedLink, MAX_ACCESS_MESSAGE_BYTES, MAX_FRAME_BYTES},
     time::MonotonicTime,
 };
@@ -46,9 +46,15 @@ const CLIENT_LINK: LinkOptions = LinkOptions {
     heartbeat_interval: None,
 };
 
+/// The other end of a link.
+#[derive(Clone, Copy)]
+pub enum Remote {
+    Client(SourceId),
+    Peer(AssignedLink),
+}
+
 pub enum LinkEvent {
-    /// The value is `None` for a client's link.
-    Opened(Option<AssignedLink>),
+    Opened(Remote),
     Message(Vec<u8>),
     Closed,
 }
@@ -69,7 +75,7 @@ pub struct PeerLink {
 }
 
 enum TaskEvent {
-    Opened(Option<AssignedLink>, LinkSender),
+    Opened(Remote, LinkSender),
     Message(Vec<u8>),
     Closed,
 }
@@ -140,9 +146,9 @@ impl OverlayLinks {
                 self.peer_links.entry(link_id).and_modify(|link| link.last_received_at = now);
                 LinkEvent::Message(message)
             }
-            TaskEvent::Opened(assignment, sender) => {
+            TaskEvent::Opened(remote, sender) => {
                 self.senders.insert(link_id, sender);
-                if let Some(assignment) = assignment {
+                if let Remote::Peer(assignment) = remote {
                     // A peer that reconnects replaces its earlier link, so it cannot accumulate links.
                     for (earlier_id, _) in
                         self.peer_links.extract_if(|_, link| link.assignment == assignment)
@@ -154,7 +160,7 @@ impl OverlayLinks {
                         PeerLink { assignment, last_received_at: now, last_assigned_at: now },
                     );
                 }
-                LinkEvent::Opened(assignment)
+                LinkEvent::Opened(remote)
             }
             TaskEvent::Closed => {
                 self.senders.remove(&link_id);
@@ -178,7 +184,7 @@ impl OverlayLinks {
 impl LinkSpawner {
     /// Serves an accepted connection. Only a guard that holds no share accepts clients, and a peer
     /// accepts only the links that the directory assigns to it.
-    pub async fn serve_connection(&self, connection: Connection) {
+    pub async fn serve_connection(&self, connection: Connection, source_id: SourceId) {
         let (view, purpose) = (self.context.view.borrow().clone(), connection.purpose);
         let remote = connection.remote_key.and_then(|key| view.directory.find_peer(&key));
         let assignment =
@@ -192,7 +198,8 @@ impl LinkSpawner {
         };
         drop(view);
         if is_authorized {
-            self.run_link(connection, assignment).await;
+            self.run_link(connection, assignment.map_or(Remote::Client(source_id), Remote::Peer))
+                .await;
         }
     }
 
@@ -212,7 +219,7 @@ impl LinkSpawner {
                 .await
             {
                 Ok(connection) => {
-                    let error = self.run_link(connection, Some(assignment)).await;
+                    let error = self.run_link(connection, Remote::Peer(assignment)).await;
                     tracing::info!(%remote_id, ?purpose, %error, "link closed");
                 }
                 Err(error) => tracing::debug!(%remote_id, ?purpose, %error, "cannot open link"),
@@ -222,11 +229,7 @@ impl LinkSpawner {
         }
     }
 
-    async fn run_link(
-        &self,
-        connection: Connection,
-        assignment: Option<AssignedLink>,
-    ) -> TransportError {
+    async fn run_link(&self, connection: Connection, remote: Remote) -> TransportError {
         let options = match connection.purpose {
             LinkPurpose::Ring { .. } => RING_LINK,
             LinkPurpose::Entry => ENTRY_LINK,
@@ -238,7 +241,7 @@ impl LinkSpawner {
             self.events.send((link_id, event)).await.map_err(|_| TransportError::Closed)
         };
         let forward_messages = async {
-            send_event(TaskEvent::Opened(assignment, sender)).await?;
+            send_event(TaskEvent::Opened(remote, sender)).await?;
             loop {
                 send_event(TaskEvent::Message(link.receive_message().await?)).await?;
             }

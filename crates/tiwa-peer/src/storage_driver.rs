@@ -7,7 +7,7 @@ use std::{
 
 use tiwa_crypto::encoding::encode;
 use tiwa_protocol::{
-    directory::{Membership, Role},
+    directory::{EntryError, Membership, Role},
     handoff::{HostAction, ShardHost},
     link::DirectChannel,
     overlay::CircuitHandle,
@@ -18,7 +18,7 @@ use tiwa_storage::DiskStore;
 use tokio::{sync::mpsc, time::MissedTickBehavior};
 
 use crate::{
-    PeerError, ShardReport,
+    DepartureCause, PeerError, ShardReport,
     batched_store::BatchedStore,
     daemon::PeerContext,
     direct_links::{DirectLinks, DirectMessage},
@@ -57,7 +57,9 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
     if let Some(error) = damage {
         tracing::warn!(%error, "kept the store's readable rows; handoffs restore the rest");
     }
-    store.set_max_bytes(context.config.max_disk.map_or(u64::MAX, |cap| cap.as_u64()));
+    if let Some(cap) = context.config.max_disk {
+        store.set_max_bytes(cap.as_u64()).map_err(PeerError::for_file(&path))?;
+    }
     let mut store = BatchedStore::new(store);
     let mut host = ShardHost::new(context.identity_key.clone(), context.config.repair_bytes_per_s);
     let (clock, mut views, mut rng) = (context.clock, context.view.clone(), rand::rng());
@@ -148,6 +150,13 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
         }
         if let Some(error) = host.poll_store_error() {
             log_store_error(&error, &mut has_logged_error);
+        }
+        // A revoked peer without a seat can never announce itself again, so no handoff can use its
+        // shares.
+        if view.membership == Membership::Refused(EntryError::Revoked) {
+            drop(store);
+            DiskStore::erase_store(&path).map_err(PeerError::for_file(&path))?;
+            return Err(PeerError::Departed(DepartureCause::Revoked));
         }
         if is_tick && view.membership == Membership::Departed {
             let held_count = store.list_configurations().len();

@@ -12,6 +12,9 @@ pub(crate) const DAYS_PER_MONTH: u64 = 31;
 
 /// An allowance for packet headers, acknowledgements and retransmissions, which no socket reports.
 const PACKET_OVERHEAD_PERCENT: u64 = 10;
+/// What a bandwidth cap must leave for guards, repair, the directory and lingering links.
+const BANDWIDTH_MARGIN_PERCENT: u64 = 50;
+const BYTES_PER_MEGABIT: u64 = 125_000;
 /// The time for which a leaving peer's traffic is reserved.
 const DEPARTURE_DURATION_S: u64 = 3600;
 
@@ -31,6 +34,18 @@ pub fn compute_min_traffic_cap(directory: &Directory) -> ByteSize {
     // The ledger sums the current day and the 31 before it.
     let cover_bytes = estimate_cover_bytes(lowest_rate, (DAYS_PER_MONTH + 1) * SECONDS_PER_DAY);
     ByteSize(cover_bytes + compute_departure_reserve(directory, 0))
+}
+
+/// Returns the smallest `max_bandwidth_mbit_s` with which a peer can hold the highest link rate.
+pub fn compute_min_bandwidth_cap(directory: &Directory) -> u32 {
+    let [_, highest_rate] = directory.get_link_rate_range();
+    let bytes_per_s = add_packet_overhead(compute_cover_bytes_per_s(highest_rate));
+    (bytes_per_s * (100 + BANDWIDTH_MARGIN_PERCENT)).div_ceil(100 * BYTES_PER_MEGABIT) as u32
+}
+
+/// Returns the message bytes a second that `megabits_per_s` carry after packet overhead.
+pub(crate) fn compute_payload_rate(megabits_per_s: u32) -> u64 {
+    u64::from(megabits_per_s) * BYTES_PER_MEGABIT * 100 / (100 + PACKET_OVERHEAD_PERCENT)
 }
 
 /// Returns the bytes that leaving may take: relaying at the highest rate, and the store twice.

@@ -12,3 +12,4 @@ pub mod rate_limit;
 pub mod register;
 pub mod release;
 pub mod time;
+pub mod token;

@@ -6,12 +6,15 @@ use rusqlite::{Connection, params};
 use tiwa_protocol::register::StoreError;
 
 use crate::{
+    capacity::{measure_used_bytes, reclaim_space, refill_reserve},
     database::CONNECTION_SETTINGS,
     directory::LockedDirectory,
     error::{convert_database_error, convert_io_error},
 };
 
 const FILE_NAME: &str = "log.sqlite";
+/// Disk space that is kept for epochs and votes.
+const BASE_RESERVE_BYTES: u64 = 2 << 20;
 const SCHEMA: &str = "CREATE TABLE IF NOT EXISTS records (id INTEGER PRIMARY KEY, value BLOB)";
 
 /// A list of opaque records. Each carries its own format version and checksum.
@@ -42,7 +45,17 @@ impl DirectoryLog {
             }
             transaction.commit()
         };
-        write_all(&mut self.connection).map_err(convert_database_error)
+        refill_reserve(&self.directory, BASE_RESERVE_BYTES, measure_used_bytes(&self.connection));
+        let mut failure_count = 0;
+        loop {
+            let result = write_all(&mut self.connection).map_err(convert_database_error);
+            failure_count += 1;
+            if !matches!(result, Err(StoreError::Unavailable(_)))
+                || !reclaim_space(&self.directory, &self.connection, failure_count)
+            {
+                return result;
+            }
+        }
     }
 
     /// Replaces a damaged log with one that holds `records`.

@@ -21,7 +21,10 @@ use tiwa_protocol::{
 use zeroize::Zeroizing;
 
 use crate::{
-    capacity::{measure_available_bytes, measure_used_bytes, release_reserve, update_reserve},
+    capacity::{
+        FillLevel, limit_database_size, measure_available_bytes, measure_used_bytes, reclaim_space,
+        refill_reserve,
+    },
     database::{load_summary, open_database, write_summary},
     directory::{KEY_FILE_NAME, LockedDirectory, SUMMARY_FILE_NAME},
     error::{convert_database_error, convert_io_error},
@@ -31,6 +34,11 @@ use crate::{
     summary::Summary,
     table::{PIECES, RECORDS, ScanSource},
 };
+
+/// Disk space that is kept for check-ins, votes and seals.
+const BASE_RESERVE_BYTES: u64 = 8 << 20;
+/// Most piece deletions in one transaction. Each puts the zeroed pages of its piece in the WAL.
+const MAX_DELETIONS_PER_COMMIT: usize = 256;
 
 /// A store in one directory. Its methods block on disk I/O.
 ///
@@ -43,9 +51,11 @@ pub struct DiskStore {
     summary: Summary,
     summary_file: File,
     batch: Batch,
+    /// Synced deletions of pieces that are not yet committed.
+    deferred_deletions: BTreeSet<PieceKey>,
     rng: StdRng,
     max_bytes: u64,
-    is_full: bool,
+    fill_level: FillLevel,
     /// Set by the first scan that finds damage, so that reads of a lost piece do not repeat it.
     piece_index_damage: Option<StoreError>,
     /// Declared last, so that the lock is released after the database is closed.
@@ -87,27 +97,27 @@ impl DiskStore {
             summary,
             summary_file,
             batch: Batch::default(),
+            deferred_deletions: BTreeSet::new(),
             rng,
             max_bytes: u64::MAX,
-            is_full: false,
+            fill_level: FillLevel::Normal,
             piece_index_damage: None,
             directory,
         })
     }
 
-    /// Makes the store full once its rows take `max_bytes`. Handoffs and overwrites can exceed that.
-    pub fn set_max_bytes(&mut self, max_bytes: u64) {
-        self.max_bytes = max_bytes;
+    /// Limits the database, so that all of a peer's files stay within `cap_bytes`.
+    pub fn set_max_bytes(&mut self, cap_bytes: u64) -> Result<(), StoreError> {
+        self.max_bytes = limit_database_size(&self.connection, cap_bytes)?;
+        Ok(())
     }
 
     /// Updates [`RecordStore::is_full`] and the reserved disk space. A peer calls this on a timer.
     pub fn update_capacity(&mut self) {
-        self.apply_available_bytes(measure_available_bytes(&self.directory).unwrap_or(u64::MAX));
-    }
-
-    fn apply_available_bytes(&mut self, available_bytes: u64) {
-        self.is_full = update_reserve(&self.directory, available_bytes)
-            || measure_used_bytes(&self.connection) >= self.max_bytes;
+        let used_bytes = measure_used_bytes(&self.connection);
+        refill_reserve(&self.directory, BASE_RESERVE_BYTES, used_bytes);
+        let available_bytes = measure_available_bytes(&self.directory);
+        self.fill_level = FillLevel::from_usage(used_bytes, self.max_bytes, available_bytes);
     }
 
     /// Lists the known keys of synced pieces, with an error if the list may be incomplete.
@@ -155,12 +165,37 @@ impl DiskStore {
 
     /// Commits `batch`, in the reserved space if the disk refuses it.
     fn write_batch(&mut self, batch: &Batch) -> Result<(), StoreError> {
-        match self.commit_batch(batch) {
-            Err(StoreError::Unavailable(_)) if release_reserve(&self.directory) => {
-                self.commit_batch(batch)
+        let mut failure_count = 0;
+        loop {
+            let result = self.commit_batch(batch);
+            failure_count += 1;
+            if !matches!(result, Err(StoreError::Unavailable(_)))
+                || !reclaim_space(&self.directory, &self.connection, failure_count)
+            {
+                return result;
             }
-            result => result,
         }
+    }
+
+    /// Commits `batch`, and then its excess deletions. Those that fail follow the next batch.
+    fn write_bounded_batches(&mut self, mut batch: Batch) -> Result<(), StoreError> {
+        let deletions = batch.pieces.iter().filter(|(_, value)| value.is_none());
+        let excess: BTreeSet<_> =
+            deletions.map(|(&key, _)| key).skip(MAX_DELETIONS_PER_COMMIT).collect();
+        batch.pieces.retain(|key, _| !excess.contains(key));
+        self.write_batch(&batch)?;
+        self.deferred_deletions.retain(|key| !batch.pieces.contains_key(key));
+        self.deferred_deletions.extend(excess);
+        while !self.deferred_deletions.is_empty() {
+            let keys = self.deferred_deletions.iter().take(MAX_DELETIONS_PER_COMMIT);
+            let batch =
+                Batch { pieces: keys.map(|&key| (key, None)).collect(), ..Batch::default() };
+            if self.write_batch(&batch).is_err() {
+                break;
+            }
+            self.deferred_deletions.retain(|key| !batch.pieces.contains_key(key));
+        }
+        Ok(())
     }
 
     /// Writes `batch` in one transaction. The state in memory changes only after the commit.
@@ -285,6 +320,8 @@ impl RecordStore for DiskStore {
     fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {
         if let Some(value) = self.batch.pieces.get(key) {
             return Ok(value.clone());
+        } else if self.deferred_deletions.contains(key) {
+            return Ok(None);
         }
         let encoded_key = encode_piece_key(key);
         match PIECES.find_row(&self.connection, &encoded_key)? {
@@ -307,7 +344,7 @@ impl RecordStore for DiskStore {
             return Ok(());
         }
         self.directory.verify_entries()?;
-        let result = self.write_batch(&batch);
+        let result = self.write_bounded_batches(batch);
         if matches!(result, Err(StoreError::Damaged(_))) {
             // If this fails, the next write to a damaged page repeats it.
             let _ = File::create(self.directory.path().join(DAMAGE_MARKER_FILE_NAME));
@@ -316,7 +353,11 @@ impl RecordStore for DiskStore {
     }
 
     fn is_full(&self) -> bool {
-        self.is_full
+        self.fill_level >= FillLevel::Full
+    }
+
+    fn has_piece_space(&self) -> bool {
+        self.fill_level < FillLevel::Critical
     }
 }
 
@@ -344,33 +385,6 @@ mod tests {
     use tiwa_protocol::placement::ShardId;
 
     use super::*;
-    use crate::capacity::RESERVE_FILE_NAME;
-
-    #[test]
-    fn store_is_full_at_its_cap_or_on_a_nearly_full_disk_and_still_writes() {
-        let configuration = ConfigurationId { shard: ShardId(0), number: 0 };
-        let key = RecordKey { configuration, record_id: RecordId::from_bytes([7; 32]) };
-        let directory = tempfile::tempdir().unwrap();
-        let mut store = DiskStore::open(directory.path()).unwrap();
-        store.set_max_bytes(100_000);
-        for (value_bytes, available_mib, is_full, reserved_mib) in [
-            (1, 200, false, 8),
-            (100_000, 200, true, 8),
-            (1, 100, true, 8),
-            (1, 1, true, 0),
-            (1, 100, true, 0),
-            (1, 200, false, 8),
-        ] {
-            store.put_record(&key, &vec![0; value_bytes]);
-            store.sync().unwrap();
-            store.apply_available_bytes(available_mib << 20);
-            let reserve = directory.path().join(RESERVE_FILE_NAME).metadata();
-            assert_eq!(
-                (store.is_full(), reserve.map_or(0, |file| file.len() >> 20)),
-                (is_full, reserved_mib)
-            );
-        }
-    }
 
     #[test]
     fn full_database_discards_the_batch_and_stays_usable() {

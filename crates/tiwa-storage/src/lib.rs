@@ -9,11 +9,14 @@ mod directory;
 mod directory_log;
 mod disk_store;
 mod error;
+mod issuer_ledger;
 mod key_file;
 mod record_index;
 mod recovery;
 mod summary;
 mod table;
 
+pub use capacity::MIN_DISK_CAP_BYTES;
 pub use directory_log::DirectoryLog;
 pub use disk_store::DiskStore;
+pub use issuer_ledger::DiskLedger;

@@ -63,6 +63,16 @@ impl DiskStore {
         finish_replacement(directory, &recovered, &damaged).map_err(convert_error)?;
         Ok((Self::open(directory)?, Some(damage)))
     }
+
+    /// Overwrites the keys of the closed store in `directory`, and then deletes it.
+    pub fn erase_store(directory: &Path) -> io::Result<()> {
+        let key_file = File::options().write(true).open(directory.join(KEY_FILE_NAME));
+        ignore_absence(key_file.and_then(|file| {
+            file.write_all_at(&vec![0; file.metadata()?.len() as usize], 0)?;
+            file.sync_data()
+        }))?;
+        ignore_absence(fs::remove_dir_all(directory))
+    }
 }
 
 fn verify_no_marker(directory: &Path) -> Result<(), StoreError> {
@@ -100,16 +110,7 @@ fn finish_replacement(directory: &Path, recovered: &Path, damaged: &Path) -> io:
         fs::rename(recovered, directory)?;
         File::open(directory.join(".."))?.sync_all()?;
     }
-    for path in [recovered, damaged] {
-        ignore_absence(File::options().write(true).open(path.join(KEY_FILE_NAME)).and_then(
-            |file| {
-                file.write_all_at(&vec![0; file.metadata()?.len() as usize], 0)?;
-                file.sync_data()
-            },
-        ))?;
-        ignore_absence(fs::remove_dir_all(path))?;
-    }
-    Ok(())
+    [recovered, damaged].into_iter().try_for_each(DiskStore::erase_store)
 }
 
 fn ignore_absence(result: io::Result<()>) -> io::Result<()> {

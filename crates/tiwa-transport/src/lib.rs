@@ -6,10 +6,12 @@
 mod clock;
 mod endpoint;
 mod link;
+mod throttle;
 mod tls;
 mod traffic;
 
 pub use clock::Clock;
 pub use endpoint::{Acceptor, Connection, Connector, TransportError};
 pub use link::{Link, LinkOptions, LinkSender, LinkWriter};
+pub use throttle::{Throttle, limit_process_bandwidth};
 pub use traffic::get_transferred_bytes;

@@ -17,7 +17,10 @@ use tokio::{
 };
 use tokio_rustls::TlsStream;
 
-use crate::{Connection, TransportError, traffic::count_transferred_bytes};
+use crate::{
+    Connection, TransportError,
+    throttle::{Direction, LinkMeter},
+};
 
 /// Queued messages are coalesced into one write up to this length.
 const WRITE_BATCH_BYTES: usize = 64 << 10;
@@ -39,6 +42,7 @@ pub struct LinkOptions {
 pub struct Link {
     reader: ReadHalf<TlsStream<TcpStream>>,
     options: LinkOptions,
+    meter: LinkMeter,
 }
 
 /// Queues messages on a link. Dropping it closes the link.
@@ -54,6 +58,7 @@ pub struct LinkWriter {
     messages: mpsc::UnboundedReceiver<Vec<u8>>,
     queue: Arc<QueueState>,
     heartbeat_interval: Option<Duration>,
+    meter: LinkMeter,
 }
 
 #[derive(Default)]
@@ -65,14 +70,15 @@ struct QueueState {
 impl Connection {
     /// Starts exchanging messages.
     pub fn into_link(self, options: LinkOptions) -> (Link, LinkSender, LinkWriter) {
+        let meter = LinkMeter::new(self.purpose);
         let (reader, writer) = tokio::io::split(self.stream);
         let (message_sender, message_receiver) = mpsc::unbounded_channel();
         let queue = Arc::new(QueueState::default());
         let LinkOptions { max_queued_bytes, heartbeat_interval, .. } = options;
         (
-            Link { reader, options },
+            Link { reader, options, meter: meter.clone() },
             LinkSender { messages: message_sender, queue: queue.clone(), max_queued_bytes },
-            LinkWriter { writer, messages: message_receiver, queue, heartbeat_interval },
+            LinkWriter { writer, messages: message_receiver, queue, heartbeat_interval, meter },
         )
     }
 }
@@ -84,6 +90,7 @@ impl Link {
         loop {
             let mut length = [0; 4];
             self.fill_buffer(&mut length).await?;
+            self.meter.charge_message().await;
             let length = u32::from_le_bytes(length) as usize;
             if length > self.options.max_message_bytes {
                 return Err(TransportError::MessageTooLarge(length));
@@ -107,7 +114,7 @@ impl Link {
             match result.map_err(|_| TransportError::Timeout(silence_timeout))?? {
                 0 => return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()),
                 byte_count => {
-                    count_transferred_bytes(byte_count);
+                    self.meter.charge_bytes(byte_count, Direction::Receive).await;
                     buffer = &mut buffer[byte_count..];
                 }
             }
@@ -164,8 +171,10 @@ impl LinkWriter {
             next_message =
                 if batch.len() < WRITE_BATCH_BYTES { self.messages.try_recv().ok() } else { None };
         }
-        count_transferred_bytes(batch.len());
-        self.writer.write_all(&batch).await?;
+        for chunk in batch.chunks(self.meter.get_max_chunk_bytes()) {
+            self.meter.charge_bytes(chunk.len(), Direction::Send).await;
+            self.writer.write_all(chunk).await?;
+        }
         Ok(self.writer.flush().await?)
     }
 }

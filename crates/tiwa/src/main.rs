@@ -23,6 +23,7 @@ use commands::{
     records::{self, GetArguments, ListArguments, PutArguments, RemoveArguments},
     release::{self, CheckInArguments, ReleaseCommand},
     session::Session,
+    tokens::{self, TokensArguments},
 };
 
 const AFTER_HELP: &str = "\
@@ -100,6 +101,8 @@ enum ClientCommand {
     Release(ReleaseCommand),
     /// Postpone every pending release to its interval from now
     CheckIn(CheckInArguments),
+    /// Show, add or refill the storage tokens that new records need
+    Tokens(TokensArguments),
     /// Print the address with which others release records to you
     Address,
     /// Collect what was released to you
@@ -107,7 +110,7 @@ enum ClientCommand {
     /// Run a cluster of peers on this machine
     #[command(subcommand)]
     Cluster(ClusterCommand),
-    /// Use a partner group's key: sign, admit and revoke
+    /// Use a partner group's key: sign, admit, revoke and invite
     Group(GroupArguments),
     /// Found, inspect and change a network of partner groups
     #[command(subcommand)]
@@ -126,6 +129,7 @@ async fn run_client_command(command: ClientCommand, session: &mut Session) -> Re
         ClientCommand::Rm(arguments) => records::remove_record(arguments, session).await,
         ClientCommand::Release(command) => release::run_command(command, session).await,
         ClientCommand::CheckIn(arguments) => release::check_in(arguments, session).await,
+        ClientCommand::Tokens(arguments) => tokens::run_command(arguments, session).await,
         ClientCommand::Address => inbox::show_address(session),
         ClientCommand::Inbox(arguments) => inbox::collect_releases(arguments, session).await,
         ClientCommand::Cluster(command) => cluster::run_command(command, session).await,

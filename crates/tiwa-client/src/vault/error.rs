@@ -148,6 +148,7 @@ impl VaultError {
     /// safe and may succeed.
     pub fn is_retryable(&self) -> bool {
         match self {
+            Self::Client(ClientError::Token(error)) => error.is_retryable(),
             Self::Client(
                 ClientError::TooLarge(_)
                 | ClientError::Operation {

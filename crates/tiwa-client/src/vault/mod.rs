@@ -23,6 +23,7 @@ mod root;
 mod settings;
 mod source;
 mod state;
+mod tokens;
 mod transfer;
 mod upload;
 mod wipe;
@@ -197,7 +198,7 @@ impl Vault {
         network: Arc<NetworkView>,
         shared: Arc<SharedState>,
     ) -> Self {
-        let client = Client::new(network, &seed);
+        let client = Client::new(network, &seed).with_wallet_store(state.clone());
         Self { seed, state, client, shared }
     }
 

@@ -8,8 +8,8 @@ use std::{
 
 use rand::Rng;
 use tiwa_client::{
-    Client, ClientError, CompletedRead, MemberFault, NetworkView, Plaintext, Precondition,
-    ReadHint, ReadValue, RecordKeys, SaveProof, Secret, Version,
+    Client, ClientError, CompletedRead, MemberFault, MemoryWalletStore, NetworkView, Plaintext,
+    Precondition, ReadHint, ReadValue, RecordKeys, SaveProof, Secret, Version,
 };
 use tiwa_crypto::{hash::Digest, keys::RecordId, size_class::SizeClass};
 use tiwa_protocol::{directory::PeerId, placement::Configuration, register::FaultKind};
@@ -81,9 +81,14 @@ impl Users {
         record_owners: &[usize],
         origin: Instant,
     ) -> Self {
+        // The issuer cannot tell whose wallet a voucher is from, and one takes fewer withdrawals.
+        let wallet_store = Arc::new(MemoryWalletStore::default());
         let users = (0..user_count)
             .map(|_| Secret::generate(&mut rand::rng()))
-            .map(|seed| User { client: Client::new(network.clone(), &seed), seed })
+            .map(|seed| User {
+                client: Client::new(network.clone(), &seed).with_wallet_store(wallet_store.clone()),
+                seed,
+            })
             .collect();
         let records =
             record_owners.iter().map(|&user_index| Record { user_index, ..Record::default() });
@@ -160,9 +165,9 @@ impl Users {
         let outcome = match &result {
             Ok(saved) => WriteResult::from_proof(saved.proof.clone(), saved.configuration.clone()),
             Err(ClientError::Operation { error, .. }) => WriteResult::from_error(error),
-            Err(ClientError::TooLarge(_) | ClientError::GuardUnreachable(_)) => {
-                WriteResult::Refused
-            }
+            Err(
+                ClientError::TooLarge(_) | ClientError::Token(_) | ClientError::GuardUnreachable(_),
+            ) => WriteResult::Refused,
         };
         let faults = result.as_ref().map_or_else(get_error_faults, |saved| &saved.faults);
         let action = Action::Write { content_hash, outcome };

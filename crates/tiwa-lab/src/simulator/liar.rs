@@ -105,7 +105,7 @@ impl Liar {
         rng: &mut SeededRng,
     ) -> Option<PeerOutput> {
         let request = &message.request;
-        let received = self.records.entry(request.record_id()).or_default();
+        let received = self.records.entry(request.record_id()?).or_default();
         let commit_count = received.commits.len();
         received.record_request(request);
         if received.commits.len() > commit_count {
@@ -163,7 +163,10 @@ impl ReceivedValues {
             Request::Read { .. }
             | Request::Collect { .. }
             | Request::ReleaseStatus { .. }
-            | Request::CheckIn { .. } => {}
+            | Request::CheckIn { .. }
+            | Request::Admitted(..)
+            | Request::Attest(_)
+            | Request::Issue(_) => {}
             Request::Store(store) => {
                 let version = store.authorization.proposal.version();
                 self.proposals.insert(version, store.authorization.clone());

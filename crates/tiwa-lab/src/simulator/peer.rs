@@ -215,8 +215,10 @@ impl SimulatedPeer {
 
     /// The quorum masks one member that loses a commit, so the history alone would not show it.
     fn check_commit_is_kept(&mut self, request: &Request, reply: &Reply) -> Result<(), Failure> {
-        let Reply::Served { body, .. } = reply else { return Ok(()) };
-        let acknowledged = self.acknowledged_commits.entry(request.record_id()).or_default();
+        let (Reply::Served { body, .. }, Some(record_id)) = (reply, request.record_id()) else {
+            return Ok(());
+        };
+        let acknowledged = self.acknowledged_commits.entry(record_id).or_default();
         match (request, &**body) {
             (Request::Commit(commit), ReplyBody::Committed(_)) => {
                 *acknowledged = Some(commit.authorization.proposal.version()).max(*acknowledged);

@@ -11,7 +11,8 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Directory, Group, GroupId, LinkRate, PROTOCOL_VERSION, PeerId, Revocation, Utilization,
+    Directory, Group, GroupId, IssuerInfo, LinkRate, PROTOCOL_VERSION, PeerId, Revocation,
+    Utilization,
 };
 use crate::placement::{Configuration, ConfigurationId};
 
@@ -205,10 +206,15 @@ pub struct Verdict {
 pub enum ParameterChange {
     /// Replaces a group, or adds one with the next ID. With a quota of 0, its peers depart.
     SetGroup(GroupId, Group),
-    /// Sets the link rate, and the minimum to which low utilization returns it.
+    /// Sets the link rate, and the minimum to which low utilization returns it. It raises a lower
+    /// maximum.
     SetLinkRate(LinkRate),
     /// Refuses statements from peers with a lower protocol version.
     SetMinProtocolVersion(u32),
+    /// Requires storage tokens, and replaces the issuers. The vouchers of omitted ones become void.
+    SetIssuers(Vec<IssuerInfo>),
+    /// Sets the rate above which no load raises the link rate.
+    SetMaxLinkRate(LinkRate),
 }
 
 /// A parameter change and the groups' signatures.

@@ -72,6 +72,7 @@ pub fn generate_local_network(
     let genesis = Genesis {
         shard_count: addresses.len() as u32 * SHARDS_PER_PEER,
         link_rate,
+        requires_tokens: false,
         groups: groups.collect(),
         peers: peers.collect(),
     };

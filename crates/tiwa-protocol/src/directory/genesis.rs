@@ -55,6 +55,9 @@ pub struct Genesis {
     pub shard_count: u32,
     /// The rate of links between storage peers.
     pub link_rate: LinkRate,
+    /// Whether members refuse new records until the groups name an issuer of storage tokens.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub requires_tokens: bool,
     /// Indexed by group ID.
     pub groups: Vec<Group>,
     /// Indexed by peer ID.

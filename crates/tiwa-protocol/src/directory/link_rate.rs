@@ -59,6 +59,16 @@ impl LinkRate {
         1000 * u32::from(self.cells_per_frame) / u32::from(self.tick_ms)
     }
 
+    /// Returns `other` if it has at least as many cells a second, and otherwise `self`.
+    pub(super) fn raise_to(self, other: Self) -> Self {
+        std::cmp::max_by_key(self, other, |rate| rate.cells_per_s())
+    }
+
+    /// Returns `other` if it has fewer cells a second, and otherwise `self`.
+    pub(super) fn limit_to(self, other: Self) -> Self {
+        std::cmp::min_by_key(self, other, |rate| rate.cells_per_s())
+    }
+
     /// Returns the step that `utilization` calls for, if there is one.
     pub fn get_next_step(self, utilization: Utilization) -> Option<Self> {
         let cells_per_s = self.cells_per_s();

@@ -144,6 +144,8 @@ impl Directory {
             let mut peers: Vec<_> = self
                 .iter_peers_with_role(Role::Storage)
                 .filter(|(_, peer)| peer.is_routable() && peer.drain.is_none())
+                // No circuit ends at a guard.
+                .filter(|(_, peer)| !self.is_issuer(&peer.identity_key))
                 .collect();
             peers.sort_by_cached_key(|&(peer_id, peer)| {
                 let group_guards = guards.iter().filter(|(_, guard)| guard.group == peer.group);

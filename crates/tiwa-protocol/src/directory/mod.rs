@@ -9,6 +9,7 @@ mod entry;
 mod epoch;
 mod founding;
 mod genesis;
+mod issuer;
 mod link_rate;
 mod maintenance;
 mod node;
@@ -35,6 +36,7 @@ pub use founding::{
 pub use genesis::{
     BootstrapPeer, Genesis, GenesisError, GenesisPeer, MAX_NETWORK_FILE_BYTES, SignedGenesis,
 };
+pub use issuer::{IssuerInfo, MAX_ISSUER_COUNT};
 pub use link_rate::{LinkRate, Utilization};
 pub use node::{
     Block, ClockReading, ConsensusMessage, DirectoryAction, DirectoryNode, Envelope,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::signature::VerifyingKey;
 
-use super::LinkRate;
+use super::{IssuerInfo, LinkRate};
 
 /// The protocol version of this build.
 pub const PROTOCOL_VERSION: u32 = 1;
@@ -38,8 +38,12 @@ pub(super) struct Parameters {
     pub link_rate: LinkRate,
     /// The rate that the groups set. Low utilization never takes the rate below it.
     pub min_link_rate: LinkRate,
+    /// High utilization never takes the rate above this. It is at least `min_link_rate`.
+    pub max_link_rate: LinkRate,
     /// The log time of the last change of `link_rate`.
     pub link_rate_changed_ms: u64,
+    pub requires_tokens: bool,
+    pub issuers: Vec<IssuerInfo>,
 }
 
 /// Returns the first requirement that `groups` or `link_rate` breaks.

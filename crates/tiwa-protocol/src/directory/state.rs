@@ -108,13 +108,7 @@ impl Directory {
 
     /// Returns the lowest and the highest rate that the log can select without a group decision.
     pub fn get_link_rate_range(&self) -> [LinkRate; 2] {
-        let lowest = self.get_parameters().min_link_rate;
-        [
-            lowest,
-            std::cmp::max_by_key(lowest, LinkRate::select_step(u32::MAX), |rate| {
-                rate.cells_per_s()
-            }),
-        ]
+        [self.get_parameters().min_link_rate, self.get_parameters().max_link_rate]
     }
 
     /// Returns the number of signatures that a group decision needs.
@@ -273,7 +267,10 @@ impl Directory {
             min_protocol_version: 1,
             link_rate: genesis.link_rate,
             min_link_rate: genesis.link_rate,
+            max_link_rate: genesis.link_rate.raise_to(LinkRate::select_step(u32::MAX)),
             link_rate_changed_ms: 0,
+            requires_tokens: genesis.requires_tokens,
+            issuers: Vec::new(),
         };
         directory.parameters.insert(0, parameters, 0);
         for (peer_id, peer) in genesis.iter_peers() {

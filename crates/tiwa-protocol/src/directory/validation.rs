@@ -12,6 +12,7 @@ use super::{
     entry::{
         ACTIVATION_DOMAIN, ATTESTATION_DOMAIN, CREDENTIAL_DOMAIN, DECISION_DOMAIN, STATEMENT_DOMAIN,
     },
+    issuer::find_invalid_issuer,
     parameters::{Parameters, find_invalid_parameter},
     signature_cache::SignatureCache,
     state::ShardRow,
@@ -138,7 +139,7 @@ impl Directory {
         require(self.epoch() - epoch <= MAX_ENTRY_AGE_EPOCHS, EntryError::Obsolete)
     }
 
-    pub(super) fn get_group(&self, group_id: GroupId) -> Result<&Group, EntryError> {
+    pub(crate) fn get_group(&self, group_id: GroupId) -> Result<&Group, EntryError> {
         let group = self.groups().get(usize::from(group_id.0));
         group.filter(|group| group.quota > 0).ok_or(EntryError::UnknownGroup(group_id))
     }
@@ -314,7 +315,7 @@ impl Directory {
                     Some(self.get_parameters()).filter(|current| current.link_rate == link_rate)?;
                 let step = link_rate.get_next_step(utilization)?;
                 let link_rate =
-                    std::cmp::max_by_key(step, current.min_link_rate, |rate| rate.cells_per_s());
+                    step.raise_to(current.min_link_rate).limit_to(current.max_link_rate);
                 let is_held = utilization == Utilization::Low
                     && log_time_ms < current.link_rate_changed_ms + MIN_LINK_RATE_HOLD_MS;
                 (link_rate != current.link_rate && !is_held).then(|| {
@@ -364,10 +365,29 @@ impl Directory {
             ParameterChange::SetLinkRate(link_rate) => {
                 parameters.link_rate = link_rate;
                 parameters.min_link_rate = link_rate;
+                parameters.max_link_rate = link_rate.raise_to(parameters.max_link_rate);
                 parameters.link_rate_changed_ms = self.header.log_time_ms;
             }
             ParameterChange::SetMinProtocolVersion(version) => {
                 parameters.min_protocol_version = version;
+            }
+            ParameterChange::SetIssuers(issuers) => {
+                if let Some(requirement) = find_invalid_issuer(&issuers) {
+                    return Err(EntryError::InvalidChange(requirement));
+                }
+                (parameters.requires_tokens, parameters.issuers) = (true, issuers);
+            }
+            ParameterChange::SetMaxLinkRate(max_rate) => {
+                if let Some(requirement) = find_invalid_parameter(&parameters.groups, max_rate) {
+                    return Err(EntryError::InvalidChange(requirement));
+                }
+                require(
+                    max_rate.cells_per_s() >= parameters.min_link_rate.cells_per_s(),
+                    EntryError::InvalidChange("the highest link rate is below the lowest"),
+                )?;
+                parameters.max_link_rate = max_rate;
+                parameters.link_rate = parameters.link_rate.limit_to(max_rate);
+                parameters.link_rate_changed_ms = self.header.log_time_ms;
             }
         }
         match find_invalid_parameter(&parameters.groups, parameters.link_rate) {

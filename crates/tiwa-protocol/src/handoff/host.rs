@@ -156,6 +156,7 @@ impl ShardHost {
             directory.get_peer(peer_id).is_some_and(|peer| peer.status == PeerStatus::Silent)
         });
         self.releases.handle_directory(&mut self.shared.member, &directory, peer_id, now);
+        self.shared.member.set_directory(directory.clone());
         self.membership = Some((directory, peer_id, incarnation));
         self.run_step(store, now, rng, |shards, context| {
             let mut tracked: BTreeMap<_, BTreeSet<_>> = context

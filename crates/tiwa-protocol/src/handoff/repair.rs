@@ -226,6 +226,7 @@ impl Shard {
             if window_bytes >= WINDOW_BYTES
                 || (context.shared.requested_repair_bytes >= MAX_REQUESTED_BYTES && !*is_urgent)
                 || context.shared.repair_bucket.is_empty(limit, now)
+                || !context.store.has_piece_space()
             {
                 break;
             }

@@ -7,13 +7,15 @@ use tiwa_crypto::encoding::{decode, encode};
 
 use super::{
     access::{AccessEvent, AccessMessage, MAX_ACCESS_MESSAGE_BYTES},
-    cell::{CellBody, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE},
+    cell::{CellBody, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE, MIN_HOP_COUNT},
     cover::CoverSource,
+    fair_queue::{ClientKey, FairQueue},
     relay::CIRCUIT_LIFETIME,
+    topology::RING_COUNT,
 };
 use crate::{
     directory::{Directory, PeerId, Role, SyncRequest},
-    link::LinkId,
+    link::{LinkId, SourceId},
     rate_limit::{RateLimit, TokenBucket},
     time::MonotonicTime,
 };
@@ -29,6 +31,11 @@ const CLIENT_RATE_LIMIT: RateLimit = RateLimit {
     burst: Duration::from_secs(2),
 };
 
+/// A request that has waited this long for the window is refused. Clients allow the guard 4 s.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+/// One large operation fits the window at any link rate.
+const MIN_WINDOW_SIZE: usize = 256;
+
 /// The state machine of a guard. It sees clients and entry relays, but no member and no record.
 pub struct Guard {
     directory: Arc<Directory>,
@@ -38,6 +45,8 @@ pub struct Guard {
     entry_links: BTreeMap<PeerId, LinkId>,
     /// Keyed by the entry link and the circuit's ID on it.
     circuits: BTreeMap<(LinkId, CircuitId), Circuit>,
+    /// Counts the clients' circuits until they end or are overdue.
+    window: FairQueue<WaitingRequest>,
     messages: Vec<(LinkId, Vec<u8>)>,
     /// Built when it is first needed after a change of the peers or the entry links.
     cover: Option<CoverSource>,
@@ -45,16 +54,22 @@ pub struct Guard {
     cover_events: Vec<(CircuitId, AccessEvent)>,
 }
 
-#[derive(Default)]
 struct Client {
+    source_id: SourceId,
     /// The epoch that the client has, once it has subscribed.
     epoch: Option<u64>,
     circuit_count: usize,
     token_bucket: TokenBucket,
 }
 
-/// The link of a circuit's client, or `None` for a cover circuit, and the originator's ID for it.
-type Origin = (Option<LinkId>, CircuitId);
+/// A circuit's client, or `None` for a cover circuit, and the originator's ID for it.
+type Origin = (Option<ClientKey>, CircuitId);
+
+struct WaitingRequest {
+    origin: Origin,
+    entry_relay: PeerId,
+    bodies: Vec<CellBody>,
+}
 
 struct Circuit {
     origin: Origin,
@@ -71,6 +86,7 @@ impl Guard {
             clients: BTreeMap::new(),
             entry_links: BTreeMap::new(),
             circuits: BTreeMap::new(),
+            window: FairQueue::new(),
             messages: Vec::new(),
             cover: None,
             cover_events: Vec::new(),
@@ -98,8 +114,10 @@ impl Guard {
     }
 
     /// Starts accepting circuits from a client.
-    pub fn add_client_link(&mut self, link_id: LinkId) {
-        self.clients.insert(link_id, Client::default());
+    pub fn add_client_link(&mut self, link_id: LinkId, source_id: SourceId) {
+        let token_bucket = TokenBucket::default();
+        self.clients
+            .insert(link_id, Client { source_id, epoch: None, circuit_count: 0, token_bucket });
     }
 
     /// Starts forwarding circuits on an authenticated link to `entry_relay`.
@@ -131,17 +149,18 @@ impl Guard {
         match decode(message) {
             Ok(AccessMessage::Subscribe(request)) => self.handle_subscription(link_id, request),
             Ok(AccessMessage::Request { circuit_id, entry_relay, bodies }) => {
-                self.handle_request((Some(link_id), circuit_id), entry_relay, bodies, now, rng)
+                self.handle_request(link_id, circuit_id, entry_relay, bodies, now)
             }
             Ok(AccessMessage::Event { circuit_id, event }) => {
                 self.forward_event((link_id, circuit_id), event)
             }
             Ok(AccessMessage::DirectoryUpdate(_) | AccessMessage::Acknowledgement) | Err(_) => {}
         }
+        self.open_waiting_circuits(now, rng);
     }
 
     /// Reports overdue and expired circuits. The driver calls this every tick.
-    pub fn handle_tick(&mut self, now: MonotonicTime) {
+    pub fn handle_tick(&mut self, now: MonotonicTime, rng: &mut impl CryptoRng) {
         let events: Vec<_> = self
             .circuits
             .iter()
@@ -158,6 +177,11 @@ impl Guard {
         for (key, event) in events {
             self.forward_event(key, event);
         }
+        let is_expired = |arrived_at| now.duration_since(arrived_at) >= MAX_QUEUE_DELAY;
+        for request in self.window.take_expired(is_expired) {
+            self.send_event(request.origin, AccessEvent::Failed(FailureReason::Overloaded));
+        }
+        self.open_waiting_circuits(now, rng);
     }
 
     /// Opens the cover circuits that are due. The driver calls this every tick.
@@ -180,7 +204,11 @@ impl Guard {
         }
         for message in cover.poll_messages(&self.directory, now, rng) {
             if let AccessMessage::Request { circuit_id, entry_relay, bodies } = message {
-                self.handle_request((None, circuit_id), entry_relay, bodies, now, rng);
+                self.open_circuit(
+                    WaitingRequest { origin: (None, circuit_id), entry_relay, bodies },
+                    now,
+                    rng,
+                );
             }
         }
     }
@@ -218,19 +246,56 @@ impl Guard {
 
     fn handle_request(
         &mut self,
-        origin: Origin,
+        link_id: LinkId,
+        circuit_id: CircuitId,
         entry_relay: PeerId,
         bodies: Vec<CellBody>,
+        now: MonotonicTime,
+    ) {
+        let Some(client) = self.clients.get_mut(&link_id) else { return };
+        let client_key = (client.source_id, link_id);
+        let origin = (Some(client_key), circuit_id);
+        client.circuit_count += 1;
+        if client.circuit_count > MAX_CIRCUITS_PER_CLIENT
+            || client.token_bucket.is_empty(CLIENT_RATE_LIMIT, now)
+            || bodies.len() > MAX_CELLS_PER_MESSAGE
+        {
+            return self.send_event(origin, AccessEvent::Failed(FailureReason::Overloaded));
+        }
+        client.token_bucket.consume_bytes(MAX_ACCESS_MESSAGE_BYTES, CLIENT_RATE_LIMIT, now);
+        let request = WaitingRequest { origin, entry_relay, bodies };
+        if let Some(dropped) = self.window.push_request(client_key, request, now) {
+            self.send_event(dropped.origin, AccessEvent::Failed(FailureReason::Overloaded));
+        }
+    }
+
+    /// Returns the number of full circuits that the entry relays' links carry in half a second.
+    /// More would wait in the relays' queues, where no client can be told from another.
+    fn compute_window_size(&self) -> usize {
+        let link_count = self.entry_links.len() * 2 * usize::from(RING_COUNT);
+        let cells_per_s = link_count * self.directory.link_rate().cells_per_s() as usize;
+        (cells_per_s / 2 / (MIN_HOP_COUNT - 1) / MAX_CELLS_PER_MESSAGE).max(MIN_WINDOW_SIZE)
+    }
+
+    fn open_waiting_circuits(&mut self, now: MonotonicTime, rng: &mut impl CryptoRng) {
+        let window_size = self.compute_window_size();
+        while let Some(request) = self.window.pop_request(window_size) {
+            self.open_circuit(request, now, rng);
+        }
+    }
+
+    fn open_circuit(
+        &mut self,
+        WaitingRequest { origin, entry_relay, bodies }: WaitingRequest,
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) {
         let Some(&link_id) = self.entry_links.get(&entry_relay) else {
+            self.release_window(origin);
             return self.send_event(origin, AccessEvent::Failed(FailureReason::NextHopUnreachable));
         };
-        if bodies.len() > MAX_CELLS_PER_MESSAGE
-            || origin.0.is_some_and(|client_link_id| !self.admit_circuit(client_link_id, now))
-        {
-            return self.send_event(origin, AccessEvent::Failed(FailureReason::Overloaded));
+        if let Some(cover) = self.cover.as_mut().filter(|_| origin.0.is_some()) {
+            cover.count_client_circuit(now);
         }
         let circuit_id =
             CircuitId::generate_unused(rng, |id| self.circuits.contains_key(&(link_id, id)));
@@ -240,43 +305,32 @@ impl Guard {
             .push((link_id, encode(&AccessMessage::Request { circuit_id, entry_relay, bodies })));
     }
 
-    /// Charges one circuit to a client, and returns whether it is within its limits.
-    fn admit_circuit(&mut self, link_id: LinkId, now: MonotonicTime) -> bool {
-        let Some(client) = self.clients.get_mut(&link_id) else { return false };
-        if client.circuit_count >= MAX_CIRCUITS_PER_CLIENT
-            || client.token_bucket.is_empty(CLIENT_RATE_LIMIT, now)
-        {
-            return false;
-        }
-        client.token_bucket.consume_bytes(MAX_ACCESS_MESSAGE_BYTES, CLIENT_RATE_LIMIT, now);
-        client.circuit_count += 1;
-        if let Some(cover) = &mut self.cover {
-            cover.count_client_circuit(now);
-        }
-        true
+    fn release_window(&mut self, (client_key, _): Origin) {
+        client_key.into_iter().for_each(|client_key| self.window.release_circuit(client_key));
     }
 
     fn forward_event(&mut self, key: (LinkId, CircuitId), event: AccessEvent) {
         let Some(circuit) = self.circuits.get_mut(&key) else { return };
-        let origin = circuit.origin;
+        let (origin, was_overdue) =
+            (circuit.origin, std::mem::replace(&mut circuit.is_overdue, true));
+        if !was_overdue {
+            self.release_window(origin);
+        }
         if event != AccessEvent::Overdue {
             self.circuits.remove(&key);
-            if let Some(client) = origin.0.and_then(|link_id| self.clients.get_mut(&link_id)) {
-                client.circuit_count -= 1;
-            }
-        } else if std::mem::replace(&mut circuit.is_overdue, true) {
+        } else if was_overdue {
             return;
         }
         self.send_event(origin, event);
     }
 
-    fn send_event(&mut self, (link_id, circuit_id): Origin, event: AccessEvent) {
-        match link_id {
-            None => self.cover_events.push((circuit_id, event)),
-            Some(link_id) if self.clients.contains_key(&link_id) => {
-                self.messages.push((link_id, encode(&AccessMessage::Event { circuit_id, event })))
-            }
-            Some(_) => {}
+    fn send_event(&mut self, (client_key, circuit_id): Origin, event: AccessEvent) {
+        let Some((_, link_id)) = client_key else {
+            return self.cover_events.push((circuit_id, event));
+        };
+        if let Some(client) = self.clients.get_mut(&link_id) {
+            client.circuit_count -= usize::from(event != AccessEvent::Overdue);
+            self.messages.push((link_id, encode(&AccessMessage::Event { circuit_id, event })));
         }
     }
 }

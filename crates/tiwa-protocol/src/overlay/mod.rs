@@ -13,6 +13,7 @@ mod cell;
 mod cell_queue;
 mod client_circuit;
 mod cover;
+mod fair_queue;
 mod guard;
 mod hop;
 mod link_monitor;

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
@@ -20,6 +21,7 @@ use super::{
     record_state::RecordState,
 };
 use crate::{
+    directory::Directory,
     placement::{ConfigurationId, ShardId, compute_shard},
     rate_limit::{RateLimit, TokenBucket},
     time::{EpochClock, MonotonicTime},
@@ -49,6 +51,7 @@ pub struct Member {
     pub(super) identity_key: SigningKey,
     pub(super) clock: EpochClock,
     shard_count: u32,
+    pub(super) directory: Option<Arc<Directory>>,
     pub(super) seats: BTreeMap<ShardId, ServedSeat>,
     rate_limits: BTreeMap<RecordId, TokenBucket>,
     /// Kept in memory only, because a stored time would date a write.
@@ -85,6 +88,7 @@ impl Member {
             identity_key,
             clock: EpochClock::default(),
             shard_count: 1,
+            directory: None,
             seats: BTreeMap::new(),
             rate_limits: BTreeMap::new(),
             cleanups: VecDeque::new(),
@@ -180,11 +184,13 @@ impl Member {
         now: MonotonicTime,
     ) -> Result<Reply, Refusal> {
         let request: Request = decode(&incoming.message).map_err(|_| Refusal::Malformed)?;
-        let record = self.open_record(store, request.record_id())?;
+        let (request, admission) = request.split_admission();
+        let record = self.open_record(store, request.record_id().ok_or(Refusal::Malformed)?)?;
         let (configuration, binding) = (record.key.configuration, &incoming.binding);
         if request.get_proposal().is_some_and(|proposal| proposal.configuration != configuration) {
             return Err(Refusal::NotServing);
         }
+        self.verify_admission(&record, &request, admission)?;
         let body = match request {
             _ if record.is_frozen_against(&request)? => build_fired_reply(&record.state, None),
             Request::Read { request, proof } => {
@@ -203,6 +209,8 @@ impl Member {
                 record.verify_read_proof(ReadKind::ReleaseStatus, &request, &proof, binding)?;
                 self.handle_status_query(&record, now)
             }
+            Request::Attest(_) => Ok(self.attest_record(&record)),
+            Request::Admitted(..) | Request::Issue(_) => Err(Refusal::Malformed),
             Request::CheckIn { check_in, extension_ms } => {
                 self.handle_check_in(store, record, (check_in, extension_ms), now)
             }
@@ -411,9 +419,11 @@ impl OpenRecord {
     ) -> Result<(), Refusal> {
         let is_new = self.state.versions().is_empty() && self.state.pending.is_none();
         let needs_space = |proposal: &Proposal| {
-            let is_cancellation =
-                proposal.policy().is_none() && self.state.get_deadline_ms().is_some();
-            proposal.stripe_count() > 1
+            let committed = self.state.get_highest_commit();
+            let is_cancellation = proposal.policy().is_none()
+                && self.state.get_deadline_ms().is_some()
+                && committed.is_some_and(|old| proposal.size_class() <= old.proposal.size_class());
+            proposal.stripe_count() > u8::from(store.has_piece_space())
                 && !is_cancellation
                 && self.state.find_version(proposal.version()).is_none()
         };

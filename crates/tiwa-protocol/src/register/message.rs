@@ -11,8 +11,11 @@ use tiwa_crypto::{
     vss::Share,
 };
 
-use super::{CarriedRecord, CarriedVersion, Commit, Proposal, Receipt, SignedProposal, Version};
-use crate::{placement::ConfigurationId, release::CheckIn};
+use super::{
+    Admission, CarriedRecord, CarriedVersion, Commit, Proposal, Receipt, SignedProposal, Version,
+    WriteRequest,
+};
+use crate::{placement::ConfigurationId, release::CheckIn, token::IssuerRequest};
 
 /// One member's share of a version, and its piece of one stripe.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,6 +97,12 @@ pub enum Request {
         /// The random part of its time, which is not stored.
         extension_ms: u64,
     },
+    /// A write to a record that the member may not hold. Answered as the inner request is.
+    Admitted(Box<WriteRequest>, Admission),
+    /// Answered by [`ReplyBody::Attestation`]. It changes nothing.
+    Attest(RecordId),
+    /// For the issuer, which answers with a [`crate::token::IssuerReply`] instead of a [`Reply`].
+    Issue(Box<IssuerRequest>),
 }
 
 /// A member's reply. The circuit authenticates its sender.
@@ -162,6 +171,8 @@ pub enum ReplyBody {
         /// Present if the check-in is on disk. A check-in with a wrong time gets none.
         receipt: Option<Signature>,
     },
+    /// The member's signature for [`Admission::Attestations`], if it holds the record.
+    Attestation(Option<Signature>),
 }
 
 /// Why a member did not act on a request.
@@ -202,6 +213,9 @@ pub enum Refusal {
     /// The member has voted for the record's release, and has not yet fired. The client retries.
     #[error("the record's release is being decided")]
     Firing,
+    /// The member does not hold the record, and the request has no valid [`Admission`].
+    #[error("a new record needs a storage token")]
+    TokenRequired,
 }
 
 impl ReadKind {
@@ -242,27 +256,32 @@ impl ReadRequest {
 }
 
 impl Request {
-    /// Returns the version that the request writes.
+    /// Returns the version that a `Store` or a `Commit` writes.
     pub fn get_proposal(&self) -> Option<&Proposal> {
         match self {
             Self::Read { .. }
             | Self::Collect { .. }
             | Self::ReleaseStatus { .. }
-            | Self::CheckIn { .. } => None,
+            | Self::CheckIn { .. }
+            | Self::Admitted(..)
+            | Self::Attest(_)
+            | Self::Issue(_) => None,
             Self::Store(request) => Some(&request.authorization.proposal),
             Self::Commit(request) => Some(&request.authorization.proposal),
         }
     }
 
-    /// The record that the request is for.
-    pub fn record_id(&self) -> RecordId {
-        match self {
+    /// The record that the request is for, or `None` for `Admitted` and `Issue`.
+    pub fn record_id(&self) -> Option<RecordId> {
+        Some(match self {
+            Self::Admitted(..) | Self::Issue(_) => return None,
+            Self::Attest(record_id) => *record_id,
             Self::Read { request, .. }
             | Self::Collect { request, .. }
             | Self::ReleaseStatus { request, .. } => request.record_id,
             Self::CheckIn { check_in, .. } => check_in.record_id(),
             Self::Store(request) => request.authorization.proposal.record_id(),
             Self::Commit(request) => request.authorization.proposal.record_id(),
-        }
+        })
     }
 }

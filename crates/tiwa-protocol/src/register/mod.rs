@@ -2,6 +2,8 @@
 //!
 //! [`WriteOperation`] and [`ReadOperation`] run on the client, and [`Member`] on storage peers.
 
+mod admission;
+mod admission_tracker;
 mod carried_tally;
 mod header;
 mod hedge_budget;
@@ -20,6 +22,8 @@ mod store;
 mod version_collector;
 mod write;
 
+pub use admission::{Admission, WriteRequest};
+pub use admission_tracker::AdmissionTracker;
 pub use header::{
     Body, CarriedRecord, CarriedVersion, Commit, Header, Proposal, SignedProposal, VerifiedCommit,
     Version,

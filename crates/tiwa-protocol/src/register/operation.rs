@@ -39,6 +39,11 @@ impl RequestTemplate {
 }
 
 impl OutgoingRequest {
+    /// Wraps a `request` that does not depend on its circuit.
+    pub fn new(request_id: RequestId, peer_id: PeerId, request: Request) -> Self {
+        Self { request_id, peer_id, template: RequestTemplate::Complete(Box::new(request)) }
+    }
+
     /// Returns the request for the circuit whose last hop has `binding`.
     pub fn into_request(self, binding: &CircuitBinding) -> Request {
         match self.template {

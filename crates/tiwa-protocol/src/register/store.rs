@@ -66,7 +66,8 @@ pub enum StoreError {
 /// A transactional store.
 ///
 /// Reads see earlier writes. `Ok(None)` means that the key is absent, never that it is unreadable.
-/// The writes between two calls of [`Self::sync`] become durable together or not at all.
+/// The writes between two calls of [`Self::sync`] become durable together or not at all,
+/// except that a crash may keep some of hundreds of deleted pieces.
 pub trait RecordStore {
     /// Reads a record's state.
     fn get_record(&mut self, key: &RecordKey) -> Result<Option<Vec<u8>>, StoreError>;
@@ -103,6 +104,9 @@ pub trait RecordStore {
 
     /// Whether the remaining space is reserved for the seats and records that the store has.
     fn is_full(&self) -> bool;
+
+    /// False once a full store keeps its last space for check-ins, votes, seals and deletions.
+    fn has_piece_space(&self) -> bool;
 }
 
 /// A store in memory, for tests and the simulator.
@@ -116,6 +120,8 @@ pub struct MemoryStore {
     pub is_damaged: bool,
     /// The result of [`RecordStore::is_full`].
     pub is_full: bool,
+    /// The negation of [`RecordStore::has_piece_space`].
+    pub lacks_piece_space: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -220,5 +226,9 @@ impl RecordStore for MemoryStore {
 
     fn is_full(&self) -> bool {
         self.is_full
+    }
+
+    fn has_piece_space(&self) -> bool {
+        !self.lacks_piece_space
     }
 }

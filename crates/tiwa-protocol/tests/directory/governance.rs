@@ -67,6 +67,30 @@ fn group_cannot_revoke_the_peer_of_another_group() {
 }
 
 #[test]
+fn no_load_raises_the_link_rate_above_the_maximum_that_the_groups_set() {
+    let mut fixture = Fixture::new(16, 6);
+    let mut directory = fixture.announce_founders();
+    let decide_change = |directory: &Directory, change| {
+        advance_epoch(directory, &[fixture.sign_decision(directory, change, 6)])
+    };
+    let report_saturation = |directory: &Directory| {
+        let finding = Finding::Utilization(directory.link_rate(), Utilization::Saturated);
+        fixture.sign_verdict(directory, finding, 9)
+    };
+    let [low_rate, high_rate] = [60, 100].map(LinkRate::select_step);
+    directory = decide_change(&directory, ParameterChange::SetMaxLinkRate(high_rate));
+    directory = advance_epoch(&directory, &[report_saturation(&directory)]);
+    assert_eq!(directory.link_rate(), high_rate);
+    assert_eq!(directory.validate_entry(&report_saturation(&directory)), Err(EntryError::Obsolete));
+    directory = decide_change(&directory, ParameterChange::SetMaxLinkRate(low_rate));
+    assert_eq!(directory.link_rate(), low_rate);
+    directory = decide_change(&directory, ParameterChange::SetLinkRate(high_rate));
+    assert_eq!(directory.get_link_rate_range(), [high_rate; 2]);
+    let change = ParameterChange::SetMaxLinkRate(low_rate);
+    assert!(directory.validate_parameter_change(&change).is_err());
+}
+
+#[test]
 fn assembler_cannot_choose_roles_or_placement_seeds() {
     let directory = Fixture::new(16, 5).genesis;
     let mut profiles: Vec<_> = (directory.groups().iter().cloned())

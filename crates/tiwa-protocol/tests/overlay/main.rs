@@ -1,5 +1,6 @@
 //! The overlay state machines, connected in memory.
 
 mod circuits;
+mod fairness;
 mod network;
 mod robustness;

@@ -13,7 +13,7 @@ use tiwa_protocol::{
         Directory, Entry, LinkRate, PeerId, PeerKeys, Role, Statement, StatementKind,
         generate_local_network,
     },
-    link::LinkId,
+    link::{LinkId, SourceId},
     overlay::{
         AccessMessage, CircuitRequest, Guard, Originator, RING_COUNT, Relay, Topology,
         select_entry_relays,
@@ -26,9 +26,10 @@ pub const GUARD_ID: PeerId = PeerId(0);
 /// Most messages fit in one frame, so they move one hop a tick.
 const LINK_RATE: LinkRate = LinkRate { tick_ms: 50, cells_per_frame: 14 };
 pub const CLIENT_LINK: LinkId = LinkId(u64::MAX);
+pub const CLIENT_SOURCE: SourceId = SourceId(0);
 
 /// A request that the member answers with the same bytes.
-pub struct EchoRequest(PeerId, Vec<u8>);
+pub struct EchoRequest(pub PeerId, pub Vec<u8>);
 
 impl CircuitRequest for EchoRequest {
     fn destination(&self) -> PeerId {
@@ -104,7 +105,7 @@ impl TestNetwork {
         let entry_relays = select_entry_relays(&directory, directory.get_peer(GUARD_ID).unwrap());
         links.extend(entry_relays.iter().map(|&entry_relay| [GUARD_ID, entry_relay]));
         let mut guard = Guard::new(directory.clone());
-        guard.add_client_link(CLIENT_LINK);
+        guard.add_client_link(CLIENT_LINK, CLIENT_SOURCE);
         for (link_id, &[first, second]) in (0..).map(LinkId).zip(&links) {
             if first == GUARD_ID {
                 guard.add_entry_link(link_id, second);
@@ -200,7 +201,7 @@ impl TestNetwork {
             self.guard.handle_message(CLIENT_LINK, &encode(&message), self.now, &mut self.rng);
             self.client_messages.push(message);
         }
-        self.guard.handle_tick(self.now);
+        self.guard.handle_tick(self.now, &mut self.rng);
         if self.sends_cover {
             self.guard.send_cover_circuits(self.now, &mut self.rng);
         }
@@ -211,6 +212,7 @@ impl TestNetwork {
                 | AccessMessage::DirectoryUpdate(_) => {
                     panic!("the client has not subscribed")
                 }
+                AccessMessage::Event { .. } if link_id != CLIENT_LINK => {}
                 AccessMessage::Event { circuit_id, event } => {
                     self.originator.handle_event(circuit_id, event, self.now, &mut self.rng)
                 }

@@ -13,7 +13,7 @@ use tiwa_protocol::{
     time::MonotonicTime,
 };
 
-use crate::network::{CLIENT_LINK, TestNetwork};
+use crate::network::{CLIENT_LINK, CLIENT_SOURCE, TestNetwork};
 
 #[test]
 fn first_honest_relay_drops_a_modified_cell() {
@@ -108,10 +108,11 @@ fn guard_limits_one_client_and_serves_another() {
     network.run_ticks(12, |_| {});
     let request = encode(&network.client_messages[0]);
     let other_link = LinkId(CLIENT_LINK.0 - 1);
-    network.guard.add_client_link(other_link);
+    network.guard.add_client_link(other_link, CLIENT_SOURCE);
     let mut is_refused = |link_id| {
         network.guard.handle_message(link_id, &request, network.now, &mut network.rng);
-        let message = decode(&network.guard.poll_messages()[0].1);
+        // A request that waits for the window has no message.
+        let message = decode(&network.guard.poll_messages().pop().unzip().1.unwrap_or_default());
         matches!(
             message,
             Ok(AccessMessage::Event { event: AccessEvent::Failed(FailureReason::Overloaded), .. })

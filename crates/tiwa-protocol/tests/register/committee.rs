@@ -24,7 +24,8 @@ pub struct Committee {
     pub stores: [MemoryStore; 9],
     pub rng: ChaCha8Rng,
     pub now: MonotonicTime,
-    members: [Member; 9],
+    pub members: [Member; 9],
+    pub network: LocalNetwork,
 }
 
 pub fn build_binding(byte: u8) -> CircuitBinding {
@@ -45,8 +46,8 @@ impl Committee {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         let addresses =
             Vec::from_iter((1..=12).map(|port| SocketAddr::from(([127, 0, 0, 1], port))));
-        let LocalNetwork { genesis, peer_seeds: seeds, .. } =
-            generate_local_network(&addresses, LinkRate::default(), &mut rng);
+        let network = generate_local_network(&addresses, LinkRate::default(), &mut rng);
+        let LocalNetwork { genesis, peer_seeds: seeds, .. } = &network;
         let directory = genesis.verify().unwrap();
         let keys = RecordKeys::derive(&Secret::from_bytes([1; 32]), &Digest([2; 32]), 3);
         let configuration = directory.get_configuration(get_shard(&directory, &keys.record_id()));
@@ -60,7 +61,7 @@ impl Committee {
         });
         // The snapshots must not depend on how much randomness the network consumed.
         let rng = ChaCha8Rng::seed_from_u64(2);
-        Self { keys, configuration, stores: Default::default(), rng, now, members }
+        Self { keys, configuration, stores: Default::default(), rng, now, members, network }
     }
 
     /// Deals the version `counter`, which replaces `counter - 1`.

@@ -1,8 +1,10 @@
 //! Tests of the register's state machines on chosen schedules.
 
+mod admission;
 mod committee;
 mod dealer;
 mod encoding;
 mod member;
 mod operations;
 mod release;
+mod tokens;

@@ -64,7 +64,7 @@ fn commit_below_a_staged_version_is_installed_without_a_receipt() {
     let mut committee = Committee::new();
     let lower = committee.deal_version(1, 1);
     committee.stage_version(&lower, 0..1);
-    committee.abandon_versions(2..3, 0..1);
+    committee.abandon_versions(3..4, 0..1);
     let store = committee.build_store(&lower.proposal, lower.get_part(0, MemberIndex::ALL[0]));
     assert!(matches!(committee.send_request(0, &store), Ok(ReplyBody::Preempted(_))));
     assert!(!committee.has_part(0, 0));
@@ -147,4 +147,8 @@ fn full_store_takes_only_small_overwrites() {
             committee.build_store(&version.proposal, version.get_part(0, MemberIndex::ALL[index]));
         assert_eq!(committee.send_request(index, &store).unwrap_err(), Refusal::StoreFull);
     }
+    committee.stores[0].lacks_piece_space = true;
+    let version = committee.deal_version(3, 1);
+    let store = committee.build_store(&version.proposal, version.get_part(0, MemberIndex::ALL[0]));
+    assert_eq!(committee.send_request(0, &store).unwrap_err(), Refusal::StoreFull);
 }

@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rand::seq::SliceRandom;
-use tiwa_protocol::directory::{Directory, Entry, GroupDecision, LinkRate, ParameterChange};
+use tiwa_peer::PeerConfig;
+use tiwa_protocol::{
+    directory::{Directory, Entry, GroupDecision, LinkRate, ParameterChange},
+    token::Invitation,
+};
 use tokio::time::{sleep, timeout};
 
 use super::{ClusterPeer, LocalCluster};
@@ -50,8 +54,27 @@ impl LocalCluster {
 
     /// Sets the link rate by a decision of all groups, and returns once the directory includes it.
     pub async fn set_link_rate(&self, link_rate: LinkRate) -> Result<()> {
+        self.decide_change(ParameterChange::SetLinkRate(link_rate)).await
+    }
+
+    /// Makes the cluster require storage tokens, from the peers at `indexes` in order of priority.
+    pub async fn set_issuers(&self, indexes: &[usize]) -> Result<()> {
+        let export_issuer =
+            |&index| PeerConfig::load(&self.get_config_path(index))?.export_issuer();
+        let issuers = indexes.iter().map(export_issuer).collect::<Result<_, _>>()?;
+        self.decide_change(ParameterChange::SetIssuers(issuers)).await
+    }
+
+    /// Signs an invitation for `quota` new records, as the first group.
+    pub fn create_invitation(&self, quota: u32) -> Invitation {
+        let (group, group_key) = self.roster.iter_group_keys().next().expect("it has 8 groups");
+        let network_id = self.genesis.genesis.compute_network_id();
+        Invitation::sign(network_id, group, quota, rand::random(), &group_key)
+    }
+
+    async fn decide_change(&self, change: ParameterChange) -> Result<()> {
         let directory = self.fetch_directory().await?;
-        let mut decision = GroupDecision::new(&directory, ParameterChange::SetLinkRate(link_rate));
+        let mut decision = GroupDecision::new(&directory, change);
         for (group, group_key) in self.roster.iter_group_keys() {
             decision.add_signature(directory.network_id(), group, &group_key);
         }

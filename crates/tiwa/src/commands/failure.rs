@@ -1,7 +1,7 @@
 //! The exit code and the next step for each error.
 
 use tiwa::directory_client::NetworkUnavailable;
-use tiwa_client::{ClientError, vault::VaultError};
+use tiwa_client::{ClientError, TokenError, vault::VaultError};
 use tiwa_peer::PeerError;
 
 const EXIT_ERROR: u8 = 1;
@@ -57,6 +57,12 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             "unavailable",
             "run the same command again when that transfer has ended",
         ),
+        Some(VaultError::Client(ClientError::Token(TokenError::Exhausted(0)))) => {
+            (EXIT_ERROR, "no_tokens", "run `tiwa tokens add CODE`, and then this command again")
+        }
+        Some(VaultError::Client(ClientError::Token(TokenError::Exhausted(_)))) => {
+            (EXIT_ERROR, "no_tokens", "run `tiwa tokens refill`, and then this command again")
+        }
         Some(error) if error.is_retryable() => (
             EXIT_RETRYABLE,
             "unavailable",

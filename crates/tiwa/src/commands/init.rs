@@ -13,6 +13,7 @@ use super::{
     input::{read_new_passphrase, read_recovery_phrase},
     output::{Report, print_progress},
     session::{Session, get_state_directory},
+    tokens::{check_invitation, redeem_first_invitation},
 };
 
 #[derive(clap::Args)]
@@ -20,6 +21,9 @@ pub struct InitArguments {
     /// The network's network.toml
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
+    /// An invitation from your group, which new records need; a local cluster needs none
+    #[arg(long, value_name = "CODE", conflicts_with = "update")]
+    invite: Option<String>,
     /// Read an existing owner's 24-word recovery phrase from standard input
     #[arg(long)]
     recover: bool,
@@ -33,6 +37,8 @@ pub async fn create_state(arguments: InitArguments, session: &mut Session) -> Re
     if Vault::exists(&directory) && !arguments.update {
         return Err(VaultError::AlreadyInitialized(directory).into());
     }
+    let (invitation, is_json) = (arguments.invite.as_deref(), session.is_json);
+    invitation.map(check_invitation).transpose()?;
     let genesis = read_network(&arguments.network)?;
     let network_id = genesis.verify().map_err(add_network_hint)?.network_id();
     let mut report =
@@ -69,8 +75,10 @@ pub async fn create_state(arguments: InitArguments, session: &mut Session) -> Re
             "Write down this recovery phrase and keep it away from this device. You will type it \
              before your first release.\nAnyone who has it can read, change and remove all your records.",
         );
-        report.text = format!("{}\n", *phrase);
+        // This precedes the withdrawal, which the user may interrupt.
+        Report { text: format!("{}\n", *phrase), ..Report::default() }.print_as(is_json)?;
     }
+    report.json["tokens"] = json!(redeem_first_invitation(vault, invitation).await);
     Ok(report)
 }
 

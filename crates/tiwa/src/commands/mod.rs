@@ -16,3 +16,4 @@ mod progress;
 pub mod records;
 pub mod release;
 pub mod session;
+pub mod tokens;

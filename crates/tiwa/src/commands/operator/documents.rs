@@ -12,7 +12,9 @@ use tiwa_crypto::{
     signature::{Signature, VerifyingKey},
 };
 use tiwa_peer::read_text_file;
-use tiwa_protocol::directory::{BootstrapPeer, Credential, Genesis, GroupProfile, ParameterChange};
+use tiwa_protocol::directory::{
+    BootstrapPeer, Credential, Genesis, GroupProfile, IssuerInfo, ParameterChange,
+};
 
 pub trait Document: Serialize + DeserializeOwned {
     /// The value of the file's `format` key.
@@ -70,6 +72,11 @@ impl Document for Genesis {
 impl Document for IssuedCredential {
     const FORMAT: &str = "tiwa-credential-1";
     const SOURCE: &str = "tiwa group admit";
+}
+
+impl Document for IssuerInfo {
+    const FORMAT: &str = "tiwa-issuer-1";
+    const SOURCE: &str = "tiwa peer export-issuer";
 }
 
 impl Document for Proposal {

@@ -12,7 +12,7 @@ use super::{
     documents::{Document, Proposal, read_document, read_format, write_document},
     founding,
     group_state::{GroupLocation, GroupState},
-    proposal,
+    proposal, tokens,
 };
 use crate::commands::{
     output::{Report, print_progress},
@@ -66,6 +66,14 @@ enum GroupCommand {
         /// The credential to write
         #[arg(long = "output", short, value_name = "FILE")]
         output_path: PathBuf,
+        #[command(flatten)]
+        network: NetworkLocation,
+    },
+    /// Print an invitation code, with which one user creates records
+    Invite {
+        /// The most records that its holder may create; a file takes 2, and a large one 1 more for each 512 KiB
+        #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+        quota: u32,
         #[command(flatten)]
         network: NetworkLocation,
     },
@@ -132,6 +140,11 @@ pub async fn run_command(arguments: GroupArguments, session: &Session) -> Result
             let directory = network.fetch_directory().await?;
             admission::admit_peer(&group, &directory, &request, &output_path, session)
         }
+        GroupCommand::Invite { quota, network } => tokens::create_invitation(
+            &location.open_group()?,
+            &network.fetch_directory().await?,
+            quota,
+        ),
         GroupCommand::Peers(network) => {
             admission::report_peers(&location.open_group()?, &network.fetch_directory().await?)
         }

@@ -36,7 +36,7 @@ pub struct StatusArguments {
 #[serde(rename_all = "lowercase")]
 enum NetworkState {
     Healthy,
-    /// An authority is unreachable, or a shard has under 9 live members.
+    /// An authority or every issuer is unreachable, or a shard has under 9 live members.
     Degraded,
     /// The authorities make no epoch.
     Stalled,
@@ -48,7 +48,11 @@ struct NetworkHealth {
     network_id: Digest,
     epoch: u64,
     link_rate: LinkRate,
+    max_link_rate: LinkRate,
     min_protocol_version: u32,
+    requires_tokens: bool,
+    /// In order of priority. `None` for one that is unreachable.
+    issuers: Vec<Option<PeerId>>,
     authority_count: usize,
     authority_quorum: usize,
     unreachable_authorities: Vec<PeerId>,
@@ -117,9 +121,15 @@ impl NetworkHealth {
             }
         }
         degraded_shards.sort_by_key(|shard| shard.live_member_count);
+        let issuers: Vec<_> =
+            directory.issuers().iter().map(|issuer| directory.find_issuer_peer(issuer)).collect();
+        let has_lost_issuers = !issuers.is_empty() && directory.find_active_issuer().is_none();
         let state = if !is_advancing {
             NetworkState::Stalled
-        } else if degraded_shards.is_empty() && unreachable_authorities.is_empty() {
+        } else if degraded_shards.is_empty()
+            && unreachable_authorities.is_empty()
+            && !has_lost_issuers
+        {
             NetworkState::Healthy
         } else {
             NetworkState::Degraded
@@ -129,6 +139,9 @@ impl NetworkHealth {
             network_id: directory.network_id(),
             epoch: directory.epoch(),
             link_rate: directory.link_rate(),
+            max_link_rate: directory.get_link_rate_range()[1],
+            requires_tokens: directory.requires_tokens(),
+            issuers,
             min_protocol_version: directory.min_protocol_version(),
             authority_count: authorities.members.len(),
             authority_quorum: authorities.get_quorum(),
@@ -150,16 +163,30 @@ impl NetworkHealth {
             && group.unserved_seat_count == 0
     }
 
+    fn describe_issuers(&self) -> String {
+        let mut reachable = self.issuers.iter().flatten();
+        match reachable.next() {
+            Some(peer_id) => format!("peer {peer_id}; reachable standbys: {}", reachable.count()),
+            None if self.requires_tokens => {
+                "none is reachable, so new records are refused; decide `set-issuers`".to_owned()
+            }
+            None => "none; anyone may create records".to_owned(),
+        }
+    }
+
     fn format_text(&self) -> String {
         let mut text = format!(
-            "State: {}\nNetwork ID: {:?}\nEpoch: {}\nLink rate: {}\nMinimum protocol version: {}\n\
+            "State: {}\nNetwork ID: {:?}\nEpoch: {}\nLink rate: {}\nHighest link rate: {}\n\
+             Minimum protocol version: {}\nToken issuer: {}\n\
              Authorities: {} of {} answer, and the quorum is {}\n\
              Shards: {} of {} are degraded, and {} refuse requests\n",
             format!("{:?}", self.state).to_lowercase(),
             self.network_id,
             self.epoch,
             describe_link_rate(self.link_rate),
+            describe_link_rate(self.max_link_rate),
             self.min_protocol_version,
+            self.describe_issuers(),
             self.authority_count - self.unreachable_authorities.len(),
             self.authority_count,
             self.authority_quorum,

@@ -10,6 +10,7 @@ pub mod network;
 pub mod peer;
 mod peer_setup;
 mod proposal;
+mod tokens;
 
 use std::{path::PathBuf, time::Duration};
 

@@ -26,6 +26,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     compute_deadline,
     peer_setup::{self, InitArguments, JoinArguments},
+    tokens,
 };
 use crate::commands::{
     input::ask_confirmation,
@@ -64,6 +65,12 @@ enum PeerCommand {
         #[arg(long = "wait", value_name = "SECONDS", num_args = 0..=1, default_missing_value = "600")]
         timeout_s: Option<u32>,
     },
+    /// Create the keys with which this peer can issue storage tokens, and write the public ones
+    ExportIssuer {
+        /// The file to write
+        #[arg(long = "output", short, value_name = "FILE")]
+        output_path: PathBuf,
+    },
     /// Hand off every seat, and wait until the peer has left and stopped
     Leave,
 }
@@ -90,6 +97,7 @@ pub fn run_command(arguments: PeerArguments, session: &Session) -> Result<Report
         PeerCommand::Status { timeout_s } => {
             build_runtime()?.block_on(report_status(&path, timeout_s))
         }
+        PeerCommand::ExportIssuer { output_path } => tokens::export_issuer(&path, &output_path),
         PeerCommand::Leave => build_runtime()?.block_on(leave_network(&path, session)),
     }
 }

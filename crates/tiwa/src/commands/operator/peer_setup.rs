@@ -3,6 +3,7 @@
 use std::{
     fs::DirBuilder,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    num::NonZero,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
@@ -13,8 +14,8 @@ use serde_json::{Value, json};
 use tiwa::directory_client::DirectoryClient;
 use tiwa_crypto::{onion::OnionSecretKey, secret::Secret};
 use tiwa_peer::{
-    PeerConfig, compute_min_traffic_cap, estimate_monthly_traffic, read_network_file,
-    write_network_file,
+    PeerConfig, compute_min_bandwidth_cap, compute_min_traffic_cap, estimate_monthly_traffic,
+    read_network_file, write_network_file,
 };
 use tiwa_protocol::directory::{Directory, Entry, PeerKeys, Statement, StatementKind};
 
@@ -45,12 +46,15 @@ pub struct InitArguments {
     /// The local address to listen on [default: the advertised port on every interface]
     #[arg(long = "listen", value_name = "IP:PORT", value_parser = parse_address)]
     listen_address: Option<SocketAddr>,
-    /// The most disk space for records
+    /// The most disk space for the peer's data
     #[arg(long, value_name = "SIZE", default_value = "50 GB")]
     max_disk: ByteSize,
     /// The most traffic in any 31 days, sent plus received, such as 20TB [default: no cap]
     #[arg(long, value_name = "SIZE")]
     max_monthly_traffic: Option<ByteSize>,
+    /// The most Mbit/s in each direction, as a number [default: no cap]
+    #[arg(long = "max-bandwidth", value_name = "MBIT_S")]
+    max_bandwidth_mbit_s: Option<NonZero<u32>>,
     /// Serve Prometheus metrics at this address, such as 127.0.0.1:9464
     #[arg(long = "metrics", value_name = "IP:PORT", value_parser = parse_address)]
     metrics_address: Option<SocketAddr>,
@@ -90,6 +94,7 @@ pub async fn create_peer(
         advertised_address: Some(address),
         max_disk: Some(arguments.max_disk),
         max_monthly_traffic: arguments.max_monthly_traffic,
+        max_bandwidth_mbit_s: arguments.max_bandwidth_mbit_s,
         metrics_address: arguments.metrics_address,
         ..PeerConfig::new(arguments.listen_address.unwrap_or((any_ip, address.port()).into()))
     };
@@ -155,6 +160,11 @@ fn check_traffic(config: &PeerConfig, directory: &Directory) -> Result<Value> {
         describe_link_rate(lowest),
         describe_link_rate(highest),
     ));
+    let min_bandwidth = compute_min_bandwidth_cap(directory);
+    ensure!(
+        config.max_bandwidth_mbit_s.is_none_or(|cap| cap.get() >= min_bandwidth),
+        "max_bandwidth_mbit_s is too low for this network, which needs at least {min_bandwidth}"
+    );
     let min_cap = compute_min_traffic_cap(directory);
     ensure!(
         config.max_monthly_traffic.is_none_or(|cap| cap >= min_cap),

@@ -17,6 +17,7 @@ use super::{
     find_group,
     group_state::GroupState,
     iter_current_groups, normalize_group_name, parse_link_rate,
+    tokens::review_issuers,
 };
 use crate::commands::{
     input::ask_confirmation,
@@ -76,6 +77,18 @@ enum ChangeCommand {
         #[arg(value_name = "RATE", value_parser = parse_link_rate)]
         link_rate: LinkRate,
     },
+    /// Set the highest link rate, which bounds every volunteer's traffic
+    SetMaxLinkRate {
+        /// Mbit/s a peer, which is rounded up to a step
+        #[arg(value_name = "RATE", value_parser = parse_link_rate)]
+        link_rate: LinkRate,
+    },
+    /// Name the issuer of storage tokens, and up to 3 standbys
+    SetIssuers {
+        /// Files from `tiwa peer export-issuer`, in order of priority
+        #[arg(value_name = "ISSUER", required = true)]
+        issuer_paths: Vec<PathBuf>,
+    },
     /// Refuse the peers that have a lower protocol version
     SetMinVersion {
         /// The lowest accepted protocol version
@@ -122,6 +135,8 @@ impl Proposal {
                 directory.groups().get(usize::from(group_id.0)) == Some(group)
             }
             ParameterChange::SetLinkRate(rate) => directory.get_link_rate_range()[0] == *rate,
+            ParameterChange::SetMaxLinkRate(rate) => directory.get_link_rate_range()[1] == *rate,
+            ParameterChange::SetIssuers(issuers) => directory.issuers() == issuers,
             ParameterChange::SetMinProtocolVersion(version) => {
                 directory.min_protocol_version() == *version
             }
@@ -149,6 +164,13 @@ fn build_change(command: ChangeCommand, directory: &Directory) -> Result<Paramet
             Ok(ParameterChange::SetGroup(group_id, Group { key, ..group.clone() }))
         }
         ChangeCommand::SetLinkRate { link_rate } => Ok(ParameterChange::SetLinkRate(link_rate)),
+        ChangeCommand::SetMaxLinkRate { link_rate } => {
+            Ok(ParameterChange::SetMaxLinkRate(link_rate))
+        }
+        ChangeCommand::SetIssuers { issuer_paths } => {
+            let issuers = issuer_paths.iter().map(|path| read_document(path));
+            Ok(ParameterChange::SetIssuers(issuers.collect::<Result<_>>()?))
+        }
         ChangeCommand::SetMinVersion { min_version } => {
             Ok(ParameterChange::SetMinProtocolVersion(min_version))
         }
@@ -191,6 +213,11 @@ fn review_change(change: &ParameterChange, directory: &Directory) -> Result<Stri
             describe_link_rate(link_rate),
             link_rate.tick_ms
         ),
+        &ParameterChange::SetMaxLinkRate(link_rate) => format!(
+            "Set the highest link rate to {}. Peers whose bandwidth cap is too low for it leave",
+            describe_link_rate(link_rate)
+        ),
+        ParameterChange::SetIssuers(issuers) => review_issuers(issuers, directory)?,
         &ParameterChange::SetMinProtocolVersion(version) => {
             ensure!(
                 version <= PROTOCOL_VERSION,

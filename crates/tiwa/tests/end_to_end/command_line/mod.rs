@@ -3,6 +3,7 @@
 mod cluster;
 mod devices;
 mod faults;
+mod full_disk;
 mod local_state;
 mod membership;
 mod records;

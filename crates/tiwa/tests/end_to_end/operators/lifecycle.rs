@@ -11,7 +11,8 @@ use std::{
 
 use serde_json::{Value, json};
 use tiwa_client::{
-    Client, NetworkView, Plaintext, Precondition, ReadHint, ReadValue, RecordKeys, Secret,
+    Client, Invitation, NetworkView, Plaintext, Precondition, ReadHint, ReadValue, RecordKeys,
+    Secret,
 };
 use tiwa_peer::read_network_file;
 use tiwa_protocol::directory::{PROTOCOL_VERSION, SignedGenesis};
@@ -31,10 +32,13 @@ pub struct Load {
 }
 
 impl Load {
-    fn start(network: SignedGenesis) -> Self {
+    fn start(network: SignedGenesis, invitation: Invitation) -> Self {
         let saved_count = Arc::new(AtomicU64::new(0));
         let counter = saved_count.clone();
-        Self { saved_count, thread: std::thread::spawn(move || run_load(network, counter)) }
+        Self {
+            saved_count,
+            thread: std::thread::spawn(move || run_load(network, invitation, counter)),
+        }
     }
 
     /// Waits for a write and a read that both started after this call.
@@ -53,9 +57,10 @@ impl Load {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn run_load(network: SignedGenesis, saved_count: Arc<AtomicU64>) {
+async fn run_load(network: SignedGenesis, invitation: Invitation, saved_count: Arc<AtomicU64>) {
     let (seed, network_id) = (Secret::from_bytes([1; 32]), network.genesis.compute_network_id());
     let client = Client::new(Arc::new(NetworkView::from_genesis(&network).unwrap()), &seed);
+    client.add_invitation(&invitation).unwrap();
     let create_record = |index: u64| {
         let content = generate_content(1000 + index as usize);
         (
@@ -73,6 +78,7 @@ async fn run_load(network: SignedGenesis, saved_count: Arc<AtomicU64>) {
     while Arc::strong_count(&saved_count) > 1 {
         let index = saved_count.load(Ordering::Relaxed);
         let (keys, plaintext) = create_record(index);
+        client.refill_tokens(1).await.unwrap();
         client.write(&keys, Some(plaintext), Precondition::NotNewerThan(None)).await.unwrap();
         verify_record(index / 2).await;
         saved_count.fetch_add(1, Ordering::Relaxed);
@@ -149,8 +155,13 @@ fn guides_work_from_founding_to_departure_under_load() {
     partners.groups.iter_mut().flat_map(|group| &mut group.peers).for_each(Machine::start_peer);
     let status = partners.coordinator.follow_guide("tiwa network status --wait").expect_json(0);
     assert_eq!((&status["state"], &status["authority_quorum"]), (&json!("healthy"), &json!(9)));
+    assert_eq!((&status["requires_tokens"], &status["issuers"]), (&json!(true), &json!([])));
+    // The upgrade stops the issuer, and later its standby.
+    partners.name_issuers(&[0, 1]);
+    let (device, phrase) = partners.invite_user();
+    let network = read_network_file(&partners.coordinator.get_path("network.toml")).unwrap();
     let load =
-        Load::start(read_network_file(&partners.coordinator.get_path("network.toml")).unwrap());
+        Load::start(network, Invitation::from_code(&partners.create_invitation(10_000)).unwrap());
     partners.upgrade_groups_in_turn(&load);
 
     let first_administrator = partners.create_new_group();
@@ -160,10 +171,12 @@ fn guides_work_from_founding_to_departure_under_load() {
     first_administrator.follow_guide("tiwa group peers").expect_error(1, "no group with this key");
     partners.decide_change("set-quota SEVENTH 5");
     partners.decide_change("set-link-rate 9.6");
+    partners.decide_change("set-max-link-rate 15");
     volunteer::join_and_leave(&partners.coordinator, &administrator, &load);
     partners.decide_change("expel-group Seventh");
     administrator.follow_guide("tiwa group peers").expect_error(1, "no group with this key");
     load.verify_all_records();
+    partners.replace_issuer_and_recover(&device, &phrase);
 
     // Any 3 groups have at least 6 of the 13 authorities, and 3 seats of every shard.
     partners.groups.truncate(3);

@@ -4,4 +4,5 @@ mod founding;
 mod lifecycle;
 mod machine;
 mod manual;
+mod tokens;
 mod volunteer;

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::command_line::support::CommandAssertions;
 
-/// The volunteer leaves on request, for her traffic cap, and after a revocation.
+/// The volunteer leaves on request, for each of her traffic caps, and after a revocation.
 pub fn join_and_leave(coordinator: &Machine, administrator: &Machine, load: &Load) {
     let addresses = allocate_loopback_addresses(3).unwrap();
     let (mut volunteer, metrics_address) = (Machine::new(addresses[0].listen), addresses[1].listen);
@@ -45,22 +45,32 @@ pub fn join_and_leave(coordinator: &Machine, administrator: &Machine, load: &Loa
     assert_eq!(get_listed_state(), "absent");
     volunteer.expect_peer_exit(0);
 
-    for (cap, expected_text) in [("1 TB", "lowest link rate needs"), ("600 MB", "is used up")] {
-        volunteer.edit_file("peer.toml", "40 TB", cap);
+    for (old_cap, cap, expected_text) in [
+        ("40 TB", "1 TB", "lowest link rate needs"),
+        ("40 TB", "600 MB", "is used up"),
+        ("mbit_s = 100", "mbit_s = 25", "highest link rate needs"),
+    ] {
+        volunteer.edit_file("peer.toml", old_cap, cap);
         volunteer.start_peer();
         assert!(volunteer.expect_peer_exit(6).contains(expected_text));
         assert_eq!(get_listed_state(), "absent");
-        volunteer.edit_file("peer.toml", cap, "40 TB");
+        volunteer.edit_file("peer.toml", cap, old_cap);
     }
 
     start_and_get_seats(&mut volunteer);
+    // The peer misses its handoffs, so it still has its shares when it learns of the revocation.
+    volunteer.stop_peer();
+    assert!(volunteer.get_path("data/store/configuration-keys").exists());
     let mut revocation = administrator.follow_guide("tiwa group revoke");
     revocation.env("IDENTITY_KEY", "0".repeat(64)).expect_error(1, "no peer with this key");
     revocation.env("IDENTITY_KEY", format!(" {}\r", identity_key.to_uppercase())).expect_json(0);
-    assert!(volunteer.expect_peer_exit(6).contains("has revoked"));
-    assert_eq!(get_listed_state(), "revoked");
+    wait_until(|| {
+        let peers = administrator.follow_guide("tiwa group peers").expect_json(0)["peers"].clone();
+        peers[0]["state"] == "revoked" && peers[0]["seat_count"] == 0
+    });
     volunteer.start_peer();
     assert!(volunteer.expect_peer_exit(6).contains("has revoked"));
+    assert!(!volunteer.get_path("data/store").exists());
     failing_init.join().unwrap();
 }
 

@@ -1,0 +1,223 @@
+//! Withdraws vouchers from the issuer, and exchanges them for the storage tokens of new records.
+
+use std::{
+    sync::{Arc, Mutex, PoisonError},
+    time::Duration,
+};
+
+use tiwa_crypto::{encoding::decode, keys::RecordId};
+use tiwa_protocol::{
+    directory::IssuerInfo,
+    register::{OutgoingRequest, Request, RequestEvent, RequestId},
+    token::{
+        IssuerRefusal, IssuerReply, MalformedInvitation, PendingRequest, StorageToken,
+        UnblindedBatch,
+    },
+};
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+
+use crate::{Client, Invitation, Secret, TokenBalance, Wallet, session::Command};
+
+/// Covers the 7 s in which the directory switches to a standby.
+const ISSUER_TIMEOUT: Duration = Duration::from_secs(20);
+/// Each failure adds this much delay to the retry after the next, up to [`MAX_RETRY_DELAY`].
+const RETRY_DELAY_STEP: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Most vouchers that one write offers, so that a faulty issuer cannot empty the wallet at once.
+const MAX_VOUCHERS_PER_WRITE: usize = 4;
+
+/// Why a client has no storage token or voucher.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum TokenError {
+    /// The wallet has no voucher, and its invitations have this many left.
+    #[error(
+        "a new record needs a storage token, and this device has none; {}",
+        if *.0 == 0 { "ask your group for an invitation" } else { "refill them from its invitation" }
+    )]
+    Exhausted(u64),
+    /// The text is not an invitation code.
+    #[error(transparent)]
+    MalformedInvitation(#[from] MalformedInvitation),
+    /// No current group of this network signed the invitation.
+    #[error(
+        "the invitation is for another network, or its group has left or changed its key; ask \
+         for a new one"
+    )]
+    InvalidInvitation,
+    /// The directory names no issuer.
+    #[error("the network has no issuer of storage tokens; ask its groups to name one")]
+    NoIssuer,
+    /// No issuer gave a valid answer in time. A retry costs no further voucher.
+    #[error("the issuer of storage tokens does not answer; existing records are not affected")]
+    IssuerUnavailable,
+    /// The issuer reported every offered voucher as spent.
+    #[error("the issuer reports this device's storage tokens as spent; a copy of it may be in use")]
+    VouchersSpent,
+    /// The [`WalletStore`] failed, for this reason.
+    #[error("cannot use this device's storage tokens: {0}")]
+    WalletUnavailable(String),
+}
+
+impl TokenError {
+    /// Whether repeating the same call may succeed.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::NoIssuer | Self::IssuerUnavailable | Self::VouchersSpent)
+    }
+}
+
+/// Holds a client's [`Wallet`].
+pub trait WalletStore: Send + Sync {
+    /// Applies `update` to the latest wallet atomically, stores the result and returns it.
+    fn update_wallet(&self, update: &dyn Fn(&mut Wallet)) -> Result<Wallet, TokenError>;
+}
+
+/// A wallet that is lost when the program exits. A new [`Client`] has an empty one.
+#[derive(Default)]
+pub struct MemoryWalletStore(Mutex<Wallet>);
+
+impl WalletStore for MemoryWalletStore {
+    fn update_wallet(&self, update: &dyn Fn(&mut Wallet)) -> Result<Wallet, TokenError> {
+        let mut wallet = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        update(&mut wallet);
+        Ok(wallet.clone())
+    }
+}
+
+impl Client {
+    /// Makes this client, and its later clones, pay for new records from `wallet_store`.
+    pub fn with_wallet_store(mut self, wallet_store: Arc<dyn WalletStore>) -> Self {
+        self.wallet_store = wallet_store;
+        self
+    }
+
+    /// Stores `invitation` for [`Self::refill_tokens`], without using the network.
+    pub fn add_invitation(&self, invitation: &Invitation) -> Result<(), TokenError> {
+        let seed = Secret::generate(&mut rand::rng());
+        self.wallet_store.update_wallet(&|wallet| wallet.add_invitation(invitation, &seed))?;
+        Ok(())
+    }
+
+    /// Returns how many new records the wallet can pay for, without using the network.
+    pub fn get_token_balance(&self) -> Result<TokenBalance, TokenError> {
+        Ok(self.wallet_store.update_wallet(&|_| {})?.get_balance(self.network().directory()))
+    }
+
+    /// Withdraws vouchers until the wallet has `target_count`, or its invitations are used up.
+    ///
+    /// The issuer sees the invitation and the time. No write calls this, because that time would
+    /// link the invitation to the record.
+    pub async fn refill_tokens(&self, target_count: usize) -> Result<TokenBalance, TokenError> {
+        self.connect().await.map_err(|_| TokenError::IssuerUnavailable)?;
+        loop {
+            let (network, store) = (self.network(), &self.wallet_store);
+            let directory = network.directory();
+            let wallet = store.update_wallet(&|wallet| wallet.refund_void_vouchers(directory))?;
+            let balance = wallet.get_balance(directory);
+            let is_due = balance.is_required && balance.available_count < target_count;
+            let Some(withdrawal) = wallet.plan_withdrawal().filter(|_| is_due) else {
+                return Ok(balance);
+            };
+            let batch = self.call_issuer(|issuer| withdrawal.build_request(issuer)).await?;
+            let (is_valid, batch) = (batch.is_some(), batch.unwrap_or_default());
+            store.update_wallet(&|wallet| wallet.complete_withdrawal(&withdrawal, &batch))?;
+            if !is_valid {
+                return Err(TokenError::InvalidInvitation);
+            }
+        }
+    }
+
+    /// Exchanges a voucher for the token of `record_id`. Returns `None` if the network needs none.
+    pub(crate) async fn fetch_token(
+        &self,
+        record_id: RecordId,
+    ) -> Result<Option<StorageToken>, TokenError> {
+        for _ in 0..MAX_VOUCHERS_PER_WRITE {
+            let (network, store) = (self.network(), &self.wallet_store);
+            let directory = network.directory();
+            if !directory.requires_tokens() {
+                return Ok(None);
+            }
+            let wallet =
+                store.update_wallet(&|wallet| wallet.reserve_voucher(directory, record_id))?;
+            let Some(voucher) = wallet.find_reservation(&record_id).cloned() else {
+                return Err(TokenError::Exhausted(wallet.get_balance(directory).unclaimed_count));
+            };
+            drop(wallet);
+            let network_id = directory.network_id();
+            let batch =
+                self.call_issuer(|issuer| voucher.build_request(issuer, network_id, &record_id));
+            if let Some(signature) = batch.await?.and_then(|mut batch| batch.signatures.pop()) {
+                return Ok(Some(StorageToken(signature)));
+            }
+            store.update_wallet(&|wallet| wallet.discard_reservation(&record_id))?;
+        }
+        Err(TokenError::VouchersSpent)
+    }
+
+    /// Sends a request to whichever issuer is active. Returns `None` if its payment is invalid.
+    async fn call_issuer(
+        &self,
+        build_request: impl Fn(&IssuerInfo) -> Option<PendingRequest>,
+    ) -> Result<Option<UnblindedBatch>, TokenError> {
+        if self.network().directory().issuers().is_empty() {
+            return Err(TokenError::NoIssuer);
+        }
+        let call_active_issuer = async {
+            loop {
+                let network = self.network();
+                if let Some((_, issuer)) = network.directory().find_active_issuer()
+                    && let Some(pending) = build_request(issuer)
+                    && let Ok(batch) = self.repeat_request(issuer, &pending).await
+                {
+                    return batch;
+                }
+                // This asks the guard for a later directory.
+                let _ = self.connect().await;
+                sleep(RETRY_DELAY_STEP).await;
+            }
+        };
+        timeout(ISSUER_TIMEOUT, call_active_issuer).await.map_err(|_| TokenError::IssuerUnavailable)
+    }
+
+    /// Repeats `pending` until `issuer` answers it. Fails once `issuer` is no longer the active one.
+    async fn repeat_request(
+        &self,
+        issuer: &IssuerInfo,
+        pending: &PendingRequest,
+    ) -> Result<Option<UnblindedBatch>, TokenError> {
+        let (event_sender, mut events) = mpsc::unbounded_channel();
+        let (mut latest_id, mut retry_delay) = (RequestId::default(), Duration::ZERO);
+        loop {
+            let network = self.network();
+            let active = network.directory().find_active_issuer();
+            let (peer_id, _) = (active.filter(|&(_, active)| active == issuer))
+                .ok_or(TokenError::IssuerUnavailable)?;
+            latest_id.0 += 1;
+            let request = Request::Issue(Box::new(pending.request.clone()));
+            let requests = vec![OutgoingRequest::new(latest_id, peer_id, request)];
+            let _ = self.commands.send(Command::Send(event_sender.clone(), requests));
+            while let Some((request_id, event)) = events.recv().await {
+                if let RequestEvent::Reply(message) = &event {
+                    match decode::<IssuerReply>(message).unwrap_or(Err(IssuerRefusal::Unavailable))
+                    {
+                        Err(IssuerRefusal::InvalidPayment) => return Ok(None),
+                        Err(IssuerRefusal::Unavailable | IssuerRefusal::Malformed) => {}
+                        Ok(batch) => {
+                            if let Some(batch) = pending.unblind_batch(&batch) {
+                                return Ok(Some(batch));
+                            }
+                        }
+                    }
+                }
+                if request_id == latest_id {
+                    break;
+                }
+            }
+            sleep(retry_delay).await;
+            retry_delay = MAX_RETRY_DELAY.min(retry_delay + RETRY_DELAY_STEP);
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! Wallets, invitations and issuers.
+
+use std::{collections::BTreeMap, sync::LazyLock};
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tiwa_crypto::{
+    blind_rsa::BlindedValue,
+    encoding::{decode, encode},
+    hash::Digest,
+    keys::RecordId,
+    onion::OnionPublicKey,
+    secret::Secret,
+    signature::SigningKey,
+};
+use tiwa_protocol::{directory::*, register::StoreError, token::*};
+
+use crate::committee::Committee;
+
+/// The first storage peers.
+const ISSUER_PEER_INDEXES: [usize; 2] = [3, 4];
+static KEYS: LazyLock<[IssuerKeys; 2]> = LazyLock::new(|| {
+    let generate_keys = |seed| IssuerKeys::generate(&mut ChaCha8Rng::seed_from_u64(seed));
+    [1, 2].map(|seed| decode(&encode(&generate_keys(seed))).unwrap())
+});
+
+#[derive(Default)]
+struct MemoryLedger(BTreeMap<Digest, u32>);
+
+impl IssuerLedger for MemoryLedger {
+    fn get_counter(&mut self, key: &Digest) -> Result<u32, StoreError> {
+        Ok(self.0.get(key).copied().unwrap_or(0))
+    }
+
+    fn set_counters(&mut self, counters: &[(Digest, u32)]) -> Result<(), StoreError> {
+        self.0.extend(counters.iter().copied());
+        Ok(())
+    }
+}
+
+/// Two running issuers, of which the directory initially names the first.
+pub struct Issuers {
+    pub directory: Directory,
+    network: LocalNetwork,
+    ledgers: [MemoryLedger; 2],
+    rng: ChaCha8Rng,
+}
+
+fn build_record_id(byte: u8) -> RecordId {
+    RecordId::from_bytes([byte; 32])
+}
+
+impl Issuers {
+    pub fn new() -> Self {
+        let Committee { network, rng, .. } = Committee::new();
+        let genesis = network.genesis.verify().unwrap();
+        let announcements = ISSUER_PEER_INDEXES.map(|index| {
+            let address = network.genesis.genesis.peers[index].address;
+            let onion_key = OnionPublicKey([9; 32]);
+            let kind = StatementKind::Announce { onion_key, address, credential: None };
+            let key = PeerKeys::from_seed(&network.peer_seeds[index]).identity_key;
+            Entry::Statement(Statement::sign(&genesis, kind, &key))
+        });
+        let directory = genesis.apply_entries(&announcements, 1).unwrap();
+        let mut issuers = Self { directory, network, ledgers: Default::default(), rng };
+        issuers.name_issuers(&[0]);
+        issuers
+    }
+
+    fn get_info(&self, index: usize) -> IssuerInfo {
+        let peer = &self.network.genesis.genesis.peers[ISSUER_PEER_INDEXES[index]];
+        KEYS[index].to_info(peer.identity_key)
+    }
+
+    pub fn name_issuers(&mut self, indexes: &[usize]) {
+        let issuers = indexes.iter().map(|&index| self.get_info(index)).collect();
+        let mut decision =
+            GroupDecision::new(&self.directory, ParameterChange::SetIssuers(issuers));
+        for (group, seed) in (0..).map(GroupId).zip(&self.network.group_seeds) {
+            decision.add_signature(
+                self.directory.network_id(),
+                group,
+                &SigningKey::from_secret(seed),
+            );
+        }
+        self.directory =
+            self.directory.apply_entries(&[Entry::GroupDecision(decision)], 1).unwrap();
+    }
+
+    fn sign_invitation(&self, quota: u32, signer_index: usize) -> Invitation {
+        let key = SigningKey::from_secret(&self.network.group_seeds[signer_index]);
+        Invitation::sign(self.directory.network_id(), GroupId(0), quota, 7, &key)
+    }
+
+    /// Wallets with equal `quota` share an invitation.
+    fn create_wallet(&mut self, quota: u32) -> Wallet {
+        let mut wallet = Wallet::default();
+        wallet.add_invitation(&self.sign_invitation(quota, 0), &Secret::generate(&mut self.rng));
+        wallet
+    }
+
+    fn get_active_index(&self) -> usize {
+        usize::from(*self.directory.find_active_issuer().unwrap().1 != self.get_info(0))
+    }
+
+    fn send_request(&mut self, index: usize, request: &IssuerRequest) -> IssuerReply {
+        let ledger = &mut self.ledgers[index];
+        KEYS[index].handle_request(ledger, &self.directory, request, &mut self.rng).unwrap()
+    }
+
+    /// Withdraws one batch, and returns the wallet's available and unclaimed counts.
+    fn withdraw_batch(&mut self, wallet: &mut Wallet) -> (usize, u64) {
+        wallet.refund_void_vouchers(&self.directory);
+        let (withdrawal, index) = (wallet.plan_withdrawal().unwrap(), self.get_active_index());
+        let pending = withdrawal.build_request(&self.get_info(index)).unwrap();
+        assert!(encode(&pending.request).len() < tiwa_protocol::overlay::MAX_MESSAGE_BYTES);
+        let batch = pending.unblind_batch(&self.send_request(index, &pending.request).unwrap());
+        for _concurrent_process in 0..2 {
+            wallet.complete_withdrawal(&withdrawal, batch.as_ref().unwrap());
+        }
+        let balance = wallet.get_balance(&self.directory);
+        (balance.available_count, balance.unclaimed_count)
+    }
+
+    fn build_exchange(&self, wallet: &mut Wallet, record_id: RecordId) -> Option<PendingRequest> {
+        wallet.reserve_voucher(&self.directory, record_id);
+        let (issuer, network_id) =
+            (self.get_info(self.get_active_index()), self.directory.network_id());
+        wallet.find_reservation(&record_id)?.build_request(&issuer, network_id, &record_id)
+    }
+
+    fn exchange_voucher(
+        &mut self,
+        wallet: &mut Wallet,
+        record_id: RecordId,
+    ) -> Option<StorageToken> {
+        let pending = self.build_exchange(wallet, record_id)?;
+        let batch = self.send_request(self.get_active_index(), &pending.request).unwrap();
+        pending.unblind_batch(&batch).unwrap().signatures.pop().map(StorageToken)
+    }
+
+    /// Uses up the invitation with `quota`.
+    pub fn issue_token(&mut self, record_id: RecordId, quota: u32) -> StorageToken {
+        let mut wallet = self.create_wallet(quota);
+        self.withdraw_batch(&mut wallet);
+        self.exchange_voucher(&mut wallet, record_id).unwrap()
+    }
+}
+
+#[test]
+fn devices_share_a_quota_and_a_lost_reply_uses_none_of_it() {
+    let (mut issuers, quota) = (Issuers::new(), MAX_BATCH_SIZE as u32 + 3);
+    let [mut laptop, mut desktop] = [quota; 2].map(|quota| issuers.create_wallet(quota));
+    issuers.withdraw_batch(&mut laptop.clone());
+    assert_eq!(issuers.withdraw_batch(&mut laptop), (MAX_BATCH_SIZE, 3));
+    assert_eq!(issuers.withdraw_batch(&mut desktop), (3, 0));
+    assert_eq!(issuers.withdraw_batch(&mut laptop), (MAX_BATCH_SIZE, 0));
+}
+
+#[test]
+fn voucher_pays_for_one_record_and_for_a_bounded_number_of_retries() {
+    let (mut issuers, [record_id, other_id]) = (Issuers::new(), [1, 2].map(build_record_id));
+    let mut wallet = issuers.create_wallet(1);
+    issuers.withdraw_batch(&mut wallet);
+    let mut backup = wallet.clone();
+    let token = issuers.exchange_voucher(&mut wallet, record_id).unwrap();
+    assert_eq!(
+        [record_id, other_id].map(|id| token.is_valid(&issuers.directory, &id)),
+        [true, false]
+    );
+    assert!(issuers.exchange_voucher(&mut wallet, other_id).is_none());
+    assert!(issuers.exchange_voucher(&mut backup, other_id).is_none());
+    let retries = std::iter::from_fn(|| issuers.exchange_voucher(&mut wallet, record_id));
+    assert_eq!(retries.take(100).count(), 64);
+}
+
+#[test]
+fn standby_accepts_vouchers_and_an_unlisted_issuers_are_refunded() {
+    let (mut issuers, record_id) = (Issuers::new(), build_record_id(1));
+    let mut wallet = issuers.create_wallet(4);
+    issuers.withdraw_batch(&mut wallet);
+    let old_token = issuers.exchange_voucher(&mut wallet, record_id).unwrap();
+    let old_request = issuers.build_exchange(&mut wallet, record_id).unwrap().request;
+    issuers.name_issuers(&[1, 0]);
+    assert_eq!(issuers.send_request(0, &old_request), Err(IssuerRefusal::Unavailable));
+    assert!(old_token.is_valid(&issuers.directory, &record_id));
+    assert!(issuers.exchange_voucher(&mut wallet, build_record_id(2)).is_some());
+
+    let void_request = issuers.build_exchange(&mut wallet.clone(), build_record_id(3)).unwrap();
+    issuers.name_issuers(&[1]);
+    assert!(!old_token.is_valid(&issuers.directory, &record_id));
+    assert_eq!(issuers.send_request(1, &void_request.request), Err(IssuerRefusal::InvalidPayment));
+    assert_eq!(issuers.withdraw_batch(&mut wallet), (2, 0));
+}
+
+#[test]
+fn invalid_requests_and_replies_are_rejected_without_a_charge() {
+    let mut issuers = Issuers::new();
+    let withdrawal = issuers.create_wallet(2).plan_withdrawal().unwrap();
+    let pending = withdrawal.build_request(&issuers.get_info(0)).unwrap();
+    let payment = Payment::Invitation(issuers.sign_invitation(2, 1));
+    let request = IssuerRequest { payment, ..pending.request.clone() };
+    assert_eq!(issuers.send_request(0, &request), Err(IssuerRefusal::InvalidPayment));
+    for (byte, count) in [(0xff, 1), (1, MAX_BATCH_SIZE + 1)] {
+        let blinded_messages = vec![BlindedValue([byte; 256]); count];
+        let request = IssuerRequest { blinded_messages, ..pending.request.clone() };
+        assert_eq!(issuers.send_request(0, &request), Err(IssuerRefusal::Malformed));
+    }
+    assert!(issuers.ledgers[0].0.is_empty());
+    let mut batch = issuers.send_request(0, &pending.request).unwrap();
+    batch.blinded_signatures.swap(0, 1);
+    assert!(pending.unblind_batch(&batch).is_none());
+}
+
+#[test]
+fn directory_rejects_missing_repeated_and_malformed_issuers() {
+    let issuers = Issuers::new();
+    let info = issuers.get_info(0);
+    let mut short_key = info.clone();
+    short_key.token_key.0[0] = 0;
+    let single_key = IssuerInfo { token_key: info.voucher_key, ..info.clone() };
+    for list in [vec![], vec![info; 2], vec![short_key], vec![single_key]] {
+        let result =
+            issuers.directory.validate_parameter_change(&ParameterChange::SetIssuers(list));
+        assert!(matches!(result, Err(EntryError::InvalidChange(_))));
+    }
+}
+
+#[test]
+fn invitation_code_survives_wrapping_and_capitals_but_not_a_lost_character() {
+    let issuers = Issuers::new();
+    let code = issuers.sign_invitation(2000, 0).to_code();
+    let pasted = format!(" {}\r\n  {}\n", code[..70].to_uppercase(), &code[70..]);
+    assert_eq!(Invitation::from_code(&pasted).unwrap().verify(&issuers.directory), Ok(()));
+    for text in ["", &code[1..], &code[..code.len() - 1], &[&code[..70], &code[71..]].concat()] {
+        assert_eq!(Invitation::from_code(text).unwrap_err(), MalformedInvitation);
+    }
+}
