@@ -1,5 +1,6 @@
 //! Load generator, fault injector, history checker and simulator for Tiwa.
 
+pub mod adversary;
 pub mod checker;
 pub mod emulator;
 pub mod history;

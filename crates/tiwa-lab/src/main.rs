@@ -12,6 +12,9 @@ use std::{
 use anyhow::{Context, ensure};
 use clap::{Parser, Subcommand, ValueEnum};
 use tiwa_lab::{
+    adversary::{
+        AdversaryOptions, ScoreOptions, open_circuit_log, run_adversary_command, run_score_command,
+    },
     checker::check_history,
     history::read_history,
     run::{RunOptions, run_command},
@@ -30,6 +33,10 @@ struct Arguments {
 enum Command {
     /// Drives real peers with a workload on an emulated network, and checks every answer.
     Run(RunOptions),
+    /// Measures what observers and curious peers learn from a run. Fails if a control does.
+    Adversary(AdversaryOptions),
+    /// Measures the same from the traces of earlier runs.
+    Score(ScoreOptions),
     /// The peer processes that `run` starts.
     #[command(subcommand, hide = true)]
     Peer(PeerCommand),
@@ -64,6 +71,8 @@ enum PeerCommand {
 fn main() -> ExitCode {
     let result = match Arguments::parse().command {
         Command::Run(options) => run_command(&options),
+        Command::Adversary(options) => run_adversary_command(&options),
+        Command::Score(options) => run_score_command(&options),
         Command::Peer(PeerCommand::Run { config }) => run_child_peer(&config),
         Command::Check { history_path } => check_history_file(&history_path),
         Command::Simulate { seeds, churn, verbose } => simulate_seeds(seeds, churn, verbose),
@@ -81,7 +90,7 @@ fn run_child_peer(config_path: &Path) -> anyhow::Result<()> {
     // Ends the peer even if the lab is killed before it can stop its cluster.
     #[cfg(target_os = "linux")]
     nix::sys::prctl::set_pdeathsig(nix::sys::signal::Signal::SIGKILL)?;
-    Ok(tiwa_peer::run_peer(config_path)?)
+    Ok(tiwa_peer::run_observed_peer(config_path, open_circuit_log(config_path))?)
 }
 
 fn check_history_file(path: &Path) -> anyhow::Result<()> {

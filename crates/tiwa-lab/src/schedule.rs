@@ -7,6 +7,7 @@ use rand::{
     seq::{IndexedRandom, index},
 };
 use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
 
 use crate::workload::{Rates, Workload};
 
@@ -72,7 +73,7 @@ pub struct Arrival {
 }
 
 /// The type of an operation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant names an operation")]
 pub enum OperationKind {
     Read,

@@ -5,13 +5,14 @@
 
 mod delay_queue;
 mod proxy;
+mod tap;
 
 use std::{
     collections::BTreeMap,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     ops::Range,
     sync::{
-        Arc, Mutex, MutexGuard,
+        Arc, Mutex, MutexGuard, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -20,6 +21,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 pub use delay_queue::{DelayQueue, MAX_QUEUED_BYTES, SEGMENT_BYTES};
 use proxy::{Direction, Host, proxy_connection};
+pub use tap::{Tap, TappedConnection, Transmission};
 use tiwa::cluster::PeerAddress;
 use tokio::{
     net::TcpListener,
@@ -54,6 +56,7 @@ struct Network {
     is_delay_suspended: AtomicBool,
     clients: Host,
     peers: Mutex<BTreeMap<IpAddr, Arc<Host>>>,
+    tap: OnceLock<Arc<Tap>>,
 }
 
 impl Emulator {
@@ -67,6 +70,7 @@ impl Emulator {
                 is_delay_suspended: AtomicBool::new(false),
                 clients: Host::default(),
                 peers: Mutex::default(),
+                tap: OnceLock::new(),
             }),
             first_ip: Ipv4Addr::LOCALHOST.to_bits() + block_offset,
             listeners: JoinSet::new(),
@@ -93,9 +97,15 @@ impl Emulator {
         listener.set_nonblocking(true)?;
         let _runtime_context = self.runtime.enter();
         let listener = TcpListener::from_std(listener)?;
-        let host = self.network.lock_peers().entry(ip).or_default().clone();
+        let host = Arc::new(Host { peer_index: Some(peer_index), ..Host::default() });
+        self.network.lock_peers().insert(ip, host.clone());
         self.listeners.spawn(self.network.clone().accept_connections(listener, host, listen));
         Ok(address)
+    }
+
+    /// Returns the tap, which records the connections that are opened from now on.
+    pub fn install_tap(&self) -> Arc<Tap> {
+        self.network.tap.get_or_init(Arc::default).clone()
     }
 
     /// Moves a peer to a partition. Clients, and peers at first, are in partition 0. Nothing
@@ -166,6 +176,9 @@ impl Network {
             connections.spawn(async move {
                 let bits_per_s = source_peer.is_none().then_some(CLIENT_BITS_PER_S);
                 let source = source_peer.as_deref().unwrap_or(&network.clients);
+                let peers = [source.peer_index, target.peer_index];
+                let mut recorders =
+                    network.tap.get().map(|tap| tap.add_connection(peers)).into_iter().flatten();
                 let [forward, backward] =
                     [(source, &*target), (&*target, source)].map(|(sender, receiver)| {
                         let queue = DelayQueue::new(network.conditions, bits_per_s, rand::random());
@@ -175,6 +188,7 @@ impl Network {
                             queue,
                             bits_per_s,
                             is_delay_suspended: &network.is_delay_suspended,
+                            recorder: recorders.next(),
                         }
                     });
                 proxy_connection(stream, listen_address, forward, backward).await

@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::DelayQueue;
+use super::{DelayQueue, tap::Recorder};
 
 const MAX_READ_BYTES: usize = 64 << 10;
 /// How often a partitioned connection with pending data checks whether the partition has healed.
@@ -34,6 +34,7 @@ const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(100);
 /// The state of one peer, or of all clients together.
 #[derive(Default)]
 pub(super) struct Host {
+    pub peer_index: Option<usize>,
     /// Hosts reach each other only if this is equal.
     pub partition_id: AtomicUsize,
     pub sent_bytes: AtomicU64,
@@ -49,6 +50,7 @@ pub(super) struct Direction<'a> {
     /// The rate while the sender is not slow.
     pub bits_per_s: Option<u64>,
     pub is_delay_suspended: &'a AtomicBool,
+    pub recorder: Option<Recorder>,
 }
 
 /// Connects `accepted` to `listen_address`, and returns when both directions have ended.
@@ -117,10 +119,17 @@ impl Direction<'_> {
             tokio::select! {
                 biased;
                 byte_count = writer.write(due_bytes.unwrap_or_default()), if due_bytes.is_some() => {
-                    self.queue.consume_bytes(byte_count?);
+                    let byte_count = byte_count?;
+                    self.queue.consume_bytes(byte_count);
+                    if let Some(recorder) = &mut self.recorder {
+                        recorder.record_delivery(byte_count);
+                    }
                 }
                 bytes = poll_fn(|context| poll_bytes(&mut reader, context)), if may_read => {
                     is_reader_open = !bytes.is_empty();
+                    if let Some(recorder) = &mut self.recorder {
+                        recorder.record_write(bytes.len());
+                    }
                     let slow_bits_per_s = self.sender.slow_bits_per_s.load(Ordering::Relaxed);
                     self.queue.set_rate((slow_bits_per_s > 0).then_some(slow_bits_per_s).or(self.bits_per_s));
                     self.sender.sent_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);

@@ -1,6 +1,7 @@
 //! The options, runtimes, signals and output files of `tiwa-lab run`.
 
 use std::{
+    fmt::Display,
     fs::{self, File, OpenOptions},
     io::{self, Write},
     num::NonZero,
@@ -9,7 +10,8 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::select_all;
-
+use serde::Serialize;
+use tiwa::cluster::PEER_COUNT_RANGE;
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
@@ -19,9 +21,16 @@ use super::{
     run_workload,
     usage::{CLIENT_THREAD_NAME, EMULATOR_THREAD_NAME},
 };
-use crate::history::write_history;
+use crate::{
+    adversary::Trace,
+    history::{HistoryEntry, write_history},
+    report::Report,
+    workload::Workload,
+};
 
 const CORES_PER_EMULATOR_THREAD: usize = 4;
+/// The cluster size that workload files are written for.
+const WORKLOAD_PEER_COUNT: f64 = 64.0;
 
 /// The arguments of `tiwa-lab run`.
 #[derive(Debug, clap::Args)]
@@ -59,6 +68,9 @@ pub struct RunOptions {
     /// Where to write every operation, for `tiwa-lab check`.
     #[arg(long, value_name = "HISTORY.jsonl")]
     pub history: Option<PathBuf>,
+    /// Where to write what observers and peers saw, for `tiwa-lab score`.
+    #[arg(long, value_name = "TRACE", conflicts_with = "network")]
+    pub trace: Option<PathBuf>,
     /// Cells in each frame at the initial and lowest link rate [default: fits the initial load].
     #[arg(long, value_name = "COUNT")]
     pub cells_per_frame: Option<u16>,
@@ -73,52 +85,122 @@ pub struct RunOptions {
     pub json: bool,
 }
 
+/// The results of a run.
+pub struct RunOutput {
+    pub report: Report,
+    pub history: Vec<HistoryEntry>,
+    pub trace: Option<Trace>,
+}
+
+impl RunOptions {
+    pub(crate) fn get_peer_count(&self) -> Result<usize> {
+        let (min, max) = PEER_COUNT_RANGE.into_inner();
+        let peer_count = self.peers.filter(|count| PEER_COUNT_RANGE.contains(count));
+        peer_count.with_context(|| format!("--peers must be from {min} to {max}"))
+    }
+
+    /// Returns the workload with its overrides and scaled for `peer_count` peers, and that scale.
+    pub(crate) fn load_workload(&self, peer_count: usize) -> Result<(Workload, f64)> {
+        let mut workload = Workload::load(&self.workload)?;
+        workload.seed = self.seed.unwrap_or(workload.seed);
+        workload.duration_s = self.duration_s.unwrap_or(workload.duration_s);
+        workload.users = self.users.unwrap_or(workload.users);
+        let scale = self.scale.unwrap_or(peer_count as f64 / WORKLOAD_PEER_COUNT);
+        Ok((workload.apply_scale(scale)?, scale))
+    }
+
+    pub(crate) fn check_output_paths(&self) -> Result<()> {
+        let input_paths = self.network.iter().chain([&self.workload]).collect();
+        check_output_paths(
+            input_paths,
+            self.history.iter().chain(&self.trace).chain([&self.report]),
+        )
+    }
+
+    pub(crate) fn save_trace(&self, trace: Option<&Trace>) -> Result<()> {
+        let Some((trace, path)) = trace.zip(self.trace.as_ref()) else { return Ok(()) };
+        trace.save(path).with_context(|| format!("cannot write {path:?}"))
+    }
+}
+
+impl RunOutput {
+    /// Writes the history and the trace, if `options` names files for them.
+    pub fn save_files(&self, options: &RunOptions) -> Result<()> {
+        let history_result = options.history.iter().try_for_each(|path| {
+            File::create(path)
+                .and_then(|file| write_history(file, &self.history))
+                .with_context(|| format!("cannot write {path:?}"))
+        });
+        history_result.and(options.save_trace(self.trace.as_ref()))
+    }
+}
+
 /// Runs a workload and writes its report. Returns an error if a promise was broken.
 ///
 /// The current executable must implement `peer run --config FILE`.
 pub fn run_command(options: &RunOptions) -> Result<()> {
-    let mut input_paths = vec![&options.workload];
-    input_paths.extend(&options.network);
-    for path in options.history.iter().chain([&options.report]) {
-        check_output_path(path, &input_paths).with_context(|| format!("cannot write {path:?}"))?;
-        input_paths.push(path);
-    }
+    options.check_output_paths()?;
+    let output = execute_run(options, options.trace.is_some())?;
+    // Every output is attempted, so that one failure does not discard the whole result.
+    output.save_files(options).and(write_report(&output.report, &options.report, options.json))?;
+    ensure!(
+        output.report.violations.is_empty(),
+        "the run broke a promise; see {:?}",
+        options.report
+    );
+    Ok(())
+}
+
+/// Writes `report` to `path` as JSON, and prints that or its summary.
+pub fn write_report(
+    report: &(impl Serialize + Display),
+    path: &Path,
+    prints_json: bool,
+) -> Result<()> {
+    let json = serde_json::to_string_pretty(report)?;
+    let result = fs::write(path, format!("{json}\n"));
+    writeln!(io::stdout(), "{}", if prints_json { json } else { report.to_string() })?;
+    result.with_context(|| format!("cannot write {path:?}"))
+}
+
+/// Runs a workload on runtimes of its own, until it ends or a signal arrives.
+pub fn execute_run(options: &RunOptions, is_traced: bool) -> Result<RunOutput> {
     // Separate threads keep the clients' cryptography from delaying frames in the emulator.
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let emulator_runtime =
         build_runtime(EMULATOR_THREAD_NAME, core_count.div_ceil(CORES_PER_EMULATOR_THREAD))?;
-    let (report, history) = build_runtime(CLIENT_THREAD_NAME, core_count)?.block_on(async {
+    let output = build_runtime(CLIENT_THREAD_NAME, core_count)?.block_on(async {
         let kinds = [SignalKind::interrupt(), SignalKind::terminate()];
         let mut signals = kinds.into_iter().map(signal).collect::<io::Result<Vec<_>>>()?;
         tokio::select! {
-            result = run_workload(options, emulator_runtime.handle()) => result,
+            result = run_workload(options, emulator_runtime.handle(), is_traced) => result,
             _ = select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))) => {
                 bail!("interrupted; no report was written")
             }
         }
     })?;
-    for (peer_index, log_line) in &report.exited_peers {
+    for (peer_index, log_line) in &output.report.exited_peers {
         eprintln!("warning: peer {peer_index} exited: {log_line:?}");
     }
-    // Every output is attempted, so that one failure does not discard the whole result.
-    let json = serde_json::to_string_pretty(&report)?;
-    let report_result = fs::write(&options.report, format!("{json}\n"))
-        .with_context(|| format!("cannot write {:?}", options.report));
-    let history_result = options.history.iter().try_for_each(|path| {
-        File::create(path)
-            .and_then(|file| write_history(file, &history))
-            .with_context(|| format!("cannot write {path:?}"))
-    });
-    writeln!(io::stdout(), "{}", if options.json { json } else { report.to_string() })?;
-    report_result.and(history_result)?;
-    ensure!(report.violations.is_empty(), "the run broke a promise; see {:?}", options.report);
-    Ok(())
+    Ok(output)
 }
 
 fn build_runtime(thread_name: &str, thread_count: usize) -> Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
     builder.thread_name(thread_name).worker_threads(thread_count).enable_all();
     builder.build().context("cannot start the async runtime")
+}
+
+/// Checks that `output_paths` are writable, distinct and none of `input_paths`.
+pub fn check_output_paths<'a>(
+    mut input_paths: Vec<&'a PathBuf>,
+    output_paths: impl IntoIterator<Item = &'a PathBuf>,
+) -> Result<()> {
+    for path in output_paths {
+        check_output_path(path, &input_paths).with_context(|| format!("cannot write {path:?}"))?;
+        input_paths.push(path);
+    }
+    Ok(())
 }
 
 /// Checks that `path` is writable and is none of `other_paths`, without changing it.

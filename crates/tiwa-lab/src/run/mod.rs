@@ -1,6 +1,7 @@
 //! `tiwa-lab run`: drives real peers with a workload, and checks every answer.
 
 mod batch;
+mod capture;
 mod command;
 mod disk_faults;
 mod faults;
@@ -19,7 +20,10 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use batch::{BatchItem, run_batch};
+use capture::Capture;
+use command::RunOutput;
 pub use command::{RunOptions, run_command};
+pub(crate) use command::{check_output_paths, execute_run, write_report};
 pub use disk_faults::corrupt_files;
 use faults::find_skip_reason;
 use load::{Sample, run_arrivals};
@@ -27,7 +31,7 @@ use setup::{connect_users, preload_records, start_peers, wait_for_planned_start}
 use storm::{Storm, count_pollers};
 use supervisor::{Observations, observe_clients, supervise_testbed};
 use testbed::Testbed;
-use tiwa::cluster::PEER_COUNT_RANGE;
+pub(crate) use testbed::select_link_rate;
 use tiwa_client::{Client, NetworkView, Secret};
 use tokio::{runtime::Handle, task::JoinSet, time::Instant};
 use usage::read_peak_rss_bytes;
@@ -37,14 +41,11 @@ use users::{OperationLog, Users};
 use crate::{
     checker::check_history,
     emulator::Emulator,
-    history::HistoryEntry,
     report::{LatencySummary, MemberFaultCount, Report},
     schedule::{Arrival, OperationKind, Schedule},
     workload::Workload,
 };
 
-/// The cluster size that workload files are written for.
-const WORKLOAD_PEER_COUNT: f64 = 64.0;
 const MAX_SMALL_READ_BYTES: usize = 64 << 10;
 /// The listener, and two sockets for each of at most 16 overlay links a peer on average.
 const OPEN_FILES_PER_PEER: usize = 33;
@@ -58,15 +59,11 @@ const SPARE_OPEN_FILES: usize = 256;
 async fn run_workload(
     options: &RunOptions,
     emulator_runtime: &Handle,
-) -> Result<(Report, Vec<HistoryEntry>)> {
-    let mut workload = Workload::load(&options.workload)?;
-    workload.seed = options.seed.unwrap_or(workload.seed);
-    workload.duration_s = options.duration_s.unwrap_or(workload.duration_s);
-    workload.users = options.users.unwrap_or(workload.users);
+    is_traced: bool,
+) -> Result<RunOutput> {
     let (peer_count, external_network) = resolve_network(options).await?;
     let is_external = external_network.is_some();
-    let scale = options.scale.unwrap_or(peer_count as f64 / WORKLOAD_PEER_COUNT);
-    let mut workload = workload.apply_scale(scale)?;
+    let (mut workload, scale) = options.load_workload(peer_count)?;
     let mut not_applied = list_not_applied(&workload, is_external);
     print_not_applied(&not_applied);
     if find_storm_skip_reason(&workload).is_some() {
@@ -98,8 +95,15 @@ async fn run_workload(
         preload_records(testbed.as_ref(), &users, preload_sizes, &storm, options.storm_setup_s)
             .await?;
     let preload_duration = origin.elapsed();
+    let traced_testbed = testbed.as_ref().filter(|_| is_traced);
+    let mut capture =
+        traced_testbed.map(|testbed| Capture::install(testbed, &workload)).transpose()?;
     let cluster_start_s = testbed.as_mut().map(start_peers).transpose()?;
-    connect_users(&users).await?;
+    eprintln!("connecting {} users", workload.users);
+    match &capture {
+        Some(capture) => capture.connect_users(&users).await?,
+        None => connect_users(&users, 0..workload.users).await?,
+    }
     let recipient_tasks = storm.start_recipients();
     wait_for_planned_start(planned_start_ms).await;
 
@@ -116,6 +120,7 @@ async fn run_workload(
         arrivals.extend(cancellations.into_iter().map(advance_arrival).chain(check_ins));
         arrivals.sort_by_key(|arrival| arrival.offset);
         eprintln!("running {} operations in {} s", arrivals.len(), workload.duration_s);
+        capture.iter_mut().for_each(|capture| capture.start_recording(&users));
         load.spawn(run_arrivals(users.clone(), arrivals, start));
     };
     let Observations { mut usage, emulator_lag, mut fault_log, timeline, churn, exited_peers } =
@@ -133,6 +138,10 @@ async fn run_workload(
     let quorum_since_ms = start_ms + (last_fault_end_s * 1000.0) as u64;
     let mut release = storm.stop_recipients(recipient_tasks, quorum_since_ms).await;
     release.start_lag_s = start_lag.as_secs_f64();
+    let recording = match capture.zip(testbed.as_ref()) {
+        Some((capture, testbed)) => Some(capture.finish(testbed).await?),
+        None => None,
+    };
 
     // A stopped directory must not discard the run's result.
     if let Some(testbed) = &testbed
@@ -184,18 +193,14 @@ async fn run_workload(
             .map(|peer| (peer.index, peer.last_log_line))
             .collect(),
     };
-    Ok((report, history))
+    let trace = recording.map(|recording| recording.into_trace(&report, &history));
+    Ok(RunOutput { report, history, trace })
 }
 
 /// Returns the peer count, and the current view of the cluster that `--network` names.
 async fn resolve_network(options: &RunOptions) -> Result<(usize, Option<Arc<NetworkView>>)> {
     let Some(path) = &options.network else {
-        let (min, max) = PEER_COUNT_RANGE.into_inner();
-        let peer_count = options.peers.filter(|count| PEER_COUNT_RANGE.contains(count));
-        return Ok((
-            peer_count.with_context(|| format!("--peers must be from {min} to {max}"))?,
-            None,
-        ));
+        return Ok((options.get_peer_count()?, None));
     };
     let genesis = NetworkView::from_genesis(&tiwa_peer::read_network_file(path)?)?;
     let client = Client::new(Arc::new(genesis), &Secret::generate(&mut rand::rng()));

@@ -1,6 +1,6 @@
 //! The untimed steps before the load: preloading, starting the peers and connecting the users.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use tokio::time::Instant;
@@ -78,11 +78,10 @@ pub fn start_peers(testbed: &mut Testbed) -> Result<f64> {
     Ok(start.elapsed().as_secs_f64())
 }
 
-pub async fn connect_users(users: &Arc<Users>) -> Result<()> {
-    eprintln!("connecting {} users", users.count_users());
+pub async fn connect_users(users: &Arc<Users>, user_indexes: Range<usize>) -> Result<()> {
     let connect_user =
         |users: Arc<Users>, item: BatchItem| async move { users.connect_user(item.index).await };
-    run_batch(users, (0..users.count_users()).map(|index| (index, 0)), connect_user, Err)
+    run_batch(users, user_indexes.map(|index| (index, 0)), connect_user, Err)
         .await
         .context("a user cannot connect")
 }

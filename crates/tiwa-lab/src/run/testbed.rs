@@ -61,8 +61,7 @@ impl Testbed {
         let addresses = (0..peer_count).map(|_| emulator.add_peer()).collect::<Result<Vec<_>>>()?;
         let executable = std::env::current_exe().context("cannot find this executable")?;
         let RunOptions { tick_ms, cells_per_frame, shards, .. } = *options;
-        let bytes_per_s = workload.get_initial_bytes_per_s() / peer_count as f64;
-        let step = LinkRate::select_step((CELL_RATE_PER_BYTE_RATE * bytes_per_s) as u32);
+        let step = select_link_rate(workload, peer_count);
         let link_rate = LinkRate {
             tick_ms: tick_ms.unwrap_or(step.tick_ms),
             cells_per_frame: cells_per_frame.unwrap_or(step.cells_per_frame),
@@ -138,6 +137,12 @@ impl Testbed {
         });
         Ok(exited_peers.collect())
     }
+}
+
+/// Returns the step that fits the initial load of the scaled `workload`.
+pub fn select_link_rate(workload: &Workload, peer_count: usize) -> LinkRate {
+    let bytes_per_s = workload.get_initial_bytes_per_s() / peer_count as f64;
+    LinkRate::select_step((CELL_RATE_PER_BYTE_RATE * bytes_per_s) as u32)
 }
 
 fn get_snapshot_path(peer: &ClusterPeer, fault_index: usize) -> PathBuf {

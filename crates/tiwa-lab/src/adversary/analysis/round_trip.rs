@@ -1,0 +1,180 @@
+//! An observer of every link tests each possible path against a circuit's round trip.
+//!
+//! The observer knows when every frame left and arrived. For a request that reaches an entry relay,
+//! that gives the tick at which the reply would return on each path. The observed tick is then more
+//! likely for some members than for others.
+
+use std::ops::RangeInclusive;
+
+use super::{
+    Analysis, Target,
+    learning::{Folds, MemberEvidence, RatioTable, iter_scored_circuits, score_committees},
+};
+use crate::adversary::{
+    frames::{RingLink, RingLinks},
+    trace::{Circuit, Hop, Trace},
+};
+
+const BIN_US: i64 = 10_000;
+/// The last bin holds all longer round trips.
+const BIN_COUNT: usize = 200;
+/// A client pairs an entry relay with a member that needs a longer path about this much less often.
+pub const LONG_PATH_WEIGHT: f32 = 0.12;
+
+struct Observer<'a> {
+    links: RingLinks<'a>,
+    is_control: bool,
+    /// The path lengths that clients use.
+    link_counts: RangeInclusive<usize>,
+}
+
+/// The state of a depth-first search of all paths from one entry relay.
+struct PathSearch<'a> {
+    links: &'a RingLinks<'a>,
+    entry_relay: usize,
+    start_us: i64,
+    /// The likelihood ratio of the observed round trip, for each predicted one.
+    ratios: Vec<f32>,
+    path: Vec<&'a RingLink<'a>>,
+    /// A positive weight marks the peers that have a shorter path.
+    evidence: Vec<MemberEvidence>,
+    /// The number of paths to each peer, and the sum of their ratios.
+    totals: Vec<(f32, f32)>,
+}
+
+pub fn build_analysis(trace: &Trace, is_control: bool) -> Analysis<'_> {
+    let mut observer =
+        Observer { links: RingLinks::from_trace(trace), is_control, link_counts: 0..=0 };
+    let circuits = trace.operations.iter().flat_map(|operation| &operation.circuits);
+    let link_counts = circuits.map(|circuit| observer.observe_circuit(circuit).0.len() - 1);
+    observer.link_counts = link_counts.clone().min().unwrap_or(1)..=link_counts.max().unwrap_or(1);
+    let folds = Folds::train(trace, |operations| {
+        let circuits = operations.iter().flat_map(|operation| iter_scored_circuits(operation));
+        let mut table = RatioTable::default();
+        for circuit in circuits.chain(&trace.cover_circuits) {
+            observer.add_sample(&mut table, circuit);
+        }
+        table
+    });
+    Analysis::new(Target::Shard, move |operation| {
+        let table = folds.get_model(operation);
+        Some(score_committees(trace, operation, &|circuit| observer.test_paths(table, circuit)))
+    })
+}
+
+/// Returns the bin of the time from `start_us` until the tick of `peer` that follows `time_us`.
+fn compute_bin(links: &RingLinks, peer: usize, start_us: i64, time_us: i64) -> Option<usize> {
+    let duration_us = links.find_next_tick(peer, time_us)? - start_us;
+    Some((((duration_us + BIN_US / 2) / BIN_US) as usize).min(BIN_COUNT - 1))
+}
+
+impl Observer<'_> {
+    /// Returns the hops and the time of the reply. The control starts at the last relay.
+    fn observe_circuit<'c>(&self, circuit: &'c Circuit) -> (&'c [Hop], i64) {
+        match circuit.hops.last_chunk::<2>() {
+            Some(hops) if self.is_control => (hops, hops[0].answered_us),
+            _ => (&circuit.hops, circuit.returned_us),
+        }
+    }
+
+    /// Returns the entry relay, its first tick after the request, and the round trip's bin.
+    fn measure_round_trip(&self, circuit: &Circuit) -> Option<(usize, i64, i64)> {
+        let (hops, returned_us) = self.observe_circuit(circuit);
+        let start_us = self.links.find_next_tick(hops[0].peer, hops[0].opened_us)?;
+        let bin = compute_bin(&self.links, hops[0].peer, start_us, returned_us)?;
+        Some((hops[0].peer, start_us, bin as i64))
+    }
+
+    /// Counts the round trip of `circuit` under the one that its true path predicts.
+    fn add_sample(&self, table: &mut RatioTable, circuit: &Circuit) -> Option<()> {
+        let (entry_relay, start_us, observed_bin) = self.measure_round_trip(circuit)?;
+        let hops = self.observe_circuit(circuit).0;
+        let path: Option<Vec<_>> = hops.windows(2).map(|pair| self.find_used_link(pair)).collect();
+        let path = path?;
+        let delivered_us = (path.iter()).try_fold(hops[0].opened_us, |time_us, link| {
+            link.outbound.find_delivery_time(time_us)
+        })?;
+        let reply_us = predict_reply_time(&path, delivered_us)?;
+        let predicted_bin = compute_bin(&self.links, entry_relay, start_us, reply_us)?;
+        table.add_sample(circuit.get_length_class(), predicted_bin, observed_bin);
+        Some(())
+    }
+
+    /// Of parallel links between two hops, returns the one that fits their times best.
+    fn find_used_link(&self, pair: &[Hop]) -> Option<&RingLink<'_>> {
+        let (near, far) = (pair[0], pair[1]);
+        let compute_error = |peer, predicted_us, actual_us| {
+            let find_tick = |time_us| self.links.find_next_tick(peer, time_us);
+            Some((find_tick(predicted_us)? - find_tick(actual_us)?).abs())
+        };
+        let links = self.links.0[near.peer].iter().filter(|link| link.neighbor == far.peer);
+        let errors = links.filter_map(|link| {
+            let request_us = link.outbound.find_delivery_time(near.opened_us)?;
+            let reply_us = link.inbound.find_delivery_time(far.answered_us)?;
+            let request_error = compute_error(far.peer, request_us, far.opened_us)?;
+            Some((request_error + compute_error(near.peer, reply_us, near.answered_us)?, link))
+        });
+        errors.min_by_key(|&(error, _)| error).map(|(_, link)| link)
+    }
+
+    fn test_paths(&self, table: &RatioTable, circuit: &Circuit) -> Option<Vec<MemberEvidence>> {
+        let (entry_relay, start_us, observed_bin) = self.measure_round_trip(circuit)?;
+        let peer_count = self.links.0.len();
+        let mut search = PathSearch {
+            links: &self.links,
+            entry_relay,
+            start_us,
+            ratios: table.compute_ratios(circuit.get_length_class(), observed_bin, BIN_COUNT),
+            path: Vec::new(),
+            evidence: vec![MemberEvidence::default(); peer_count],
+            totals: Vec::new(),
+        };
+        let opened_us = self.observe_circuit(circuit).0[0].opened_us;
+        for (link_count, weight) in self.link_counts.clone().zip([1.0, LONG_PATH_WEIGHT]) {
+            search.totals = vec![(0.0, 0.0); peer_count];
+            search.extend_path(entry_relay, opened_us, link_count);
+            for (evidence, &(path_count, sum)) in search.evidence.iter_mut().zip(&search.totals) {
+                if path_count > 0.0 {
+                    *evidence =
+                        MemberEvidence { weight, weighted_ratio: weight * sum / path_count };
+                }
+            }
+        }
+        Some(search.evidence)
+    }
+}
+
+/// Returns when the entry relay has a reply that the last peer of `path` sends at `time_us`.
+#[inline]
+fn predict_reply_time(path: &[&RingLink], mut time_us: i64) -> Option<i64> {
+    for link in path.iter().rev() {
+        time_us = link.inbound.find_delivery_time(time_us)?;
+    }
+    Some(time_us)
+}
+
+impl PathSearch<'_> {
+    /// Adds every path with `link_count` more links from `peer`, which has the request at `time_us`.
+    fn extend_path(&mut self, peer: usize, time_us: i64, link_count: usize) {
+        for link in &self.links.0[peer] {
+            let next = link.neighbor;
+            if (link_count > 1 || self.evidence[next].weight == 0.0)
+                && next != self.entry_relay
+                && self.path.iter().all(|earlier| earlier.neighbor != next)
+                && let Some(time_us) = link.outbound.find_delivery_time(time_us)
+            {
+                self.path.push(link);
+                if link_count > 1 {
+                    self.extend_path(next, time_us, link_count - 1);
+                } else if let Some(reply_us) = predict_reply_time(&self.path, time_us)
+                    && let Some(bin) =
+                        compute_bin(self.links, self.entry_relay, self.start_us, reply_us)
+                {
+                    let (path_count, sum) = &mut self.totals[next];
+                    (*path_count, *sum) = (*path_count + 1.0, *sum + self.ratios[bin]);
+                }
+                self.path.pop();
+            }
+        }
+    }
+}

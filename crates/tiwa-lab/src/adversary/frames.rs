@@ -1,0 +1,176 @@
+//! When each frame of each ring link left and arrived, from a recording or from a model.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+use tiwa_protocol::{directory::LinkRate, overlay::CELL_BYTES};
+
+use super::trace::{Links, Network, Trace};
+use crate::{
+    emulator::{SEGMENT_BYTES, TappedConnection, Transmission},
+    workload::NetworkConditions,
+};
+
+/// A cell that arrives later than this before a tick misses it.
+const PROCESSING_US: i64 = 300;
+/// The index of a recording has one element for each interval of this length.
+const INDEX_INTERVAL_US: u32 = 1 << 14;
+/// A connection with a longer mean interval between writes is not a ring link.
+const MAX_FRAME_INTERVAL_US: usize = 100_000;
+const MIN_FRAME_COUNT: usize = 50;
+
+/// Frames at a constant rate, with the emulator's delay, jitter and stalls after a loss.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct FrameModel {
+    pub link_rate: LinkRate,
+    pub conditions: NetworkConditions,
+    pub seed: u64,
+}
+
+/// The ring links of each peer.
+pub struct RingLinks<'a>(pub Vec<Vec<RingLink<'a>>>);
+
+pub struct RingLink<'a> {
+    pub neighbor: usize,
+    pub outbound: Frames<'a>,
+    pub inbound: Frames<'a>,
+}
+
+/// One direction of a link.
+#[derive(Clone)]
+pub enum Frames<'a> {
+    Recorded { transmissions: &'a [Transmission], first_indexes: Vec<u32> },
+    Modelled(ModelledFrames),
+}
+
+/// Computes each frame from a hash, because 4,000 peers send too many to store.
+#[derive(Clone)]
+pub struct ModelledFrames {
+    seed: u64,
+    phase_us: i64,
+    tick_us: i64,
+    delay_us: i64,
+    jitter_us: i64,
+    stall_us: i64,
+    /// The probability that an interval of `stall_us` is a stall, times 2^32.
+    stall_threshold: i64,
+}
+
+impl<'a> RingLinks<'a> {
+    pub fn from_trace(trace: &'a Trace) -> Self {
+        let connections = match &trace.links {
+            Links::Recorded(connections) => connections,
+            Links::Modelled(model) => return Self::from_model(model, &trace.network),
+        };
+        let mut links = Self((0..trace.count_peers()).map(|_| Vec::new()).collect());
+        for TappedConnection { peers, transmissions, .. } in connections {
+            if let [Some(first), Some(second)] = *peers
+                && !trace.network.guards.contains(&first)
+                && transmissions.iter().all(|transmissions| is_constant_rate(transmissions))
+            {
+                let frames = transmissions.each_ref().map(|sent| Frames::from_recording(sent));
+                links.add_link([first, second], frames);
+            }
+        }
+        links
+    }
+
+    pub fn from_model(model: &FrameModel, network: &Network) -> Self {
+        let NetworkConditions { round_trip_ms, jitter_ms, loss_percent } = model.conditions;
+        let mut rng = ChaCha8Rng::seed_from_u64(model.seed);
+        let tick_us = 1000 * i64::from(model.link_rate.tick_ms);
+        let stall_us = (1250.0 * round_trip_ms).max(1.0);
+        let frame_bytes = usize::from(model.link_rate.cells_per_frame) * CELL_BYTES;
+        let segment_count = stall_us / tick_us as f64 * frame_bytes.div_ceil(SEGMENT_BYTES) as f64;
+        let stall_probability = 1.0 - (1.0 - loss_percent / 100.0).powf(segment_count);
+        let phases: Vec<_> =
+            network.neighbors.iter().map(|_| rng.random_range(0..tick_us)).collect();
+        let mut links = Self(phases.iter().map(|_| Vec::new()).collect());
+        for (peer, neighbors) in network.neighbors.iter().enumerate() {
+            for &neighbor in neighbors.iter().filter(|&&neighbor| neighbor > peer) {
+                let frames = [peer, neighbor].map(|sender| ModelledFrames {
+                    seed: rng.random(),
+                    phase_us: phases[sender],
+                    tick_us,
+                    delay_us: (500.0 * round_trip_ms) as i64,
+                    jitter_us: (500.0 * jitter_ms) as i64,
+                    stall_us: stall_us as i64,
+                    stall_threshold: (stall_probability * f64::from(u32::MAX)) as i64,
+                });
+                links.add_link([peer, neighbor], frames.map(Frames::Modelled));
+            }
+        }
+        links
+    }
+
+    fn add_link(&mut self, peers: [usize; 2], frames: [Frames<'a>; 2]) {
+        for side in 0..2 {
+            let (outbound, inbound) = (frames[side].clone(), frames[1 - side].clone());
+            self.0[peers[side]].push(RingLink { neighbor: peers[1 - side], outbound, inbound });
+        }
+    }
+
+    /// Returns the first tick of `peer` at or after `time_us`.
+    pub fn find_next_tick(&self, peer: usize, time_us: i64) -> Option<i64> {
+        self.0[peer].iter().find_map(|link| Some(link.outbound.find_next_frame(time_us)?.0))
+    }
+}
+
+fn is_constant_rate(transmissions: &[Transmission]) -> bool {
+    let [first, .., last] = transmissions else { return false };
+    let frames = transmissions.iter().filter(|sent| sent.byte_count as usize >= CELL_BYTES);
+    let duration_us = (last.sent_us - first.sent_us) as usize;
+    frames.count() >= MIN_FRAME_COUNT.max(duration_us / MAX_FRAME_INTERVAL_US)
+}
+
+impl<'a> Frames<'a> {
+    fn from_recording(transmissions: &'a [Transmission]) -> Self {
+        let mut first_indexes = Vec::new();
+        for (index, transmission) in (0..).zip(transmissions) {
+            first_indexes.resize((transmission.sent_us / INDEX_INTERVAL_US + 1) as usize, index);
+        }
+        Self::Recorded { transmissions, first_indexes }
+    }
+
+    /// Returns when the receiver has processed a cell that the sender queued at `time_us`, if no
+    /// other cell is ahead of it. `None` if the link was not open.
+    #[inline]
+    pub fn find_delivery_time(&self, time_us: i64) -> Option<i64> {
+        Some(self.find_next_frame(time_us)?.1 + PROCESSING_US)
+    }
+
+    /// Returns when the first frame at or after `time_us` left and arrived.
+    #[inline]
+    fn find_next_frame(&self, time_us: i64) -> Option<(i64, i64)> {
+        match self {
+            Self::Recorded { transmissions, first_indexes } => {
+                let interval = time_us as usize / INDEX_INTERVAL_US as usize;
+                let mut index = *first_indexes.get(interval)? as usize;
+                while i64::from(transmissions.get(index)?.sent_us) < time_us {
+                    index += 1;
+                }
+                let frame = transmissions[index];
+                (index > 0).then_some((frame.sent_us.into(), frame.get_arrival_us()))
+            }
+            Self::Modelled(frames) => {
+                let sent_us = time_us + (frames.phase_us - time_us).rem_euclid(frames.tick_us);
+                let stall_phase_us = (frames.seed >> u32::BITS) as i64;
+                let end_us = sent_us + (stall_phase_us - sent_us).rem_euclid(frames.stall_us);
+                let is_stalled = frames.hash_value(!end_us) < frames.stall_threshold;
+                let jitter_us = (frames.hash_value(sent_us) * frames.jitter_us) >> u32::BITS;
+                let departure_us = if is_stalled { end_us } else { sent_us };
+                Some((sent_us, departure_us + frames.delay_us + jitter_us))
+            }
+        }
+    }
+}
+
+impl ModelledFrames {
+    /// Returns 32 pseudorandom bits, by a folded multiplication.
+    #[inline]
+    fn hash_value(&self, value: i64) -> i64 {
+        let factor = (value as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ self.seed;
+        let product = u128::from(factor).wrapping_mul(u128::from(factor ^ 0xe703_7ed1_a0b4_28db));
+        i64::from((product >> u64::BITS) as u32 ^ product as u32)
+    }
+}
