@@ -76,7 +76,9 @@ pub async fn create_state(arguments: InitArguments, session: &mut Session) -> Re
              before your first release.\nAnyone who has it can read, change and remove all your records.",
         );
         // This precedes the withdrawal, which the user may interrupt.
-        Report { text: format!("{}\n", *phrase), ..Report::default() }.print_as(is_json)?;
+        if !is_json {
+            Report { text: format!("{}\n", *phrase), ..Report::default() }.print_as(false)?;
+        }
     }
     report.json["tokens"] = json!(redeem_first_invitation(vault, invitation).await);
     Ok(report)
