@@ -11,7 +11,7 @@ mod seals;
 
 use std::{fmt::Debug, hash::Hash};
 
-use protocol::{Defect, HandoffModel, NO_LOST_UPDATE, NO_STALE_READ};
+use protocol::{COMMIT_HAS_SHARES, Defect, HandoffModel, NO_LOST_UPDATE, NO_STALE_READ};
 use stateright::{Checker, HasDiscoveries, Model};
 
 const FOUR_LIARS: HandoffModel = HandoffModel {
@@ -67,6 +67,11 @@ fn each_planted_defect_breaks_a_promise() {
         (FOUR_LIARS, Defect::NoWriteBack, NO_STALE_READ),
         (FOUR_LIARS, Defect::ReceiptBelowStagedVersion, NO_LOST_UPDATE),
         (FOUR_LIARS, Defect::AcceptUncarriedCommit, NO_LOST_UPDATE),
+        (
+            HandoffModel { liar_count: 0, writer_count: 1, ..FOUR_LIARS },
+            Defect::CommitWithoutStaging,
+            COMMIT_HAS_SHARES,
+        ),
         (MASS_ROLLBACK, Defect::TrustRestartedSeals, NO_STALE_READ),
     ] {
         assert_violation(HandoffModel { defect: Some(defect), ..model }, property);

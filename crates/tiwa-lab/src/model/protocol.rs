@@ -9,6 +9,8 @@ use super::seals::{SealSet, list_seal_sets};
 pub const NO_STALE_READ: &str = "no quorum hides a saved or returned version";
 pub const NO_LOST_UPDATE: &str = "version 2 never replaces a saved version 1 that it did not see";
 
+pub const COMMIT_HAS_SHARES: &str = "a commit that a reader can see has 5 shares";
+
 const HANDOFF_COUNT: u8 = 2;
 
 /// A rule of the protocol that a test disables.
@@ -20,6 +22,8 @@ pub enum Defect {
     ReceiptBelowStagedVersion,
     AcceptUncarriedCommit,
     TrustRestartedSeals,
+    /// The save that takes one round trip.
+    CommitWithoutStaging,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -157,7 +161,9 @@ impl Model for HandoffModel {
             }
         }
         for version in 1..=self.writer_count {
-            if self.has_quorum(state, |member| member.staged[version]) {
+            if self.has_quorum(state, |member| member.staged[version])
+                || self.has_defect(Defect::CommitWithoutStaging)
+            {
                 actions.push(Action::SignCommit(version));
             }
             if state.late_saves[version]
@@ -212,6 +218,15 @@ impl Model for HandoffModel {
             }),
             Property::<Self>::always(NO_LOST_UPDATE, |_, state| {
                 !state.saved[1] || state.visible < 2
+            }),
+            Property::<Self>::always(COMMIT_HAS_SHARES, |model, state| {
+                state.members.iter().all(|&Member { committed, .. }| {
+                    let holders = state
+                        .members
+                        .iter()
+                        .filter(|member| member.staged[committed] || member.committed == committed);
+                    committed == state.carried || holders.count() + model.liar_count >= THRESHOLD
+                })
             }),
             Property::<Self>::sometimes("a saved version survives every handoff", |_, state| {
                 state.configuration == HANDOFF_COUNT && state.saved[1] && !state.is_unconfirmed
