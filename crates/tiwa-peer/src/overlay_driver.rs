@@ -38,6 +38,7 @@ pub async fn run_overlay(
         tokio::select! {
             biased;
             () = ticker.wait_for_tick(!guard.has_entry_link()) => {
+                relay.set_blocked_links(|link_id| links.is_blocked(link_id));
                 links.send_messages(relay.handle_tick(clock.now(), &mut rand::rng()));
                 guard.handle_tick(clock.now(), &mut rand::rng());
                 guard.send_cover_circuits(clock.now(), &mut rand::rng());
