@@ -77,10 +77,12 @@ fn log_event(circuit_id: CircuitId, event: CircuitEvent) {
             let next_hop = next_hop.map(|(peer_id, next_id)| (peer_id.0 as usize, next_id.0));
             LoggedEvent::Opened { is_entry, cell_count, next_hop }
         }
-        CircuitEvent::Delivered(message) => match decode::<Request>(message) {
-            Ok(request) => LoggedEvent::Delivered(request.record_id()),
-            Err(_) => return,
-        },
+        CircuitEvent::Delivered(message) => {
+            match decode::<Request>(message).map(|request| request.record_id()) {
+                Ok(Some(record_id)) => LoggedEvent::Delivered(record_id),
+                _ => return,
+            }
+        }
         CircuitEvent::Answered { cell_count } => LoggedEvent::Answered { cell_count },
         CircuitEvent::Returned => LoggedEvent::Returned,
     };
