@@ -29,8 +29,10 @@ use crate::{
 
 /// Most requests that share one sync.
 const MAX_BATCH_REQUESTS: usize = 128;
-/// Peer messages share one sync for this long, unless a client request is waiting.
-const MAX_BATCH_DURATION: Duration = Duration::from_millis(20);
+/// Peer messages share one sync for at least this long, unless a client request is waiting.
+const IDLE_BATCH_DURATION: Duration = Duration::from_millis(20);
+/// The longest that a batch of peer messages delays client requests.
+const MAX_BATCH_DURATION: Duration = Duration::from_millis(500);
 const TIMER_INTERVAL: Duration = Duration::from_millis(100);
 /// The peer is backlogged once its handoff inbox has not been empty for this long.
 const BACKLOG_THRESHOLD: Duration = Duration::from_secs(1);
@@ -68,6 +70,7 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut has_logged_error, mut has_logged_capacity, mut departed_at) = (false, false, None);
     let (mut inbox_empty_at, mut has_missing_seals) = (clock.now(), false);
+    let mut sync_duration = Duration::ZERO;
     loop {
         let (mut requests, mut peer_message) = (Vec::new(), None);
         let (mut seal_demand, mut is_tick) = (None, false);
@@ -80,6 +83,7 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
             Some(query) = channels.feed_queries.recv() => query.answer_from(&mut host, clock.now()),
             _ = timer.tick() => is_tick = true,
         }
+        let started_at = clock.now();
         // Clients go first, and do not wait for the sync of a handoff's writes.
         store.defer_syncs(false);
         let waiting = std::iter::from_fn(|| channels.requests.try_recv().ok());
@@ -90,10 +94,6 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
             channels.replies.send(reply).await.map_err(|_| PeerError::ThreadStopped)?;
         }
         store.defer_syncs(true);
-        // Unlike `is_empty`, the capacity also counts the links that wait to enqueue a message.
-        if channels.handoff_messages.capacity() == channels.handoff_messages.max_capacity() {
-            inbox_empty_at = clock.now();
-        }
         host.set_backlogged(clock.now() >= inbox_empty_at + BACKLOG_THRESHOLD);
         // An unanswered demand removes this peer, so all of them precede other handoff work.
         while let Some(configuration) =
@@ -130,21 +130,34 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
             // The directory thread has ended, and its result ends the process.
             Err(_) => std::future::pending().await,
         }
-        let deadline = clock.now() + MAX_BATCH_DURATION;
-        while let Some((sender_key, message)) =
-            peer_message.take().or_else(|| channels.poll_peer_message())
-        {
+        // Peers get as much time as the rest of the iteration took. On a slow disk a client request
+        // is always waiting, and yielding to it at once would leave one peer message for each sync.
+        let batch_start = clock.now();
+        let reserved_duration =
+            MAX_BATCH_DURATION.min(batch_start.duration_since(started_at) + sync_duration);
+        while let Some((sender_key, message)) = match peer_message.take() {
+            None => channels.receive_queued_message().await,
+            message => message,
+        } {
             if let Some((sender_id, _)) = view.directory.find_known_peer(&sender_key) {
                 host.handle_peer_message(&mut store, sender_id, &message, clock.now(), &mut rng);
             }
-            if clock.now() >= deadline || !channels.requests.is_empty() {
+            let elapsed = clock.now().duration_since(batch_start);
+            if elapsed >= reserved_duration
+                && (elapsed >= IDLE_BATCH_DURATION || !channels.requests.is_empty())
+            {
                 break;
             }
+        }
+        let sync_start = clock.now();
+        if !has_queued_message(&channels.handoff_messages) {
+            inbox_empty_at = sync_start;
         }
         store.finish_batch().map_err(|error| match error {
             StoreError::Damaged(_) => PeerError::StoreDamaged(error),
             StoreError::Unavailable(_) => PeerError::for_file(&path)(error),
         })?;
+        sync_duration = clock.now().duration_since(sync_start);
         while let Some(action) = host.poll_action() {
             channels.perform_action(action, &view).await;
         }
@@ -173,9 +186,25 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
     }
 }
 
+/// Unlike `is_empty`, the capacity also counts the links that wait to enqueue a message.
+fn has_queued_message(inbox: &mpsc::Receiver<DirectMessage>) -> bool {
+    inbox.capacity() < inbox.max_capacity()
+}
+
 impl StorageChannels {
-    fn poll_peer_message(&mut self) -> Option<DirectMessage> {
-        self.handoff_messages.try_recv().or_else(|_| self.repair_messages.try_recv()).ok()
+    /// Waits only for a message that a link has already received.
+    async fn receive_queued_message(&mut self) -> Option<DirectMessage> {
+        if !has_queued_message(&self.handoff_messages) && !has_queued_message(&self.repair_messages)
+        {
+            return None;
+        }
+        tokio::select! {
+            biased;
+            message = self.handoff_messages.recv() => message,
+            message = self.repair_messages.recv() => message,
+            // The waiting link may have closed.
+            () = tokio::time::sleep(IDLE_BATCH_DURATION) => None,
+        }
     }
 
     async fn perform_action(&self, action: HostAction, view: &PeerView) {
