@@ -1,6 +1,11 @@
 //! Reads the feeds through a guard, and tries each new envelope.
 
-use std::{collections::BTreeMap, num::NonZero, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZero,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use tiwa_crypto::{
@@ -12,8 +17,7 @@ use tiwa_protocol::{
     link::LinkPurpose,
     overlay::select_guards,
     release::feed::{
-        FeedCursor, FeedId, FeedReply, FeedRequest, MAX_FEED_MESSAGE_BYTES,
-        MAX_REQUESTED_ENVELOPES, MAX_REQUESTED_PAGES,
+        FeedCursor, FeedId, FeedReply, FeedRequest, MAX_FEED_MESSAGE_BYTES, MAX_REQUESTED_ENVELOPES,
     },
     time::NetworkClock,
 };
@@ -46,7 +50,8 @@ pub struct FeedScan {
     pub opened: Vec<OpenedEnvelope>,
     /// The number of new envelopes, for anyone.
     pub envelope_count: usize,
-    /// The feeds that no guard proved to be complete. Unless this is 0, an envelope may be missing.
+    /// The feeds that no guard proved to be complete and to have capacity. Unless this is 0, an
+    /// envelope may be missing.
     pub unread_feed_count: usize,
     /// The feeds that have lost too many members to confirm their content.
     pub unconfirmed_feed_count: usize,
@@ -76,7 +81,7 @@ impl Client {
         };
         let network = self.network();
         scanner.scan.cursor.open_feeds_until(network.directory().log_time_ms());
-        scanner.scan.unread_feed_count = scanner.scan.cursor.iter_open_feeds(None).count();
+        scanner.scan.unread_feed_count = scanner.scan.cursor.iter_open_feeds().count();
         let guard_ids = select_guards(network.directory(), &self.seed).into_iter();
         let mut guards: Vec<_> =
             guard_ids.filter_map(|id| network.directory().get_peer(id)).collect();
@@ -115,15 +120,12 @@ impl Scanner<'_> {
         // A failed write must not cancel the scan between marking an envelope and trying it.
         let mut writer_task = JoinSet::new();
         writer_task.spawn(writer.run());
-        let (mut link, mut last_feed, mut unread_count) = ((link, sender), None, 0);
+        let (mut link, mut visited, mut unread_count) = ((link, sender), BTreeSet::new(), 0);
         self.scan.unconfirmed_feed_count = 0;
-        loop {
-            let feeds: Vec<_> =
-                self.scan.cursor.iter_open_feeds(last_feed).take(MAX_REQUESTED_PAGES).collect();
-            let Some(&feed) = feeds.last() else { return Some(unread_count) };
-            last_feed = Some(feed);
+        while let Some(feeds) = self.scan.cursor.select_feeds(&mut visited) {
             unread_count += feeds.len() - self.read_feeds(&mut link, &feeds).await?;
         }
+        Some(unread_count)
     }
 
     /// Returns how many of `feeds` were read completely.

@@ -44,7 +44,14 @@ impl ShardHost {
     pub(super) fn advance_releases(&mut self, store: &mut dyn RecordStore, now: MonotonicTime) {
         let Some(&(ref directory, peer_id, _)) = self.membership.as_ref() else { return };
         let member = &mut self.shared.member;
-        if let Err(error) = self.releases.handle_timeout(member, store, directory, peer_id, now) {
+        if let Err(error) = self.releases.handle_timeout(
+            member,
+            store,
+            directory,
+            peer_id,
+            self.shared.is_backlogged,
+            now,
+        ) {
             self.shared.store_error = Some(error);
         }
         for configuration in self.releases.iter_stalled_configurations() {

@@ -121,6 +121,7 @@ impl ReleaseHost {
         store: &mut dyn RecordStore,
         directory: &Directory,
         peer_id: PeerId,
+        is_backlogged: bool,
         now: MonotonicTime,
     ) -> Result<(), StoreError> {
         self.remove_sealed_seats(member);
@@ -142,7 +143,13 @@ impl ReleaseHost {
         for (id, slot) in &mut self.seats {
             let Some(seat) = slot else { continue };
             let outages = self.outages.entry(id.shard).or_default();
-            if is_advancing && has_live_quorum(directory, &seat.position.configuration) {
+            let has_quorum = has_live_quorum(directory, &seat.position.configuration);
+            // A handoff resolves split votes. It only delays a round that waits for an overload or
+            // a partition to end.
+            if is_backlogged || !has_quorum || !is_advancing {
+                seat.restart_stall_timeouts(now);
+            }
+            if is_advancing && has_quorum {
                 outages.record_availability(now, time_ms);
             }
             if let Err(error) = seat.handle_timeout(context, outages, &mut self.deliveries) {

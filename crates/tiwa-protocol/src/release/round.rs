@@ -76,6 +76,10 @@ impl Round {
         now >= self.stalls_at && self.firings.len() < THRESHOLD
     }
 
+    pub fn restart_stall_timeout(&mut self, now: MonotonicTime) {
+        self.stalls_at = self.stalls_at.max(now + STALL_TIMEOUT);
+    }
+
     pub fn is_poll_due(&self, now: MonotonicTime) -> bool {
         now >= self.poll_at
     }
@@ -112,7 +116,7 @@ impl Round {
             }
             // The limit keeps a liar from preventing the handoff.
             RoundMessage::Waiting => {
-                self.stalls_at = now.min(self.started_at + GRACE_PERIOD) + STALL_TIMEOUT
+                self.restart_stall_timeout(now.min(self.started_at + GRACE_PERIOD))
             }
             RoundMessage::Poll | RoundMessage::Commit(_) | RoundMessage::CheckIn(_) => {}
         }

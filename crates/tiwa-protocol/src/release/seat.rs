@@ -12,7 +12,10 @@ use super::{
     grace::OutageTracker,
     round::{Progress, Round, list_sync_messages, sign_firing},
 };
-use crate::register::{RecordState, StoreError};
+use crate::{
+    register::{RecordState, StoreError},
+    time::MonotonicTime,
+};
 
 /// Messages about a deadline that is at most this far ahead are kept, since clocks differ slightly.
 const MAX_CLOCK_LEAD_MS: u64 = 5000;
@@ -127,6 +130,10 @@ impl ReleaseSeat {
             self.advance_record(context, outages, deliveries, record_id)?;
         }
         Ok(())
+    }
+
+    pub fn restart_stall_timeouts(&mut self, now: MonotonicTime) {
+        self.rounds.values_mut().for_each(|round| round.restart_stall_timeout(now));
     }
 
     fn advance_record(

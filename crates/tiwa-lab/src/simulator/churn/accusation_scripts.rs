@@ -55,13 +55,21 @@ pub(super) fn seal_only_on_demand(cluster: &mut Cluster) {
 
 pub(super) fn withhold_four_seals(cluster: &mut Cluster) {
     let members = cluster.shuffle_members();
+    cluster.set_misbehavior(&members[..4], Some(Misbehavior::WithholdSeals));
+    cluster.get_peer(members[8]).restart_process();
+    let seated_count = count_seated_peers(cluster, &members[..4]);
+    cluster.check_expectation(seated_count == 0, "4 members that never seal are removed");
+    // The verdict suspends a peer for 300 s.
+    cluster.run_for(Duration::from_secs(330));
+    let members = cluster.shuffle_members();
     let (liars, honest) = members.split_at(4);
     for (&liar, &coordinator) in liars.iter().zip(honest) {
         cluster.set_misbehavior(&[liar], Some(Misbehavior::DealOnlyTo(coordinator)));
     }
     cluster.get_peer(honest[4]).restart_process();
     let seated_count = count_seated_peers(cluster, liars);
-    cluster.check_expectation(seated_count == 0, "4 members that withhold seals are removed");
+    // Once 3 are removed, the coordinator that has the last one's dealing lacks no seal.
+    cluster.check_expectation(seated_count <= 1, "members that deal selectively are removed");
 }
 
 /// The liars' statements reach the overloaded member long before the seal that they demand.
@@ -107,17 +115,17 @@ fn overload_committee(cluster: &mut Cluster) {
 }
 
 pub(super) fn isolate_signers(cluster: &mut Cluster) {
+    propose_without_offer(cluster);
+    cluster.wait_for_repair();
     let members @ [first, second, ..] = cluster.shuffle_members();
     let (victims, liars) = ([first, second], &members[2..5]);
     cluster.set_misbehavior(liars, Some(Misbehavior::IsolateSigners(victims)));
     let are_seated = (0..SHARE_COUNT).all(|_| {
-        send_to_peers(cluster, liars, &members, Message::NonSigners(victims.into()));
         restart_member(cluster, liars[0]);
         victims.iter().all(|victim| cluster.shuffle_members().contains(victim))
     });
     cluster.check_expectation(are_seated, "3 liars cannot have 2 honest members skipped");
     cluster.set_misbehavior(liars, None);
-    propose_without_offer(cluster);
 }
 
 fn propose_without_offer(cluster: &mut Cluster) {

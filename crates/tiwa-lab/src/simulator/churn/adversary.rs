@@ -33,7 +33,7 @@ pub(super) enum Misbehavior {
     WithholdSignatures,
     /// Confirms its shares to every member but this one.
     WithholdConfirmations(PeerId),
-    /// Sends these members neither its confirmations nor its signatures.
+    /// Sends these members neither its confirmations nor its signatures, and accuses them.
     IsolateSigners([PeerId; VICTIM_COUNT]),
     /// Omits these members as a coordinator, and signs commitments that its dealing did not use.
     ForgeDealing([PeerId; VICTIM_COUNT]),
@@ -83,6 +83,13 @@ impl Cluster {
         mut encoded: Vec<u8>,
     ) -> Option<Vec<u8>> {
         self.check_message_to_guard(to, &encoded);
+        if let Some(Misbehavior::IsolateSigners(victims)) = self.get_peer(to).misbehavior
+            && let Ok(Envelope::V1 { active, skipped, message }) = decode(&encoded)
+            && matches!(message, Message::GetNonSigners | Message::Prepare)
+        {
+            let message = Message::NonSigners(victims.into());
+            self.send_message(to, from, encode(&Envelope::V1 { active, skipped, message }));
+        }
         let (peer, recipient) = (&self.peers[from.0 as usize], &self.peers[to.0 as usize]);
         if matches!(recipient.misbehavior, Some(Misbehavior::ExcludeMembers { .. }))
             && peer.misbehavior != recipient.misbehavior

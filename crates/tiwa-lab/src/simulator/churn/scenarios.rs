@@ -128,6 +128,8 @@ pub enum ChurnScenario {
     UnconfirmedCheckIns,
     /// Late seals show certificates, while a second restart and rollback hide a saved cancellation.
     DeferredCertificates,
+    /// Releases fall due while 4 members are cut off, and others while all are overloaded.
+    DelayedRounds,
     /// Six members' clocks run up to 30% fast or slow, and the owners' clocks are 2 hours wrong.
     SkewedClocks,
 }
@@ -196,6 +198,7 @@ impl ChurnScenario {
             Self::LateCertificates => release_scripts::delay_certificates,
             Self::UnconfirmedCheckIns => release_scripts::check_in_before_late_seals,
             Self::DeferredCertificates => release_scripts::defer_certificates,
+            Self::DelayedRounds => release_scripts::delay_rounds,
             Self::SkewedClocks => release_scripts::skew_clocks,
         };
         script(&mut cluster);

@@ -33,15 +33,15 @@ impl FeedCursor {
         }
     }
 
-    /// Iterates over the open feeds after `previous`, oldest first.
-    pub fn iter_open_feeds(&self, previous: Option<FeedId>) -> impl Iterator<Item = FeedId> {
-        self.open_feeds.keys().copied().filter(move |&feed| Some(feed) > previous)
+    /// Iterates over the open feeds, oldest first.
+    pub fn iter_open_feeds(&self) -> impl Iterator<Item = FeedId> {
+        self.open_feeds.keys().copied()
     }
 
     /// Selects the feeds of a scan's next request, and adds them to `visited`. Returns `None` once
     /// the scan has visited every open feed, those that [`Self::finish_page`] opened included.
     pub fn select_feeds(&self, visited: &mut BTreeSet<FeedId>) -> Option<Vec<FeedId>> {
-        let unvisited = self.iter_open_feeds(None).filter(|&feed| visited.insert(feed));
+        let unvisited = self.iter_open_feeds().filter(|&feed| visited.insert(feed));
         Some(unvisited.take(MAX_REQUESTED_PAGES).collect::<Vec<_>>())
             .filter(|feeds| !feeds.is_empty())
     }

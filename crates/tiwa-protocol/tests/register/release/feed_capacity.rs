@@ -72,3 +72,46 @@ fn feed_admits_only_what_one_committee_fired_and_carries_only_what_it_admitted()
         assert_eq!([admitted_count, carried_count], expected_counts);
     }
 }
+
+#[test]
+fn full_feed_overflows_to_its_child_and_a_refusing_feed_makes_a_scan_incomplete() {
+    // Of 17 feeds, only lane 0 has a child.
+    let mut network = Network::start_with_size(7, 12, 17);
+    let (root, mut cursor) = (FeedId { period: 0, lane: 0 }, FeedCursor::default());
+    let members = root.get_configuration(&network.directory).seats.map(|seat| seat.peer_id);
+    // The seals of the members with the lowest IDs arrive first, so the merge includes them.
+    let mut recipients = members;
+    recipients.sort();
+    let mut envelopes = generate_envelopes();
+    let mut fill_seals = |network: &mut Network, recipients: &[PeerId]| {
+        for (&to, envelope) in recipients.iter().cycle().zip(envelopes.by_ref().take(2048)) {
+            inject_entry(network, to, (root, envelope), [&members[..5]; 2]);
+        }
+    };
+    // Two members refuse entries until a handoff, which a third, paused member delays.
+    fill_seals(&mut network, &recipients[..2]);
+    network.paused_peers.insert(recipients[8]);
+    let (received, incomplete_count) = network.scan_feeds(&mut cursor);
+    assert_eq!((received.len(), incomplete_count), (2048, 1));
+    network.paused_peers.clear();
+    fill_seals(&mut network, &recipients[2..4]);
+    network.run_seconds(10);
+    assert_eq!(network.read_feeds(&mut cursor).len(), 2048);
+
+    let draft = std::iter::repeat_with(|| network.draft_release(1))
+        .find(|draft| draft.policy.envelope_hash.0[0].is_multiple_of(16))
+        .unwrap();
+    network.write_version(Some("notes"), Some(&draft)).unwrap();
+    network.run_seconds(12);
+    assert_eq!(network.read_feeds(&mut cursor), std::slice::from_ref(&draft.envelope));
+    let has_used_other_root = network.sent_messages.iter().any(|(_, message)| {
+        matches!(message, ReleaseMessage::Deliver(FeedId { lane: 1..16, .. }, ..))
+    });
+    assert!(!has_used_other_root);
+
+    // On the next day the full shard has a feed with no child.
+    network.skip_first_day();
+    network.run_seconds(20);
+    let (envelopes, incomplete_count) = network.scan_feeds(&mut FeedCursor::default());
+    assert_eq!((envelopes.contains(&draft.envelope), incomplete_count), (true, 1));
+}

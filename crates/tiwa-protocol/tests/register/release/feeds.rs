@@ -71,7 +71,7 @@ fn past_day_is_read_once_and_stays_readable_from_genesis() {
     network.message_filter = Box::new(|_, _| true);
     network.run_seconds(40);
     assert_eq!(network.read_feeds(&mut cursor), [second.envelope]);
-    assert!(cursor.iter_open_feeds(None).all(|feed| feed.period == 1));
+    assert!(cursor.iter_open_feeds().all(|feed| feed.period == 1));
     assert_eq!(network.read_feeds(&mut FeedCursor::default()).len(), 2);
 }
 

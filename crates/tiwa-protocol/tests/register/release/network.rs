@@ -60,8 +60,6 @@ pub struct Network {
     /// Every release message with its sender, dropped ones included.
     pub sent_messages: Vec<(PeerId, ReleaseMessage)>,
     pub sent_bytes: usize,
-    /// How long the guard may fill its cache before it answers.
-    pub guard_timeout: Duration,
     entries: Vec<Entry>,
 }
 
@@ -99,7 +97,6 @@ impl Network {
             request_filter: Box::new(|_, _| true),
             sent_messages: Vec::new(),
             sent_bytes: 0,
-            guard_timeout: Duration::from_secs(5),
             entries: Vec::new(),
         };
         network.restart_peers(&(0..peer_count.into()).map(PeerId).collect::<Vec<_>>());

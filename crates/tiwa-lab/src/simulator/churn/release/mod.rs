@@ -110,7 +110,7 @@ impl Cluster {
                 .call_host(guard, |host, _, now, _| host.handle_feed_request(&request, true, now))?
         };
         self.releases.cursor.open_feeds_until(directory.log_time_ms());
-        let feeds: Vec<_> = self.releases.cursor.iter_open_feeds(None).collect();
+        let feeds: Vec<_> = self.releases.cursor.iter_open_feeds().collect();
         let request = self.releases.cursor.create_request(&feeds);
         let FeedReply::Pages(pages) = ask_guard(self, request)? else { return None };
         for (feed, page) in feeds.into_iter().zip(pages) {

@@ -192,6 +192,26 @@ pub fn defer_certificates(cluster: &mut Cluster) {
     );
 }
 
+pub fn delay_rounds(cluster: &mut Cluster) {
+    let members = cluster.shuffle_members();
+    for (partitioned_count, inbox_delay) in [(4, Duration::ZERO), (0, Duration::from_secs(14))] {
+        cluster.add_releases(2, cluster.get_true_time_ms() + DEADLINE_MS);
+        cluster.set_partitioned(&members[..partitioned_count], true);
+        members.iter().for_each(|&member| cluster.get_peer(member).inbox_delay = inbox_delay);
+        cluster.run_for(Duration::from_secs(70));
+        cluster.set_partitioned(&members, false);
+        members.iter().for_each(|&member| cluster.get_peer(member).inbox_delay = Duration::ZERO);
+        let is_received = cluster.run_until(Duration::from_secs(300), |cluster| {
+            cluster.releases.records.values().all(|record| record.is_received)
+        });
+        cluster.check_expectation(
+            is_received && cluster.seals.is_empty(),
+            "a round that a partition or an overload delays starts no handoff",
+        );
+    }
+    run_handoff(cluster, members[0]);
+}
+
 /// Four members' clocks are up to 30% fast, 2 are up to 30% slow, and the owners' are hours wrong.
 pub fn skew_clocks(cluster: &mut Cluster) {
     let deadline_ms = 10 * DEADLINE_MS;
