@@ -185,7 +185,18 @@ impl Client {
         &self,
         keys: &RecordKeys,
         content: Option<(Plaintext, Option<ReleaseDraft>)>,
+        precondition: Precondition,
+    ) -> Result<SavedWrite, ClientError> {
+        self.run_write(keys, content, precondition, false).await
+    }
+
+    /// With `may_be_new`, it fetches a storage token even if `precondition` names a version.
+    pub(crate) async fn run_write(
+        &self,
+        keys: &RecordKeys,
+        content: Option<(Plaintext, Option<ReleaseDraft>)>,
         mut precondition: Precondition,
+        may_be_new: bool,
     ) -> Result<SavedWrite, ClientError> {
         content.as_ref().map(|(plaintext, _)| plaintext.get_size_class()).transpose()?;
         let activity = self.active_records.open_record(keys.record_id());
@@ -201,7 +212,8 @@ impl Client {
             Precondition::NotNewerThan(_) => drop(activity.commit_lock.lock().await),
         }
         let mut driver = self.start_driver().await?;
-        if let Precondition::NotNewerThan(None) | Precondition::Overwrite(None) = precondition {
+        let (Precondition::NotNewerThan(version) | Precondition::Overwrite(version)) = precondition;
+        if may_be_new || version.is_none() {
             driver.fetch_token(keys.record_id()).await;
         }
         let configuration = self.network().get_configuration(&keys.record_id());

@@ -29,8 +29,8 @@ struct Upload {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ChunkState {
-    /// Part of the upload, and possibly stored.
-    Started,
+    /// Part of the upload, and possibly stored by one of this many runs.
+    Started(u64),
     /// Part of the upload, with 7 receipts.
     Saved,
     /// A root that is, or may become, the latest version may hold it.
@@ -59,6 +59,17 @@ impl ChunkLedger {
 
     pub fn get_state(&self, record_id: &RecordId) -> Option<ChunkState> {
         self.chunks.get(record_id).map(|&(_, state)| state)
+    }
+
+    /// Adds a chunk to the upload. Returns how many earlier runs started it, or `None` if it is saved.
+    pub fn start_chunk(&mut self, record_id: RecordId, secret: &ChunkSecret) -> Option<u64> {
+        let run_count = match self.get_state(&record_id) {
+            Some(ChunkState::Saved) => return None,
+            Some(ChunkState::Started(run_count)) => run_count,
+            _ => 0,
+        };
+        self.chunks.insert(record_id, (secret.clone(), ChunkState::Started(run_count + 1)));
+        Some(run_count)
     }
 
     /// Prepares a write over `latest`.
@@ -129,7 +140,7 @@ impl ChunkLedger {
     fn end_upload(&mut self, next_state: ChunkState) {
         self.upload = None;
         for (_, state) in self.chunks.values_mut() {
-            if matches!(state, ChunkState::Started | ChunkState::Saved) {
+            if matches!(state, ChunkState::Started(_) | ChunkState::Saved) {
                 *state = next_state;
             }
         }

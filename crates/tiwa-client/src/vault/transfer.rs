@@ -20,7 +20,7 @@ use super::{
     index::hash_content,
     root::{ChunkReference, ChunkSecret},
 };
-use crate::{ClientError, OperationError, Plaintext, Precondition, ReadHint, ReadValue};
+use crate::{ClientError, OperationError, Plaintext, Precondition, ReadHint, ReadValue, Version};
 
 /// A check-in holds an exclusive lock on this file, and transfers poll it.
 const CHECK_IN_LOCK_FILE_NAME: &str = "check-in.lock";
@@ -63,7 +63,12 @@ pub type ProgressCallback<'a> = &'a (dyn Fn(Progress) + Sync);
 
 #[derive(Clone)]
 pub enum ChunkJob {
-    Write(ChunkSecret, Arc<[u8]>),
+    Write {
+        secret: ChunkSecret,
+        content: Arc<[u8]>,
+        /// At least the version counter of every earlier attempt.
+        attempt_count: u64,
+    },
     /// The value is the chunk's length.
     Read(ChunkReference, usize),
     Delete(ChunkSecret),
@@ -97,7 +102,10 @@ impl Outage {
     pub fn record_failure(&mut self, error: VaultError) -> Result<Duration, VaultError> {
         let is_transient = matches!(error, VaultError::Client(_))
             && error.is_retryable()
-            && !matches!(error.as_operation_error(), Some(OperationError::NoCapacity(_)));
+            && !matches!(
+                error.as_operation_error(),
+                Some(OperationError::NoCapacity(Refusal::ShardFull | Refusal::StoreFull))
+            );
         let duration = self.started_at.get_or_insert_with(Instant::now).elapsed();
         if is_transient && duration < OUTAGE_TIMEOUT { Ok(RETRY_DELAY) } else { Err(error) }
     }
@@ -195,6 +203,9 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
             && let Some(key) = self.waiting_keys.pop_first()
         {
             let (vault, job) = (self.vault.clone(), self.jobs[&key].clone());
+            if let Some(ChunkJob::Write { attempt_count, .. }) = self.jobs.get_mut(&key) {
+                *attempt_count += 1;
+            }
             self.running.spawn(async move {
                 let started_at = Instant::now();
                 let result = vault.run_chunk_job(job).await;
@@ -236,15 +247,18 @@ impl Vault {
     }
 
     async fn run_chunk_job(&self, job: ChunkJob) -> Result<Vec<u8>, VaultError> {
-        let (keys, plaintext, known_version) = match job {
+        let result = match job {
             ChunkJob::Read(chunk, byte_count) => return self.read_chunk(&chunk, byte_count).await,
-            ChunkJob::Write(secret, content) => {
+            ChunkJob::Write { secret, content, attempt_count } => {
                 let plaintext = Plaintext { name: String::new(), content: content.to_vec() };
-                (secret.derive_keys(), Some(plaintext), None)
+                // Otherwise a staged earlier attempt may preempt this one after all of it is sent.
+                let replaced = Version { counter: attempt_count, random: u64::MAX };
+                let precondition = Precondition::Overwrite((attempt_count > 0).then_some(replaced));
+                let keys = secret.derive_keys();
+                self.client.run_write(&keys, Some((plaintext, None)), precondition, true).await
             }
             ChunkJob::Delete(secret) => {
                 let keys = secret.derive_keys();
-                // Deleting a chunk that was never committed would create a record.
                 let version = match self.client.read(&keys, ReadHint::HeaderOnly).await {
                     Err(ClientError::Operation {
                         error: OperationError::Unconfirmed(version),
@@ -252,14 +266,13 @@ impl Vault {
                     }) => version,
                     result => result?.version,
                 };
+                // Deleting a chunk that was never committed would create a record.
                 if version.is_none() {
                     return Ok(Vec::new());
                 }
-                (keys, None, version)
+                self.client.write(&keys, None, Precondition::Overwrite(version)).await
             }
         };
-        let result =
-            self.client.write(&keys, plaintext, Precondition::Overwrite(known_version)).await;
         self.collect_faults(result, |saved| &saved.faults)?;
         Ok(Vec::new())
     }

@@ -22,6 +22,9 @@ use super::{
     write::Change,
 };
 
+/// One run of an upload is assumed to send a chunk at most this often. More cost one extra attempt.
+const ATTEMPTS_PER_RUN: u64 = 1024;
+
 /// Splits files, followed by their listing, into chunks.
 struct Chunker<'a> {
     /// `None` once it has ended.
@@ -178,19 +181,20 @@ impl Vault {
                 let digest = hash_content(&content);
                 let secret = ChunkSecret::derive(&upload_secret, chunks.len(), digest);
                 let chunk = secret.to_reference(digest);
-                if file.ledger.get_state(&chunk.record_id) == Some(ChunkState::Saved) {
-                    transfer.add_completed_bytes(content.len() as u64);
-                } else {
-                    file.ledger
-                        .chunks
-                        .insert(chunk.record_id, (secret.clone(), ChunkState::Started));
-                    transfer.add_job(chunk.record_id, ChunkJob::Write(secret, content.into()));
+                match file.ledger.start_chunk(chunk.record_id, &secret) {
+                    Some(run_count) => {
+                        let attempt_count = run_count * ATTEMPTS_PER_RUN;
+                        let job =
+                            ChunkJob::Write { secret, content: content.into(), attempt_count };
+                        transfer.add_job(chunk.record_id, job);
+                    }
+                    None => transfer.add_completed_bytes(content.len() as u64),
                 }
                 chunks.push(chunk);
             }
             file.store_ledger()?;
             let Some((record_id, job, _)) = transfer.wait_for_job().await? else { break };
-            if let ChunkJob::Write(secret, content) = job {
+            if let ChunkJob::Write { secret, content, .. } = job {
                 file.ledger.chunks.insert(record_id, (secret, ChunkState::Saved));
                 transfer.add_completed_bytes(content.len() as u64);
             }

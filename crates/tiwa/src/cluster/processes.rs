@@ -63,6 +63,7 @@ impl LocalCluster {
         let child = Command::new(&self.executable)
             .args(["peer", "run", "--config"])
             .arg(self.get_config_path(index))
+            .env_remove("TIWA_PROXY")
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .stderr(log)

@@ -27,6 +27,8 @@ const KILLED_MEMBER_COUNT: usize = 2;
 
 /// Runs the demo. Destructors stop the peers and then delete the directory, however it ends.
 pub async fn run_demo(session: &mut Session) -> Result<Report> {
+    // The cluster is on loopback, which a proxy such as Tor does not reach.
+    session.proxy = None;
     let termination = listen_for_termination()?;
     let directory = tempfile::TempDir::with_prefix("tiwa-demo-")
         .context("cannot create a temporary directory; set TMPDIR to a writable directory")?;

@@ -12,7 +12,10 @@ use nix::{sys::signal::kill, unistd::Pid};
 use tempfile::TempDir;
 use tiwa::cluster::{LocalCluster, Signal};
 
-use super::support::{CommandAssertions, EXECUTABLE, lock_clusters};
+use super::{
+    socks_proxy::SocksProxy,
+    support::{CommandAssertions, EXECUTABLE, lock_clusters},
+};
 
 /// Runs `cluster down` when it is dropped.
 struct ClusterDirectory(TempDir);
@@ -34,6 +37,9 @@ impl Drop for ClusterDirectory {
 fn build_demo(temporary_directory: &TempDir) -> Command {
     let mut command = Command::new(EXECUTABLE);
     command.arg("demo").env("TMPDIR", temporary_directory.path());
+    let proxy = SocksProxy::start();
+    proxy.lock_state().is_refusing = true;
+    command.env("TIWA_PROXY", proxy.address.to_string());
     command
 }
 
