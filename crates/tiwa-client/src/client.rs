@@ -152,7 +152,13 @@ impl Client {
                 let shared =
                     result.wait_for(Option::is_some).await.ok().and_then(|read| read.clone());
                 match shared.filter(|shared| shared.version == header.version) {
-                    Some(shared) => Ok(CompletedRead { value: shared.value, ..header }),
+                    Some(shared) => {
+                        // The note is part of the content, so a header has none.
+                        let note = shared.release.and_then(|release| release.note);
+                        let release =
+                            header.release.map(|release| StoredRelease { note, ..release });
+                        Ok(CompletedRead { value: shared.value, release, ..header })
+                    }
                     None => read_with_hint(hint).await,
                 }
             }
