@@ -108,7 +108,7 @@ pub enum Message {
     NonSigners(BTreeSet<PeerId>),
     /// Votes, deliveries and feed queries for any shards. The envelope's `active` is ignored.
     Release(ReleaseBatch),
-    /// Between new members: the sender lacks the seals of these old members.
+    /// From a new member to the others, and to these old members, whose seals it lacks.
     MissingSeals(BTreeSet<PeerId>),
     /// From a signer that lacks confirmations to the coordinator. Answered by `CompleteProposal`.
     GetCompleteProposal,

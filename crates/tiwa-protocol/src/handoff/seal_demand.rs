@@ -69,7 +69,14 @@ impl Shard {
             && context.now >= self.seal_demands.next_statement_at
         {
             self.seal_demands.next_statement_at = context.now + STATEMENT_INTERVAL;
-            self.send_to_other_members(context, &Message::MissingSeals(missing));
+            let message = Message::MissingSeals(missing.clone());
+            self.send_to_other_members(context, &message);
+            // An outgoing member may hold the only copy of its seal.
+            for member in missing {
+                if self.target.find_member_index(member).is_none() {
+                    context.send_message(member, self.active.id, &self.skipped, message.clone());
+                }
+            }
         }
     }
 

@@ -51,6 +51,21 @@ pub(super) fn seal_only_on_demand(cluster: &mut Cluster) {
     let liars = start_handoff_with_two_liars(cluster, Misbehavior::SealOnlyOnDemand);
     let seated_count = count_seated_peers(cluster, &liars);
     cluster.check_expectation(seated_count == 2, "the handoff uses the demanded seals");
+    lose_outgoing_seal(cluster);
+}
+
+/// The seventh seal is a departing member's, and its first answer to the demand is lost.
+fn lose_outgoing_seal(cluster: &mut Cluster) {
+    let members = cluster.shuffle_members();
+    cluster.set_misbehavior(&members[..3], Some(Misbehavior::WithholdSeals));
+    cluster.submit_departure(members[0]);
+    let is_demanded =
+        cluster.run_until(Duration::from_secs(120), |cluster| cluster.seal_demands.len() == 3);
+    cluster.set_misbehavior(&members[..1], Some(Misbehavior::SealOnlyOnDemand));
+    let is_received =
+        cluster.run_until(Duration::from_secs(5), |cluster| cluster.seal_demands.len() < 3);
+    cluster.check_expectation(is_demanded && is_received, "an outgoing member repeats its seal");
+    cluster.set_misbehavior(&members, None);
 }
 
 pub(super) fn withhold_four_seals(cluster: &mut Cluster) {

@@ -82,7 +82,7 @@ pub enum ChurnScenario {
     DisjointRecords,
     /// A silent member misses writes, and a faulty one keeps sending it an old inventory.
     ReplayedInventory,
-    /// Two members seal only on demand.
+    /// Two members seal only on demand. Later a departing member's demanded seal is lost once.
     DemandedSeals,
     /// Four dealers corrupt parts, at times as a write's only other holders, and later stop.
     FaultyDealers,
