@@ -30,3 +30,5 @@ Open: authorities have no probe of their own for a slow peer.
 `release-storm-faults.json` on 64 peers, on a machine that simulators kept fully busy, set off a loop: 23 honest peers were removed for withholding a seal, the first 13 during the partition. Ten minutes after the timed part 263 records were still unreadable, and the run was stopped. One unanswered demand among hundreds was enough for a removal, and each removal started more handoffs. Why single demands went unanswered was not isolated.
 
 Three rules were added together: no demands during a mass silence, at most 3 peers or 2% suspended at once, and a supplied seal restarts the member's other timers. The next run had no removal and lost nothing, but it did not share its machine, so it is not an equal comparison. It still took about 4.5 minutes after the partition to deliver the last release. A liar can use the third rule to keep its seat while it answers other demands.
+
+[Seal demands](seal-demands.md) has the causes, and the rules that replaced the third.

@@ -63,5 +63,7 @@ Listing a peer until it has erased would let it stay listed indefinitely, and do
 
 ## Second model review
 
-- A faulty dealer and coordinator could give 2 members subshares that matched the dealt commitments but not the manifest's, so they had no valid complaint. A signer now checks the combination before it forwards. No scenario covers this.
-- Open: 3 liars can withhold confirmations and signatures from 2 honest members, who then see only 4 signatures and are skipped as non-signers. The coordinator would have to forward 5 signatures before it starts its timer.
+- A faulty dealer and coordinator could give 2 members subshares that matched the dealt commitments but not the manifest's, so they had no valid complaint. A signer now checks the combination before it forwards. `forged-dealing` fails 3 of 3 seeds without the check.
+- Three liars could withhold confirmations and signatures from 2 honest members, who then saw only 4 signatures and were skipped. The coordinator now forwards 5 signatures before it starts its timer, and accuses only members that got its proposal. `isolated-signers` fails 3 of 3 seeds without either rule. The cost is that a member that answers only probes is never skipped. The scenario's first form sent the false accusations only to old members, so no newcomer accepted the skip and the planted fault passed that check.
+
+[Seal demands](seal-demands.md) has since replaced the receipts described above.

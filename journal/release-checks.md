@@ -35,12 +35,24 @@ The release model has 1,711 to 45,718 states for each of 8 settings, and no viol
 
 With 300 seeds each, on later code, `release-liars` lost a record in 8 seeds. Four liars and 3 honest members certified a version, while the liars and another honest member committed an unsaved overwrite and deleted the certified version 30 s later. The handoff then found 4 shares. Members now keep a superseded version that has a policy until the next handoff, and all 2,100 runs pass.
 
-A second model review found that a late certificate could fire a release whose cancellation an untrusted later handoff had missed. It now counts only once every later configuration is trusted. No scenario covers that.
+A second model review found that a late certificate could fire a release whose cancellation an untrusted later handoff had missed. It now counts only once every later configuration is trusted.
+
+## Late certificates
+
+A late certificate yielded to any higher check-in, so a fired release could become pending again.
+
+| Option | Assessment |
+|---|---|
+| Yield only to a saved check-in | Seals cannot show that 7 members signed, and the owner would still be told that a fired release was postponed. |
+| Always fire | Fires after a saved check-in. |
+| Refuse check-ins while a certificate may be missing | If none appears, the deadline has passed and a live owner's release fires. |
+| Store them, but sign no receipt | Chosen. None is saved, so the certificate wins. Without one, the check-in counts. |
+| Also refuse overwrites | The owner could never cancel if the members never return. |
+
+Writing a scenario for the deferral exposed a second fault: a deferred certificate was dropped, and its configuration was then trusted and never asked again. Manifests now carry the ballot. Four planted faults (yielding, signing receipts, not deferring, dropping) each failed 3 of 3 seeds of `unconfirmed-check-ins` or `deferred-certificates`.
 
 ## Open, by reading
 
-- A late certificate yields to any higher check-in, saved or not. After a mass rollback, a release that has fired can therefore count as pending again, and be cancelled or certified a second time. The alternative would fire after a saved check-in. No scenario covers it.
-- A handoff's merge does not check a feed entry's day, so one liar can replay real proofs into its own shards' feeds and use up their capacity.
 - `check-in` orders releases by interval, not by deadline, and handles 8 at a time. With more than 8 it omits the random delay.
 - A policy dates `release set` to within 1% of its interval.
 - Each of the 7 scenarios has one shard and a directory that never stops. None crosses the end of a feed's day, or has lying feed members or guards.

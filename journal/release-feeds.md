@@ -24,9 +24,32 @@ Members sign their own lists, not a common page, which would need agreement duri
 include one from an honest holder of each delivered envelope.
 
 A merge takes an entry from a single seal if its proof verifies. Requiring 3 seals instead would need no
-proof, but 4 liars could then drop a delivered envelope. An entry in 5 seals needs no verification.
+proof, but 4 liars could then drop a delivered envelope.
 
-## Open
+## Who may add an entry
 
-The cap of 4,096 entries a shard lets a client with many records fill a day's feeds. Overflow lanes that
-recipients follow from a full page, or a quota on records, would close that. Neither is built.
+The proof of firing was checked against all peers, and a merge ignored its day. Five colluders could
+therefore fill any feed, and one liar its own. A merge must be deterministic, so it can use neither a clock
+nor another shard's present committee.
+
+| Option | Assessment |
+|---|---|
+| Keep past committees in the directory | 33 handoffs a second at the target, and still no clock. |
+| Require the signers to rank high for the shard | With 56 storage peers, any 5 rank in the top third of about 4 of 1,024 shards. |
+| **Five feed members sign that they checked both on arrival** | Chosen. The merge knows their configuration. It adds 90 verifications and about 15 KB to a release, and no delay for recipients. |
+
+## Full feeds
+
+| Option | Assessment |
+|---|---|
+| A quota for each source shard | Clients are anonymous and choose their records' shards. |
+| Overflow along all shards | One faulty signer could replay an envelope to thousands of feeds. |
+| A new proof of firing for each feed | Five members must agree on when to move. |
+| **A tree of fan-out 16, with paths from the envelope's hash** | Chosen. An envelope is valid in at most 16 feeds, and every shard's capacity is usable. |
+
+A first design let each member call itself full at 4,096 entries. Liars could then send a delivery to a
+child that no recipient reads, or make recipients read thousands of empty ones. Fullness now depends only on
+the manifest, so 5 statements decide it for both.
+
+The protocol test fills one shard of 17, and fails without the overflow or without the incomplete scan. No
+run on real processes has filled a feed.

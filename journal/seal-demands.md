@@ -1,0 +1,37 @@
+# Seal demands and overload
+
+## Problem
+
+Under CPU overload, unanswered seal demands [removed 23 honest peers](failure-detection.md). Four liars could also send receipts for each other's seals, and keep a shard sealed.
+
+## Causes, found by reading
+
+- A waiting client request ended a batch of peer messages after one message, and each iteration syncs up to twice. On a slow disk the storage thread therefore handled a few peer messages a second. Demands, seals and the authorities' receipts all waited there.
+- A coordinator's report ended only if its running attempt got the seal. Otherwise the demand repeated every 2 s, at about 180 messages each time.
+- A release round that the overload delayed for 30 s started a handoff.
+- Shards with 3 silent members were sealed although no manifest was possible. Their attempts held the coordinators' only seal slot, ahead of shards that could finish.
+- After a change of seats, all 9 coordinators started at once.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Four receipts instead of 3 | Four liars and one overloaded member remove an honest one. |
+| A fourth direct channel for seals and receipts | A third more connections, and the liars remain. |
+| Remove only while 5 members state that they lack the seal | Chosen. Silence then accuses nobody. A member reports only while its queue is empty, and the report expires in 2 s. |
+
+Members keep demanded seals and fetch them from each other, so one honest recipient is enough. Only a demanded seal ends a shared report, or 4 liars could each deal to a different coordinator. The limit on suspensions rose from 3 to 4, since 5 seals need all 4 liars removed.
+
+A model review found that an outgoing member sent its seal only once, and was not asked again. It now is.
+
+## Simulator
+
+Each planted fault failed 3 of 3 seeds: no backlog signal (`overloaded-members`), only coordinators report (`colluding-dealers`), sealing with 3 silent members (`quorum-outage`), and both stall timeouts (`delayed-rounds`).
+
+A sweep of 17,270 runs failed 96, all in two new scenarios whose expectations were wrong. `colluding-dealers` required 4 removals, but after 3 the last liar's one dealing completes the handoff; it now requires 4 of liars that never seal, and 3 of those that deal once. `isolated-signers` expected no accusation, but its first half leaves correct ones of the liars; the halves are now swapped.
+
+## Real processes
+
+Two runs of `release-storm-faults.json` had 64 peers of the development build, and 24 to 32 simulators, on 32 cores. They had the new demands, but not the changes to batches and rounds. In the second, one departure made 156 shards due, and as many were due 20 s later, when 98% of their members were backlogged. Both ended during the partition because the lab ran out of open files, so neither shows a result.
+
+In both, epochs stopped for about a minute. The cause was not isolated: up to 61 threads were blocked on the shared disk, and the emulator was starved too.
