@@ -35,3 +35,17 @@ A sweep of 17,270 runs failed 96, all in two new scenarios whose expectations we
 Two runs of `release-storm-faults.json` had 64 peers of the development build, and 24 to 32 simulators, on 32 cores. They had the new demands, but not the changes to batches and rounds. In the second, one departure made 156 shards due, and as many were due 20 s later, when 98% of their members were backlogged. Both ended during the partition because the lab ran out of open files, so neither shows a result.
 
 In both, epochs stopped for about a minute. The cause was not isolated: up to 61 threads were blocked on the shared disk, and the emulator was starved too.
+
+A third run had those changes too, and 48 peers, so it is not an equal comparison. Twenty-four simulators ran beside its 240 s, with about 120 runnable threads.
+
+| Measure | Result |
+|---|---|
+| Peers removed | Only the one that departed |
+| Violations, lost records | 0, 0 |
+| Releases | 6,842 of 6,842 fired, at most 373 s late |
+| Reads refused | 31% |
+| Fewest live shares | 2, with a fifth of the peers cut off and others killed |
+| The departure's 180 due shards | 18 were left after 20 s |
+| The partition's 600 to 660 due shards | No net progress while the simulators ran. One was left 114 s after they ended, 204 s after the partition |
+
+Overload no longer removed a peer, but recovery is still slow. Storage threads were saturated, about 80% of members were backlogged, and sealed shards rose to 244. A probable cause is that an attempt older than 8 s frees its slot, so coordinators keep starting more. Peers sent 18 GB for handoffs and repair. The lab also reported that the cluster had not settled 180 s after the timed part, although no shard was due; that was not examined.
