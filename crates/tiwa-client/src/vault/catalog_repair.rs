@@ -81,6 +81,25 @@ impl Vault {
         self.write_record(end_index, entry, Some(marker.version)).await.map(|_| true)
     }
 
+    /// Returns the names in the readable entries after the end of the cached catalog.
+    pub(super) async fn scan_readable_names(&self, index: &Index) -> BTreeSet<String> {
+        let reads = stream::iter(index.find_catalog_end()..)
+            .map(|record_index| self.read_latest_version(index, record_index));
+        let mut reads = pin!(reads.buffered(MAX_CONCURRENT_READS));
+        let (mut names, mut failure_count) = (BTreeSet::new(), 0);
+        while failure_count < MAX_CONCURRENT_READS {
+            match reads.next().await {
+                Some(Ok(Some((_, entry)))) if !entry.is_catalog_end() => {
+                    names.extend(entry.get_name().map(str::to_owned));
+                    failure_count = 0;
+                }
+                Some(Err(_)) => failure_count += 1,
+                _ => break,
+            }
+        }
+        names
+    }
+
     /// Reads every index from 0, up to and including the one that ends the catalog.
     async fn scan_surviving_entries(&self, index: &Index) -> Result<Vec<Survivor>, VaultError> {
         let reads = stream::iter(0..).map(|record_index| self.read_survivor(index, record_index));

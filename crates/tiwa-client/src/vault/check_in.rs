@@ -1,6 +1,6 @@
 //! Lists or postpones all of an owner's releases. A failure of one record never stops the others.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::{StreamExt, future::join_all, stream};
 use rand::seq::SliceRandom;
@@ -134,11 +134,21 @@ impl Vault {
             let catalog_error = self.refresh_catalog().await.err();
             let index = self.state.load_index()?;
             let known_names = schedule.iter().map(|(name, _)| name.clone()).collect();
-            let mut names = Vec::from_iter(&index.list_names() - &known_names);
-            names.shuffle(&mut rand::rng());
-            let batch = Batch::new(&index, is_check_in, schedule.len() + names.len());
-            let visits =
-                join_all(names.into_iter().map(|name| self.visit_name(&batch, name, None))).await;
+            let listed_names = index.list_names();
+            let visit_names =
+                |names| self.visit_unscheduled(&index, names, is_check_in, schedule.len());
+            // One unavailable entry must not hide the releases of the entries after it.
+            let visit_unlisted = async {
+                match catalog_error {
+                    Some(_) => {
+                        visit_names(&self.scan_readable_names(&index).await - &listed_names).await
+                    }
+                    None => Vec::new(),
+                }
+            };
+            let (mut visits, unlisted_visits) =
+                tokio::join!(visit_names(&listed_names - &known_names), visit_unlisted);
+            visits.extend(unlisted_visits);
             Ok::<_, VaultError>((visits, catalog_error, index))
         };
         let (mut visits, others) = tokio::join!(visit_known, visit_others);
@@ -158,6 +168,20 @@ impl Vault {
         releases.sort_by(|left, right| left.name.cmp(&right.name));
         let _ = self.cache_check_in_times(&check_in_times);
         Ok(ReleaseReport { releases, catalog_error, has_lost_entries: index.has_lost_entries() })
+    }
+
+    /// Visits `names` in random order, beside `scheduled_count` releases with a cached deadline.
+    async fn visit_unscheduled(
+        &self,
+        index: &Index,
+        names: BTreeSet<String>,
+        is_check_in: bool,
+        scheduled_count: usize,
+    ) -> Vec<Visit> {
+        let mut names = Vec::from_iter(names);
+        names.shuffle(&mut rand::rng());
+        let batch = Batch::new(index, is_check_in, scheduled_count + names.len());
+        join_all(names.into_iter().map(|name| self.visit_name(&batch, name, None))).await
     }
 
     /// With a `scheduled_delay`, every request waits for it. Otherwise the deadline is read first.

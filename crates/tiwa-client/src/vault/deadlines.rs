@@ -10,7 +10,7 @@ use rand::{Rng, RngExt};
 use super::{Vault, VaultError, index::Index};
 
 /// Holds the highest known check-in time of each release, by record index.
-const CHECK_IN_FILE_NAME: &str = "check-in";
+pub const CHECK_IN_FILE_NAME: &str = "check-in";
 /// A deadline is approaching within this time, or in the last quarter of its interval.
 const WARNING_PERIOD_MS: u64 = 24 * 3_600_000;
 /// Check-ins are spread over this time for each release, within [`SPREAD_RANGE_MS`].

@@ -36,7 +36,7 @@ pub fn format_release_id(envelope_hash: Digest) -> String {
 
 impl Vault {
     /// Creates or replaces the file at `path`, or creates the directory, atomically and with access
-    /// only for the user. Chunks go to a hidden file beside `path`, from which a later call resumes.
+    /// only for the user. Chunks go to a `.partial` file beside `path`, from which a later call resumes.
     pub async fn save_content(
         &self,
         content: &Content,
@@ -58,8 +58,8 @@ impl Vault {
         on_progress: ProgressCallback<'_>,
     ) -> Result<(Content, PathBuf), VaultError> {
         let content = self.open_release(envelope).await?;
-        let _lock = match content.body {
-            Body::Chunked(_) => Some(self.shared.export_lock.lock().await),
+        let _permit = match content.body {
+            Body::Chunked(_) => Some(self.shared.export_permits.acquire().await),
             Body::Inline(_) => None,
         };
         let (subdirectory, file_name) =
@@ -84,7 +84,7 @@ impl Vault {
         let file_name = path.file_name().unwrap_or_default().as_encoded_bytes();
         let secret = self.seed.derive_secret("tiwa/1/partial-file", file_name);
         path.with_file_name(format!(
-            ".tiwa-{:016x}.partial",
+            "tiwa-{:016x}.partial",
             Digest(*secret.expose_bytes()).to_u64()
         ))
     }

@@ -68,7 +68,11 @@ pub fn decode_listing(
     size_bytes: u64,
     source: NameSource,
 ) -> Result<Vec<DirectoryEntry>, VaultError> {
-    let entries = decode::<Vec<DirectoryEntry>>(listing).ok();
+    // An entry of 2 encoded bytes takes 40 in memory, so the leading count is checked first.
+    let entry_count = (1..=3).find_map(|length| decode::<usize>(listing.get(..length)?).ok());
+    let entries = entry_count
+        .filter(|&count| count <= MAX_ENTRY_COUNT)
+        .and_then(|_| decode::<Vec<DirectoryEntry>>(listing).ok());
     let entries = entries.filter(|entries| sum_file_sizes(entries) == size_bytes);
     entries.and_then(|entries| resolve_paths(&entries, source)).ok_or(VaultError::UnexpectedRecord)
 }

@@ -60,6 +60,8 @@ use crate::{Client, MemberFault, NetworkView, SaveProof, Secret, Version};
 
 /// Most writes that one call starts while concurrent writers cause conflicts.
 const MAX_WRITE_ATTEMPTS: usize = 16;
+/// Most chunked releases that download at once, which bounds memory.
+const MAX_CONCURRENT_EXPORTS: usize = 3;
 
 /// One owner's records, with this device's encrypted state.
 ///
@@ -76,12 +78,19 @@ pub struct Vault {
 }
 
 /// Common to all handles of one unlocked vault.
-#[derive(Default)]
 struct SharedState {
-    /// Lets one chunked release download at a time, which bounds memory and the link's queue.
-    export_lock: tokio::sync::Mutex<()>,
+    export_permits: tokio::sync::Semaphore,
     /// Bounded by the number of peers, member indexes and fault kinds.
     faults: Mutex<BTreeSet<MemberFault>>,
+}
+
+impl Default for SharedState {
+    fn default() -> Self {
+        Self {
+            export_permits: tokio::sync::Semaphore::new(MAX_CONCURRENT_EXPORTS),
+            faults: Mutex::default(),
+        }
+    }
 }
 
 /// What [`Vault::put`] does if the name exists.
@@ -181,9 +190,12 @@ impl Vault {
         Ok(Self::new(StateDirectory::in_memory(&seed), NetworkView::from_genesis(genesis)?, seed))
     }
 
-    /// Like [`Self::create_ephemeral`], with this vault's seed, directory and proxy.
+    /// Like [`Self::create_ephemeral`], with this vault's seed, directory, proxy and known releases.
     pub fn into_ephemeral(self) -> Self {
         let (state, network) = (StateDirectory::in_memory(&self.seed), self.network());
+        for file_name in [state::INDEX_FILE_NAME, deadlines::CHECK_IN_FILE_NAME] {
+            state.copy_into_memory(&self.state, file_name);
+        }
         Self::connect(self.seed, state.into(), network, self.shared)
     }
 

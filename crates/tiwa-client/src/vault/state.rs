@@ -32,7 +32,7 @@ use super::{
 use crate::Secret;
 
 pub const IDENTITY_FILE_NAME: &str = "identity";
-const INDEX_FILE_NAME: &str = "index";
+pub const INDEX_FILE_NAME: &str = "index";
 pub const INDEX_LOCK_FILE_NAME: &str = "index.lock";
 pub const TEMPORARY_PREFIX: &str = ".tiwa-temporary-";
 /// RFC 9106's second recommended option: 64 MiB, 3 passes, 4 lanes.
@@ -150,6 +150,14 @@ impl StateDirectory {
     /// Creates a state that never uses the disk. It has no lock files, so it cannot create names.
     pub fn in_memory(seed: &Secret) -> Self {
         Self { memory: Some(Mutex::default()), ..Self::new(Path::new(""), seed) }
+    }
+
+    /// Copies a cache file of `source`, which has the same seed, if it is readable.
+    pub fn copy_into_memory(&self, source: &Self, file_name: &str) {
+        let bytes = source.memory.is_none().then(|| fs::read(source.path.join(file_name)));
+        if let (Some(mut files), Some(Ok(bytes))) = (self.lock_memory(), bytes) {
+            files.insert(file_name.to_owned(), bytes);
+        }
     }
 
     fn new(path: &Path, seed: &Secret) -> Self {

@@ -104,7 +104,10 @@ impl Outage {
             && error.is_retryable()
             && !matches!(
                 error.as_operation_error(),
-                Some(OperationError::NoCapacity(Refusal::ShardFull | Refusal::StoreFull))
+                Some(
+                    OperationError::NoCapacity(Refusal::ShardFull | Refusal::StoreFull)
+                        | OperationError::Unconfirmed(_)
+                )
             );
         let duration = self.started_at.get_or_insert_with(Instant::now).elapsed();
         if is_transient && duration < OUTAGE_TIMEOUT { Ok(RETRY_DELAY) } else { Err(error) }

@@ -1,0 +1,45 @@
+# Large files and slow links
+
+## Problem
+
+A record holds 2 MiB. A reporter has 500 MB, sometimes a 384 kbit/s link that drops, and a check-in that must not wait behind the upload. Only the chosen design was built. Figures are calculated unless they are marked as measured.
+
+## Chunk size
+
+A write sends about 2 bytes for each byte of content, and an interrupted chunk starts again.
+
+| Chunk | Upload at 384 kbit/s | Records and tokens for 500 MB | In flight for 50 Mbit/s at 1.3 s a save |
+|---|---|---|---|
+| 64 KiB | 3 s | 7,630 | 62 |
+| **512 KiB** | 22 s | 954 | 8 |
+| 2 MiB | 87 s | 239 | 2 |
+
+A size that follows the uploader's link would reveal that link, and would not suit the reader's. No fixed window works: 8 chunks fill the fast link, but on the slow one a second chunk waits 22 s, and an operation stalls after 20 s. So the window starts at 1 and follows the latency.
+
+## Keys
+
+A chunk's keys derive from a random upload secret, its index and its hash, so a resumed upload never changes a chunk that an unacknowledged root may hold. The root has the upload secret until a release is set. Deriving it from the seed would leave a fired release deletable. A flag at the members would cost a write for each chunk. The price is that released chunks are never reclaimed.
+
+Counterexamples that a model found on paper, and the rules in `chunk_ledger.rs` that follow:
+
+- A root with an unknown outcome can surface later. Only a later saved write makes its chunks unused.
+- Another device can replace that root and delete its chunks. An upload resumes only if the record is unchanged or is its own root.
+- A ledger from a backup lists live chunks as abandoned. Deletion first reads the latest root.
+
+## Check-in priority
+
+Starting no new chunk is not enough, because 22 s of requests are already in socket buffers. A transfer has its own connection, polls a file lock every 50 ms, and closes the connection when a check-in takes the lock. It loses the chunks in flight.
+
+Measured with the dev profile on 2 loaded cores, through a proxy with 384 kbit/s, 80 ms and a 0.5 s queue: a check-in took 3.9 s on an idle link, and 4.3, 17.0, 4.3, 3.4 and 3.4 s during an upload. The cause of the 17 s is unknown; the three traced runs did not repeat it.
+
+## Wrong guesses
+
+- A retry was assumed to cost one chunk. Measured: a retried chunk was still sending after 26 s, and a 1 MB upload with 2 outages and 2 check-ins had not finished after 100 s. By reading, the retry has the same version counter as its staged predecessor and is preempted half of the time. Retries now use a higher counter. The gain is not measured.
+- Refusing `--proxy` in `tiwa peer` also stopped local clusters, whose peers inherited `TIWA_PROXY`.
+- The random delay of a check-in followed its reads, which still arrived together. It now precedes them.
+- A blank device stopped at the first unavailable catalog entry, and sent no check-in for later names.
+
+## Open
+
+- One lost chunk makes a whole directory unreadable.
+- `inbox` has no byte budget, and `--watch` does not scan during a download.
