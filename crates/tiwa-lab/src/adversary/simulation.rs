@@ -1,9 +1,9 @@
 //! A seeded model of a network that is too large to run.
 //!
-//! The directory, the rings, the entry relays, the committees and the paths come from the product's
-//! code. Frames, queues and the sizes of messages are modelled, and no cell is encrypted.
+//! The directory, the rings, the entry relays, the committees, the paths and the reply slots come
+//! from the product's code. Frames, queues and the sizes of messages are modelled.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
 
 use anyhow::{Result, ensure};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
@@ -14,7 +14,7 @@ use tiwa_protocol::{
         Directory, Entry, LinkRate, PeerId, PeerKeys, Statement, StatementKind,
         generate_local_network,
     },
-    overlay::{CELL_BYTES, PathSelector, Topology},
+    overlay::{CELL_BYTES, PathSelector, ReplySchedule, Topology},
     register::count_requested_pieces,
 };
 
@@ -101,7 +101,7 @@ pub fn simulate_trace(
         rng.set_stream(1 + index as u64);
         rng
     };
-    let operations = map_indexes(observed_count, |index| {
+    let mut operations = map_indexes(observed_count, |index| {
         let (record, mut rng) = (index % record_count, fork_rng(index));
         let (user, shard) = (observed[record].0, observed[record].1 as usize);
         let start_us = schedule.arrivals[index * stride].offset.as_micros() as i64;
@@ -113,8 +113,10 @@ pub fn simulate_trace(
     let cover_circuits = map_indexes(COVER_CIRCUITS_PER_PEER * peer_count, |index| {
         simulator.simulate_cover_circuit(&mut fork_rng(observed_count + index))
     });
-    trace.cover_circuits = cover_circuits.into_iter().flatten().collect();
-    trace.operations = operations;
+    let mut cover_circuits: Vec<_> = cover_circuits.into_iter().flatten().collect();
+    let observed_circuits = operations.iter_mut().flat_map(|operation| &mut operation.circuits);
+    simulator.schedule_replies(cover_circuits.iter_mut().chain(observed_circuits));
+    (trace.operations, trace.cover_circuits) = (operations, cover_circuits);
     add_accesses(&mut trace);
     Ok(trace)
 }
@@ -221,6 +223,19 @@ impl Simulator<'_> {
         }
         let returned_us = self.links.find_next_tick(entry, time_us)?;
         Some(Circuit { hops, returned_us, request_cell_count: 1, reply_cell_count })
+    }
+
+    /// All links are alike, so one schedule stands for those of all entry relays.
+    fn schedule_replies<'c>(&self, circuits: impl Iterator<Item = &'c mut Circuit>) {
+        let mut schedule = ReplySchedule::default();
+        for circuit in circuits {
+            let round_trip = Duration::from_micros(circuit.get_round_trip_us() as u64);
+            let cell_count = circuit.request_cell_count + circuit.reply_cell_count;
+            let delay = schedule.schedule_reply(round_trip, cell_count, self.model.link_rate);
+            let Hop { peer, opened_us, .. } = circuit.hops[0];
+            let tick_us = self.links.find_next_tick(peer, opened_us + delay.as_micros() as i64);
+            circuit.returned_us = tick_us.expect("a modelled peer never stops");
+        }
     }
 
     /// A message waits as in an M/M/1 queue that holds only the messages that are not longer.

@@ -22,6 +22,7 @@ mod onion_keys;
 mod originator;
 mod path;
 mod relay;
+mod reply_schedule;
 mod topology;
 mod update_pacer;
 
@@ -36,6 +37,7 @@ pub use observer::{CircuitEvent, CircuitObserver};
 pub use originator::{CircuitRequest, Originator};
 pub use path::PathSelector;
 pub use relay::{CircuitHandle, Relay};
+pub use reply_schedule::ReplySchedule;
 pub use topology::{
     AssignedLink, RING_COUNT, Topology, compute_assigned_links, select_entry_relays, select_guards,
 };

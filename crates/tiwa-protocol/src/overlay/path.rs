@@ -18,6 +18,9 @@ const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
 const CANDIDATES_PER_AVOIDED_PEER: usize = 3;
 /// Random paths among which a circuit takes the one that overlaps least with its batch.
 const SAMPLED_PATH_COUNT: usize = 8;
+/// With more storage peers, two of them have under 16 paths of 3 links. So few would let a member
+/// tell guards apart by their last relays, and an observer tell members apart by their round trips.
+const MAX_PEERS_FOR_SHORT_PATHS: usize = 256;
 
 /// The hops of a circuit, from the entry relay to the member.
 pub(super) type Path = Vec<PeerId>;
@@ -63,7 +66,8 @@ impl<'a> PathSelector<'a> {
     /// Returns an index into `members` and a path, for each member that can be reached.
     ///
     /// The guard sees the sequence of entry relays, so that is drawn first and without regard to
-    /// `members`. Each entry relay then takes a member that is 3 links away, or else 4.
+    /// `members`. Each entry relay then takes a member that is 3 links away, or else 4. In a large
+    /// network it prefers 4.
     pub fn select_paths(
         mut self,
         entry_relays: &[PeerId],
@@ -73,6 +77,7 @@ impl<'a> PathSelector<'a> {
         let mut entry_relays = entry_relays.to_vec();
         let mut unassigned: Vec<usize> = (0..members.len()).collect();
         let mut paths = Vec::new();
+        let is_sparse = self.topology.peer_count() > MAX_PEERS_FOR_SHORT_PATHS;
         loop {
             let earlier_path_count = paths.len();
             entry_relays.shuffle(rng);
@@ -82,7 +87,7 @@ impl<'a> PathSelector<'a> {
                 let window = &mut unassigned[..window_length];
                 window
                     .sort_by_key(|&request| Some(&members[request]) != entry_relays.get(index + 1));
-                let selection = [false, true].into_iter().find_map(|has_extra_hop| {
+                let selection = [is_sparse, !is_sparse].into_iter().find_map(|has_extra_hop| {
                     window.iter().enumerate().find_map(|(position, &request)| {
                         Some((
                             position,

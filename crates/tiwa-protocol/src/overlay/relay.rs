@@ -20,6 +20,7 @@ use super::{
     link_monitor::{LinkMonitor, LinkReport},
     observer::{CircuitEvent, CircuitObserver},
     onion_keys::OnionKeys,
+    reply_schedule::ReplySchedule,
 };
 use crate::{
     directory::{LinkRate, PeerId},
@@ -56,6 +57,7 @@ pub struct Relay {
     circuits: BTreeMap<CircuitHandle, Circuit>,
     next_handle: CircuitHandle,
     requests: Vec<(CircuitHandle, IncomingRequest)>,
+    reply_schedule: ReplySchedule,
     observer: CircuitObserver,
 }
 
@@ -70,7 +72,17 @@ struct Link {
 
 enum LinkOutput {
     Ring { neighbor: PeerId, queue: CellQueue },
-    Guard { events: Vec<AccessMessage> },
+    Guard { replies: Vec<HeldReply> },
+}
+
+/// A complete reply that waits at the entry relay for its slot.
+struct HeldReply {
+    circuit_id: CircuitId,
+    bodies: Vec<CellBody>,
+    request_cell_count: usize,
+    opened_at: MonotonicTime,
+    /// Set at the first tick after the reply's arrival.
+    due_at: Option<MonotonicTime>,
 }
 
 struct Circuit {
@@ -81,7 +93,7 @@ struct Circuit {
     reply_cell_count: Option<usize>,
     /// At the entry relay, the backward cells so far.
     reply_bodies: Vec<CellBody>,
-    expires_at: MonotonicTime,
+    opened_at: MonotonicTime,
 }
 
 enum NextHop {
@@ -90,6 +102,16 @@ enum NextHop {
     Member(Vec<u8>),
     /// No further forward cell is expected.
     None,
+}
+
+impl HeldReply {
+    fn is_due(&mut self, schedule: &mut ReplySchedule, rate: LinkRate, now: MonotonicTime) -> bool {
+        let (round_trip, cell_count) =
+            (now.duration_since(self.opened_at), self.request_cell_count + self.bodies.len());
+        let compute_due_time =
+            || self.opened_at + schedule.schedule_reply(round_trip, cell_count, rate);
+        *self.due_at.get_or_insert_with(compute_due_time) <= now
+    }
 }
 
 impl Link {
@@ -128,6 +150,7 @@ impl Relay {
             circuits: BTreeMap::new(),
             next_handle: CircuitHandle(0),
             requests: Vec::new(),
+            reply_schedule: ReplySchedule::default(),
             observer: |_, _| {},
         }
     }
@@ -160,7 +183,7 @@ impl Relay {
 
     /// Starts accepting circuits on an authenticated link to a guard.
     pub fn add_guard_link(&mut self, link_id: LinkId) {
-        self.add_link(link_id, LinkOutput::Guard { events: Vec::new() });
+        self.add_link(link_id, LinkOutput::Guard { replies: Vec::new() });
     }
 
     /// Whether `link_id` is one of the relay's open links.
@@ -239,14 +262,14 @@ impl Relay {
         );
     }
 
-    /// Returns one frame for every ring link, and the completed replies for guards.
+    /// Returns one frame for every ring link, and the due replies for guards.
     pub fn handle_tick(
         &mut self,
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) -> Vec<(LinkId, Vec<u8>)> {
         while let Some((&handle, circuit)) = self.circuits.first_key_value()
-            && circuit.expires_at <= now
+            && circuit.opened_at + CIRCUIT_LIFETIME <= now
         {
             self.remove_circuit(handle);
         }
@@ -265,13 +288,18 @@ impl Relay {
                         messages.push((link_id, encode_frame(cells, cells_per_frame)));
                     }
                 }
-                LinkOutput::Guard { events } => {
-                    events.shuffle(rng);
-                    for event in events.drain(..) {
-                        if let AccessMessage::Event { circuit_id, .. } = event {
-                            (self.observer)(circuit_id, CircuitEvent::Returned);
-                        }
-                        messages.push((link_id, encode(&event)));
+                LinkOutput::Guard { replies } => {
+                    let mut due: Vec<_> = replies
+                        .extract_if(.., |reply| {
+                            reply.is_due(&mut self.reply_schedule, self.link_rate, now)
+                        })
+                        .collect();
+                    due.shuffle(rng);
+                    for HeldReply { circuit_id, bodies, .. } in due {
+                        (self.observer)(circuit_id, CircuitEvent::Returned);
+                        let event = AccessEvent::Reply(bodies);
+                        messages
+                            .push((link_id, encode(&AccessMessage::Event { circuit_id, event })));
                     }
                 }
             }
@@ -346,7 +374,6 @@ impl Relay {
         };
         let (is_entry, cell_count) = (is_from_guard, hop.request_cell_count);
         (self.observer)(cell.circuit_id, CircuitEvent::Opened { is_entry, cell_count, next_hop });
-        let expires_at = now + CIRCUIT_LIFETIME;
         self.circuits.insert(
             handle,
             Circuit {
@@ -355,7 +382,7 @@ impl Relay {
                 next,
                 reply_cell_count: None,
                 reply_bodies: Vec::new(),
-                expires_at,
+                opened_at: now,
             },
         );
         match failure {
@@ -461,11 +488,16 @@ impl Relay {
         circuit.hop.seal_backward_cell(&mut body, cell_count, failure);
         let is_last =
             kind == CellKind::LastBackward || circuit.hop.backward_cell_count() == cell_count;
-        if let LinkOutput::Guard { events } = &mut link.output {
+        if let LinkOutput::Guard { replies } = &mut link.output {
             circuit.reply_bodies.push(body);
             if is_last {
-                let event = AccessEvent::Reply(std::mem::take(&mut circuit.reply_bodies));
-                events.push(AccessMessage::Event { circuit_id, event });
+                replies.push(HeldReply {
+                    circuit_id,
+                    bodies: std::mem::take(&mut circuit.reply_bodies),
+                    request_cell_count: circuit.hop.request_cell_count,
+                    opened_at: circuit.opened_at,
+                    due_at: None,
+                });
             }
         } else {
             let kind =

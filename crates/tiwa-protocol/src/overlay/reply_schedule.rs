@@ -1,0 +1,82 @@
+//! The times at which an entry relay returns replies to guards.
+//!
+//! Those links are not padded, and an observer knows when every frame of the ring links arrived. An
+//! exact round trip would therefore tell the possible paths, and so the members, apart.
+
+use std::{collections::VecDeque, time::Duration};
+
+use crate::directory::LinkRate;
+
+/// The first slot is this percentile of recent round trips, so nearly all replies take equally long.
+const FIRST_SLOT_PERCENTILE: usize = 97;
+/// Bounds the delay that slow or lying peers can impose on other circuits.
+const MAX_FIRST_SLOT: Duration = Duration::from_millis(850);
+/// Later slots are this fraction of the first one apart.
+const SLOT_INTERVAL_DIVISOR: u32 = 3;
+const MAX_SAMPLE_COUNT: usize = 1024;
+const SAMPLES_PER_UPDATE: usize = 16;
+/// Longer circuits wait in queues, which makes their round trips both longer and less telling.
+const MAX_SAMPLED_CELLS: usize = 6;
+
+/// Rounds each circuit's round trip up to one of a few slots.
+#[derive(Clone, Default)]
+pub struct ReplySchedule {
+    /// Recent round trips, without the time to transmit their cells.
+    samples: VecDeque<Duration>,
+    first_slot: Duration,
+}
+
+impl ReplySchedule {
+    /// Returns the time from a request until its reply may leave. The reply was complete after
+    /// `round_trip`, and both messages together have `cell_count` cells.
+    pub fn schedule_reply(
+        &mut self,
+        round_trip: Duration,
+        cell_count: usize,
+        link_rate: LinkRate,
+    ) -> Duration {
+        let transmission = Duration::from_secs(cell_count as u64) / link_rate.cells_per_s();
+        let (latency, first_slot) = (round_trip.saturating_sub(transmission), self.first_slot);
+        if cell_count <= MAX_SAMPLED_CELLS {
+            self.add_sample(latency);
+        }
+        let interval = first_slot / SLOT_INTERVAL_DIVISOR;
+        if interval.is_zero() {
+            return round_trip;
+        }
+        let slot_index =
+            latency.saturating_sub(first_slot).as_nanos().div_ceil(interval.as_nanos());
+        transmission + first_slot + interval * slot_index as u32
+    }
+
+    fn add_sample(&mut self, latency: Duration) {
+        self.samples.push_back(latency);
+        if self.samples.len().is_multiple_of(SAMPLES_PER_UPDATE) {
+            self.samples.drain(..self.samples.len().saturating_sub(MAX_SAMPLE_COUNT));
+            let mut samples = Vec::from(self.samples.clone());
+            let index = samples.len() * FIRST_SLOT_PERCENTILE / 100;
+            self.first_slot = MAX_FIRST_SLOT.min(*samples.select_nth_unstable(index).1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slots_follow_recent_round_trips_and_hide_their_differences() {
+        let mut schedule = ReplySchedule::default();
+        // Two cells take 40 ms at the default rate.
+        let mut schedule_ms = |round_trip_ms| {
+            let round_trip = Duration::from_millis(round_trip_ms);
+            schedule.schedule_reply(round_trip, 2, LinkRate::default()).as_millis()
+        };
+        for (usual_ms, expected) in
+            [(640, [640, 640, 840]), (5000, [890, 890, 890]), (340, [340, 640, 740])]
+        {
+            (0..2 * MAX_SAMPLE_COUNT).for_each(|_| _ = schedule_ms(usual_ms));
+            assert_eq!([10, 600, 650].map(&mut schedule_ms), expected);
+        }
+    }
+}
