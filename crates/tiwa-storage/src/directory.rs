@@ -6,6 +6,10 @@ use std::{
     path::{self, Path, PathBuf},
 };
 
+use nix::sys::{
+    stat::{UtimensatFlags::NoFollowSymlink, utimensat},
+    time::TimeSpec,
+};
 use tiwa_protocol::register::StoreError;
 
 use crate::error::{convert_io_error, create_fatal_damage_error};
@@ -58,6 +62,17 @@ impl LockedDirectory {
             .mode(0o600)
             .open(&path);
         result.map_err(|error| convert_io_error("open", &path, error))
+    }
+
+    /// Sets every file's times to now, so that they do not date the last request. It opens no file,
+    /// because closing one would release SQLite's lock.
+    pub fn touch_files(&self) {
+        let names = fs::read_dir(&self.path).into_iter().flatten().flatten();
+        for name in names.map(|entry| entry.file_name()).chain([".".into()]) {
+            let now = &TimeSpec::UTIME_NOW;
+            // The next call repeats a failed attempt.
+            let _ = utimensat(&self.handle, name.as_os_str(), now, now, NoFollowSymlink);
+        }
     }
 
     /// Makes the directory entries durable, and records them for [`Self::verify_entries`].

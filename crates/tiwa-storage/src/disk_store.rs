@@ -112,8 +112,10 @@ impl DiskStore {
         Ok(())
     }
 
-    /// Updates [`RecordStore::is_full`] and the reserved disk space. A peer calls this on a timer.
+    /// Updates [`RecordStore::is_full`] and the reserved disk space, and overwrites the file times
+    /// that requests have left. A peer calls this on a timer.
     pub fn update_capacity(&mut self) {
+        self.directory.touch_files();
         let used_bytes = measure_used_bytes(&self.connection);
         refill_reserve(&self.directory, BASE_RESERVE_BYTES, used_bytes);
         let available_bytes = measure_available_bytes(&self.directory);
