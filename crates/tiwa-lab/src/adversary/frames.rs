@@ -1,5 +1,7 @@
 //! When each frame of each ring link left and arrived, from a recording or from a model.
 
+use std::sync::Arc;
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -28,18 +30,18 @@ pub struct FrameModel {
 }
 
 /// The ring links of each peer.
-pub struct RingLinks<'a>(pub Vec<Vec<RingLink<'a>>>);
+pub struct RingLinks(pub Vec<Vec<RingLink>>);
 
-pub struct RingLink<'a> {
+pub struct RingLink {
     pub neighbor: usize,
-    pub outbound: Frames<'a>,
-    pub inbound: Frames<'a>,
+    pub outbound: Frames,
+    pub inbound: Frames,
 }
 
 /// One direction of a link.
 #[derive(Clone)]
-pub enum Frames<'a> {
-    Recorded { transmissions: &'a [Transmission], first_indexes: Vec<u32> },
+pub enum Frames {
+    Recorded { transmissions: Arc<[Transmission]>, first_indexes: Vec<u32> },
     Modelled(ModelledFrames),
 }
 
@@ -56,8 +58,8 @@ pub struct ModelledFrames {
     stall_threshold: i64,
 }
 
-impl<'a> RingLinks<'a> {
-    pub fn from_trace(trace: &'a Trace) -> Self {
+impl RingLinks {
+    pub fn from_trace(trace: &Trace) -> Self {
         let connections = match &trace.links {
             Links::Recorded(connections) => connections,
             Links::Modelled(model) => return Self::from_model(model, &trace.network),
@@ -103,7 +105,7 @@ impl<'a> RingLinks<'a> {
         links
     }
 
-    fn add_link(&mut self, peers: [usize; 2], frames: [Frames<'a>; 2]) {
+    fn add_link(&mut self, peers: [usize; 2], frames: [Frames; 2]) {
         for side in 0..2 {
             let (outbound, inbound) = (frames[side].clone(), frames[1 - side].clone());
             self.0[peers[side]].push(RingLink { neighbor: peers[1 - side], outbound, inbound });
@@ -116,20 +118,25 @@ impl<'a> RingLinks<'a> {
     }
 }
 
-fn is_constant_rate(transmissions: &[Transmission]) -> bool {
-    let [first, .., last] = transmissions else { return false };
-    let frames = transmissions.iter().filter(|sent| sent.byte_count as usize >= CELL_BYTES);
-    let duration_us = (last.sent_us - first.sent_us) as usize;
-    frames.count() >= MIN_FRAME_COUNT.max(duration_us / MAX_FRAME_INTERVAL_US)
+fn iter_frames(transmissions: &[Transmission]) -> impl Iterator<Item = Transmission> {
+    transmissions.iter().copied().filter(|sent| sent.byte_count as usize >= CELL_BYTES)
 }
 
-impl<'a> Frames<'a> {
-    fn from_recording(transmissions: &'a [Transmission]) -> Self {
+fn is_constant_rate(transmissions: &[Transmission]) -> bool {
+    let [first, .., last] = transmissions else { return false };
+    let duration_us = last.sent_us.abs_diff(first.sent_us) as usize;
+    iter_frames(transmissions).count() >= MIN_FRAME_COUNT.max(duration_us / MAX_FRAME_INTERVAL_US)
+}
+
+impl Frames {
+    fn from_recording(transmissions: &[Transmission]) -> Self {
+        let mut frames: Vec<_> = iter_frames(transmissions).collect();
+        frames.sort_by_key(|frame| frame.sent_us);
         let mut first_indexes = Vec::new();
-        for (index, transmission) in (0..).zip(transmissions) {
+        for (index, transmission) in (0..).zip(&frames) {
             first_indexes.resize((transmission.sent_us / INDEX_INTERVAL_US + 1) as usize, index);
         }
-        Self::Recorded { transmissions, first_indexes }
+        Self::Recorded { transmissions: frames.into(), first_indexes }
     }
 
     /// Returns when the receiver has processed a cell that the sender queued at `time_us`, if no

@@ -46,7 +46,7 @@ struct Simulator<'a> {
     trace: &'a Trace,
     model: FrameModel,
     topology: Topology,
-    links: RingLinks<'a>,
+    links: RingLinks,
 }
 
 /// Simulates the scaled `workload`, in which `record_count` observed records are each read 100 times.

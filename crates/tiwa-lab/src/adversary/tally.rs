@@ -24,6 +24,8 @@ const MAX_POOLED_PER_RECORD: usize = 3;
 /// With [`MAX_POOLED_CANDIDATES`], bounds the memory of one trace's pool.
 const MAX_POOL_LENGTH: usize = 8000;
 const MAX_POOLED_CANDIDATES: usize = 8192;
+/// A bootstrap of fewer operations gives intervals that are too narrow.
+const MIN_POOL_LENGTH: usize = 30;
 /// The range of this many bootstrap replicates is a 95% interval.
 const REPLICATE_COUNT: usize = 39;
 const TRIALS_PER_REPLICATE: usize = 1000;
@@ -104,7 +106,7 @@ impl Tally {
 
     /// Returns the direct and the resampled estimates, in order of operation count.
     pub fn estimate_accuracy(&self) -> Vec<Accuracy> {
-        let replicate_count = if self.pool.is_empty() { 0 } else { REPLICATE_COUNT };
+        let replicate_count = if self.pool.len() < MIN_POOL_LENGTH { 0 } else { REPLICATE_COUNT };
         let replicates = map_indexes(replicate_count, |seed| self.run_replicate(seed as u64));
         let mut results = Vec::new();
         for (index, operation_count) in OPERATION_COUNTS.into_iter().enumerate() {

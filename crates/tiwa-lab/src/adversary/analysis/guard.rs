@@ -19,7 +19,7 @@ const BIN_US: i64 = 20_000;
 const MAX_BIN: i64 = 24;
 const MAX_HELD_OUT_CIRCUITS: usize = 50_000;
 const SHORT_PATH_LINK_COUNT: usize = 3;
-/// The control gives each member a round trip of its own, up to this much longer.
+/// The control gives each member a round trip of its own, within a range of this width.
 const CONTROL_LATENCY_SPREAD_US: usize = 800_000;
 
 struct Guard<'a> {
@@ -72,7 +72,7 @@ impl Guard<'_> {
     fn get_round_trip_us(&self, circuit: &Circuit) -> i64 {
         let spread_us = usize::from(self.is_control) * CONTROL_LATENCY_SPREAD_US;
         let offset_us = spread_us * circuit.get_member().peer / self.trace.count_peers();
-        circuit.get_round_trip_us() + offset_us as i64
+        circuit.get_round_trip_us() + offset_us as i64 - spread_us as i64 / 2
     }
 
     fn compute_medians(&self) -> HashMap<usize, i64> {
@@ -80,7 +80,7 @@ impl Guard<'_> {
         let circuits = self.trace.operations.iter().flat_map(iter_scored_circuits);
         for circuit in circuits.chain(&self.trace.cover_circuits) {
             let times = round_trips.entry(circuit.get_length_class()).or_default();
-            times.push(self.get_round_trip_us(circuit));
+            times.push(circuit.get_round_trip_us());
         }
         round_trips.values_mut().for_each(|times| times.sort_unstable());
         round_trips.into_iter().map(|(class, times)| (class, times[times.len() / 2])).collect()

@@ -21,8 +21,8 @@ const BIN_COUNT: usize = 200;
 /// A client pairs an entry relay with a member that needs a longer path about this much less often.
 pub const LONG_PATH_WEIGHT: f32 = 0.12;
 
-struct Observer<'a> {
-    links: RingLinks<'a>,
+struct Observer {
+    links: RingLinks,
     is_control: bool,
     /// The path lengths that clients use.
     link_counts: RangeInclusive<usize>,
@@ -30,12 +30,12 @@ struct Observer<'a> {
 
 /// The state of a depth-first search of all paths from one entry relay.
 struct PathSearch<'a> {
-    links: &'a RingLinks<'a>,
+    links: &'a RingLinks,
     entry_relay: usize,
     start_us: i64,
     /// The likelihood ratio of the observed round trip, for each predicted one.
     ratios: Vec<f32>,
-    path: Vec<&'a RingLink<'a>>,
+    path: Vec<&'a RingLink>,
     /// A positive weight marks the peers that have a shorter path.
     evidence: Vec<MemberEvidence>,
     /// The number of paths to each peer, and the sum of their ratios.
@@ -68,7 +68,7 @@ fn compute_bin(links: &RingLinks, peer: usize, start_us: i64, time_us: i64) -> O
     Some((((duration_us + BIN_US / 2) / BIN_US) as usize).min(BIN_COUNT - 1))
 }
 
-impl Observer<'_> {
+impl Observer {
     /// Returns the hops and the time of the reply. The control starts at the last relay.
     fn observe_circuit<'c>(&self, circuit: &'c Circuit) -> (&'c [Hop], i64) {
         match circuit.hops.last_chunk::<2>() {
@@ -101,7 +101,7 @@ impl Observer<'_> {
     }
 
     /// Of parallel links between two hops, returns the one that fits their times best.
-    fn find_used_link(&self, pair: &[Hop]) -> Option<&RingLink<'_>> {
+    fn find_used_link(&self, pair: &[Hop]) -> Option<&RingLink> {
         let (near, far) = (pair[0], pair[1]);
         let compute_error = |peer, predicted_us, actual_us| {
             let find_tick = |time_us| self.links.find_next_tick(peer, time_us);
