@@ -1,5 +1,6 @@
 //! Tests of the lab.
 
+mod adversary;
 mod checker;
 mod churn;
 mod command_line;
@@ -12,4 +13,5 @@ mod report;
 mod run;
 mod schedule;
 mod simulator;
+mod stored_state;
 mod workload;

@@ -19,19 +19,19 @@ use tiwa_lab::run::corrupt_files;
 
 use crate::workload::build_workload_json;
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_tiwa-lab");
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_tiwa-lab");
 
 /// One cluster at a time, because each sends at a constant rate.
 static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
 
 /// A working directory with `workload.json`, and an empty `tmp` for the lab's temporary files.
-struct Fixture {
-    directory: TempDir,
+pub struct Fixture {
+    pub directory: TempDir,
     _cluster_lock: MutexGuard<'static, ()>,
 }
 
 impl Fixture {
-    fn new(overrides: Value) -> Self {
+    pub fn new(overrides: Value) -> Self {
         let directory = TempDir::new().unwrap();
         fs::create_dir(directory.path().join("tmp")).unwrap();
         fs::write(directory.path().join("workload.json"), build_workload_json(overrides)).unwrap();
@@ -41,7 +41,7 @@ impl Fixture {
         }
     }
 
-    fn spawn_lab(&self, arguments: &str) -> Child {
+    pub fn spawn_lab(&self, arguments: &str) -> Child {
         Command::new(EXECUTABLE)
             .args(arguments.split_whitespace())
             .current_dir(&self.directory)
@@ -54,7 +54,7 @@ impl Fixture {
 
     /// Also checks that the lab left no file and no process.
     #[track_caller]
-    fn wait_for_exit(&self, lab: Child, expected_code: i32) -> Output {
+    pub fn wait_for_exit(&self, lab: Child, expected_code: i32) -> Output {
         let output = lab.wait_with_output().unwrap();
         assert_eq!(output.status.code(), Some(expected_code), "{output:?}");
         assert_eq!(fs::read_dir(self.directory.path().join("tmp")).unwrap().count(), 0);
@@ -71,7 +71,7 @@ impl Fixture {
             .count()
     }
 
-    fn read_report(&self) -> Value {
+    pub fn read_report(&self) -> Value {
         serde_json::from_slice(&fs::read(self.directory.path().join("report.json")).unwrap())
             .unwrap()
     }
