@@ -261,6 +261,7 @@ impl Client {
     ) -> Result<CompletedRead, ClientError> {
         let mut driver = self.start_driver().await?;
         let configuration = self.network().get_configuration(&keys.record_id());
+        driver.draw_omission(&configuration);
         let mut operation = configure(ReadOperation::new(
             keys.clone(),
             configuration,

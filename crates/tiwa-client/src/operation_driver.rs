@@ -1,13 +1,26 @@
 //! Connects one operation's state machine to the session.
 
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
 use tiwa_crypto::keys::RecordId;
-use tiwa_protocol::register::{AdmissionTracker, MemberFault, Operation, RequestEvent, RequestId};
+use tiwa_protocol::{
+    directory::{PeerId, PeerInfo},
+    placement::Configuration,
+    register::{AdmissionTracker, MemberFault, Operation, RequestEvent, RequestId},
+    time::MonotonicTime,
+};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::{
     Client, ClientError, TokenError,
     session::{Command, EventSender},
 };
+
+/// The share of reads that treat a working member as unreachable.
+const OMISSION_PROBABILITY: f64 = 0.125;
+/// A read that takes longer may need that member.
+const OMISSION_DURATION: Duration = Duration::from_secs(1);
 
 pub(crate) struct OperationDriver {
     client: Client,
@@ -16,6 +29,8 @@ pub(crate) struct OperationDriver {
     admission: AdmissionTracker,
     /// Reported only if members demand the token, because the record may exist.
     token_error: Option<TokenError>,
+    /// Requests to this member fail until this time.
+    omission: Option<(PeerId, MonotonicTime)>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -28,7 +43,21 @@ impl OperationDriver {
             events,
             admission: AdmissionTracker::default(),
             token_error: None,
+            omission: None,
             _permit: permit,
+        }
+    }
+
+    /// Sometimes omits a member. The client's link shows that, and the directory lists the
+    /// unreachable peers, so omitting only those would reveal the committee.
+    pub fn draw_omission(&mut self, configuration: &Configuration) {
+        let (network, members) =
+            (self.client.network(), configuration.seats.map(|seat| seat.peer_id));
+        let is_reachable =
+            |&id| network.directory().get_peer(id).is_some_and(PeerInfo::is_reachable);
+        if members.iter().all(is_reachable) && rand::random_bool(OMISSION_PROBABILITY) {
+            let ends_at = self.client.clock.now() + OMISSION_DURATION;
+            self.omission = members.choose(&mut rand::rng()).map(|&member| (member, ends_at));
         }
     }
 
@@ -99,8 +128,12 @@ impl OperationDriver {
 
     fn send_requests(&mut self, operation: &mut impl Operation) {
         let now = self.client.clock.now();
-        let requests = self.admission.poll_requests(operation, now, &mut rand::rng());
+        let mut requests = self.admission.poll_requests(operation, now, &mut rand::rng());
         if !requests.is_empty() {
+            let omitted = self.omission.filter(|&(_, ends_at)| now < ends_at).unzip().0;
+            for request in requests.extract_if(.., |request| Some(request.peer_id) == omitted) {
+                let _ = self.event_sender.send((request.request_id, RequestEvent::Failed));
+            }
             // If the runtime has dropped the session, the operation ends at its stall timeout.
             let _ = self.client.commands.send(Command::Send(self.event_sender.clone(), requests));
         }
