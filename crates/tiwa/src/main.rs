@@ -1,6 +1,7 @@
 //! The `tiwa` command line.
 
 mod commands;
+mod ui;
 
 use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
 
@@ -8,6 +9,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use commands::{
     cluster::{self, ClusterCommand},
+    contacts::{self, ContactCommand},
     demo,
     device::{self, PhraseCommand},
     failure::UsageError,
@@ -107,6 +109,11 @@ enum ClientCommand {
     Address,
     /// Collect what was released to you
     Inbox(InboxArguments),
+    /// Name recipients and senders
+    #[command(subcommand)]
+    Contact(ContactCommand),
+    /// Use records, releases and the inbox in a web browser
+    Ui(ui::UiArguments),
     /// Run a cluster of peers on this machine
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -132,6 +139,8 @@ async fn run_client_command(command: ClientCommand, session: &mut Session) -> Re
         ClientCommand::Tokens(arguments) => tokens::run_command(arguments, session).await,
         ClientCommand::Address => inbox::show_address(session),
         ClientCommand::Inbox(arguments) => inbox::collect_releases(arguments, session).await,
+        ClientCommand::Contact(command) => contacts::run_command(command, session),
+        ClientCommand::Ui(arguments) => ui::serve_page(arguments, session).await,
         ClientCommand::Cluster(command) => cluster::run_command(command, session).await,
         ClientCommand::Group(arguments) => group::run_command(arguments, session).await,
         ClientCommand::Network(command) => network::run_command(command).await,

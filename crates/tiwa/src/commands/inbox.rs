@@ -19,14 +19,16 @@ use zeroize::Zeroizing;
 
 use super::{
     cluster::listen_for_termination,
+    contacts::ContactList,
     output::{PartialReport, Report, escape_controls, print_progress},
+    profile::Profile,
     progress::create_progress_display,
     session::Session,
 };
 
 /// `--watch` waits a random time in this range between scans.
-const WATCH_INTERVAL_MS: std::ops::Range<u64> = 4000..8000;
-const MAX_CONCURRENT_COLLECTIONS: usize = 8;
+pub const WATCH_INTERVAL_MS: std::ops::Range<u64> = 4000..8000;
+pub const MAX_CONCURRENT_COLLECTIONS: usize = 8;
 const MAX_IDENTITY_FILE_BYTES: usize = 16 << 10;
 
 #[derive(clap::Args)]
@@ -61,8 +63,12 @@ pub async fn collect_releases(arguments: InboxArguments, session: &mut Session) 
             .extend(result.with_context(|| format!("cannot use the identity file {path:?}"))?);
     }
     let is_json = session.is_json;
+    let vault = session.open_vault()?;
+    let profile = Profile::load(vault)?;
+    identities.extend(profile.list_identities());
     let mut collector = Collector {
-        vault: session.open_vault()?,
+        vault,
+        contacts: profile.contacts,
         identities,
         output_directory: arguments.output_directory,
         reported_ids: BTreeSet::new(),
@@ -84,6 +90,7 @@ pub async fn collect_releases(arguments: InboxArguments, session: &mut Session) 
 
 struct Collector<'a> {
     vault: &'a Vault,
+    contacts: ContactList,
     identities: Vec<Identity>,
     output_directory: PathBuf,
     reported_ids: BTreeSet<String>,
@@ -148,9 +155,12 @@ impl Collector<'_> {
     async fn collect_release(&self, envelope: &OpenedEnvelope) -> Result<(String, Value)> {
         let subdirectory = self.output_directory.join(envelope.get_id());
         let sender = envelope.grant.verify_sender().map(|sender| sender.to_string());
-        let label =
+        let sender_name = sender.as_ref().and_then(|sender| self.contacts.find_sender_name(sender));
+        let mut label =
             sender.as_ref().map_or("unverified".to_owned(), |sender| format!("verified {sender}"));
+        label.extend(sender_name.map(|name| format!(" ({name})")));
         let mut json = json!({ "directory": subdirectory.to_string_lossy(), "sender": sender });
+        json["sender_name"] = json!(sender_name);
         let describe_kind =
             |is_rehearsal| if is_rehearsal { "a REHEARSAL (only a test) " } else { "" };
         if subdirectory.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {

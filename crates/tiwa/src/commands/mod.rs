@@ -1,7 +1,8 @@
 //! The subcommands, and the input and output that they share.
 
 pub mod cluster;
-mod deadline;
+pub mod contacts;
+pub mod deadline;
 pub mod demo;
 mod destination;
 pub mod device;
@@ -12,6 +13,7 @@ mod input;
 pub mod manual;
 pub mod operator;
 pub mod output;
+pub mod profile;
 mod progress;
 pub mod records;
 pub mod release;

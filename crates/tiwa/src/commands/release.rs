@@ -10,6 +10,7 @@ use tiwa_client::{
 };
 
 use super::{
+    contacts::resolve_recipients,
     deadline::{format_duration, format_time, format_utc, parse_duration, parse_time},
     device::confirm_phrase,
     failure::UsageError,
@@ -41,7 +42,7 @@ pub enum ReleaseCommand {
 pub struct SetArguments {
     /// The record's name
     name: String,
-    /// 1 to 8 addresses, as `tiwa address` prints them; they replace any earlier recipients
+    /// 1 to 8 addresses or contact names; they replace any earlier recipients
     #[arg(long = "to", value_name = "RECIPIENT", required = true, num_args = 1.., value_delimiter = ',')]
     recipients: Vec<String>,
     /// The time until the deadline, in s, min, h, d or w, such as 36h or "3d 12h"
@@ -61,7 +62,7 @@ pub struct RehearseArguments {
     /// Use the recipients of this record's release
     #[arg(group = "target")]
     name: Option<String>,
-    /// 1 to 8 addresses, as `tiwa address` prints them
+    /// 1 to 8 addresses or contact names
     #[arg(long = "to", value_name = "RECIPIENT", group = "target", num_args = 1.., value_delimiter = ',')]
     recipients: Vec<String>,
     /// Do not sign the test, so that recipients see its sender as unverified
@@ -132,17 +133,9 @@ fn open_ephemeral_vault(network_path: Option<PathBuf>, session: &mut Session) ->
     Ok(session.set_vault(vault))
 }
 
-fn parse_recipients(texts: &[String]) -> Result<Vec<Recipient>, UsageError> {
-    // The parser's own error would print the value, which may be a private key.
-    let parse_recipient = |(text, number): (&String, usize)| {
-        text.parse().map_err(|error| UsageError(format!("recipient {number}: {error}")))
-    };
-    texts.iter().filter(|text| !text.trim().is_empty()).zip(1..).map(parse_recipient).collect()
-}
-
 async fn rehearse_release(arguments: RehearseArguments, session: &mut Session) -> Result<Report> {
-    let recipients = parse_recipients(&arguments.recipients)?;
     let vault = session.open_vault()?;
+    let recipients = resolve_recipients(vault, &arguments.recipients)?;
     let note = match &arguments.name {
         Some(name) => (vault.read_release_note(name).await?).ok_or_else(|| {
             UsageError(format!("{name:?} has no release; pass --to RECIPIENT instead of its name"))
@@ -163,12 +156,12 @@ async fn rehearse_release(arguments: RehearseArguments, session: &mut Session) -
 
 async fn set_release(arguments: SetArguments, session: &mut Session) -> Result<Report> {
     let SetArguments { name, recipients, after, at, anonymous } = arguments;
-    let recipients = parse_recipients(&recipients)?;
     let deadline = after.map(Deadline::After).or(at.map(Deadline::At));
     let deadline = deadline.expect("the parser requires --after or --at");
     let is_confirmed = session.is_confirmed;
     let describe_error = || format!("cannot set the release of {name:?}");
     let vault = session.open_vault()?;
+    let recipients = resolve_recipients(vault, &recipients)?;
     if !is_confirmed && !vault.is_phrase_confirmed()? {
         print_progress("If you lose this device, only the recovery phrase can stop a release.");
         confirm_phrase(vault).context(
@@ -233,7 +226,7 @@ fn describe_plan(plan: &ReleasePlan, sender: &str) -> String {
     )
 }
 
-fn list_addresses(recipients: &[Recipient]) -> Vec<String> {
+pub fn list_addresses(recipients: &[Recipient]) -> Vec<String> {
     recipients.iter().map(Recipient::to_string).collect()
 }
 

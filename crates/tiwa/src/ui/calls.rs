@@ -1,0 +1,214 @@
+//! The page's calls on an unlocked vault, apart from transfers.
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tiwa_client::{
+    Vault,
+    vault::{Deadline, ReleaseReport, SignedGenesis, parse_recovery_phrase},
+};
+
+use super::{
+    desktop::open_with_default_application,
+    inbox::mark_read,
+    transfers::{ContentSource, read_text},
+    unlocked::{UnlockedVault, describe_failure},
+};
+use crate::commands::{
+    contacts::{Contact, resolve_recipients},
+    deadline::{parse_duration, parse_time},
+    failure::UsageError,
+    output::PartialReport,
+    profile::{Profile, SecretText},
+    records::describe_record,
+    release::{describe_releases, list_addresses},
+    tokens::redeem_invitation,
+};
+
+#[derive(Deserialize)]
+#[serde(tag = "method", rename_all = "snake_case")]
+pub enum VaultCall {
+    GetUnconfirmedPhrase,
+    ConfirmPhrase { phrase: SecretText },
+    ListRecords { listing: Listing },
+    ReadText { source: ContentSource },
+    RemoveRecord { name: String },
+    CancelTransfer { transfer_id: String },
+    OpenOutputDirectory,
+    ListReleases,
+    CheckIn,
+    PlanRelease(PlanRequest),
+    SetRelease { plan_id: u32 },
+    CancelRelease { name: String },
+    RehearseRelease { recipients: Vec<String>, anonymous: bool },
+    MarkRead { id: String },
+    SaveContact(ContactRequest),
+    RemoveContact { name: String },
+    AddIdentities { text: SecretText },
+    RemoveIdentity { address: String },
+    AddInvitation { code: SecretText },
+    RefillTokens,
+    UpdateNetwork { text: String },
+    RepairCatalog { acknowledge_loss: bool },
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Listing {
+    Cached,
+    Confirmed,
+    Surviving,
+}
+
+#[derive(Deserialize)]
+pub struct PlanRequest {
+    name: String,
+    recipients: Vec<String>,
+    deadline: DeadlineText,
+    anonymous: bool,
+}
+
+/// As for `--after` and `--at`.
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum DeadlineText {
+    After(String),
+    At(String),
+}
+
+#[derive(Deserialize)]
+pub struct ContactRequest {
+    replaced_name: Option<String>,
+    name: String,
+    address: Option<String>,
+    fingerprint: Option<String>,
+}
+
+pub async fn run_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Value> {
+    let vault = &unlocked.vault;
+    match call {
+        VaultCall::GetUnconfirmedPhrase => {
+            return Ok(json!(vault.get_unconfirmed_phrase()?.as_deref()));
+        }
+        VaultCall::ConfirmPhrase { phrase } => {
+            vault.confirm_phrase(&parse_recovery_phrase(&phrase.0)?)?
+        }
+        VaultCall::ListRecords { listing } => return list_records(vault, listing).await,
+        VaultCall::ReadText { source } => return read_text(vault, &source).await,
+        VaultCall::RemoveRecord { name } => {
+            vault.remove(&name).await?;
+            unlocked.cleanup_request.notify_one();
+        }
+        VaultCall::CancelTransfer { transfer_id } => {
+            if let Some(transfer) = unlocked.lock_operations().transfers.get(&transfer_id) {
+                transfer.abort();
+            }
+        }
+        VaultCall::OpenOutputDirectory => {
+            open_with_default_application(&unlocked.output_directory)?
+        }
+        VaultCall::ListReleases => return Ok(describe_report(vault.list_releases().await?, false)),
+        VaultCall::CheckIn => {
+            let report = vault.check_in().await.context("the check-in is NOT saved")?;
+            return Ok(describe_report(report, true));
+        }
+        VaultCall::PlanRelease(request) => return plan_release(unlocked, request).await,
+        VaultCall::SetRelease { plan_id } => set_release(unlocked, plan_id).await?,
+        VaultCall::CancelRelease { name } => {
+            vault.cancel_release(&name).await.context("the release is NOT cancelled")?;
+        }
+        VaultCall::RehearseRelease { recipients, anonymous } => {
+            vault.rehearse_release(&resolve_recipients(vault, &recipients)?, anonymous).await?;
+        }
+        VaultCall::MarkRead { id } => mark_read(vault, &id)?,
+        VaultCall::SaveContact(request) => save_contact(vault, request)?,
+        VaultCall::RemoveContact { name } => {
+            Profile::update(vault, |profile| profile.contacts.remove_contact(&name))?;
+        }
+        VaultCall::AddIdentities { text } => {
+            Profile::update(vault, |profile| profile.add_identities(&text.0))?;
+        }
+        VaultCall::RemoveIdentity { address } => Profile::update(vault, |profile| {
+            profile.identities.remove(&address.parse()?);
+            Ok(())
+        })?,
+        VaultCall::AddInvitation { code } => {
+            return Ok(json!(redeem_invitation(vault, &code.0).await?));
+        }
+        VaultCall::RefillTokens => return Ok(json!(vault.refill_tokens().await?)),
+        VaultCall::UpdateNetwork { text } => {
+            vault.update_bootstrap_peers(&SignedGenesis::from_toml(&text)?)?
+        }
+        VaultCall::RepairCatalog { acknowledge_loss } => {
+            vault.repair_catalog().await?;
+            if acknowledge_loss {
+                vault.acknowledge_lost_entries().await?;
+            }
+        }
+    }
+    Ok(Value::Null)
+}
+
+async fn list_records(vault: &Vault, listing: Listing) -> Result<Value> {
+    Ok(match listing {
+        Listing::Cached => vault.list_cached()?.iter().map(describe_record).collect(),
+        Listing::Confirmed => vault.list().await?.iter().map(describe_record).collect(),
+        Listing::Surviving => (vault.list_surviving().await?.iter())
+            .map(|(record, is_unconfirmed)| {
+                let mut json = describe_record(record);
+                json["unconfirmed"] = json!(is_unconfirmed);
+                json
+            })
+            .collect(),
+    })
+}
+
+fn describe_report(report: ReleaseReport, is_check_in: bool) -> Value {
+    let PartialReport { mut report, error } = describe_releases(report, is_check_in);
+    report.json["failure"] = json!(error.as_ref().map(describe_failure));
+    report.json
+}
+
+async fn plan_release(unlocked: &UnlockedVault, request: PlanRequest) -> Result<Value> {
+    let vault = &unlocked.vault;
+    ensure!(vault.is_phrase_confirmed()?, "confirm the recovery phrase before setting a release");
+    let recipients = resolve_recipients(vault, &request.recipients)?;
+    let deadline = match &request.deadline {
+        DeadlineText::After(text) => parse_duration(text).map(Deadline::After),
+        DeadlineText::At(text) => parse_time(text).map(Deadline::At),
+    };
+    let deadline = deadline.map_err(UsageError)?;
+    let plan = vault.plan_release(&request.name, &recipients, deadline, request.anonymous).await?;
+    let plan_id: u32 = rand::random();
+    let json = json!({
+        "plan_id": plan_id,
+        "record": describe_record(&plan.record),
+        "recipients": list_addresses(&plan.note().recipients),
+        "replaced_recipients": list_addresses(&plan.replaced_recipients),
+        "anonymous": request.anonymous,
+        "deadline_unix_ms": plan.deadline_ms,
+        "interval_ms": plan.interval_ms(),
+    });
+    unlocked.lock_operations().release_plan = Some((plan_id, plan));
+    Ok(json)
+}
+
+/// Sets exactly the plan that the user has reviewed.
+async fn set_release(unlocked: &UnlockedVault, plan_id: u32) -> Result<()> {
+    let stored = unlocked.lock_operations().release_plan.take_if(|(id, _)| *id == plan_id);
+    let (_, plan) = stored.context("this review is out of date; go back and review again")?;
+    match unlocked.vault.set_release(plan).await {
+        Err(error) if error.is_retryable() => Err(error)
+            .context("the release may or may not be set; go back and set it again, or cancel it"),
+        result => Ok(result.map(drop)?),
+    }
+}
+
+fn save_contact(vault: &Vault, request: ContactRequest) -> Result<()> {
+    let ContactRequest { replaced_name, name, address, fingerprint } = request;
+    let contact = Contact::parse(&name, address.as_deref(), fingerprint.as_deref())?;
+    Profile::update(vault, |profile| {
+        replaced_name.iter().try_for_each(|name| profile.contacts.remove_contact(name))?;
+        profile.contacts.add_contact(&contact)
+    })
+}

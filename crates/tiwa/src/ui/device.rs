@@ -1,0 +1,201 @@
+//! Set-up, unlock, lock and wipe.
+
+use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tiwa_client::{
+    Secret, Vault, parse_proxy,
+    vault::{SignedGenesis, parse_recovery_phrase},
+};
+use tokio::{
+    sync::{Mutex, Notify, watch},
+    task::spawn_blocking,
+};
+
+use super::unlocked::{LockedError, UnlockedVault, describe_failure};
+use crate::commands::{
+    profile::SecretText,
+    tokens::{check_invitation, redeem_invitation},
+};
+
+const WIPE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Deserialize)]
+#[serde(tag = "method", rename_all = "snake_case")]
+pub enum DeviceCall {
+    SetUp(SetupRequest),
+    Unlock { passphrase: SecretText, proxy: Option<String> },
+    Lock,
+    Wipe,
+    Quit,
+}
+
+#[derive(Deserialize)]
+pub struct SetupRequest {
+    network_toml: String,
+    passphrase: SecretText,
+    recovery_phrase: Option<SecretText>,
+    invitation: Option<SecretText>,
+    proxy: Option<String>,
+}
+
+/// `None` keeps the stored proxy, and `Some(None)` connects directly.
+type ProxyChoice = Option<Option<SocketAddr>>;
+
+pub struct Device {
+    state_directory: PathBuf,
+    output_directory: PathBuf,
+    proxy_argument: ProxyChoice,
+    /// Held during each change of state, which also limits Argon2id to one run at a time.
+    unlocked: Mutex<Option<Arc<UnlockedVault>>>,
+    /// What every open page shows: `Status` in `page/types.js`.
+    pub status: watch::Sender<Value>,
+    pub page_count: watch::Sender<usize>,
+    pub quit_request: Notify,
+}
+
+impl Device {
+    pub fn new(
+        state_directory: PathBuf,
+        output_directory: PathBuf,
+        proxy_argument: ProxyChoice,
+    ) -> Self {
+        let device = Self {
+            state_directory,
+            output_directory,
+            proxy_argument,
+            unlocked: Mutex::default(),
+            status: watch::Sender::default(),
+            page_count: watch::Sender::default(),
+            quit_request: Notify::new(),
+        };
+        device.publish_locked_status();
+        device
+    }
+
+    pub async fn get_unlocked(&self) -> Result<Arc<UnlockedVault>, LockedError> {
+        self.unlocked.lock().await.clone().ok_or(LockedError)
+    }
+
+    pub async fn lock_vault(&self) {
+        self.close_vault(&mut *self.unlocked.lock().await).await;
+    }
+
+    /// Publishes no new state, because a page would then reload from a stopped server.
+    pub async fn shut_down(&self) {
+        if let Some(unlocked) = self.unlocked.lock().await.as_ref() {
+            unlocked.stop_tasks().await;
+            let _ = unlocked.vault.close().await;
+        }
+    }
+
+    pub async fn run_call(&self, call: DeviceCall) -> Result<()> {
+        let mut unlocked = self.unlocked.lock().await;
+        let result = self.change_state(&mut unlocked, call).await;
+        // After a failure too, since another process may have created or wiped the state.
+        if unlocked.is_none() {
+            self.publish_locked_status();
+        }
+        result
+    }
+
+    async fn change_state(
+        &self,
+        unlocked: &mut Option<Arc<UnlockedVault>>,
+        call: DeviceCall,
+    ) -> Result<()> {
+        let is_opening = matches!(call, DeviceCall::SetUp(_) | DeviceCall::Unlock { .. });
+        ensure!(!is_opening || unlocked.is_none(), "Tiwa is already unlocked");
+        match call {
+            DeviceCall::SetUp(request) => *unlocked = Some(self.create_vault(request).await?),
+            DeviceCall::Unlock { passphrase, proxy } => {
+                let proxy = proxy.as_deref().map(parse_proxy).transpose()?;
+                let directory = self.state_directory.clone();
+                let vault =
+                    spawn_blocking(move || Vault::open(&directory, &passphrase.0)).await??;
+                *unlocked = Some(self.start_vault(vault, proxy)?);
+            }
+            DeviceCall::Lock => self.close_vault(unlocked).await,
+            DeviceCall::Wipe => {
+                // Unlike locking, this does not wait for the network.
+                if let Some(unlocked) = unlocked.take() {
+                    unlocked.stop_tasks().await;
+                }
+                Vault::wipe(&self.state_directory)?;
+            }
+            DeviceCall::Quit => self.quit_request.notify_one(),
+        }
+        Ok(())
+    }
+
+    /// Validates every field before it writes anything.
+    async fn create_vault(&self, request: SetupRequest) -> Result<Arc<UnlockedVault>> {
+        let SetupRequest { network_toml, passphrase, recovery_phrase, invitation, proxy } = request;
+        let genesis = SignedGenesis::from_toml(&network_toml)?;
+        let proxy = proxy.as_deref().map(parse_proxy).transpose()?;
+        let recovered_seed =
+            recovery_phrase.map(|text| parse_recovery_phrase(&text.0)).transpose()?;
+        invitation.iter().try_for_each(|code| check_invitation(&code.0))?;
+
+        let seed = recovered_seed.clone().unwrap_or_else(|| Secret::generate(&mut rand::rng()));
+        let directory = self.state_directory.clone();
+        let vault =
+            spawn_blocking(move || Vault::create(&directory, &passphrase.0, &genesis, seed))
+                .await??;
+        recovered_seed.iter().try_for_each(|seed| vault.confirm_phrase(seed))?;
+        let unlocked = self.start_vault(vault, proxy.or(self.proxy_argument))?;
+        // The page can check in while these run.
+        if recovered_seed.is_some() {
+            unlocked.spawn_task(|unlocked| async move {
+                Ok(unlocked.vault.recover_records().await.map(drop)?)
+            });
+        }
+        if let Some(code) = invitation {
+            unlocked.spawn_task(|unlocked| async move {
+                let result = redeem_invitation(&unlocked.vault, &code.0).await;
+                let failure = result.err().map(|error| describe_failure(&error));
+                unlocked.publish_field("invitation_failure", json!(failure));
+                Ok(())
+            });
+        }
+        Ok(unlocked)
+    }
+
+    /// Stores `new_proxy`, if it is given. It overrides `--proxy`.
+    fn start_vault(&self, mut vault: Vault, new_proxy: ProxyChoice) -> Result<Arc<UnlockedVault>> {
+        if let Some(proxy) = new_proxy.or(self.proxy_argument) {
+            vault = vault.with_proxy(proxy);
+        }
+        if new_proxy.is_some() {
+            vault.store_proxy()?;
+        }
+        Ok(UnlockedVault::start(vault, self.output_directory.clone(), self.status.clone()))
+    }
+
+    async fn close_vault(&self, unlocked: &mut Option<Arc<UnlockedVault>>) {
+        let Some(unlocked) = unlocked.take() else { return };
+        unlocked.stop_tasks().await;
+        self.publish_locked_status();
+        // An error only loses the directory checkpoint, which is a cache.
+        let _ = unlocked.vault.close().await;
+    }
+
+    fn publish_locked_status(&self) {
+        let state = if Vault::exists(&self.state_directory) { "locked" } else { "uninitialized" };
+        self.status.send_replace(json!({ "state": state }));
+    }
+
+    /// Locks the vault whenever `tiwa wipe` has erased its state, since it still holds the keys.
+    pub async fn lock_after_external_wipe(&self) {
+        loop {
+            tokio::time::sleep(WIPE_POLL_INTERVAL).await;
+            let mut unlocked = self.unlocked.lock().await;
+            if let Some(wiped) = unlocked.take_if(|_| !Vault::exists(&self.state_directory)) {
+                wiped.stop_tasks().await;
+                self.publish_locked_status();
+            }
+        }
+    }
+}

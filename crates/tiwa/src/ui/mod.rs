@@ -1,0 +1,91 @@
+//! `tiwa ui`: serves the embedded page and its API on loopback.
+
+mod access;
+mod assets;
+mod calls;
+mod desktop;
+mod device;
+mod inbox;
+mod listener;
+mod routes;
+mod transfers;
+mod unlocked;
+
+use std::{net::Ipv4Addr, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use serde_json::json;
+
+use self::{access::AccessPolicy, device::Device, listener::SameUserListener};
+use crate::commands::{
+    cluster::listen_for_termination,
+    output::{Report, print_progress},
+    session::{Session, get_state_directory},
+};
+
+/// The vault stays unlocked this long after the last page has closed, which allows a reload.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct UiArguments {
+    /// Only print the page's address, and keep running after the page is closed
+    #[arg(long)]
+    no_browser: bool,
+    /// The port on 127.0.0.1 [default: a random one]
+    #[arg(long)]
+    port: Option<u16>,
+    /// The directory for downloads [default: Tiwa, in your download directory]
+    #[arg(long = "output", short, value_name = "DIR")]
+    output_directory: Option<PathBuf>,
+}
+
+pub async fn serve_page(arguments: UiArguments, session: &Session) -> Result<Report> {
+    let output_directory = match arguments.output_directory {
+        Some(directory) => std::path::absolute(directory)?,
+        None => desktop::find_download_directory()?.join("Tiwa"),
+    };
+    let device = Arc::new(Device::new(get_state_directory()?, output_directory, session.proxy));
+    let port = arguments.port.unwrap_or(0);
+    let listener = SameUserListener::bind((Ipv4Addr::LOCALHOST, port).into())
+        .await
+        .with_context(|| format!("cannot listen on port {port} of 127.0.0.1"))?;
+    let policy = Arc::new(AccessPolicy::new(listener.address()));
+    let termination = listen_for_termination()?;
+
+    let url = policy.get_url();
+    print_progress("Open this address in a browser, and do not share it. Press Ctrl-C to stop.");
+    Report { text: format!("{url}\n"), json: json!({ "url": url }) }.print(session)?;
+    if !arguments.no_browser
+        && let Err(error) = desktop::open_with_default_application(policy.create_launch_url())
+    {
+        print_progress(&format!("warning: {error:#}"));
+    }
+
+    let router = routes::build_router(device.clone(), policy);
+    tokio::select! {
+        result = axum::serve(listener, router).into_future() => result?,
+        () = termination => {}
+        () = device.lock_after_external_wipe() => {}
+        () = device.quit_request.notified() => {}
+        () = lock_after_last_page(&device, arguments.no_browser) => {}
+    }
+    device.shut_down().await;
+    Ok(Report::default())
+}
+
+/// Locks the vault when the last page has closed, and returns then unless `is_persistent`.
+async fn lock_after_last_page(device: &Device, is_persistent: bool) {
+    let mut page_count = device.page_count.subscribe();
+    loop {
+        let _ = page_count.changed().await;
+        while *page_count.borrow_and_update() == 0 {
+            if tokio::time::timeout(RECONNECT_TIMEOUT, page_count.changed()).await.is_err() {
+                device.lock_vault().await;
+                if is_persistent {
+                    break;
+                }
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+// The bar above every view, with the next deadline and the check-in button.
+
+import { createButton } from "./controls.js";
+import { createElement, createHint, createIcon, createNotice, replaceContent } from "./dom.js";
+import { formatCount, formatDuration, formatFailure, formatTime } from "./format.js";
+import { getRemainingMs, hasUnknownDeadline, refreshReleases } from "./refresh.js";
+import { profile, releases } from "./store.js";
+
+/** @import { Severity } from "./dom.js" */
+/** @import { ReleaseReport } from "./types.js" */
+
+/** @returns {[Severity, string, string]} The severity, the headline and the detail. */
+function describeNextDeadline() {
+  const { items, failure, isLoading, checkedUnixMs } = releases.value;
+  const pending = items.filter((release) => release.state !== "fired");
+  const [next] = pending.toSorted((left, right) => getRemainingMs(left) - getRemainingMs(right));
+  if (pending.some(hasUnknownDeadline)) {
+    return ["warning", "A deadline could not be read", "It may be soon. See Releases."];
+  }
+  if (next?.deadline_unix_ms) {
+    const remainingMs = getRemainingMs(next);
+    const label = failure ? "Last known deadline" : "Next deadline";
+    const detail = `${label}: ${formatTime(next.deadline_unix_ms)}`;
+    if (remainingMs <= 0) return ["danger", "A deadline has passed", detail];
+    const isUrgent = failure || profile.value.approaching_names.length > 0;
+    const headline = `Check in within ${formatDuration(remainingMs)}`;
+    return [isUrgent ? "warning" : "success", headline, detail];
+  }
+  if (failure) {
+    return ["warning", "Your deadlines could not be read", "A release may be pending."];
+  }
+  if (isLoading) return ["neutral", "Looking for your deadlines…", "You can check in already."];
+  return ["neutral", "No release is pending", `Last checked: ${formatTime(checkedUnixMs)}`];
+}
+
+/**
+ * @param {ReleaseReport} report
+ * @returns {[Severity, string]}
+ */
+function describeOutcome(report) {
+  const savedCount = report.releases.filter((release) => release.state === "saved").length;
+  const saved = savedCount ? `Check-in saved for ${formatCount(savedCount, "release")}.` : "";
+  if (report.failure?.kind === "unavailable" && savedCount === 0) {
+    return ["danger", formatFailure({ kind: "unavailable", message: "the check-in is NOT saved" })];
+  }
+  if (report.failure) return ["danger", `${formatFailure(report.failure)} ${saved}`];
+  return saved ? ["success", saved] : ["neutral", "You have no release to postpone."];
+}
+
+export function createCheckInBar() {
+  const headline = createElement("p", { className: "headline", role: "timer" });
+  const detail = createHint();
+  const outcome = createElement("div", { className: "outcome", ariaLive: "polite" });
+  const checkIn = async () => {
+    replaceContent(outcome);
+    const report = await refreshReleases("check_in");
+    const dismissButton = createButton("Dismiss", () => replaceContent(outcome), "quiet");
+    const [severity, text] = describeOutcome(report);
+    const datedText = `${text} (${formatTime(Date.now())})`;
+    replaceContent(outcome, createNotice(severity, datedText, dismissButton));
+  };
+  const button = createButton("Check in", checkIn);
+  button.prepend(createIcon("check"));
+  const bar = createElement(
+    "section",
+    { ariaLabel: "Check-in" },
+    headline,
+    button,
+    detail,
+    outcome,
+  );
+  const updateBar = () => {
+    const [severity, headlineText, detailText] = describeNextDeadline();
+    bar.className = `check-in ${severity}`;
+    button.className = severity === "neutral" ? "" : "primary";
+    headline.textContent = headlineText;
+    detail.textContent = detailText;
+  };
+  releases.subscribe(updateBar);
+  setInterval(updateBar, 1000);
+  return bar;
+}

@@ -1,0 +1,105 @@
+// Text for sizes, times, keys and errors.
+
+/** @import { Contact, ContentSummary, Failure } from "./types.js" */
+
+/** @type {[string, number][]} */
+const UNIT_SECONDS = [
+  ["day", 86400],
+  ["hour", 3600],
+  ["minute", 60],
+  ["second", 1],
+];
+const SIZE_UNITS = ["kB", "MB", "GB", "TB"];
+
+/**
+ * The next step for each `Failure.kind`.
+ * @type {Record<string, string>}
+ */
+const HINTS = {
+  conflict: "Download the current version and check it, then try again.",
+  disconnected: "Check that Tiwa is running and that no chosen file has changed, then try again.",
+  fired: "Assume that the recipients have the content.",
+  unavailable: "Check your internet connection and any proxy. It is safe to try again.",
+  unconfirmed: "Try again later, in case the missing peers return.",
+  wrong_passphrase: "Check Caps Lock and the keyboard layout.",
+};
+
+/**
+ * @param {number} count
+ * @param {string} noun
+ */
+export function formatCount(count, noun) {
+  return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** @param {number} byteCount */
+export function formatSize(byteCount) {
+  const index = SIZE_UNITS.findLastIndex((_, exponent) => byteCount >= 1000 ** (exponent + 1));
+  if (index < 0) return formatCount(byteCount, "byte");
+  return `${(byteCount / 1000 ** (index + 1)).toFixed(1)} ${SIZE_UNITS[index]}`;
+}
+
+/** @param {ContentSummary} content */
+export function describeContent(content) {
+  return `${content.is_directory ? "Folder" : "File"}, ${formatSize(content.size_bytes)}`;
+}
+
+/**
+ * Formats the largest unit and the next one, rounded down, so that no deadline seems later.
+ * @param {number} durationMs
+ */
+export function formatDuration(durationMs) {
+  let seconds = Math.max(0, Math.floor(durationMs / 1000));
+  const units = UNIT_SECONDS.filter(([, unitSeconds]) => unitSeconds <= seconds).slice(0, 2);
+  const terms = units.flatMap(([unit, unitSeconds]) => {
+    const count = Math.floor(seconds / unitSeconds);
+    seconds %= unitSeconds;
+    return count > 0 ? [formatCount(count, unit)] : [];
+  });
+  return terms.join(" ") || "0 seconds";
+}
+
+/**
+ * Names the month and the time zone, so that the text has one reading everywhere.
+ * @param {number} unixMs
+ */
+export function formatTime(unixMs) {
+  return new Date(unixMs).toLocaleString("en-GB", {
+    weekday: "short",
+    day: "numeric",
+    month: "short",
+    year: "numeric",
+    hour: "2-digit",
+    minute: "2-digit",
+    timeZoneName: "short",
+  });
+}
+
+/**
+ * Makes control characters and bidirectional overrides visible, which could disguise a file type.
+ * @param {string} name
+ */
+export function formatName(name) {
+  return name.replace(
+    /[\p{Cc}\u202a-\u202e\u2066-\u2069]/gu,
+    (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`,
+  );
+}
+
+/**
+ * @param {string[]} addresses
+ * @param {Contact[]} contacts
+ */
+export function formatRecipients(addresses, contacts) {
+  return addresses
+    .map((address) => contacts.find((contact) => contact.address === address)?.name ?? address)
+    .join(", ");
+}
+
+/** @param {Failure} failure */
+export function formatFailure({ kind, message }) {
+  // The address and the socket error of each guard would not help this page's users.
+  const text = message.replace(/no guard is reachable.*/, "the network is unreachable");
+  const sentence = text.charAt(0).toUpperCase() + text.slice(1).replace(/\.$/, "");
+  return `${sentence}. ${HINTS[kind] ?? ""}`.trim();
+}

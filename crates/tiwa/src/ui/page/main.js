@@ -1,0 +1,79 @@
+// Selects the screen for the server's state.
+
+import { openSession, toFailure, watchStatus } from "./api.js";
+import { createSetupScreen, createStoppedScreen, createUnlockScreen } from "./setup.js";
+import { createShell } from "./shell.js";
+import {
+  activeTaskCount,
+  inboxScan,
+  invitationFailure,
+  profile,
+  resetStores,
+  transferProgress,
+} from "./store.js";
+
+/** @import { Status } from "./types.js" */
+
+const SCREEN_BUILDERS = {
+  uninitialized: createSetupScreen,
+  locked: createUnlockScreen,
+  unlocked: createShell,
+};
+
+/** @type {Status["state"] | undefined} */
+let shownState;
+
+/** @param {HTMLElement[]} elements */
+function replaceScreen(...elements) {
+  document.querySelectorAll("dialog").forEach((dialog) => dialog.remove());
+  document.getElementById("root")?.replaceChildren(...elements);
+  /** @type {HTMLElement | null} */
+  const initialFocus = document.querySelector("[autofocus]");
+  initialFocus?.focus();
+}
+
+/** @param {Status} status */
+function applyStatus(status) {
+  if (shownState === "unlocked" && status.state !== "unlocked") {
+    // Reloading discards every name and key that the page holds.
+    window.onbeforeunload = null;
+    replaceScreen();
+    location.reload();
+    return;
+  }
+  if (status.profile) profile.setValue(status.profile);
+  inboxScan.setValue(status.scan);
+  invitationFailure.setValue(status.invitation_failure ?? null);
+  transferProgress.setValue(status.transfers ?? {});
+  if (status.state !== shownState) replaceScreen(SCREEN_BUILDERS[status.state]());
+  shownState = status.state;
+}
+
+window.onbeforeunload = (event) => {
+  if (activeTaskCount.value > 0) event.preventDefault();
+};
+window.onhashchange = () => location.reload();
+// By default the browser would open a dropped file as a page.
+for (const type of /** @type {const} */ (["dragover", "drop"])) {
+  window.addEventListener(type, (event) => {
+    if (
+      event.dataTransfer?.types.includes("Files") &&
+      !(event.target instanceof HTMLInputElement && event.target.type === "file")
+    ) {
+      event.preventDefault();
+    }
+  });
+}
+
+let isUnauthorized = false;
+try {
+  await openSession();
+  // Browsers do not freeze a background tab that holds a Web Lock.
+  await navigator.locks.request("status", { mode: "shared" }, () => watchStatus(applyStatus));
+} catch (error) {
+  isUnauthorized = toFailure(error).kind === "unauthorized";
+}
+window.onbeforeunload = null;
+resetStores();
+document.title = "Tiwa (not running)";
+replaceScreen(createStoppedScreen(isUnauthorized));

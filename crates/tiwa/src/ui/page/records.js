@@ -1,0 +1,114 @@
+// The list of records and the drop zone.
+
+import { callVault } from "./api.js";
+import { createContentButtons } from "./content.js";
+import { createButton, createField, showDialog } from "./controls.js";
+import {
+  createActions,
+  createBadge,
+  createDynamicContent,
+  createElement,
+  createEmptyState,
+  createHeader,
+  createHint,
+  createIcon,
+  createList,
+  createNotice,
+  createParagraph,
+  createRow,
+} from "./dom.js";
+import { describeContent, formatFailure, formatName } from "./format.js";
+import { refreshAfterChange, refreshRecords } from "./refresh.js";
+import { editRelease } from "./release-dialogs.js";
+import { createTokenNotice } from "./settings.js";
+import { invitationFailure, profile, records, releases, Store } from "./store.js";
+import { createUploadButton } from "./uploads.js";
+
+/** @import { Failure, StoredRecord } from "./types.js" */
+
+/** The search field appears from this many records. */
+const MIN_SEARCHABLE_COUNT = 8;
+
+/** @param {StoredRecord} record */
+function removeRecord({ name, has_release }) {
+  return showDialog({
+    title: "Delete this record?",
+    content: [
+      createParagraph(`“${formatName(name)}” would be deleted permanently, for all your devices.`),
+      has_release && createNotice("warning", "Its release would be cancelled too."),
+    ],
+    submitLabel: "Delete",
+    isDestructive: true,
+    onSubmit: () => callVault("remove_record", { name }).finally(refreshAfterChange),
+  });
+}
+
+/** @param {StoredRecord} record */
+function createRecordRow(record) {
+  const { name, has_release } = record;
+  const isFired = releases.value.items.some((item) => item.name === name && item.state === "fired");
+  return createRow({
+    icon: record.is_directory ? "directory" : "file",
+    title: formatName(name),
+    badges: [
+      isFired
+        ? createBadge("neutral", "Released")
+        : has_release && createBadge("success", "Release set"),
+      record.unconfirmed && createBadge("warning", "Unconfirmed"),
+    ],
+    details: [createHint(describeContent(record))],
+    buttons: [
+      ...createContentButtons({ record: name }, record),
+      !has_release && createButton("Set release", () => editRelease(name)),
+      !isFired && createButton("Delete", () => removeRecord(record), "destructive"),
+    ],
+  });
+}
+
+/** @param {Failure} failure */
+function createFailureNotice(failure) {
+  return createNotice(
+    "warning",
+    `This list may be incomplete or out of date. ${formatFailure(failure)}`,
+    failure.kind === "unconfirmed" &&
+      createButton("List what survives", () => refreshRecords("surviving")),
+  );
+}
+
+export function createRecordsView() {
+  const query = new Store("");
+  const searchInput = createElement("input", { type: "search" });
+  searchInput.oninput = () => query.setValue(searchInput.value.trim().normalize().toLowerCase());
+  const searchField = createField("Search by name", searchInput);
+  const content = createDynamicContent([records, releases, query], () => {
+    const { items, failure, isLoading } = records.value;
+    searchField.hidden = items.length < MIN_SEARCHABLE_COUNT && !query.value;
+    const matches = items.filter((record) => record.name.toLowerCase().includes(query.value));
+    const emptyText = query.value ? "No name matches." : "You have saved no record.";
+    return [
+      failure && createFailureNotice(failure),
+      createList("Records", matches.map(createRecordRow)),
+      isLoading && createHint("Checking the network for your records…"),
+      !isLoading && !failure && matches.length === 0 && createEmptyState("file", emptyText),
+    ];
+  });
+  const header = createHeader(
+    "Records",
+    "Encrypted and spread over the network. Tiwa keeps no copy on this device.",
+    createButton("Refresh", () => refreshRecords()),
+  );
+  const dropZone = createElement(
+    "div",
+    "drop-zone",
+    createIcon("upload"),
+    createParagraph("Drop files or folders here to save them"),
+    createActions(
+      createUploadButton("Choose files", { multiple: true }),
+      createUploadButton("Choose a folder", { webkitdirectory: true }),
+    ),
+  );
+  const tokenNotice = createDynamicContent([profile, invitationFailure], () => [
+    createTokenNotice(),
+  ]);
+  return [header, tokenNotice, dropZone, searchField, content];
+}

@@ -1,0 +1,162 @@
+// The dialogs that set and rehearse a release.
+
+import { callVault } from "./api.js";
+import { createChoice, createField, showDialog, showMessage } from "./controls.js";
+import { createDefinitions, createElement, createNotice, createParagraph } from "./dom.js";
+import {
+  describeContent,
+  formatDuration,
+  formatName,
+  formatRecipients,
+  formatTime,
+} from "./format.js";
+import { confirmPhrase } from "./phrase.js";
+import { refreshAfterChange } from "./refresh.js";
+import { profile, records, releases } from "./store.js";
+
+/** @import { ReleasePlan } from "./types.js" */
+
+const DEFAULT_INTERVAL_MS = 7 * 86_400_000;
+
+/** @param {string[]} selectedAddresses */
+function createRecipientFields(selectedAddresses) {
+  const choices = profile.value.contacts.flatMap(({ name, address }) => {
+    if (!address) return [];
+    const checked = selectedAddresses.includes(address);
+    return [{ name, input: createElement("input", { type: "checkbox", value: address, checked }) }];
+  });
+  const otherAddresses = selectedAddresses.filter((address) =>
+    choices.every(({ input }) => input.value !== address),
+  );
+  const others = createElement("textarea", { rows: 2, value: otherAddresses.join("\n") });
+  return {
+    element: createElement(
+      "fieldset",
+      {},
+      createElement("legend", {}, "Recipients"),
+      ...choices.map(({ name, input }) => createChoice(name, input)),
+      createField("Addresses that are not in your contacts", others, "One on each line."),
+    ),
+    getAddresses: () => [
+      ...choices.filter(({ input }) => input.checked).map(({ input }) => input.value),
+      // A line break inside an address comes from line wrapping, and the server ignores it.
+      ...others.value.split(/[,;]|\s(?=age1)/i).filter((text) => text.trim()),
+    ],
+  };
+}
+
+/** @param {number} intervalMs */
+function createDeadlineFields(intervalMs) {
+  const isRelative = createElement("input", { type: "radio", name: "deadline", checked: true });
+  const isAbsolute = createElement("input", { type: "radio", name: "deadline" });
+  const duration = createElement("input", { required: true, value: formatDuration(intervalMs) });
+  const time = createElement("input", { type: "datetime-local", required: true });
+  const durationField = createField(
+    "Time between check-ins",
+    duration,
+    "For example 36 hours, 3 days or 2 weeks.",
+  );
+  const timeField = createField("First deadline", time, "In this device's time zone.");
+  const applyMode = () => {
+    durationField.hidden = duration.disabled = isAbsolute.checked;
+    timeField.hidden = time.disabled = isRelative.checked;
+  };
+  applyMode();
+  const modes = createElement(
+    "div",
+    { className: "segmented", onchange: applyMode },
+    createChoice("After a period", isRelative),
+    createChoice("On a date", isAbsolute),
+  );
+  const legend = createElement("legend", {}, "Deadline");
+  return {
+    element: createElement("fieldset", {}, legend, modes, durationField, timeField),
+    getDeadline: () => (isRelative.checked ? { after: duration.value } : { at: time.value }),
+  };
+}
+
+/** @param {ReleasePlan} plan */
+function reviewPlan(plan) {
+  const { contacts } = profile.value;
+  const removed = plan.replaced_recipients.filter((address) => !plan.recipients.includes(address));
+  return showDialog({
+    title: "Review the release",
+    content: [
+      createDefinitions({
+        Record: `${formatName(plan.record.name)} (${describeContent(plan.record)})`,
+        Recipients: formatRecipients(plan.recipients, contacts),
+        "No longer to": formatRecipients(removed, contacts),
+        Sender: plan.anonymous ? "Anonymous" : "Signed with your fingerprint",
+        "First deadline": formatTime(plan.deadline_unix_ms),
+        "Check in every": formatDuration(plan.interval_ms),
+      }),
+      createNotice("warning", "After a missed deadline, the release cannot be undone."),
+    ],
+    submitLabel: "Set the release",
+    cancelLabel: "Back",
+    onSubmit: () => callVault("set_release", { plan_id: plan.plan_id }).finally(refreshAfterChange),
+  });
+}
+
+/** @param {string} [name] The record. Without it, the user chooses one that has no release. */
+export async function editRelease(name) {
+  const candidates = records.value.items.filter((record) => !record.has_release);
+  const names = name === undefined ? candidates.map((record) => record.name) : [name];
+  if (names.length === 0) {
+    await showMessage("No record to release", "Save a file or a folder under Records first.");
+    return;
+  }
+  if (!(await confirmPhrase())) return;
+  const current = releases.value.items.find((release) => release.name === name);
+  const options = names.map((value) => createElement("option", { value }, formatName(value)));
+  const recordSelect = createElement("select", {}, ...options);
+  const recipients = createRecipientFields(current?.recipients ?? []);
+  const deadline = createDeadlineFields(current?.interval_ms ?? DEFAULT_INTERVAL_MS);
+  const anonymous = createElement("input", { type: "checkbox", checked: current?.anonymous });
+  /** @type {ReleasePlan | undefined} */
+  let plan;
+  const termsDialog = {
+    title: current ? "Change the release" : "New release",
+    content: [
+      createField("Record", recordSelect),
+      recipients.element,
+      deadline.element,
+      createChoice("Send anonymously, so that recipients cannot verify the sender", anonymous),
+    ],
+    submitLabel: "Review",
+    async onSubmit() {
+      plan = await callVault("plan_release", {
+        name: recordSelect.value,
+        recipients: recipients.getAddresses(),
+        deadline: deadline.getDeadline(),
+        anonymous: anonymous.checked,
+      });
+    },
+  };
+  while (await showDialog(termsDialog)) {
+    if (plan && (await reviewPlan(plan))) return;
+  }
+}
+
+/**
+ * @param {string[]} recipients
+ * @param {boolean} anonymous
+ */
+export async function rehearseRelease(recipients, anonymous) {
+  const names = formatRecipients(recipients, profile.value.contacts);
+  const isSent = await showDialog({
+    title: "Rehearse a release",
+    content: [
+      createParagraph(`${names} will receive a test that is marked as a rehearsal.`),
+      createParagraph("It holds none of your records, and changes no deadline."),
+    ],
+    submitLabel: "Send the rehearsal",
+    onSubmit: () => callVault("rehearse_release", { recipients, anonymous }),
+  });
+  if (isSent) {
+    await showMessage(
+      "Rehearsal sent",
+      "Ask each recipient to confirm that it reaches their inbox.",
+    );
+  }
+}

@@ -1,0 +1,81 @@
+// The page's state. It exists only in memory, and locking discards it by reloading the page.
+
+/** @import { Failure, InboxScan, Profile, Progress, Release, StoredRecord } from "./types.js" */
+
+/**
+ * A JSON value that notifies its subscribers when it changes.
+ * @template T
+ */
+export class Store {
+  /** @type {(() => void)[]} */
+  #subscribers = [];
+
+  /** @param {T} value */
+  constructor(value) {
+    this.value = value;
+  }
+
+  /** @param {T} value */
+  setValue(value) {
+    if (JSON.stringify(value) === JSON.stringify(this.value)) return;
+    this.value = value;
+    this.#subscribers.forEach((subscriber) => subscriber());
+  }
+
+  /** @param {Partial<T>} fields */
+  updateFields(fields) {
+    this.setValue({ ...this.value, ...fields });
+  }
+
+  /** @param {() => void} subscriber Also called once immediately. */
+  subscribe(subscriber) {
+    this.#subscribers.push(subscriber);
+    subscriber();
+  }
+}
+
+/** Set before any view is created. */
+export const profile = new Store(/** @type {Profile} */ ({}));
+
+export const inboxScan = new Store(/** @type {InboxScan | undefined} */ (undefined));
+
+export const invitationFailure = new Store(/** @type {Failure | null} */ (null));
+
+export const transferProgress = new Store(/** @type {Record<string, Progress>} */ ({}));
+
+export const records = new Store({
+  items: /** @type {StoredRecord[]} */ ([]),
+  failure: /** @type {Failure | null} */ (null),
+  isLoading: true,
+});
+
+export const releases = new Store({
+  /** `requestTimeMs` is the `readClockMs()` from which `remaining_ms` counts. */
+  items: /** @type {(Release & {requestTimeMs: number})[]} */ ([]),
+  failure: /** @type {Failure | null} */ (null),
+  isLoading: true,
+  checkedUnixMs: 0,
+});
+
+/** The transfers, check-ins and changes that locking or closing the page would interrupt. */
+export const activeTaskCount = new Store(0);
+
+/**
+ * @template T
+ * @param {() => Promise<T>} task
+ */
+export async function runActiveTask(task) {
+  activeTaskCount.setValue(activeTaskCount.value + 1);
+  try {
+    return await task();
+  } finally {
+    activeTaskCount.setValue(activeTaskCount.value - 1);
+  }
+}
+
+/** Discards the names and stops the countdowns. A page without a server cannot reload. */
+export function resetStores() {
+  records.updateFields({ items: [] });
+  releases.updateFields({ items: [], failure: null });
+  profile.updateFields({ contacts: [], received_releases: [], approaching_names: [] });
+}

@@ -1,0 +1,82 @@
+// The JSON that the server sends. Only the type checker reads this file.
+
+/** @typedef {{kind: string, message: string}} Failure */
+
+/** @typedef {{name: string, size_bytes: number, is_directory: boolean}} ContentSummary */
+
+/** @typedef {ContentSummary & {has_release: boolean, unconfirmed?: boolean}} StoredRecord */
+
+/**
+ * @typedef {object} ReceivedFields
+ * @property {string} id
+ * @property {string | null} sender The fingerprint, if the release is signed.
+ * @property {number} received_unix_ms
+ * @property {boolean} is_rehearsal
+ * @property {boolean} is_read
+ */
+
+/** @typedef {ContentSummary & ReceivedFields} ReceivedRelease */
+
+/** @typedef {{record: string} | {surviving_record: string} | {release: string}} ContentSource */
+
+/** @typedef {{name: string, address: string | null, fingerprint: string | null}} Contact */
+
+/**
+ * @typedef {object} Release
+ * @property {string} name
+ * @property {"pending" | "saved" | "fired" | "unknown" | "not_saved"} state
+ * @property {string[]} [recipients]
+ * @property {boolean} [anonymous]
+ * @property {number} [interval_ms]
+ * @property {number} [deadline_unix_ms]
+ * @property {number} [remaining_ms]
+ * @property {string} [error]
+ */
+
+/** @typedef {{releases: Release[], complete: boolean, failure: Failure | null}} ReleaseReport */
+
+/**
+ * @typedef {object} ReleasePlan
+ * @property {number} plan_id
+ * @property {StoredRecord} record
+ * @property {string[]} recipients
+ * @property {string[]} replaced_recipients
+ * @property {boolean} anonymous
+ * @property {number} deadline_unix_ms
+ * @property {number} interval_ms
+ */
+
+/**
+ * @typedef {object} Profile
+ * @property {string} address
+ * @property {string} fingerprint
+ * @property {string} network_id
+ * @property {string | null} proxy
+ * @property {string} output_directory
+ * @property {boolean} is_phrase_confirmed
+ * @property {Contact[]} contacts
+ * @property {string[]} identity_addresses
+ * @property {ReceivedRelease[]} received_releases
+ * @property {string[]} approaching_names The records whose release needs a check-in soon.
+ * @property {{is_required: boolean, available_count: number, unclaimed_count: number}?} tokens
+ */
+
+/**
+ * @typedef {object} InboxScan
+ * @property {number} time_unix_ms
+ * @property {number} unopened_count Releases that have arrived, but whose record is unavailable.
+ * @property {Failure | null} failure
+ */
+
+/** @typedef {{completed_bytes: number, state: "running" | "paused" | "retrying"}} Progress */
+
+/**
+ * @typedef {object} Status
+ * @property {"uninitialized" | "locked" | "unlocked"} state
+ * @property {Profile} [profile]
+ * @property {InboxScan} [scan]
+ * @property {Failure | null} [invitation_failure] Of the invitation that was given at set-up.
+ * @property {Record<string, Progress>} [transfers] By transfer ID.
+ */
+
+export {};

@@ -1,0 +1,241 @@
+//! Uploads from a request body, and downloads into the output directory.
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io::{self, ErrorKind},
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use axum::body::{Body, BodyDataStream};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    future::{AbortHandle, AbortRegistration, Abortable},
+    stream::{self, Fuse},
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tiwa_client::{
+    Vault,
+    vault::{Content, DirectoryEntry, Progress, PutMode, TransferState, VaultError},
+};
+
+use super::{
+    inbox::{find_release, mark_read},
+    unlocked::UnlockedVault,
+};
+use crate::commands::{profile::Profile, records::describe_record};
+
+const MAX_TRANSFER_COUNT: usize = 8;
+/// Holds the JSON of the largest directory listing.
+const MAX_HEADER_BYTES: usize = 32 << 20;
+const MAX_VIEWED_BYTES: u64 = 1_000_000;
+const MAX_COPY_COUNT: usize = 10_000;
+const RESUME_DELAY: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ContentSource {
+    Record(String),
+    SurvivingRecord(String),
+    Release(String),
+}
+
+#[derive(Deserialize)]
+pub struct DownloadRequest {
+    transfer_id: String,
+    source: ContentSource,
+}
+
+#[derive(Deserialize)]
+struct UploadHeader {
+    transfer_id: String,
+    name: String,
+    overwrite: bool,
+    /// `None` for a file.
+    entries: Option<Vec<DirectoryEntry>>,
+}
+
+/// One line with an [`UploadHeader`], and then the content. A truncated body yields an error.
+pub struct UploadBody(Fuse<BodyDataStream>);
+
+/// Lists a transfer in the status, and keeps it cancellable, until it is dropped.
+struct ActiveTransfer<'a> {
+    unlocked: &'a UnlockedVault,
+    id: String,
+}
+
+impl UploadBody {
+    pub fn new(body: Body) -> Self {
+        Self(body.into_data_stream().fuse())
+    }
+
+    /// A browser reads the response only after it has sent the whole body.
+    pub async fn discard_remainder(mut self) {
+        while let Some(Ok(_)) = self.0.next().await {}
+    }
+
+    /// Also returns the start of the content.
+    async fn read_header(&mut self) -> Result<(UploadHeader, Vec<u8>)> {
+        let mut line = Vec::new();
+        loop {
+            let bytes = self.0.try_next().await?.context("the upload has no header")?;
+            let line_end = bytes.iter().position(|&byte| byte == b'\n');
+            line.extend(&bytes[..line_end.unwrap_or(bytes.len())]);
+            ensure!(
+                line.len() <= MAX_HEADER_BYTES,
+                "the list of files exceeds {MAX_HEADER_BYTES} bytes"
+            );
+            if let Some(line_end) = line_end {
+                return Ok((serde_json::from_slice(&line)?, bytes[line_end + 1..].to_vec()));
+            }
+        }
+    }
+}
+
+impl<'a> ActiveTransfer<'a> {
+    fn register(unlocked: &'a UnlockedVault, id: String) -> Result<(Self, AbortRegistration)> {
+        let transfers = &mut unlocked.lock_operations().transfers;
+        ensure!(!transfers.contains_key(&id), "the transfer ID is in use");
+        ensure!(
+            transfers.len() < MAX_TRANSFER_COUNT,
+            "{MAX_TRANSFER_COUNT} transfers are running; wait until one has ended"
+        );
+        let (handle, registration) = AbortHandle::new_pair();
+        transfers.insert(id.clone(), handle);
+        Ok((Self { unlocked, id }, registration))
+    }
+
+    fn publish_progress(&self, progress: Progress) {
+        let state = match progress.state {
+            TransferState::Running => "running",
+            TransferState::PausedForCheckIn => "paused",
+            TransferState::Retrying => "retrying",
+        };
+        let json = json!({ "completed_bytes": progress.completed_bytes, "state": state });
+        self.unlocked.update_status(|status| status["transfers"][&self.id] = json);
+    }
+}
+
+impl Drop for ActiveTransfer<'_> {
+    fn drop(&mut self) {
+        self.unlocked.lock_operations().transfers.remove(&self.id);
+        self.unlocked.update_status(|status| {
+            if let Some(transfers) = status["transfers"].as_object_mut() {
+                transfers.remove(&self.id);
+            }
+        });
+    }
+}
+
+impl ContentSource {
+    async fn open_content(&self, vault: &Vault) -> Result<Content> {
+        Ok(match self {
+            Self::Record(name) => vault.open_record(name).await?.1,
+            Self::SurvivingRecord(name) => vault.open_surviving_record(name).await?.1,
+            Self::Release(id) => {
+                vault.open_release(&find_release(&mut Profile::load(vault)?, id)?.envelope).await?
+            }
+        })
+    }
+
+    fn mark_read(&self, vault: &Vault) -> Result<()> {
+        if let Self::Release(id) = self { mark_read(vault, id) } else { Ok(()) }
+    }
+}
+
+pub async fn upload_content(unlocked: &UnlockedVault, body: &mut UploadBody) -> Result<Value> {
+    let (header, first_bytes) = body.read_header().await?;
+    let UploadHeader { transfer_id, name, overwrite, entries } = header;
+    let (transfer, registration) = ActiveTransfer::register(unlocked, transfer_id)?;
+    let remainder = (&mut body.0).map_ok(Vec::from).map_err(io::Error::other);
+    let content = stream::iter([Ok(first_bytes)]).chain(remainder).boxed();
+    let mode = if overwrite { PutMode::Overwrite } else { PutMode::Create };
+    let on_progress = |progress| transfer.publish_progress(progress);
+    let upload = unlocked.vault.put_stream(&name, entries.as_deref(), content, mode, &on_progress);
+    let record = Abortable::new(upload, registration)
+        .await
+        .ok()
+        .context("cancelled before the save was confirmed; save the same item again to resume")??;
+    unlocked.cleanup_request.notify_one();
+    Ok(describe_record(&record))
+}
+
+/// Returns the new path. A failed or cancelled download leaves no file.
+pub async fn download_content(unlocked: &UnlockedVault, request: DownloadRequest) -> Result<Value> {
+    let UnlockedVault { vault, output_directory, .. } = unlocked;
+    let (transfer, registration) = ActiveTransfer::register(unlocked, request.transfer_id)?;
+    let describe_error = || format!("cannot write to {output_directory:?}");
+    let download = async {
+        let content = request.source.open_content(vault).await?;
+        let staging = (DirBuilder::new().recursive(true).mode(0o700).create(output_directory))
+            .and_then(|()| {
+                tempfile::Builder::new().prefix("incomplete-").tempdir_in(output_directory)
+            })
+            .with_context(describe_error)?;
+        let staged_path = staging.path().join("content");
+        let on_progress = |progress| transfer.publish_progress(progress);
+        // One call gives up after a long outage, and the next one resumes from the staged chunks.
+        while let Err(error) = vault.save_content(&content, &staged_path, &on_progress).await {
+            ensure!(matches!(error, VaultError::Client(_)) && error.is_retryable(), error);
+            tokio::time::sleep(RESUME_DELAY).await;
+        }
+        move_to_unused_path(&staged_path, output_directory, &content.get_file_name())
+            .with_context(describe_error)
+    };
+    let path = Abortable::new(download, registration).await.ok().context("cancelled")??;
+    request.source.mark_read(vault)?;
+    Ok(json!(path.to_string_lossy()))
+}
+
+pub async fn read_text(vault: &Vault, source: &ContentSource) -> Result<Value> {
+    let content = source.open_content(vault).await?;
+    ensure!(
+        content.size_bytes <= MAX_VIEWED_BYTES,
+        "the file exceeds {MAX_VIEWED_BYTES} bytes; download it instead"
+    );
+    let text = String::from_utf8(vault.read_content(&content).await?).ok();
+    let text = text.context("the file is not UTF-8 text; download it instead")?;
+    source.mark_read(vault)?;
+    Ok(text.into())
+}
+
+/// Renames `source` to `file_name` in `directory`, with a number if that name exists.
+fn move_to_unused_path(source: &Path, directory: &Path, file_name: &str) -> io::Result<PathBuf> {
+    let extension_start = file_name.rfind('.').filter(|&index| index > 0 && source.is_file());
+    let (stem, extension) = file_name.split_at(extension_start.unwrap_or(file_name.len()));
+    let numbered_names = (2..=MAX_COPY_COUNT).map(|number| format!("{stem} ({number}){extension}"));
+    for name in std::iter::once(file_name.to_owned()).chain(numbered_names) {
+        let path = directory.join(name);
+        // The rename then replaces only this empty placeholder.
+        let reservation =
+            if source.is_dir() { fs::create_dir(&path) } else { File::create_new(&path).map(drop) };
+        if !reservation.as_ref().is_err_and(|error| error.kind() == ErrorKind::AlreadyExists) {
+            reservation.and_then(|()| fs::rename(source, &path))?;
+            return File::open(directory)?.sync_all().map(|()| path);
+        }
+    }
+    Err(ErrorKind::AlreadyExists.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn download_never_replaces_a_file_or_directory() {
+        let temporary = tempfile::tempdir().unwrap();
+        let (directory, source) = (temporary.path(), &temporary.path().join("content"));
+        for expected_name in ["a.b.txt", "a.b (2).txt", "a.b (3).txt"] {
+            fs::write(source, expected_name).unwrap();
+            let path = move_to_unused_path(source, directory, "a.b.txt").unwrap();
+            assert_eq!(path, directory.join(expected_name));
+        }
+        fs::create_dir(source).unwrap();
+        let path = move_to_unused_path(source, directory, "a.b.txt").unwrap();
+        assert!(path.is_dir() && path.ends_with("a.b.txt (2)"));
+        assert_eq!(fs::read_to_string(directory.join("a.b.txt")).unwrap(), "a.b.txt");
+    }
+}

@@ -1,0 +1,144 @@
+//! An unlocked vault, the tasks that use it, and the status that they publish.
+
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use anyhow::Result;
+use futures_util::future::AbortHandle;
+use serde_json::{Value, json};
+use tiwa_client::{Recipient, Vault, vault::ReleasePlan};
+use tokio::sync::{Notify, watch};
+
+use super::inbox::watch_inbox;
+use crate::commands::{failure::classify_error, profile::Profile};
+
+#[derive(Debug, thiserror::Error)]
+#[error("Tiwa is locked")]
+pub struct LockedError;
+
+pub struct UnlockedVault {
+    pub vault: Vault,
+    pub output_directory: PathBuf,
+    /// Notified after each save and removal.
+    pub cleanup_request: Notify,
+    operations: Mutex<Operations>,
+    status: watch::Sender<Value>,
+    /// Each running task holds a receiver.
+    is_locked: watch::Sender<bool>,
+}
+
+/// The operations that a later call completes or cancels.
+#[derive(Default)]
+pub struct Operations {
+    /// The latest plan and its ID.
+    pub release_plan: Option<(u32, ReleasePlan)>,
+    /// By transfer ID.
+    pub transfers: BTreeMap<String, AbortHandle>,
+}
+
+pub fn describe_failure(error: &anyhow::Error) -> Value {
+    json!({ "kind": classify_error(error).kind, "message": format!("{error:#}") })
+}
+
+impl UnlockedVault {
+    pub fn start(
+        vault: Vault,
+        output_directory: PathBuf,
+        status: watch::Sender<Value>,
+    ) -> Arc<Self> {
+        let unlocked = Arc::new(Self {
+            vault,
+            output_directory,
+            cleanup_request: Notify::new(),
+            operations: Mutex::default(),
+            status,
+            is_locked: watch::Sender::new(false),
+        });
+        let profile = unlocked.describe_profile();
+        unlocked.status.send_replace(json!({ "state": "unlocked", "profile": profile }));
+        unlocked.spawn_task(watch_inbox);
+        unlocked.spawn_task(delete_unused_chunks);
+        unlocked
+    }
+
+    /// Runs `task` unless the vault is locked first, and then publishes the profile. Every use of
+    /// the vault goes through this method, so that [`Self::stop_tasks`] ends it.
+    pub async fn run_until_locked<T>(&self, task: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut receiver = self.is_locked.subscribe();
+        tokio::select! {
+            biased;
+            _ = receiver.wait_for(|&is_locked| is_locked) => Err(LockedError.into()),
+            result = task => {
+                self.publish_profile();
+                result
+            }
+        }
+    }
+
+    /// Runs a task in the background, and discards its result.
+    pub fn spawn_task<F>(self: &Arc<Self>, create_task: impl FnOnce(Arc<Self>) -> F)
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        let (unlocked, task) = (self.clone(), create_task(self.clone()));
+        tokio::spawn(async move { unlocked.run_until_locked(task).await });
+    }
+
+    /// Returns once every task is dropped.
+    pub async fn stop_tasks(&self) {
+        self.is_locked.send_replace(true);
+        self.is_locked.closed().await;
+    }
+
+    pub fn lock_operations(&self) -> MutexGuard<'_, Operations> {
+        self.operations.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn update_status(&self, update: impl FnOnce(&mut Value)) {
+        self.status.send_modify(update);
+    }
+
+    pub fn publish_field(&self, name: &str, value: Value) {
+        self.update_status(|status| status[name] = value);
+    }
+
+    pub fn publish_profile(&self) {
+        self.publish_field("profile", self.describe_profile());
+    }
+
+    /// An unreadable file gives a default, so that it cannot prevent a check-in. The calls and the
+    /// inbox scan that need the file report the error.
+    fn describe_profile(&self) -> Value {
+        let (vault, network) = (&self.vault, self.vault.network());
+        let Profile { contacts, identities, received_releases } =
+            Profile::load(vault).unwrap_or_default();
+        let identity_addresses: Vec<_> = identities.keys().map(Recipient::to_string).collect();
+        let summaries: Vec<_> = received_releases.iter().map(|release| &release.summary).collect();
+        let deadlines = vault.list_approaching_deadlines().unwrap_or_default();
+        let approaching_names: Vec<_> = deadlines.iter().map(|deadline| &deadline.name).collect();
+        json!({
+            "address": vault.get_address().to_string(),
+            "fingerprint": vault.get_fingerprint().to_string(),
+            "network_id": network.directory().network_id(),
+            "proxy": network.proxy(),
+            "output_directory": self.output_directory.to_string_lossy(),
+            "is_phrase_confirmed": vault.is_phrase_confirmed().unwrap_or_default(),
+            "contacts": contacts.to_json(),
+            "identity_addresses": identity_addresses,
+            "received_releases": summaries,
+            "approaching_names": approaching_names,
+            "tokens": vault.get_token_balance().ok(),
+        })
+    }
+}
+
+async fn delete_unused_chunks(unlocked: Arc<UnlockedVault>) -> Result<()> {
+    loop {
+        // An error affects no record, and the next call continues.
+        let _ = unlocked.vault.delete_unused_chunks(&|_| {}).await;
+        unlocked.cleanup_request.notified().await;
+    }
+}
