@@ -1,0 +1,345 @@
+// An owner and a recipient use the page on a real cluster. Each step builds on the earlier ones.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { randomBytes } from "node:crypto";
+import fs from "node:fs";
+import os from "node:os";
+import path from "node:path";
+import { after, test } from "node:test";
+
+import { checkCredentialsAndOrigins, checkOtherLocalUser, sendTruncatedUpload } from "./access.js";
+import { Device, getVariable, launchBrowser, readTree, waitUntil } from "./device.js";
+
+const NETWORK_FILE = getVariable("TIWA_TEST_NETWORK_FILE");
+/** Part of every name, content and passphrase, so that a search finds any copy on disk. */
+const MARKER = "Okonkwo";
+const PASSPHRASE = `${MARKER} test passphrase`;
+const [OWNER_NAME, LAWYER_NAME] = [`Ada ${MARKER}`, `Bisi ${MARKER}`];
+const [DIRECTORY_NAME, PAGE_NAME] = [`${MARKER} inquiry`, `<b>${MARKER}.html`];
+const PAGE_TEXT = `<img src="/x" onerror="document.title='executed'"><h1>${MARKER}</h1>`;
+/** The example key pair of the age specification. */
+const AGE_IDENTITY = "AGE-SECRET-KEY-1GFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPQ4EGAEX";
+const AGE_ADDRESS = "age1zvkyg2lqzraa2lnjvqej32nkuu0ues2s82hzrye869xeexvn73equnujwj";
+
+const rootDirectory = fs.mkdtempSync(path.join(os.tmpdir(), "tiwa-"));
+const inputDirectory = path.join(rootDirectory, "input");
+const browser = await launchBrowser(rootDirectory);
+const owner = await Device.start(browser, path.join(rootDirectory, "owner"));
+const lawyer = await Device.start(browser, path.join(rootDirectory, "lawyer"));
+let recoveryPhrase = "";
+let hasFailed = false;
+
+after(async () => {
+  await browser.close();
+  for (const device of [owner, lawyer]) device.server.kill("SIGKILL");
+  fs.rmSync(rootDirectory, { recursive: true, maxRetries: 5 });
+});
+
+/**
+ * Defines a test that is skipped once an earlier one has failed.
+ * @param {string} name
+ * @param {() => Promise<unknown>} runStep
+ */
+function defineStep(name, runStep) {
+  test(name, async (context) => {
+    if (hasFailed) return context.skip("an earlier step failed");
+    try {
+      await runStep();
+      assert.deepEqual([...owner.problems, ...lawyer.problems], []);
+    } catch (error) {
+      hasFailed = true;
+      for (const { page, problems } of [owner, lawyer]) {
+        if (!page.isClosed()) console.error(await page.locator("body").ariaSnapshot(), problems);
+      }
+      throw error;
+    }
+  });
+}
+
+/**
+ * @param {string} name
+ * @param {string | Buffer} content
+ */
+function writeInput(name, content) {
+  const inputPath = path.join(inputDirectory, name);
+  fs.mkdirSync(path.dirname(inputPath), { recursive: true });
+  fs.writeFileSync(inputPath, content);
+  return inputPath;
+}
+
+/**
+ * @param {Device} device
+ * @param {string[]} commandArguments
+ */
+function runCommand(device, ...commandArguments) {
+  const env = { ...device.environment, TIWA_PASSPHRASE_FILE: writeInput("passphrase", PASSPHRASE) };
+  const executable = getVariable("TIWA_TEST_EXECUTABLE");
+  const output = execFileSync(executable, [...commandArguments, "--json"], { env, stdio: "pipe" });
+  return JSON.parse(output.toString());
+}
+
+/** @param {Device} device */
+async function submitSetup(device, networkFile = NETWORK_FILE) {
+  await device.findField("Network file").setInputFiles(networkFile);
+  await device.fillFields({ "New passphrase": PASSPHRASE, "Repeat the passphrase": PASSPHRASE });
+  await device.clickButtons("Set up Tiwa");
+}
+
+/**
+ * Adds the user of `other` to the contacts of `device`.
+ * @param {Device} device
+ * @param {Device} other
+ * @param {string} name
+ */
+async function addContact(device, other, name) {
+  await other.clickButtons("Contacts");
+  const keys = other.page.locator("section.card code:visible");
+  const [address, fingerprint] = await keys.allTextContents();
+  await device.clickButtons("Contacts", "New contact");
+  await device.fillFields({ Name: name, Address: address, Fingerprint: fingerprint.toUpperCase() });
+  await device.clickButtons("Save the contact");
+  await device.findButton(`Edit: ${name}`).waitFor();
+}
+
+defineStep("other hosts, other origins and invalid credentials are refused", async () => {
+  await owner.waitForText("Welcome");
+  await checkCredentialsAndOrigins(owner);
+});
+
+test("another local user is refused despite the token", { skip: process.getuid?.() !== 0 }, () =>
+  checkOtherLocalUser(owner),
+);
+
+defineStep("set-up rejects invalid input, and redeems an invitation", async () => {
+  const invitation = getVariable("TIWA_TEST_INVITATION");
+  await owner.checkLayout("setup");
+  await submitSetup(owner, writeInput("letter.txt", "Dear Ada"));
+  await owner.waitForText("The network file is malformed");
+  await owner.fillFields({ "Invitation (optional)": invitation.slice(0, -1) });
+  await submitSetup(owner);
+  await owner.waitForText("incomplete or mistyped");
+  assert.equal(fs.existsSync(owner.environment.TIWA_HOME), false);
+  await owner.fillFields({ "Invitation (optional)": invitation });
+  await submitSetup(owner);
+  await owner.findButton("Later").waitFor();
+  await owner.checkLayout("phrase");
+  await owner.clickButtons("Later", "Settings");
+  await submitSetup(lawyer);
+  await lawyer.clickButtons("Later");
+  await lawyer.waitForText("Nothing has been released to you.");
+  await lawyer.checkLayout("empty-inbox");
+  await owner.waitForText(/On this device\s*400 tokens/);
+});
+
+defineStep("users exchange contacts, and import an age identity", async () => {
+  await addContact(owner, lawyer, LAWYER_NAME);
+  await addContact(lawyer, owner, OWNER_NAME);
+  await owner.checkLayout("contacts");
+  await lawyer.clickButtons("Settings", "Add an age key");
+  const identityFile = writeInput("key.txt", `# created: today\r\n${AGE_IDENTITY}\r\n`);
+  await lawyer.findField("Identity file").setInputFiles(identityFile);
+  await lawyer.clickButtons("Import");
+  await lawyer.waitForText(AGE_ADDRESS);
+  await lawyer.checkLayout("settings");
+});
+
+defineStep("the owner drops a directory and a file, and replaces the file", async () => {
+  writeInput(`${DIRECTORY_NAME}/photos/site.jpg`, randomBytes(3_000_000));
+  for (let index = 0; index < 120; index++)
+    writeInput(`${DIRECTORY_NAME}/${index}.txt`, MARKER.repeat(index));
+  fs.mkdirSync(path.join(inputDirectory, DIRECTORY_NAME, "empty"));
+  await sendTruncatedUpload(owner);
+  await owner.dropPaths(path.join(inputDirectory, DIRECTORY_NAME), writeInput(PAGE_NAME, "draft"));
+  await owner.waitForText("Folder, 3.0 MB");
+  await owner.waitForText("File, 5 bytes");
+  const fileChooser = owner.page.waitForEvent("filechooser");
+  await owner.clickButtons("Choose files");
+  await (
+    await fileChooser
+  ).setFiles([writeInput(PAGE_NAME, PAGE_TEXT), writeInput("will.txt", MARKER)]);
+  await owner.clickButtons("Replace");
+  await owner.waitForText(`File, ${PAGE_TEXT.length} bytes`);
+});
+
+defineStep("the first release needs the recovery phrase", async () => {
+  const terms = { recipients: [AGE_ADDRESS], deadline: { after: "1d" }, anonymous: false };
+  const refusal = await owner.callApi("vault", {
+    method: "plan_release",
+    name: PAGE_NAME,
+    ...terms,
+  });
+  assert.match(refusal.message, /confirm the recovery phrase/);
+  await owner.clickButtons("Set release: will.txt");
+  await owner.findButton("Later").waitFor();
+  recoveryPhrase = (await owner.getActiveArea().locator("li").allTextContents()).join(" ");
+  await owner.clickButtons("I have written it down");
+  await owner.fillFields({ "Recovery phrase": `${"abandon ".repeat(23)}art` });
+  await owner.clickButtons("Confirm");
+  await owner.waitForText("This is not the recovery phrase");
+  await owner.fillFields({ "Recovery phrase": recoveryPhrase.toUpperCase() });
+  await owner.clickButtons("Confirm");
+  await owner.findField(LAWYER_NAME).check();
+  await owner.checkLayout("new-release");
+  await owner.clickButtons("Review");
+  await owner.waitForText("Signed with your fingerprint");
+  await owner.checkLayout("review");
+  await owner.clickButtons("Set the release");
+  await owner.waitForText(/Check in within [67] days/);
+});
+
+defineStep("the owner sets releases that will fire, and sends a rehearsal", async () => {
+  await owner.clickButtons(`Set release: ${PAGE_NAME}`);
+  await owner.fillFields({
+    "Addresses that are not in your contacts": `${AGE_ADDRESS.slice(0, 30)}\n${AGE_ADDRESS.slice(30)}`,
+    "Time between check-ins": "20 seconds",
+  });
+  await owner.findText("Send anonymously").click();
+  await owner.clickButtons("Review", "Set the release", "Releases", "Rehearse: will.txt");
+  await owner.clickButtons("Send the rehearsal", "Close");
+  runCommand(owner, "release", "set", DIRECTORY_NAME, "--to", LAWYER_NAME, "--after", "10s");
+  await owner.clickButtons("Refresh");
+  await owner.waitForText(DIRECTORY_NAME);
+  await owner.checkLayout("releases");
+});
+
+defineStep("the instructions print on one sheet, without names", async () => {
+  await owner.clickButtons("Contacts", `Instructions: ${LAWYER_NAME}`);
+  await owner.checkLayout("instructions");
+  await owner.page.emulateMedia({ media: "print" });
+  const printedText = await owner.page.locator("body").innerText();
+  const pdf = await owner.page.pdf({ format: "A4" });
+  await owner.page.emulateMedia({ media: null });
+  assert.ok(printedText.includes(runCommand(owner, "address").fingerprint));
+  assert.ok(!printedText.includes(MARKER));
+  assert.equal(pdf.toString("latin1").match(/\/Type \/Page\b/g)?.length, 1);
+  await owner.page.keyboard.press("Escape");
+});
+
+defineStep("the recipient is notified, and sees released HTML only as text", async () => {
+  await lawyer.clickButtons("Inbox 3 unread");
+  assert.equal(await lawyer.page.title(), "(3) Tiwa");
+  assert.deepEqual([...new Set(lawyer.notifications)], ["Something new is in your inbox."]);
+  assert.ok(owner.notifications.includes("A deadline is approaching. Check in."));
+  for (const [title, expected] of [
+    ["Rehearsal", "Nothing was released"],
+    [DIRECTORY_NAME, `From ${OWNER_NAME}, verified`],
+    [PAGE_NAME, "Anonymous sender"],
+  ]) {
+    const rowText = await lawyer.page.getByRole("listitem").filter({ hasText: title }).innerText();
+    assert.ok(rowText.includes(expected), rowText);
+  }
+  await lawyer.checkLayout("inbox");
+  await lawyer.clickButtons(`View: ${PAGE_NAME}`);
+  assert.equal(await lawyer.page.locator("pre").textContent(), PAGE_TEXT);
+  await lawyer.clickButtons("Close", "Inbox 2 unread");
+});
+
+defineStep("a download is identical, and a cancelled one leaves no file", async () => {
+  await lawyer.clickButtons(`Download: ${DIRECTORY_NAME}`, `Open folder: ${DIRECTORY_NAME}`);
+  const expected = readTree(path.join(inputDirectory, DIRECTORY_NAME));
+  assert.deepEqual(readTree(path.join(lawyer.outputDirectory, DIRECTORY_NAME)), expected);
+  assert.deepEqual(fs.readdirSync(lawyer.outputDirectory), [DIRECTORY_NAME]);
+  await waitUntil(() => lawyer.listOpenedTargets().includes(lawyer.outputDirectory));
+  const { releases } = runCommand(lawyer, "inbox", "-o", lawyer.outputDirectory);
+  const senders = releases.map(
+    (/** @type {{sender_name: string?}} */ release) => release.sender_name,
+  );
+  assert.deepEqual(senders.sort(), [OWNER_NAME, OWNER_NAME, null]);
+
+  const download = owner.callApi("download", {
+    transfer_id: "2",
+    source: { record: DIRECTORY_NAME },
+  });
+  await waitUntil(() => fs.existsSync(owner.outputDirectory));
+  await owner.callApi("vault", { method: "cancel_transfer", transfer_id: "2" });
+  const isCancelled = (await download).message === "cancelled";
+  assert.deepEqual(fs.readdirSync(owner.outputDirectory), isCancelled ? [] : [DIRECTORY_NAME]);
+});
+
+defineStep("a check-in by keyboard reports a firing, and works during an upload", async () => {
+  await owner.page.reload();
+  await owner.findButton("Check in").waitFor();
+  for (let index = 0; index < 8; index++) await owner.page.keyboard.press("Tab");
+  await owner.page.keyboard.press("Enter");
+  await owner.waitForText("Too late: the release has fired");
+  const videoPath = writeInput("interview.mp4", MARKER);
+  fs.truncateSync(videoPath, 150_000_000);
+  await owner.dropPaths(videoPath);
+  await owner.waitForText(/[kM]B of 150.0 MB/);
+  await owner.clickButtons("Check in");
+  await owner.waitForText(/^Check-in saved for 1 release/);
+  assert.ok(await owner.page.getByRole("progressbar").isVisible());
+  await owner.checkLayout("records");
+  await owner.clickButtons("Cancel: interview.mp4");
+  await owner.waitForText("Cancelled before the save was confirmed");
+});
+
+defineStep("locking discards the names, and unlocking needs the passphrase", async () => {
+  await owner.clickButtons("Lock");
+  await owner.waitForText("Tiwa is locked");
+  assert.ok(!(await owner.page.content()).includes(MARKER));
+  const refusal = await owner.callApi("vault", { method: "list_records", listing: "cached" });
+  assert.equal(refusal.message, "Tiwa is locked");
+  await owner.page.keyboard.type("wrong\n");
+  await owner.waitForText("The passphrase is wrong");
+  await owner.checkLayout("locked");
+  await owner.fillFields({ Passphrase: PASSPHRASE });
+  await owner.clickButtons("Unlock", "Settings");
+});
+
+defineStep("after a wipe, the phrase recovers the records and the release", async () => {
+  await owner.clickButtons("Wipe this device", "Wipe");
+  await owner.findField("I have used Tiwa before").check();
+  assert.equal(fs.existsSync(owner.environment.TIWA_HOME), false);
+  await owner.fillFields({ "Recovery phrase": recoveryPhrase });
+  await submitSetup(owner);
+  await owner.waitForText(/Check in within [67] days/);
+  await owner.clickButtons("Releases", "Cancel release: will.txt", "Cancel the release");
+  await owner.waitForText("No release is pending");
+  await owner.clickButtons("Records", "Delete: will.txt", "Delete");
+  await owner.findButton("Choose files").waitFor();
+  const names = runCommand(owner, "ls").records.map(
+    (/** @type {{name: string}} */ record) => record.name,
+  );
+  assert.deepEqual(names, [PAGE_NAME, DIRECTORY_NAME]);
+});
+
+defineStep("an outage is never shown as a saved check-in or a complete inbox", async () => {
+  runCommand(owner, "cluster", "down", "--dir", path.dirname(NETWORK_FILE));
+  await owner.clickButtons("Check in");
+  await owner.page.getByRole("alert").filter({ hasText: /NOT/ }).waitFor();
+  await lawyer.waitForText("A release may be missing");
+  await owner.checkLayout("outage");
+});
+
+defineStep(
+  "a wipe by the command line also clears the page, and Quit stops the server",
+  async () => {
+    runCommand(lawyer, "wipe", "--yes");
+    await lawyer.waitForText("Welcome");
+    await owner.clickButtons("Quit");
+    await owner.waitForText("Tiwa has stopped");
+    assert.ok(!(await owner.page.content()).includes(MARKER));
+  },
+);
+
+defineStep("closing the browser stops the server, and leaves no plaintext on disk", async () => {
+  const plantedText = "PlantedLeak";
+  await lawyer.page.evaluate((text) => localStorage.setItem("key", text), plantedText);
+  await browser.close();
+  await waitUntil(() => owner.server.exitCode === 0 && lawyer.server.exitCode === 0);
+  const files = [...readTree(rootDirectory)].filter(
+    ([name]) => !/^(input|\w+\/downloads)/.test(name),
+  );
+  /** @param {string} text */
+  function findFilesWith(text) {
+    const patterns = [Buffer.from(text), Buffer.from(text, "utf16le")];
+    const matches = files.filter(([, content]) =>
+      patterns.some((bytes) => content?.includes(bytes)),
+    );
+    return matches.map(([name]) => name);
+  }
+  assert.notDeepEqual(findFilesWith(plantedText), []);
+  assert.deepEqual([MARKER, recoveryPhrase, AGE_IDENTITY].flatMap(findFilesWith), []);
+});
