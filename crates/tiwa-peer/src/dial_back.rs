@@ -34,7 +34,7 @@ impl DialBackService {
         Self { permits: Semaphore::new(MAX_CONCURRENT_REQUESTS) }
     }
 
-    /// Replies with the IP address of `target`, and opens one connection to `target`.
+    /// Replies with the IP address of `target`, and connects to `target` by TCP and then by QUIC.
     pub async fn serve_request(
         &self,
         context: &PeerContext,
@@ -49,11 +49,12 @@ impl DialBackService {
         sender.send_message(encode(&target.ip()));
         let connect = async {
             if is_dialable(target.ip(), context.config.get_advertised_address().ip()) {
-                context
-                    .connector
-                    .connect(target, Some(remote_key), LinkPurpose::Bootstrap)
-                    .await
-                    .ok()
+                let connect =
+                    |purpose| context.connector.connect(target, Some(remote_key), purpose);
+                Some((
+                    connect(LinkPurpose::Bootstrap).await.ok()?,
+                    connect(LinkPurpose::Entry).await,
+                ))
             } else {
                 None
             }

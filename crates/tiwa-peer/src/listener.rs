@@ -14,7 +14,7 @@ use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{
     directory::MAX_SYNC_RESPONSE_BYTES, link::LinkPurpose, overlay::AccessMessage,
 };
-use tiwa_transport::{Acceptor, Connection, LinkOptions};
+use tiwa_transport::{Acceptor, Connection, LinkOptions, QuicListener};
 use tokio::{
     net::{TcpListener, TcpSocket},
     time::{Instant, sleep_until},
@@ -49,6 +49,7 @@ const BOOTSTRAP_LINK: LinkOptions = LinkOptions {
 pub struct Listener {
     context: Arc<PeerContext>,
     socket: TcpListener,
+    quic_socket: QuicListener,
     acceptor: Acceptor,
     overlay_links: LinkSpawner,
     direct_links: Arc<DirectLinks>,
@@ -72,12 +73,15 @@ impl Listener {
         let socket = bind_socket(address).map_err(|error| PeerError::Listen(address, error))?;
         let acceptor =
             Acceptor::new(context.view.borrow().directory.network_id(), &context.identity_key);
+        let quic_socket =
+            acceptor.bind_quic(address).map_err(|error| PeerError::Listen(address, error))?;
         // The pools leave open files for the peer's own links and its store.
         let file_limit =
             getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize);
         Ok(Arc::new(Self {
             context,
             socket,
+            quic_socket,
             acceptor,
             overlay_links,
             direct_links,
@@ -92,38 +96,65 @@ impl Listener {
     }
 
     pub async fn run(self: Arc<Self>) {
+        tokio::spawn(self.clone().accept_quic_connections());
         loop {
             let Ok((stream, source)) = self.socket.accept().await else {
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             };
-            let source_ip = source.ip().to_canonical();
-            let is_peer_address = (self.context.view.borrow().directory.iter_peers())
-                .any(|(_, peer)| peer.address.ip().to_canonical() == source_ip);
-            let (pool, min_duration) = match is_peer_address {
-                true => (&self.peer_handshakes, Duration::ZERO),
-                false => (&self.anonymous_handshakes, MIN_HANDSHAKE_DURATION),
-            };
-            let Some(mut slot) = pool.acquire_slot(compute_source_id(source_ip)) else { continue };
-            let (listener, free_at) = (self.clone(), Instant::now() + min_duration);
-            let run_handshake = async move {
-                if let Ok(connection) = listener.acceptor.accept(stream).await {
-                    tokio::spawn(listener.admit_connection(connection, source_ip));
-                }
-                sleep_until(free_at).await;
-            };
-            tokio::spawn(async move { slot.run_task(run_handshake).await });
+            let acceptor = self.acceptor.clone();
+            self.start_handshake(source, async move { acceptor.accept(stream).await.ok() });
         }
+    }
+
+    /// Only listed peers may use QUIC.
+    async fn accept_quic_connections(self: Arc<Self>) {
+        loop {
+            let ((attempt, source), listener) = (self.quic_socket.accept().await, self.clone());
+            self.start_handshake(source, async move {
+                let connection = listener.acceptor.accept_quic(attempt).await.ok();
+                connection.filter(|connection| listener.is_listed(connection))
+            });
+        }
+    }
+
+    fn is_listed(&self, connection: &Connection) -> bool {
+        let directory = &self.context.view.borrow().directory;
+        connection.remote_key.is_some_and(|key| directory.find_peer(&key).is_some())
+    }
+
+    /// Runs `handshake` if its source address gets a slot.
+    fn start_handshake(
+        self: &Arc<Self>,
+        source: SocketAddr,
+        handshake: impl Future<Output = Option<Connection>> + Send + 'static,
+    ) {
+        let source_ip = source.ip().to_canonical();
+        let is_peer_address = (self.context.view.borrow().directory.iter_peers())
+            .any(|(_, peer)| peer.address.ip().to_canonical() == source_ip);
+        let (pool, min_duration) = match is_peer_address {
+            true => (&self.peer_handshakes, Duration::ZERO),
+            false => (&self.anonymous_handshakes, MIN_HANDSHAKE_DURATION),
+        };
+        let Some(mut slot) = pool.acquire_slot(compute_source_id(source_ip)) else { return };
+        let (listener, free_at) = (self.clone(), Instant::now() + min_duration);
+        let run_handshake = async move {
+            if let Some(connection) = handshake.await {
+                tokio::spawn(listener.admit_connection(connection, source_ip));
+            }
+            sleep_until(free_at).await;
+        };
+        tokio::spawn(async move { slot.run_task(run_handshake).await });
     }
 
     /// Serves a listed peer without limits, and anyone else within those of its source address.
     async fn admit_connection(self: Arc<Self>, connection: Connection, source_ip: IpAddr) {
-        let is_listed = (connection.remote_key)
-            .is_some_and(|key| self.context.view.borrow().directory.find_peer(&key).is_some());
         let pool = match connection.purpose {
             LinkPurpose::Bootstrap => &self.bootstrap_connections,
             LinkPurpose::Feed => &self.feed_connections,
-            _ if is_listed => return self.serve_connection(connection, source_ip).await,
+            _ if self.is_listed(&connection) => {
+                return self.serve_connection(connection, source_ip).await;
+            }
             _ => &self.unlisted_connections,
         };
         if let Some(mut slot) = pool.acquire_slot(compute_source_id(source_ip)) {

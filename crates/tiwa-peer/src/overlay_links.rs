@@ -13,7 +13,7 @@ use std::{
 use tiwa_protocol::{
     directory::{PeerInfo, Role},
     link::{LinkId, LinkPurpose, SourceId},
-    overlay::{AssignedLink, MAX_ACCESS_MESSAGE_BYTES, MAX_FRAME_BYTES},
+    overlay::{AssignedLink, FrameOrder, MAX_ACCESS_MESSAGE_BYTES, MAX_FRAME_BYTES},
     time::MonotonicTime,
 };
 use tiwa_transport::{Connection, LinkOptions, LinkSender, TransportError};
@@ -72,6 +72,8 @@ pub struct PeerLink {
     pub assignment: AssignedLink,
     pub last_received_at: MonotonicTime,
     last_assigned_at: MonotonicTime,
+    /// Present for a ring link.
+    frame_order: Option<FrameOrder>,
 }
 
 enum TaskEvent {
@@ -142,8 +144,13 @@ impl OverlayLinks {
         let (link_id, event) = self.events.recv().await.expect("the spawner holds a sender");
         let now = self.spawner.context.clock.now();
         let event = match event {
-            TaskEvent::Message(message) => {
-                self.peer_links.entry(link_id).and_modify(|link| link.last_received_at = now);
+            TaskEvent::Message(mut message) => {
+                if let Some(link) = self.peer_links.get_mut(&link_id) {
+                    link.last_received_at = now;
+                    if let Some(frame_order) = &mut link.frame_order {
+                        message = frame_order.receive_frame(&message).unwrap_or_default();
+                    }
+                }
                 LinkEvent::Message(message)
             }
             TaskEvent::Opened(remote, sender) => {
@@ -155,9 +162,15 @@ impl OverlayLinks {
                     {
                         self.senders.remove(&earlier_id);
                     }
+                    let is_ring = matches!(assignment.purpose, LinkPurpose::Ring { .. });
                     self.peer_links.insert(
                         link_id,
-                        PeerLink { assignment, last_received_at: now, last_assigned_at: now },
+                        PeerLink {
+                            assignment,
+                            last_received_at: now,
+                            last_assigned_at: now,
+                            frame_order: is_ring.then(FrameOrder::default),
+                        },
                     );
                 }
                 LinkEvent::Opened(remote)
@@ -176,8 +189,13 @@ impl OverlayLinks {
     }
 
     /// Queues each message on its link. Messages for closed links are dropped.
-    pub fn send_messages(&self, messages: Vec<(LinkId, Vec<u8>)>) {
-        for (link_id, message) in messages {
+    pub fn send_messages(&mut self, messages: Vec<(LinkId, Vec<u8>)>) {
+        for (link_id, mut message) in messages {
+            if let Some(PeerLink { frame_order: Some(frame_order), .. }) =
+                self.peer_links.get_mut(&link_id)
+            {
+                frame_order.append_trailer(&mut message);
+            }
             if let Some(sender) = self.senders.get(&link_id) {
                 sender.send_message(message);
             }

@@ -2,12 +2,12 @@
 
 use std::{
     io,
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
 
-use rustls::sign::CertifiedKey;
+use rustls::{pki_types::CertificateDer, sign::CertifiedKey};
 use tiwa_crypto::{
     encoding::{DecodeError, decode, encode},
     hash::Digest,
@@ -15,15 +15,16 @@ use tiwa_crypto::{
 };
 use tiwa_protocol::link::{Hello, LinkPurpose, WIRE_VERSION};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
+    sync::OnceCell,
     time::timeout,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_socks::tcp::Socks5Stream;
 
 use crate::{
-    tls,
+    QuicAttempt, QuicListener, quic, tls,
     traffic::{HANDSHAKE_BYTES, count_transferred_bytes},
 };
 
@@ -63,11 +64,16 @@ pub enum TransportError {
 
 /// An authenticated connection whose hello has been exchanged.
 pub struct Connection {
-    pub(crate) stream: TlsStream<TcpStream>,
+    pub(crate) transport: Transport,
     /// The key that the other side proved, or `None` if it is not authenticated.
     pub remote_key: Option<VerifyingKey>,
     /// What the side that connected asked to carry.
     pub purpose: LinkPurpose,
+}
+
+pub(crate) enum Transport {
+    Tcp(Box<TlsStream<TcpStream>>),
+    Quic(quinn::Connection),
 }
 
 /// Opens connections.
@@ -77,6 +83,8 @@ pub struct Connector {
     identity: Option<Arc<CertifiedKey>>,
     source_ip: Option<IpAddr>,
     proxy: Option<SocketAddr>,
+    /// The UDP sockets of all outgoing QUIC connections: for IPv4, and for IPv6.
+    quic_endpoints: Arc<[OnceCell<quinn::Endpoint>; 2]>,
 }
 
 /// Accepts connections.
@@ -89,7 +97,13 @@ pub struct Acceptor {
 impl Connector {
     /// Creates a connector that presents no identity.
     pub fn for_client(network_id: Digest) -> Self {
-        Self { network_id, identity: None, source_ip: None, proxy: None }
+        Self {
+            network_id,
+            identity: None,
+            source_ip: None,
+            proxy: None,
+            quic_endpoints: Arc::default(),
+        }
     }
 
     /// With a `proxy`, every connection goes through that SOCKS5 server or fails.
@@ -102,10 +116,9 @@ impl Connector {
     pub fn for_peer(network_id: Digest, identity_key: &SigningKey, source_ip: IpAddr) -> Self {
         let source_ip = Some(source_ip).filter(|ip| !ip.is_unspecified());
         Self {
-            network_id,
             identity: Some(tls::build_identity(identity_key)),
             source_ip,
-            proxy: None,
+            ..Self::for_client(network_id)
         }
     }
 
@@ -117,29 +130,62 @@ impl Connector {
         remote_key: Option<VerifyingKey>,
         purpose: LinkPurpose,
     ) -> Result<Connection, TransportError> {
+        let config = Arc::new(tls::build_client_config(self.identity.clone(), remote_key));
+        let hello = encode(&Hello::new(self.network_id, purpose));
+        let hello = [&[hello.len() as u8], &hello[..]].concat();
         let proxied_stream = match self.proxy {
             Some(proxy) => Some(connect_through_proxy(proxy, address).await?),
             None => None,
         };
         run_handshake(async {
+            if proxied_stream.is_none()
+                && matches!(purpose, LinkPurpose::Ring { .. } | LinkPurpose::Entry)
+            {
+                let connection =
+                    quic::connect(self.get_quic_endpoint(address).await?, config, address).await?;
+                let mut stream = connection.open_uni().await.map_err(io::Error::from)?;
+                stream.write_all(&hello).await.map_err(io::Error::from)?;
+                return Ok(Connection {
+                    transport: Transport::Quic(connection),
+                    remote_key,
+                    purpose,
+                });
+            }
             let stream = configure_socket(match proxied_stream {
                 Some(stream) => stream,
                 None => self.connect_directly(address).await?,
             })?;
-            let config = Arc::new(tls::build_client_config(self.identity.clone(), remote_key));
             let mut stream =
                 TlsConnector::from(config).connect(address.ip().into(), stream).await?;
-            let hello = encode(&Hello::new(self.network_id, purpose));
-            stream.write_all(&[&[hello.len() as u8], &hello[..]].concat()).await?;
+            stream.write_all(&hello).await?;
             stream.flush().await?;
-            Ok(Connection { stream: stream.into(), remote_key, purpose })
+            Ok(Connection {
+                transport: Transport::Tcp(Box::new(stream.into())),
+                remote_key,
+                purpose,
+            })
         })
         .await
     }
 
+    async fn get_quic_endpoint(&self, address: SocketAddr) -> io::Result<&quinn::Endpoint> {
+        let unspecified = if address.is_ipv4() {
+            Ipv4Addr::UNSPECIFIED.into()
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
+        let source = SocketAddr::new(self.get_source_ip(address).unwrap_or(unspecified), 0);
+        let endpoint = &self.quic_endpoints[usize::from(address.is_ipv6())];
+        endpoint.get_or_try_init(|| async { quic::bind_endpoint(source, None) }).await
+    }
+
+    fn get_source_ip(&self, address: SocketAddr) -> Option<IpAddr> {
+        self.source_ip.filter(|source| source.is_ipv4() == address.is_ipv4())
+    }
+
     async fn connect_directly(&self, address: SocketAddr) -> io::Result<TcpStream> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        if let Some(source_ip) = self.source_ip.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
+        if let Some(source_ip) = self.get_source_ip(address) {
             socket.bind(SocketAddr::new(source_ip, 0))?;
         }
         socket.connect(address).await
@@ -166,20 +212,54 @@ impl Acceptor {
     pub async fn accept(&self, stream: TcpStream) -> Result<Connection, TransportError> {
         run_handshake(async {
             let mut stream = self.tls_acceptor.accept(configure_socket(stream)?).await?;
-            let mut hello = vec![0; usize::from(stream.read_u8().await?)];
-            stream.read_exact(&mut hello).await?;
-            let Hello { wire_version, network_id, purpose } = decode(&hello)?;
-            if wire_version != WIRE_VERSION {
-                return Err(TransportError::UnsupportedVersion(wire_version));
-            } else if network_id != self.network_id {
-                return Err(TransportError::WrongNetwork);
-            }
-            let keys = stream.get_ref().1.peer_certificates().unwrap_or_default();
-            let remote_key = keys.first().and_then(|key| tls::parse_public_key(key).ok());
-            Ok(Connection { stream: stream.into(), remote_key, purpose })
+            let purpose = self.read_hello(&mut stream).await?;
+            let remote_key = stream.get_ref().1.peer_certificates().and_then(parse_remote_key);
+            Ok(Connection {
+                transport: Transport::Tcp(Box::new(stream.into())),
+                remote_key,
+                purpose,
+            })
         })
         .await
     }
+
+    /// Listens for QUIC connections on the UDP port `address`.
+    pub fn bind_quic(&self, address: SocketAddr) -> io::Result<QuicListener> {
+        QuicListener::bind(self.tls_acceptor.config().clone(), address)
+    }
+
+    /// Completes the handshake of an accepted `attempt`.
+    pub async fn accept_quic(&self, attempt: QuicAttempt) -> Result<Connection, TransportError> {
+        run_handshake(async {
+            let connection = attempt.0.await.map_err(io::Error::from)?;
+            let purpose = self
+                .read_hello(&mut connection.accept_uni().await.map_err(io::Error::from)?)
+                .await?;
+            let keys = connection
+                .peer_identity()
+                .and_then(|keys| keys.downcast::<Vec<CertificateDer>>().ok());
+            let remote_key = keys.and_then(|keys| parse_remote_key(&keys));
+            Ok(Connection { transport: Transport::Quic(connection), remote_key, purpose })
+        })
+        .await
+    }
+
+    async fn read_hello(
+        &self,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> Result<LinkPurpose, TransportError> {
+        let mut hello = vec![0; usize::from(stream.read_u8().await?)];
+        stream.read_exact(&mut hello).await?;
+        let Hello { wire_version, network_id, purpose } = decode(&hello)?;
+        if wire_version != WIRE_VERSION {
+            return Err(TransportError::UnsupportedVersion(wire_version));
+        }
+        (network_id == self.network_id).then_some(purpose).ok_or(TransportError::WrongNetwork)
+    }
+}
+
+fn parse_remote_key(keys: &[CertificateDer]) -> Option<VerifyingKey> {
+    tls::parse_public_key(keys.first()?).ok()
 }
 
 async fn run_handshake(

@@ -1,6 +1,7 @@
-//! Messages, heartbeats and silence detection on a connection.
+//! Turns a connection into a link, and sends its messages and heartbeats.
 
 use std::{
+    collections::VecDeque,
     io,
     sync::{
         Arc,
@@ -9,9 +10,8 @@ use std::{
     time::Duration,
 };
 
-use tiwa_protocol::link::LinkPurpose;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
+    io::{AsyncWriteExt, WriteHalf},
     net::TcpStream,
     sync::{Notify, mpsc},
     time::timeout,
@@ -19,15 +19,15 @@ use tokio::{
 use tokio_rustls::TlsStream;
 
 use crate::{
-    Connection, TransportError,
+    Connection, Link, TransportError,
+    endpoint::Transport,
+    quic::STREAM_COUNT,
+    receiver::{Decoder, Input},
     throttle::{Direction, LinkMeter},
 };
 
 /// Queued messages are coalesced into one write up to this length.
 const WRITE_BATCH_BYTES: usize = 64 << 10;
-
-/// A ring link's socket blocks beyond this many unsent bytes, so a slow link builds no backlog.
-const MAX_UNSENT_RING_BYTES: u32 = 4096;
 
 /// The limits of one link.
 #[derive(Clone, Copy, Debug)]
@@ -42,13 +42,6 @@ pub struct LinkOptions {
     pub heartbeat_interval: Option<Duration>,
 }
 
-/// The receiving side of a link.
-pub struct Link {
-    reader: ReadHalf<TlsStream<TcpStream>>,
-    options: LinkOptions,
-    meter: LinkMeter,
-}
-
 /// Queues messages on a link. Dropping it closes the link.
 pub struct LinkSender {
     messages: mpsc::UnboundedSender<Vec<u8>>,
@@ -58,11 +51,17 @@ pub struct LinkSender {
 
 /// Writes a link's queued messages while [`Self::run`] is polled.
 pub struct LinkWriter {
-    writer: WriteHalf<TlsStream<TcpStream>>,
+    output: Output,
     messages: mpsc::UnboundedReceiver<Vec<u8>>,
     queue: Arc<QueueState>,
     heartbeat_interval: Option<Duration>,
     meter: LinkMeter,
+}
+
+enum Output {
+    Tcp(WriteHalf<TlsStream<TcpStream>>),
+    /// With its streams, least recently used first.
+    Quic(quinn::Connection, VecDeque<quinn::SendStream>),
 }
 
 #[derive(Default)]
@@ -76,60 +75,30 @@ impl Connection {
     /// Starts exchanging messages.
     pub fn into_link(self, options: LinkOptions) -> (Link, LinkSender, LinkWriter) {
         let meter = LinkMeter::new(self.purpose);
-        #[cfg(target_os = "linux")]
-        if let LinkPurpose::Ring { .. } = self.purpose {
-            let socket = socket2::SockRef::from(self.stream.get_ref().0);
-            let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_RING_BYTES);
-        }
-        let (reader, writer) = tokio::io::split(self.stream);
+        let (input, output) = match self.transport {
+            Transport::Tcp(stream) => {
+                let (reader, writer) = tokio::io::split(*stream);
+                (Input::Tcp(reader), Output::Tcp(writer))
+            }
+            Transport::Quic(connection) => (
+                Input::Quic(connection.clone(), Default::default()),
+                Output::Quic(connection, VecDeque::new()),
+            ),
+        };
         let (message_sender, message_receiver) = mpsc::unbounded_channel();
         let queue = Arc::new(QueueState::default());
-        let LinkOptions { max_queued_bytes, heartbeat_interval, .. } = options;
+        let LinkOptions {
+            max_queued_bytes,
+            heartbeat_interval,
+            max_message_bytes,
+            silence_timeout,
+        } = options;
+        let decoder = Decoder { max_message_bytes, meter: meter.clone() };
         (
-            Link { reader, options, meter: meter.clone() },
+            Link { input, decoder, silence_timeout },
             LinkSender { messages: message_sender, queue: queue.clone(), max_queued_bytes },
-            LinkWriter { writer, messages: message_receiver, queue, heartbeat_interval, meter },
+            LinkWriter { output, messages: message_receiver, queue, heartbeat_interval, meter },
         )
-    }
-}
-
-impl Link {
-    /// Returns the next message that is not a heartbeat. Cancelling the future loses bytes, so the
-    /// link must then be dropped.
-    pub async fn receive_message(&mut self) -> Result<Vec<u8>, TransportError> {
-        loop {
-            let mut length = [0; 4];
-            self.fill_buffer(&mut length).await?;
-            self.meter.charge_message().await;
-            let length = u32::from_le_bytes(length) as usize;
-            if length > self.options.max_message_bytes {
-                return Err(TransportError::MessageTooLarge(length));
-            } else if length > 0 {
-                let mut message = vec![0; length];
-                self.fill_buffer(&mut message).await?;
-                return Ok(message);
-            }
-        }
-    }
-
-    /// Replaces [`LinkOptions::silence_timeout`].
-    pub fn set_silence_timeout(&mut self, silence_timeout: Duration) {
-        self.options.silence_timeout = silence_timeout;
-    }
-
-    async fn fill_buffer(&mut self, mut buffer: &mut [u8]) -> Result<(), TransportError> {
-        let silence_timeout = self.options.silence_timeout;
-        while !buffer.is_empty() {
-            let result = timeout(silence_timeout, self.reader.read(buffer)).await;
-            match result.map_err(|_| TransportError::Timeout(silence_timeout))?? {
-                0 => return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()),
-                byte_count => {
-                    self.meter.charge_bytes(byte_count, Direction::Receive).await;
-                    buffer = &mut buffer[byte_count..];
-                }
-            }
-        }
-        Ok(())
     }
 }
 
@@ -183,15 +152,30 @@ impl LinkWriter {
             batch.extend_from_slice(&(message.len() as u32).to_le_bytes());
             batch.extend_from_slice(&message);
             self.queue.queued_bytes.fetch_sub(message.len(), Ordering::Relaxed);
-            next_message =
-                if batch.len() < WRITE_BATCH_BYTES { self.messages.try_recv().ok() } else { None };
+            let has_space =
+                matches!(self.output, Output::Tcp(_)) && batch.len() < WRITE_BATCH_BYTES;
+            next_message = if has_space { self.messages.try_recv().ok() } else { None };
         }
         self.queue.is_writing.store(true, Ordering::Relaxed);
-        for chunk in batch.chunks(self.meter.get_max_chunk_bytes()) {
-            self.meter.charge_bytes(chunk.len(), Direction::Send).await;
-            self.writer.write_all(chunk).await?;
+        match &mut self.output {
+            Output::Tcp(writer) => {
+                for chunk in batch.chunks(self.meter.get_max_chunk_bytes()) {
+                    self.meter.charge_bytes(chunk.len(), Direction::Send).await;
+                    writer.write_all(chunk).await?;
+                }
+                writer.flush().await?;
+            }
+            Output::Quic(connection, streams) => {
+                self.meter.charge_bytes(batch.len(), Direction::Send).await;
+                if streams.len() < STREAM_COUNT as usize {
+                    streams.push_front(connection.open_uni().await.map_err(io::Error::from)?);
+                }
+                // The write blocks unless it can leave at once, so a slow link builds no backlog.
+                connection.set_send_window(connection.congestion_state().window());
+                streams[0].write_chunk(batch.into()).await.map_err(io::Error::from)?;
+                streams.rotate_left(1);
+            }
         }
-        self.writer.flush().await?;
         self.queue.is_writing.store(false, Ordering::Relaxed);
         Ok(())
     }

@@ -12,7 +12,7 @@ use tiwa_protocol::{
     directory::{Directory, PeerInfo},
     link::LinkPurpose,
 };
-use tiwa_transport::{Acceptor, Connector};
+use tiwa_transport::{Acceptor, Connection, Connector, TransportError};
 use tokio::{net::TcpListener, time::timeout};
 
 use crate::directory_client::{DirectoryClient, NetworkUnavailable};
@@ -33,6 +33,9 @@ impl DirectoryClient {
         let listener = (TcpListener::bind(listen_address).await)
             .with_context(|| format!("cannot listen on {listen_address}"))?;
         let acceptor = Acceptor::new(directory.network_id(), identity_key);
+        let quic_listener = acceptor
+            .bind_quic(listen_address)
+            .with_context(|| format!("cannot listen on UDP {listen_address}"))?;
         let ask_peer = async |peer: &PeerInfo| {
             let connector =
                 Connector::for_peer(directory.network_id(), identity_key, listen_address.ip());
@@ -47,13 +50,20 @@ impl DirectoryClient {
                 "this machine's connections come from {source_ip}, not from the advertised {}",
                 advertised_address.ip()
             );
-            let connection = accept_peer(&listener, &acceptor, peer.identity_key);
-            timeout(self.exchange_timeout, connection).await.map_err(|_| {
+            let describe_timeout = |protocol| {
                 anyhow!(
                     "connections to {advertised_address} do not arrive at {listen_address}; \
-                     open the TCP port in the firewall, and forward it on the router"
+                     open the {protocol} port in the firewall, and forward it on the router"
                 )
-            })?
+            };
+            let tcp = accept_peer(peer.identity_key, async || {
+                acceptor.accept(listener.accept().await?.0).await
+            });
+            timeout(self.exchange_timeout, tcp).await.map_err(|_| describe_timeout("TCP"))?;
+            let quic = accept_peer(peer.identity_key, async || {
+                acceptor.accept_quic(quic_listener.accept().await.0).await
+            });
+            timeout(self.exchange_timeout, quic).await.map_err(|_| describe_timeout("UDP"))
         };
         let mut peers: Vec<_> = (directory.iter_peers().map(|(_, peer)| peer))
             .filter(|peer| peer.is_reachable())
@@ -76,14 +86,8 @@ impl DirectoryClient {
 }
 
 async fn accept_peer(
-    listener: &TcpListener,
-    acceptor: &Acceptor,
     expected_key: VerifyingKey,
-) -> Result<()> {
-    loop {
-        let connection = acceptor.accept(listener.accept().await?.0).await;
-        if connection.is_ok_and(|connection| connection.remote_key == Some(expected_key)) {
-            return Ok(());
-        }
-    }
+    accept: impl AsyncFn() -> Result<Connection, TransportError>,
+) {
+    while !accept().await.is_ok_and(|connection| connection.remote_key == Some(expected_key)) {}
 }

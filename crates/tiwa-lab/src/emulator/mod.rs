@@ -3,13 +3,15 @@
 //! Each peer has its own loopback IP address, and advertises a proxy instead of its listener. The
 //! source address of a connection identifies the peer that opened it; any other source is a client.
 
+mod datagram_queue;
 mod delay_queue;
 mod proxy;
 mod tap;
+mod udp_proxy;
 
 use std::{
     collections::BTreeMap,
-    net::{IpAddr, Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket},
     ops::Range,
     sync::{
         Arc, Mutex, MutexGuard, OnceLock,
@@ -86,19 +88,21 @@ impl Emulator {
             "the emulator has addresses for {BLOCK_ADDRESS_COUNT} peers"
         );
         let ip = self.get_peer_ip(peer_index);
-        let listener = std::net::TcpListener::bind((ip, 0)).with_context(|| {
-            format!("cannot listen on {ip}; the emulator needs all of 127.0.0.0/8 on loopback")
-        })?;
-        let listen = LISTEN_PORTS
-            .map(|port| SocketAddr::new(ip, port))
-            .find(|&address| std::net::TcpListener::bind(address).is_ok())
-            .with_context(|| format!("no port in {LISTEN_PORTS:?} is free on {ip}"))?;
+        let mut sockets =
+            LISTEN_PORTS.filter_map(|port| bind_sockets(SocketAddr::new(ip, port)).ok());
+        let ((listener, udp_socket), (peer_listener, _)) =
+            sockets.next().zip(sockets.next()).with_context(|| {
+                format!("cannot listen on {ip}; the emulator needs all of 127.0.0.0/8 on loopback")
+            })?;
+        let listen = peer_listener.local_addr()?;
         let address = PeerAddress { listen, advertised: listener.local_addr()? };
         listener.set_nonblocking(true)?;
         let _runtime_context = self.runtime.enter();
         let listener = TcpListener::from_std(listener)?;
         let host = Arc::new(Host { peer_index: Some(peer_index), ..Host::default() });
         self.network.lock_peers().insert(ip, host.clone());
+        let socket = udp_proxy::BatchSocket::new(udp_socket)?;
+        self.listeners.spawn(self.network.clone().proxy_datagrams(socket, host.clone(), listen));
         self.listeners.spawn(self.network.clone().accept_connections(listener, host, listen));
         Ok(address)
     }
@@ -128,7 +132,7 @@ impl Emulator {
         self.network.is_delay_suspended.store(is_suspended, Ordering::Relaxed);
     }
 
-    /// Returns the TCP payload bytes that peers have sent, to each other and to clients.
+    /// Returns the TCP and UDP payload bytes that peers have sent, to each other and to clients.
     pub fn count_peer_sent_bytes(&self) -> u64 {
         self.network.lock_peers().values().map(|host| host.sent_bytes.load(Ordering::Relaxed)).sum()
     }
@@ -152,9 +156,23 @@ impl Emulator {
     }
 }
 
+fn bind_sockets(address: SocketAddr) -> std::io::Result<(std::net::TcpListener, UdpSocket)> {
+    Ok((std::net::TcpListener::bind(address)?, UdpSocket::bind(address)?))
+}
+
 impl Network {
     fn lock_peers(&self) -> MutexGuard<'_, BTreeMap<IpAddr, Arc<Host>>> {
         self.peers.lock().expect("no holder of the lock panics")
+    }
+
+    /// Yields a recorder for each direction, or none without a tap.
+    fn create_recorders(
+        &self,
+        source: &Host,
+        target: &Host,
+    ) -> impl Iterator<Item = tap::Recorder> + use<> {
+        let peers = [source.peer_index, target.peer_index];
+        self.tap.get().map(|tap| tap.add_connection(peers)).into_iter().flatten()
     }
 
     async fn accept_connections(
@@ -176,9 +194,7 @@ impl Network {
             connections.spawn(async move {
                 let bits_per_s = source_peer.is_none().then_some(CLIENT_BITS_PER_S);
                 let source = source_peer.as_deref().unwrap_or(&network.clients);
-                let peers = [source.peer_index, target.peer_index];
-                let mut recorders =
-                    network.tap.get().map(|tap| tap.add_connection(peers)).into_iter().flatten();
+                let mut recorders = network.create_recorders(source, &target);
                 let [forward, backward] =
                     [(source, &*target), (&*target, source)].map(|(sender, receiver)| {
                         let queue = DelayQueue::new(network.conditions, bits_per_s, rand::random());

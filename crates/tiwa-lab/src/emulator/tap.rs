@@ -4,6 +4,7 @@ use std::{
     collections::VecDeque,
     ops::Range,
     sync::{Arc, Mutex, MutexGuard, OnceLock},
+    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,7 @@ pub struct Transmission {
     pub byte_count: u32,
 }
 
-/// The recording of one TCP connection.
+/// The recording of one TCP connection or UDP flow.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct TappedConnection {
     /// The peer index of the connecting side, or `None` for a client, and that of the other side.
@@ -91,18 +92,27 @@ impl Recorder {
         self.queued_writes.push_back((Instant::now(), byte_count, byte_count));
     }
 
+    /// Records a write whose delay is already known.
+    pub fn record_datagrams(&self, byte_count: usize, delay: Duration) {
+        self.add_transmission(Instant::now(), delay, byte_count);
+    }
+
     /// `byte_count` never spans two writes, because a delay queue does not merge them.
     pub fn record_delivery(&mut self, byte_count: usize) {
         let completed = self.queued_writes.pop_front_if(|(.., undelivered_count)| {
             *undelivered_count -= byte_count;
             *undelivered_count == 0
         });
-        if let Some((sent_at, byte_count, _)) = completed
-            && let Some(period) = self.tap.period.get().filter(|period| period.contains(&sent_at))
-        {
+        if let Some((sent_at, byte_count, _)) = completed {
+            self.add_transmission(sent_at, sent_at.elapsed(), byte_count);
+        }
+    }
+
+    fn add_transmission(&self, sent_at: Instant, delay: Duration, byte_count: usize) {
+        if let Some(period) = self.tap.period.get().filter(|period| period.contains(&sent_at)) {
             lock(&self.connection).transmissions[self.sender_side].push(Transmission {
                 sent_us: (sent_at - period.start).as_micros() as u32,
-                delay_us: sent_at.elapsed().as_micros() as u32,
+                delay_us: delay.as_micros() as u32,
                 byte_count: byte_count as u32,
             });
         }

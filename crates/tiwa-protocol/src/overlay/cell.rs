@@ -10,12 +10,8 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteArray;
 use tiwa_crypto::{aead::TAG_BYTES, onion::HPKE_OVERHEAD_BYTES};
 
-use crate::directory::LinkRate;
-
 /// Length of a cell.
 pub const CELL_BYTES: usize = 1200;
-/// Length of the largest frame.
-pub const MAX_FRAME_BYTES: usize = LinkRate::MAX_CELLS_PER_FRAME as usize * CELL_BYTES;
 /// Longest request or reply that a circuit carries.
 pub const MAX_MESSAGE_BYTES: usize =
     CREATE_PAYLOAD_BYTES + (MAX_CELLS_PER_MESSAGE - 1) * DATA_PAYLOAD_BYTES - LENGTH_PREFIX_BYTES;
@@ -165,6 +161,12 @@ pub(super) fn decode_frame(frame: &[u8]) -> impl Iterator<Item = Cell> {
         let (circuit_id, body) = cell[1..].split_first_chunk()?;
         Some(Cell { kind, circuit_id: CircuitId(*circuit_id), body: CellBody::from_prefix(body) })
     })
+}
+
+/// Returns the circuit of an encoded cell, or `None` for a dummy.
+pub(super) fn get_circuit_id(cell: &[u8]) -> Option<CircuitId> {
+    let &[kind, circuit_id @ ..] = cell.first_chunk::<HEADER_BYTES>()?;
+    CellKind::from_byte(kind).map(|_| CircuitId(circuit_id))
 }
 
 /// Returns the bytes that the payloads of a message's cells hold, before padding.

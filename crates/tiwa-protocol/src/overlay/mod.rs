@@ -14,6 +14,7 @@ mod cell_queue;
 mod client_circuit;
 mod cover;
 mod fair_queue;
+mod frame_order;
 mod guard;
 mod hop;
 mod link_monitor;
@@ -27,10 +28,9 @@ mod topology;
 mod update_pacer;
 
 pub use access::{AccessEvent, AccessMessage, MAX_ACCESS_MESSAGE_BYTES};
-pub use cell::{
-    CELL_BYTES, CellBody, CircuitId, FailureReason, MAX_FRAME_BYTES, MAX_MESSAGE_BYTES,
-};
+pub use cell::{CELL_BYTES, CellBody, CircuitId, FailureReason, MAX_MESSAGE_BYTES};
 pub use cover::{CoverRequest, draw_interval, draw_size_class};
+pub use frame_order::{FrameOrder, MAX_FRAME_BYTES};
 pub use guard::Guard;
 pub use link_monitor::LinkReport;
 pub use observer::{CircuitEvent, CircuitObserver};

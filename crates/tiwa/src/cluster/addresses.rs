@@ -1,7 +1,7 @@
 //! The addresses of a cluster's peers.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr, TcpListener},
+    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
     ops::RangeInclusive,
 };
 
@@ -33,6 +33,6 @@ pub(super) fn iter_free_addresses() -> impl Iterator<Item = PeerAddress> {
         PORT_RANGE.cycle().skip(rand::random_range(0..PORT_RANGE.len())).take(PORT_RANGE.len());
     ports
         .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
-        .filter(|&address| TcpListener::bind(address).is_ok())
+        .filter(|&address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok())
         .map(|address| PeerAddress { listen: address, advertised: address })
 }

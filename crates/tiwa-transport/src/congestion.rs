@@ -1,0 +1,146 @@
+//! Congestion control for QUIC links: additive increase and multiplicative decrease, in which a loss
+//! counts only if a queue has formed or losses are frequent.
+//!
+//! quinn's CUBIC treats random loss as congestion. Its BBR never leaves start-up on a link that
+//! sends less than the path could carry, so its window grows without limit.
+
+use std::{
+    any::Any,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use quinn::congestion::{Controller, ControllerFactory};
+use quinn_proto::RttEstimator;
+
+/// Also the initial window. The link rate and the guard's window bound what a link offers.
+const MAX_WINDOW_BYTES: u64 = 1 << 20;
+const PACKET_BYTES: u64 = 1452;
+const MIN_WINDOW_BYTES: u64 = 4 * PACKET_BYTES;
+const DECREASE_PERCENT: u64 = 70;
+/// A round trip that is this much above the minimum shows a queue.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(50);
+/// Without a queue, the window grows by one part in this many each round trip.
+const GROWTH_DIVISOR: u64 = 4;
+/// Losses are frequent once they exceed one byte in this many by [`MAX_EXCESS_LOSS_BYTES`].
+const BYTES_PER_TOLERATED_LOSS: u64 = 20;
+const MAX_EXCESS_LOSS_BYTES: u64 = 10 * PACKET_BYTES;
+
+#[derive(Clone)]
+pub struct LossTolerantController {
+    window_bytes: u64,
+    in_flight_bytes: u64,
+    has_queue: bool,
+    excess_loss_bytes: u64,
+    decreased_at: Option<Instant>,
+}
+
+impl LossTolerantController {
+    pub fn new() -> Self {
+        Self {
+            window_bytes: MAX_WINDOW_BYTES,
+            in_flight_bytes: 0,
+            has_queue: false,
+            excess_loss_bytes: 0,
+            decreased_at: None,
+        }
+    }
+
+    fn handle_acknowledgement(&mut self, byte_count: u64, queue_delay: Duration) {
+        self.has_queue = queue_delay > MAX_QUEUE_DELAY;
+        self.excess_loss_bytes =
+            self.excess_loss_bytes.saturating_sub(byte_count / BYTES_PER_TOLERATED_LOSS);
+        let increase = match self.is_congested() {
+            true => byte_count * PACKET_BYTES / self.window_bytes,
+            false => byte_count / GROWTH_DIVISOR,
+        };
+        self.window_bytes = (self.window_bytes + increase).min(MAX_WINDOW_BYTES);
+    }
+
+    fn is_congested(&self) -> bool {
+        self.has_queue || self.excess_loss_bytes > MAX_EXCESS_LOSS_BYTES
+    }
+}
+
+impl Controller for LossTolerantController {
+    fn on_ack(&mut self, _: Instant, _: Instant, byte_count: u64, _: bool, rtt: &RttEstimator) {
+        self.handle_acknowledgement(byte_count, rtt.get().saturating_sub(rtt.min()));
+    }
+
+    fn on_end_acks(&mut self, _: Instant, in_flight_bytes: u64, _: bool, _: Option<u64>) {
+        self.in_flight_bytes = in_flight_bytes;
+    }
+
+    fn on_congestion_event(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        is_persistent: bool,
+        lost_bytes: u64,
+    ) {
+        self.excess_loss_bytes =
+            (self.excess_loss_bytes + lost_bytes).min(2 * MAX_EXCESS_LOSS_BYTES);
+        // An event without loss is a router's explicit notification.
+        let is_congested = self.is_congested() || is_persistent || lost_bytes == 0;
+        if is_congested && self.decreased_at < Some(sent_at) {
+            let used_bytes = self.window_bytes.min(self.in_flight_bytes + lost_bytes);
+            self.window_bytes = (used_bytes * DECREASE_PERCENT / 100).max(MIN_WINDOW_BYTES);
+            self.decreased_at = Some(now);
+        }
+    }
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    fn window(&self) -> u64 {
+        self.window_bytes
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        MAX_WINDOW_BYTES
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+impl ControllerFactory for LossTolerantController {
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+        self.clone_box()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loss_shrinks_the_window_only_with_a_queue_or_if_it_is_frequent() {
+        for (packets_per_loss, queue_delay_ms, is_congested) in
+            [(50, 20, false), (50, 100, true), (4, 0, true)]
+        {
+            let (mut controller, start) = (LossTolerantController::new(), Instant::now());
+            for index in 0..2000 {
+                let now = start + Duration::from_millis(5 * index);
+                controller
+                    .handle_acknowledgement(PACKET_BYTES, Duration::from_millis(queue_delay_ms));
+                controller.on_end_acks(now, 25_000, true, None);
+                if index % packets_per_loss == 0 {
+                    controller.on_congestion_event(
+                        now + Duration::from_millis(80),
+                        now,
+                        false,
+                        PACKET_BYTES,
+                    );
+                }
+            }
+            let expected =
+                if is_congested { 0..=25_000 } else { MAX_WINDOW_BYTES..=MAX_WINDOW_BYTES };
+            assert!(expected.contains(&controller.window()), "{}", controller.window());
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Receives a link's messages, and detects its silence.
+
+use std::{io, time::Duration};
+
+use futures_util::{
+    StreamExt,
+    stream::{self, BoxStream, SelectAll},
+};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, ReadHalf},
+    net::TcpStream,
+    time::timeout,
+};
+use tokio_rustls::TlsStream;
+
+use crate::{
+    TransportError,
+    throttle::{Direction, LinkMeter},
+};
+
+type MessageResult = Result<Vec<u8>, TransportError>;
+
+/// The receiving side of a link.
+pub struct Link {
+    pub(crate) input: Input,
+    pub(crate) decoder: Decoder,
+    pub(crate) silence_timeout: Duration,
+}
+
+pub(crate) enum Input {
+    Tcp(ReadHalf<TlsStream<TcpStream>>),
+    Quic(quinn::Connection, SelectAll<BoxStream<'static, MessageResult>>),
+}
+
+#[derive(Clone)]
+pub(crate) struct Decoder {
+    pub max_message_bytes: usize,
+    pub meter: LinkMeter,
+}
+
+impl Link {
+    /// Returns the next message that is not a heartbeat. Only ring and entry links reorder messages.
+    /// Cancelling the future loses bytes, so the link must then be dropped.
+    pub async fn receive_message(&mut self) -> MessageResult {
+        let Self { input, decoder, silence_timeout } = self;
+        loop {
+            let message = match input {
+                Input::Tcp(reader) => decoder.read_message(reader, Some(*silence_timeout)).await,
+                Input::Quic(connection, streams) => {
+                    limit_time(Some(*silence_timeout), decoder.read_any_stream(connection, streams))
+                        .await?
+                }
+            }?;
+            if !message.is_empty() {
+                return Ok(message);
+            }
+        }
+    }
+
+    /// Replaces [`crate::LinkOptions::silence_timeout`].
+    pub fn set_silence_timeout(&mut self, silence_timeout: Duration) {
+        self.silence_timeout = silence_timeout;
+    }
+}
+
+impl Decoder {
+    async fn read_any_stream(
+        &self,
+        connection: &quinn::Connection,
+        streams: &mut SelectAll<BoxStream<'static, MessageResult>>,
+    ) -> MessageResult {
+        loop {
+            let reader = tokio::select! {
+                biased;
+                Some(result) = streams.next() => return result,
+                reader = connection.accept_uni() => reader.map_err(io::Error::from)?,
+            };
+            let messages =
+                stream::unfold((self.clone(), reader), |(decoder, mut reader)| async move {
+                    Some((decoder.read_message(&mut reader, None).await, (decoder, reader)))
+                });
+            streams.push(messages.boxed());
+        }
+    }
+
+    async fn read_message(
+        &self,
+        reader: &mut (impl AsyncRead + Unpin),
+        silence_timeout: Option<Duration>,
+    ) -> MessageResult {
+        let mut length = [0; 4];
+        self.fill_buffer(reader, &mut length, silence_timeout).await?;
+        self.meter.charge_message().await;
+        let length = u32::from_le_bytes(length) as usize;
+        if length > self.max_message_bytes {
+            return Err(TransportError::MessageTooLarge(length));
+        }
+        let mut message = vec![0; length];
+        self.fill_buffer(reader, &mut message, silence_timeout).await?;
+        Ok(message)
+    }
+
+    async fn fill_buffer(
+        &self,
+        reader: &mut (impl AsyncRead + Unpin),
+        mut buffer: &mut [u8],
+        silence_timeout: Option<Duration>,
+    ) -> Result<(), TransportError> {
+        while !buffer.is_empty() {
+            match limit_time(silence_timeout, reader.read(buffer)).await?? {
+                0 => return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()),
+                byte_count => {
+                    self.meter.charge_bytes(byte_count, Direction::Receive).await;
+                    buffer = &mut buffer[byte_count..];
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn limit_time<T>(
+    limit: Option<Duration>,
+    future: impl Future<Output = T>,
+) -> Result<T, TransportError> {
+    match limit {
+        Some(limit) => timeout(limit, future).await.map_err(|_| TransportError::Timeout(limit)),
+        None => Ok(future.await),
+    }
+}
