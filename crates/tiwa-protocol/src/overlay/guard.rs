@@ -21,8 +21,8 @@ use crate::{
 };
 
 /// The guard times circuits because its clock does not include the client's own link, so a slow
-/// link never causes duplicate requests.
-const OVERDUE_AFTER: Duration = Duration::from_millis(1500);
+/// link never causes duplicate requests. It adds the time that a ring link takes for a full message.
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 /// Most open circuits of one client connection.
 pub(super) const MAX_CIRCUITS_PER_CLIENT: usize = 2048;
 /// Every circuit is charged as a full one: 1,000 circuits a second, in bursts of up to 2,000.
@@ -161,6 +161,9 @@ impl Guard {
 
     /// Reports overdue and expired circuits. The driver calls this every tick.
     pub fn handle_tick(&mut self, now: MonotonicTime, rng: &mut impl CryptoRng) {
+        let overdue_after = OVERDUE_AFTER
+            + Duration::from_secs(MAX_CELLS_PER_MESSAGE as u64)
+                / self.directory.link_rate().cells_per_s();
         let events: Vec<_> = self
             .circuits
             .iter()
@@ -168,7 +171,7 @@ impl Guard {
                 age if age >= CIRCUIT_LIFETIME => {
                     Some((key, AccessEvent::Failed(FailureReason::Expired)))
                 }
-                age if age >= OVERDUE_AFTER && !circuit.is_overdue => {
+                age if age >= overdue_after && !circuit.is_overdue => {
                     Some((key, AccessEvent::Overdue))
                 }
                 _ => None,
