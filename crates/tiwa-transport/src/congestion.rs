@@ -20,6 +20,8 @@ const MIN_WINDOW_BYTES: u64 = 4 * PACKET_BYTES;
 const DECREASE_PERCENT: u64 = 70;
 /// A round trip that is this much above the minimum shows a queue.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(50);
+/// The minimum covers the last two periods of this length, so it follows a change of route.
+const MINIMUM_PERIOD: Duration = Duration::from_secs(10);
 /// Without a queue, the window grows by one part in this many each round trip.
 const GROWTH_DIVISOR: u64 = 4;
 /// Losses are frequent once they exceed one byte in this many by [`MAX_EXCESS_LOSS_BYTES`].
@@ -31,6 +33,9 @@ pub struct LossTolerantController {
     window_bytes: u64,
     in_flight_bytes: u64,
     has_queue: bool,
+    /// Of the current period and the previous one.
+    min_round_trips: [Duration; 2],
+    period_end: Option<Instant>,
     excess_loss_bytes: u64,
     decreased_at: Option<Instant>,
 }
@@ -41,13 +46,21 @@ impl LossTolerantController {
             window_bytes: MAX_WINDOW_BYTES,
             in_flight_bytes: 0,
             has_queue: false,
+            min_round_trips: [Duration::MAX; 2],
+            period_end: None,
             excess_loss_bytes: 0,
             decreased_at: None,
         }
     }
 
-    fn handle_acknowledgement(&mut self, byte_count: u64, queue_delay: Duration) {
-        self.has_queue = queue_delay > MAX_QUEUE_DELAY;
+    fn handle_acknowledgement(&mut self, byte_count: u64, round_trip: Duration, now: Instant) {
+        if self.period_end <= Some(now) {
+            self.period_end = Some(now + MINIMUM_PERIOD);
+            self.min_round_trips = [round_trip, self.min_round_trips[0]];
+        }
+        let [current, previous] = &mut self.min_round_trips;
+        *current = round_trip.min(*current);
+        self.has_queue = round_trip > (*current).min(*previous) + MAX_QUEUE_DELAY;
         self.excess_loss_bytes =
             self.excess_loss_bytes.saturating_sub(byte_count / BYTES_PER_TOLERATED_LOSS);
         let increase = match self.is_congested() {
@@ -63,8 +76,8 @@ impl LossTolerantController {
 }
 
 impl Controller for LossTolerantController {
-    fn on_ack(&mut self, _: Instant, _: Instant, byte_count: u64, _: bool, rtt: &RttEstimator) {
-        self.handle_acknowledgement(byte_count, rtt.get().saturating_sub(rtt.min()));
+    fn on_ack(&mut self, now: Instant, _: Instant, byte_count: u64, _: bool, rtt: &RttEstimator) {
+        self.handle_acknowledgement(byte_count, rtt.get(), now);
     }
 
     fn on_end_acks(&mut self, _: Instant, in_flight_bytes: u64, _: bool, _: Option<u64>) {
@@ -119,6 +132,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn longer_route_stops_counting_as_a_queue() {
+        let (mut controller, start) = (LossTolerantController::new(), Instant::now());
+        for (time_s, round_trip_ms, has_queue) in
+            [(0, 10, false), (11, 200, true), (22, 200, false)]
+        {
+            controller.handle_acknowledgement(
+                PACKET_BYTES,
+                Duration::from_millis(round_trip_ms),
+                start + Duration::from_secs(time_s),
+            );
+            assert_eq!(controller.has_queue, has_queue);
+        }
+    }
+
+    #[test]
     fn loss_shrinks_the_window_only_with_a_queue_or_if_it_is_frequent() {
         for (packets_per_loss, queue_delay_ms, is_congested) in
             [(50, 20, false), (50, 100, true), (4, 0, true)]
@@ -126,8 +154,8 @@ mod tests {
             let (mut controller, start) = (LossTolerantController::new(), Instant::now());
             for index in 0..2000 {
                 let now = start + Duration::from_millis(5 * index);
-                controller
-                    .handle_acknowledgement(PACKET_BYTES, Duration::from_millis(queue_delay_ms));
+                let round_trip = Duration::from_millis(80 + queue_delay_ms * index.min(1));
+                controller.handle_acknowledgement(PACKET_BYTES, round_trip, now);
                 controller.on_end_acks(now, 25_000, true, None);
                 if index % packets_per_loss == 0 {
                     controller.on_congestion_event(

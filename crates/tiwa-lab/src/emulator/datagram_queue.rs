@@ -59,16 +59,11 @@ impl DatagramQueue {
         let arrival_time = self.last_send_time + Duration::from_secs_f64(round_trip_ms / 2000.0);
         let round_trip_count =
             if bytes.len() < batch.bytes.len() { RETRANSMISSION_ROUND_TRIPS } else { 0.0 };
-        self.schedule_batch(Batch { bytes, ..batch }, arrival_time)
-            + Duration::from_secs_f64(round_trip_count * round_trip_ms / 1000.0)
-    }
-
-    /// Queues all of `batch`, and returns when it arrives.
-    pub fn schedule_batch(&mut self, batch: Batch, arrival_time: Duration) -> Duration {
         let arrival_time =
             self.batches.back().map_or(arrival_time, |(previous, _)| arrival_time.max(*previous));
-        self.batches.extend((!batch.bytes.is_empty()).then_some((arrival_time, batch)));
-        arrival_time
+        self.batches
+            .extend((!bytes.is_empty()).then_some((arrival_time, Batch { bytes, ..batch })));
+        arrival_time + Duration::from_secs_f64(round_trip_count * round_trip_ms / 1000.0)
     }
 
     /// Returns when the next batch arrives.

@@ -127,7 +127,7 @@ impl Emulator {
             .store(bits_per_s.unwrap_or(0), Ordering::Relaxed);
     }
 
-    /// While `is_suspended`, bytes that are sent have no delay, loss or rate limit.
+    /// While `is_suspended`, bytes that are sent by TCP have no delay, loss or rate limit.
     pub fn suspend_delay(&self, is_suspended: bool) {
         self.network.is_delay_suspended.store(is_suspended, Ordering::Relaxed);
     }

@@ -107,11 +107,10 @@ impl Network {
                         socket,
                         destination,
                     });
-                let ((sender, batches), network) =
-                    (mpsc::channel(MAX_UNREAD_BATCHES), self.clone());
+                let (sender, batches) = mpsc::channel(MAX_UNREAD_BATCHES);
                 entry.insert(sender);
                 tasks.spawn(async move {
-                    network.run_flow(batches, directions).await;
+                    Self::run_flow(batches, directions).await;
                     source_address
                 });
             }
@@ -121,7 +120,7 @@ impl Network {
         }
     }
 
-    async fn run_flow(&self, mut batches: mpsc::Receiver<Batch>, mut directions: [Direction; 2]) {
+    async fn run_flow(mut batches: mpsc::Receiver<Batch>, mut directions: [Direction; 2]) {
         let (origin, mut buffer) = (Instant::now(), vec![0; MAX_BATCH_BYTES]);
         let (mut timer, mut idle_time) = (pin!(sleep_until(origin)), IDLE_TIMEOUT);
         while origin.elapsed() < idle_time {
@@ -139,26 +138,21 @@ impl Network {
             };
             let now = origin.elapsed();
             idle_time = now + IDLE_TIMEOUT;
-            directions[index].queue_batch(
-                batch,
-                self.is_delay_suspended.load(Ordering::Relaxed),
-                now,
-            );
+            directions[index].queue_batch(batch, now);
         }
     }
 }
 
 impl Direction {
-    fn queue_batch(&mut self, batch: Batch, is_delay_suspended: bool, now: Duration) {
+    fn queue_batch(&mut self, batch: Batch, now: Duration) {
         self.sender.sent_bytes.fetch_add(batch.bytes.len() as u64, Ordering::Relaxed);
         let bits_per_s =
             Some(self.sender.slow_bits_per_s.load(Ordering::Relaxed)).filter(|&rate| rate > 0);
         let byte_count = batch.bytes.len();
-        let completion_time = match is_delay_suspended {
-            _ if self.sender.is_partitioned_from(&self.receiver) => return,
-            true => self.queue.schedule_batch(batch, now),
-            false => self.queue.push_batch(batch, bits_per_s, now),
-        };
+        if self.sender.is_partitioned_from(&self.receiver) {
+            return;
+        }
+        let completion_time = self.queue.push_batch(batch, bits_per_s, now);
         if let Some(recorder) = &self.recorder {
             recorder.record_datagrams(byte_count, completion_time.saturating_sub(now));
         }
