@@ -38,6 +38,16 @@ pub enum TokenError {
         if *.0 == 0 { "ask your group for an invitation" } else { "refill them from its invitation" }
     )]
     Exhausted(u64),
+    /// An upload needs more tokens than the wallet and its invitations have. None was spent.
+    #[error(
+        "the upload needs at least {required_count} storage tokens, but this device and its invitations have {total_count}"
+    )]
+    Insufficient {
+        /// One for each chunk that is not yet saved.
+        required_count: u64,
+        /// The available and the unclaimed tokens.
+        total_count: u64,
+    },
     /// The text is not an invitation code.
     #[error(transparent)]
     MalformedInvitation(#[from] MalformedInvitation),

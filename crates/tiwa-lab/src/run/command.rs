@@ -12,6 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::select_all;
 use serde::Serialize;
 use tiwa::cluster::PEER_COUNT_RANGE;
+use tiwa_client::Invitation;
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
@@ -80,6 +81,12 @@ pub struct RunOptions {
     /// Drives the running cluster of this network.toml, without emulation or faults.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["cells_per_frame", "tick_ms", "shards", "keep_dir"])]
     pub network: Option<PathBuf>,
+    /// An invitation for every record of the run, if the cluster of --network requires tokens.
+    #[arg(long, value_name = "CODE", requires = "network", value_parser = Invitation::from_code)]
+    pub invite: Option<Invitation>,
+    /// Names no issuer, so new records need no storage token. For measuring what tokens cost.
+    #[arg(long, conflicts_with = "network")]
+    pub no_tokens: bool,
     /// Prints the report instead of the summary.
     #[arg(long)]
     pub json: bool,

@@ -12,6 +12,7 @@ mod setup;
 mod storm;
 mod supervisor;
 mod testbed;
+mod tokens;
 mod usage;
 mod user_releases;
 mod users;
@@ -89,8 +90,12 @@ async fn run_workload(
         }
     };
     let origin = Instant::now();
+    let new_record_count = tokens::count_new_records(&arrivals, preload_sizes.len());
     let users = Arc::new(Users::new(network.clone(), workload.users, &record_owners, origin));
     let storm = Arc::new(Storm::new(users.clone(), releases, &workload));
+    if is_external {
+        tokens::redeem_invitation(options.invite.as_ref(), &users, record_owners.len()).await?;
+    }
     let planned_start_ms =
         preload_records(testbed.as_ref(), &users, preload_sizes, &storm, options.storm_setup_s)
             .await?;
@@ -99,6 +104,10 @@ async fn run_workload(
     let mut capture =
         traced_testbed.map(|testbed| Capture::install(testbed, &workload)).transpose()?;
     let cluster_start_s = testbed.as_mut().map(start_peers).transpose()?;
+    // A trace attributes every circuit to a record's committee, which the issuer is not.
+    if let Some(testbed) = testbed.as_ref().filter(|_| !options.no_tokens && !is_traced) {
+        tokens::require_tokens(&testbed.cluster, &users, new_record_count).await?;
+    }
     eprintln!("connecting {} users", workload.users);
     match &capture {
         Some(capture) => capture.connect_users(&users).await?,

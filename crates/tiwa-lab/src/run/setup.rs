@@ -16,8 +16,9 @@ use super::{
 
 /// A storm's record may take this many times as long to preload as the records before it.
 const PRELOAD_TIME_FACTOR: f64 = 1.5;
-const BASE_START_TIME: Duration = Duration::from_secs(4);
-const START_TIME_PER_PEER: Duration = Duration::from_millis(250);
+/// Includes naming the issuers.
+const BASE_START_TIME: Duration = Duration::from_secs(8);
+const START_TIME_PER_PEER: Duration = Duration::from_millis(400);
 const CONNECT_TIME_PER_USER: Duration = Duration::from_millis(5);
 
 /// Writes the records of `sizes` and all releases. A deadline is part of a signed header, so a storm

@@ -57,9 +57,9 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             "unavailable",
             "run the same command again when that transfer has ended",
         ),
-        Some(VaultError::Client(ClientError::Token(TokenError::Exhausted(0)))) => {
-            (EXIT_ERROR, "no_tokens", "run `tiwa tokens add CODE`, and then this command again")
-        }
+        Some(VaultError::Client(ClientError::Token(
+            TokenError::Exhausted(0) | TokenError::Insufficient { .. },
+        ))) => (EXIT_ERROR, "no_tokens", "run `tiwa tokens add CODE`, and then this command again"),
         Some(VaultError::Client(ClientError::Token(TokenError::Exhausted(_)))) => {
             (EXIT_ERROR, "no_tokens", "run `tiwa tokens refill`, and then this command again")
         }

@@ -10,7 +10,7 @@ use tiwa_client::{
 };
 
 use super::{
-    input::{read_new_passphrase, read_recovery_phrase},
+    input::{read_invitation, read_new_passphrase, read_recovery_phrase},
     output::{Report, print_progress},
     session::{Session, get_state_directory},
     tokens::{check_invitation, redeem_first_invitation},
@@ -21,7 +21,7 @@ pub struct InitArguments {
     /// The network's network.toml
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
-    /// An invitation from your group, which new records need; a local cluster needs none
+    /// An invitation from your group, which new records need; "-" asks for it
     #[arg(long, value_name = "CODE", conflicts_with = "update")]
     invite: Option<String>,
     /// Read an existing owner's 24-word recovery phrase from standard input
@@ -37,7 +37,8 @@ pub async fn create_state(arguments: InitArguments, session: &mut Session) -> Re
     if Vault::exists(&directory) && !arguments.update {
         return Err(VaultError::AlreadyInitialized(directory).into());
     }
-    let (invitation, is_json) = (arguments.invite.as_deref(), session.is_json);
+    let code = arguments.invite.map(read_invitation).transpose()?;
+    let (invitation, is_json) = (code.as_ref().map(|code| code.as_str()), session.is_json);
     invitation.map(check_invitation).transpose()?;
     let genesis = read_network(&arguments.network)?;
     let network_id = genesis.verify().map_err(add_network_hint)?.network_id();

@@ -87,6 +87,16 @@ pub fn read_recovery_phrase() -> Result<Secret> {
     }
 }
 
+/// Returns `argument`, or for `-` reads an invitation, which then reaches no shell history.
+pub fn read_invitation(argument: String) -> Result<Zeroizing<String>> {
+    let result = match argument.as_str() {
+        "-" if stdin().is_terminal() => rpassword::prompt_password("Paste the invitation: "),
+        "-" => std::io::read_to_string(stdin().take(MAX_TEXT_BYTES as u64)),
+        _ => Ok(argument),
+    };
+    result.map(Zeroizing::new).context("cannot read the invitation")
+}
+
 /// Asks `question` if standard input is a terminal, and fails unless the answer is yes.
 pub fn ask_confirmation(question: &str) -> Result<()> {
     if stdin().is_terminal() {

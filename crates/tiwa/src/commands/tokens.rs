@@ -2,10 +2,10 @@
 
 use anyhow::Result;
 use tiwa_client::{Invitation, TokenBalance, Vault};
-use zeroize::Zeroizing;
 
 use super::{
     failure::UsageError,
+    input::read_invitation,
     output::{Report, print_progress},
     session::Session,
 };
@@ -20,7 +20,7 @@ pub struct TokensArguments {
 enum TokensCommand {
     /// Add an invitation from your group, and fetch tokens from it
     Add {
-        /// The invitation; it may be split by spaces
+        /// The invitation; "-" asks for it, or reads standard input
         #[arg(required = true)]
         code: Vec<String>,
     },
@@ -32,7 +32,7 @@ pub async fn run_command(arguments: TokensArguments, session: &mut Session) -> R
     let balance = match arguments.command {
         None => session.open_vault()?.get_token_balance()?,
         Some(TokensCommand::Add { code }) => {
-            let code = Zeroizing::new(code.concat());
+            let code = read_invitation(code.concat())?;
             check_invitation(&code)?;
             redeem_invitation(session.open_vault()?, &code).await?
         }

@@ -11,7 +11,7 @@ use super::support::{CommandAssertions, TestNetwork, wait_until_settled};
 
 /// `docs/storage.md` has a command that mounts such a file system.
 #[test]
-#[ignore = "fills the file system of TIWA_SMALL_FILE_SYSTEM, which must have 400 MB to 1 GB"]
+#[ignore = "fills the file system of TIWA_SMALL_FILE_SYSTEM, which must have 1 GiB"]
 fn full_disk_refuses_new_records_but_takes_check_ins_votes_and_seals() {
     let mount_point = std::env::var_os("TIWA_SMALL_FILE_SYSTEM").unwrap();
     let statistics = nix::sys::statvfs::statvfs(mount_point.as_os_str()).unwrap();

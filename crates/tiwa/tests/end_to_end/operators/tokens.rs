@@ -70,7 +70,7 @@ impl Partners {
         blank.build_command("rm second --yes").expect_exit(0);
         let result = blank.build_command("put passphrase --name third").expect_json(1);
         assert_eq!(result["error"]["kind"], "no_tokens");
-        blank.build_command("tokens add").arg(self.create_invitation(2)).expect_exit(0);
+        blank.build_command("tokens add -").set_input(self.create_invitation(2)).expect_exit(0);
         blank.build_command("put passphrase --name third").expect_exit(0);
     }
 }
