@@ -130,7 +130,12 @@ impl Client {
             let Some(withdrawal) = wallet.plan_withdrawal().filter(|_| is_due) else {
                 return Ok(balance);
             };
-            let batch = self.call_issuer(|issuer| withdrawal.build_request(issuer)).await?;
+            // Few users would hold vouchers under a standby's key, so that key would identify them.
+            let build_request = |issuer: &IssuerInfo| {
+                withdrawal
+                    .build_request(directory.issuers().first().filter(|&first| first == issuer)?)
+            };
+            let batch = self.call_issuer(build_request).await?;
             let (is_valid, batch) = (batch.is_some(), batch.unwrap_or_default());
             store.update_wallet(&|wallet| wallet.complete_withdrawal(&withdrawal, &batch))?;
             if !is_valid {

@@ -15,7 +15,7 @@ use crate::{
     peer_view::PeerView,
     traffic_estimate::{
         add_packet_overhead, compute_departure_reserve, compute_min_bandwidth_cap,
-        compute_min_traffic_cap, compute_payload_rate,
+        compute_min_traffic_cap, compute_payload_rate, compute_unlisted_rate,
     },
     traffic_ledger::{CHARGE_UNIT_BYTES, TrafficLedger, get_current_day},
 };
@@ -64,6 +64,9 @@ impl Monitor {
         }
         if let Some(cap) = config.max_bandwidth_mbit_s {
             tiwa_transport::limit_process_bandwidth(compute_payload_rate(cap.get()));
+        }
+        if let Some(cap) = config.max_monthly_traffic {
+            tiwa_transport::Throttle::limit_unlisted_traffic(compute_unlisted_rate(cap));
         }
         let metrics_server = config.metrics_address.map(MetricsServer::bind).transpose()?;
         Ok(Self { context, ledger, metrics_server })

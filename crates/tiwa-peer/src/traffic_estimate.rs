@@ -48,6 +48,11 @@ pub(crate) fn compute_payload_rate(megabits_per_s: u32) -> u64 {
     u64::from(megabits_per_s) * BYTES_PER_MEGABIT * 100 / (100 + PACKET_OVERHEAD_PERCENT)
 }
 
+/// Returns the bytes a second at which strangers' directory traffic uses 2% of `monthly_cap`.
+pub(crate) fn compute_unlisted_rate(monthly_cap: ByteSize) -> u64 {
+    monthly_cap.as_u64() / 50 / (DAYS_PER_MONTH * SECONDS_PER_DAY)
+}
+
 /// Returns the bytes that leaving may take: relaying at the highest rate, and the store twice.
 pub(crate) fn compute_departure_reserve(directory: &Directory, disk_bytes: u64) -> u64 {
     let [_, highest_rate] = directory.get_link_rate_range();

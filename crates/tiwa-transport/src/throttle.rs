@@ -18,7 +18,10 @@ const MAX_CHUNK_BYTES: usize = 16 << 10;
 /// Handling a message costs about as much CPU time as receiving this many bytes.
 const MESSAGE_COST_BYTES: usize = 8 << 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// While control traffic alone exceeds the rate, the head of another queue joins it after this long.
+const MAX_HEAD_DELAY: Duration = Duration::from_millis(100);
 
+static UNLISTED_THROTTLE: OnceLock<Throttle> = OnceLock::new();
 /// Indexed by [`Direction`].
 static PROCESS_THROTTLES: OnceLock<[Throttle; 2]> = OnceLock::new();
 
@@ -62,16 +65,35 @@ impl Throttle {
         Self { bytes_per_s: bytes_per_s.max(1), clock: Clock::start(), bucket, queues }
     }
 
+    /// Limits the directory traffic of all unlisted parties together. Only the first call counts.
+    pub fn limit_unlisted_traffic(bytes_per_s: u64) {
+        UNLISTED_THROTTLE.get_or_init(|| Self::new(bytes_per_s));
+    }
+
     /// Runs `task`, and limits both directions of the links that it creates.
     pub async fn limit_links<T>(self: Arc<Self>, task: impl Future<Output = T>) -> T {
         SOURCE_THROTTLE.scope(self, task).await
     }
 
-    async fn acquire_bytes(&self, byte_count: usize, priority: Priority) {
-        let _queue_head = self.queues[priority as usize].lock().await;
+    /// The next link of `priority` proceeds once the result is dropped.
+    async fn acquire_bytes(
+        &self,
+        byte_count: usize,
+        mut priority: Priority,
+    ) -> tokio::sync::MutexGuard<'_, ()> {
+        let queue_head = self.queues[priority as usize].lock().await;
+        let deadline = self.clock.now() + MAX_HEAD_DELAY;
+        let mut _control_queue_head = None;
         while !self.try_consume(byte_count, priority, self.clock.now()) {
             tokio::time::sleep(POLL_INTERVAL).await;
+            let control_queue = &self.queues[Priority::Control as usize];
+            let is_starved = self.clock.now() >= deadline && control_queue.try_lock().is_err();
+            if is_starved && !matches!(priority, Priority::Control) {
+                (_control_queue_head, priority) =
+                    (Some(control_queue.lock().await), Priority::Control);
+            }
         }
+        queue_head
     }
 
     fn try_consume(&self, byte_count: usize, priority: Priority, now: MonotonicTime) -> bool {
@@ -95,6 +117,7 @@ impl Throttle {
 pub(crate) struct LinkMeter {
     priority: Priority,
     source_throttle: Option<Arc<Throttle>>,
+    unlisted_throttle: Option<&'static Throttle>,
 }
 
 impl LinkMeter {
@@ -105,10 +128,14 @@ impl LinkMeter {
             LinkPurpose::Ring { .. } | LinkPurpose::Direct(DirectChannel::Directory) => {
                 Priority::Control
             }
-            LinkPurpose::Entry => Priority::Entry,
+            LinkPurpose::Entry | LinkPurpose::Direct(DirectChannel::Handoff) => Priority::Entry,
             _ => Priority::Bulk,
         };
-        Self { priority, source_throttle }
+        let is_directory_traffic =
+            matches!(purpose, LinkPurpose::Bootstrap | LinkPurpose::Direct(_));
+        let unlisted_throttle =
+            UNLISTED_THROTTLE.get().filter(|_| source_throttle.is_some() && is_directory_traffic);
+        Self { priority, source_throttle, unlisted_throttle }
     }
 
     /// An unlimited link needs no further system calls for smaller writes.
@@ -119,17 +146,22 @@ impl LinkMeter {
 
     pub async fn charge_bytes(&self, byte_count: usize, direction: Direction) {
         count_transferred_bytes(byte_count);
-        if let Some(throttle) = &self.source_throttle {
-            throttle.acquire_bytes(byte_count, self.priority).await;
+        // A source has one link at a time in the later queues, so they serve sources equally.
+        let _source_queue_head = match &self.source_throttle {
+            Some(throttle) => Some(throttle.acquire_bytes(byte_count, self.priority).await),
+            None => None,
+        };
+        if let Some(throttle) = self.unlisted_throttle {
+            drop(throttle.acquire_bytes(byte_count, self.priority).await);
         }
         if let Some(throttles) = PROCESS_THROTTLES.get() {
-            throttles[direction as usize].acquire_bytes(byte_count, self.priority).await;
+            drop(throttles[direction as usize].acquire_bytes(byte_count, self.priority).await);
         }
     }
 
     pub async fn charge_message(&self) {
         if let Some(throttle) = &self.source_throttle {
-            throttle.acquire_bytes(MESSAGE_COST_BYTES, self.priority).await;
+            drop(throttle.acquire_bytes(MESSAGE_COST_BYTES, self.priority).await);
         }
     }
 }

@@ -40,6 +40,16 @@ impl Vault {
         Ok(self.client.refill_tokens(REFILL_TARGET_COUNT).await?)
     }
 
+    /// Fails if an upload of `required_count` new records would spend every token and still fail.
+    pub(super) fn check_token_balance(&self, required_count: u64) -> Result<(), VaultError> {
+        let balance = self.get_token_balance()?;
+        let total_count = balance.available_count as u64 + balance.unclaimed_count;
+        if balance.is_required && total_count < required_count {
+            return Err(TokenError::Insufficient { required_count, total_count }.into());
+        }
+        Ok(())
+    }
+
     /// Returns how many new records this device can create, without using the network.
     pub fn get_token_balance(&self) -> Result<TokenBalance, VaultError> {
         Ok(self.client.get_token_balance()?)

@@ -173,6 +173,8 @@ impl Vault {
         let total_bytes = chunker.expected_bytes.map(|bytes| bytes + listing_bytes.unwrap_or(0));
         let mut transfer = Transfer::new(self, total_bytes, on_progress);
         let (upload_secret, mut chunks) = (file.ledger.begin_upload(latest), Vec::new());
+        let chunk_count = total_bytes.unwrap_or(0).div_ceil(CHUNK_BYTES as u64);
+        self.check_token_balance(chunk_count.saturating_sub(file.ledger.chunks.len() as u64))?;
         transfer.add_completed_bytes(0);
         loop {
             while transfer.has_capacity()

@@ -90,7 +90,7 @@ pub(super) fn is_valid_attestation(
 }
 
 impl OpenRecord {
-    fn is_held(&self) -> bool {
+    pub(super) fn is_held(&self) -> bool {
         !self.state.versions().is_empty() || self.state.pending.is_some()
     }
 }

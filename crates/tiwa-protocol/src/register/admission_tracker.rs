@@ -22,7 +22,7 @@ use crate::{
 
 /// Operations number their requests from 0, and never reach this.
 const FIRST_REQUEST_ID: u64 = 1 << 63;
-/// A member is no longer asked to attest after this many failed or overdue requests.
+/// A round no longer asks a member after this many failed or overdue requests.
 const MAX_FAILURE_COUNT: u8 = 6;
 
 /// Attaches an [`Admission`] to the writes of one operation.
@@ -104,10 +104,13 @@ impl AdmissionTracker {
             .or_else(|| self.round.as_ref()?.build_admission());
         let has_failed = self.round.as_ref().is_some_and(AttestationRound::has_failed)
             && self.poll_token_request().is_none();
+        // After a round that only lost its requests, the operation's backoff paces the next round.
+        let is_inconclusive =
+            self.round.take_if(|round| has_failed && round.count_denials() < THRESHOLD).is_some();
         if admission.is_some() || has_failed {
             for request_id in self.deferred_requests.drain(..) {
-                let event =
-                    if admission.is_some() { RequestEvent::Failed } else { build_refusal_event() };
+                let is_retried = admission.is_some() || is_inconclusive;
+                let event = if is_retried { RequestEvent::Failed } else { build_refusal_event() };
                 operation.handle_event(request_id, event, now, rng);
             }
         }

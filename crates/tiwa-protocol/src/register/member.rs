@@ -29,6 +29,8 @@ use crate::{
 
 /// Most records that a member accepts in one shard. It bounds the messages of a handoff.
 pub const MAX_RECORDS_PER_SHARD: usize = 1200;
+/// Most versions that a full store stages for a record, because they would cancel its release.
+const MAX_STAGED_CANCELLATIONS: usize = 2;
 /// How long a superseded version stays readable.
 const SUPERSEDED_RETENTION: Duration = Duration::from_secs(30);
 /// Piece bytes of one record that a member serves and accepts.
@@ -417,10 +419,15 @@ impl OpenRecord {
         store: &mut dyn RecordStore,
         proposal: Option<&Proposal>,
     ) -> Result<(), Refusal> {
-        let is_new = self.state.versions().is_empty() && self.state.pending.is_none();
+        let is_new = !self.is_held();
         let needs_space = |proposal: &Proposal| {
             let committed = self.state.get_highest_commit();
+            let committed_version = committed.as_ref().map(|commit| commit.proposal.version());
+            let versions = self.state.versions().iter();
+            let staged = versions.filter(|held| Some(held.proposal.version()) > committed_version);
             let is_cancellation = proposal.policy().is_none()
+                && staged.count() < MAX_STAGED_CANCELLATIONS
+                && (store.has_piece_space() || proposal.stripe_count() == 1)
                 && self.state.get_deadline_ms().is_some()
                 && committed.is_some_and(|old| proposal.size_class() <= old.proposal.size_class());
             proposal.stripe_count() > u8::from(store.has_piece_space())

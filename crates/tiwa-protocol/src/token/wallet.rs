@@ -247,10 +247,12 @@ impl PendingRequest {
     pub fn unblind_batch(&self, batch: &IssuedBatch) -> Option<UnblindedBatch> {
         let signatures = (self.blindings.iter().zip(&batch.blinded_signatures))
             .map(|(blinding, signature)| blinding.unblind_signature(signature).ok());
+        // Otherwise an issuer could make a client present its invitation indefinitely.
+        let is_complete = batch.blinded_signatures.len() >= self.blindings.len();
         Some(UnblindedBatch {
             signatures: signatures.collect::<Option<_>>()?,
             issuer_id: self.request.issuer_id,
-            remaining_count: batch.remaining_count,
+            remaining_count: if is_complete { batch.remaining_count } else { 0 },
         })
     }
 }

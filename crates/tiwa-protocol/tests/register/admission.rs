@@ -33,6 +33,7 @@ impl Committee {
     }
 
     /// Runs `operation` while only the members in `indexes` answer. `token` is supplied on demand.
+    /// Every request for an attestation fails during the first 200 ms.
     fn run_admitted<O: Operation>(
         &mut self,
         mut operation: O,
@@ -40,6 +41,7 @@ impl Committee {
         token: Option<&StorageToken>,
     ) -> Result<O::Output, OperationError> {
         let mut tracker = AdmissionTracker::default();
+        let outage_end = self.now + std::time::Duration::from_millis(200);
         loop {
             if tracker.poll_token_request().is_some() {
                 tracker.set_token(token.cloned());
@@ -56,9 +58,14 @@ impl Committee {
                 let index =
                     self.configuration.find_member_index(outgoing.peer_id).unwrap().to_usize();
                 if indexes.contains(&index) {
-                    let reply =
-                        self.send_bytes(index, encode(&outgoing.into_request(&binding)), binding);
-                    let event = RequestEvent::Reply(encode(&reply));
+                    let event = match outgoing.into_request(&binding) {
+                        Request::Attest(_) if self.now < outage_end => RequestEvent::Failed,
+                        request => RequestEvent::Reply(encode(&self.send_bytes(
+                            index,
+                            encode(&request),
+                            binding,
+                        ))),
+                    };
                     tracker.handle_event(
                         &mut operation,
                         request_id,

@@ -196,7 +196,8 @@ fn standby_accepts_vouchers_and_an_unlisted_issuers_are_refunded() {
 #[test]
 fn invalid_requests_and_replies_are_rejected_without_a_charge() {
     let mut issuers = Issuers::new();
-    let withdrawal = issuers.create_wallet(2).plan_withdrawal().unwrap();
+    let mut wallet = issuers.create_wallet(2);
+    let withdrawal = wallet.plan_withdrawal().unwrap();
     let pending = withdrawal.build_request(&issuers.get_info(0)).unwrap();
     let payment = Payment::Invitation(issuers.sign_invitation(2, 1));
     let request = IssuerRequest { payment, ..pending.request.clone() };
@@ -210,6 +211,9 @@ fn invalid_requests_and_replies_are_rejected_without_a_charge() {
     let mut batch = issuers.send_request(0, &pending.request).unwrap();
     batch.blinded_signatures.swap(0, 1);
     assert!(pending.unblind_batch(&batch).is_none());
+    batch = IssuedBatch { blinded_signatures: Vec::new(), remaining_count: 2 };
+    wallet.complete_withdrawal(&withdrawal, &pending.unblind_batch(&batch).unwrap());
+    assert!(wallet.plan_withdrawal().is_none());
 }
 
 #[test]

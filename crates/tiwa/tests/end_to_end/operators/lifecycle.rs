@@ -61,6 +61,8 @@ async fn run_load(network: SignedGenesis, invitation: Invitation, saved_count: A
     let (seed, network_id) = (Secret::from_bytes([1; 32]), network.genesis.compute_network_id());
     let client = Client::new(Arc::new(NetworkView::from_genesis(&network).unwrap()), &seed);
     client.add_invitation(&invitation).unwrap();
+    // No refill is possible while the first issuer is being upgraded.
+    client.refill_tokens(100).await.unwrap();
     let create_record = |index: u64| {
         let content = generate_content(1000 + index as usize);
         (

@@ -50,6 +50,8 @@ impl Partners {
         let result = build_init().arg(code.to_uppercase()).expect_json(0);
         assert_eq!(result["tokens"]["available_count"], 5);
         device.build_command("put passphrase --name first").expect_exit(0);
+        device.0.write_file("large", &"a".repeat(3 << 20));
+        device.build_command("put large").expect_error(1, "storage tokens, but this device");
         assert_eq!(device.build_command("tokens").expect_json(0)["available_count"], 3);
         (device, result["recovery_phrase"].as_str().unwrap().to_owned())
     }
