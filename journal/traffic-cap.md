@@ -29,6 +29,15 @@ headers: by arithmetic, full-sized TCP segments and their acknowledgements add a
 Measured once on an idle storage peer of 13, on loopback, for 21 s: the formula gives 10.75 MB/s, the kernel
 counted 10.97 MB/s of TCP payload, and the ledger charged 11.9 MB/s. Real packet overhead is not measured.
 
+## A cap on the rate
+
+The second option above failed because load could raise the link rate without bound. Once the groups set a
+highest rate, a peer can compare its cap with that, which no client can change. All links then share one
+token bucket each way. Frames may overdraw it furthest, so repair and clients get only what frames leave.
+
+A model review showed that a stranger could use up a monthly cap by downloading the directory. Such traffic
+now has its own rate, which adds up to 2% of the cap.
+
 ## Reachability test
 
 A dial-back to any address that the requester names would let strangers aim peers at third parties. One

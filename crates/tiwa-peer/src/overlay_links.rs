@@ -17,7 +17,7 @@ use tiwa_protocol::{
     time::MonotonicTime,
 };
 use tiwa_transport::{Connection, LinkOptions, LinkSender, TransportError};
-use tokio::{sync::mpsc, task::JoinHandle, time::sleep};
+use tokio::{runtime::Handle, sync::mpsc, task::JoinHandle, time::sleep};
 
 use crate::{daemon::PeerContext, peer_view::PeerView};
 
@@ -259,6 +259,8 @@ impl LinkSpawner {
         };
         let (mut link, sender, writer) = connection.into_link(options);
         let link_id = LinkId(self.next_link_id.fetch_add(1, Ordering::Relaxed));
+        let _close_reporter =
+            CloseReporter { link_id, events: self.events.clone(), runtime: Handle::current() };
         let send_event = async |event| {
             self.events.send((link_id, event)).await.map_err(|_| TransportError::Closed)
         };
@@ -273,6 +275,20 @@ impl LinkSpawner {
             error = writer.run() => Err(error),
             result = forward_messages => result,
         };
-        send_event(TaskEvent::Closed).await.err().unwrap_or(error)
+        error
+    }
+}
+
+/// Reports a link as closed, also if an eviction cancels its task.
+struct CloseReporter {
+    link_id: LinkId,
+    events: mpsc::Sender<(LinkId, TaskEvent)>,
+    runtime: Handle,
+}
+
+impl Drop for CloseReporter {
+    fn drop(&mut self) {
+        let (link_id, events) = (self.link_id, self.events.clone());
+        self.runtime.spawn(async move { events.send((link_id, TaskEvent::Closed)).await.is_ok() });
     }
 }

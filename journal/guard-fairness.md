@@ -1,0 +1,33 @@
+# Sharing a guard
+
+## Problem
+
+Limits applied to each connection, and connections are free. One address could take all 8,192 slots,
+which handshakes of peers shared, and each connection could offer 1,000 circuits a second. Relays cannot
+tell clients apart, so their queues then refused everyone alike.
+
+## Options
+
+Rejected by reasoning, not by a run.
+
+| Option | Outcome |
+|---|---|
+| A fixed number of connections or circuits an address | A Tor exit or a NAT has many honest users, who would be refused while the guard is idle |
+| A token or a proof of work for each connection | Reads and check-ins must work on a blank, slow device |
+| Refuse circuits above a fair share | An honest upload is above its share too, and refusals end its operation |
+| A strict window with a fair queue | Circuits that get no reply hold the window for 1.5 s, and a newcomer waits for them |
+| Relays send congestion signals to guards | They would say which links, and so which members, a client uses |
+| **A window that a client below its share may exceed** | Chosen |
+
+The window is what the entry relays' links carry in half a second. Overdue circuits leave it, or a paused
+relay would fill it for 10 s. Connection slots work alike: an address may take every free one, and loses
+its newest when another address has fewer.
+
+## Measurements
+
+In the overlay's test network (16 peers, 50 ms ticks), 8 connections offer 3 times what the links carry.
+Another client's 9 full-sized requests are all answered within 32 ticks, whether or not it shares their
+address. The first version of that test expected no overdue request, and failed: the flood's window still
+queues at the relays. The same flood was not run without the window, or on real processes.
+
+A guard cannot see destinations, so a flood on one member's links is not limited fairly.
