@@ -91,6 +91,9 @@ pub enum VaultError {
     /// A quorum confirmed that a chunk is absent, or is not the one in its root.
     #[error("a chunk of the content is missing; the record may have been overwritten or removed")]
     MissingChunk,
+    /// A release of this many bytes exceeds the disk space limit of [`super::Vault::export_release`].
+    #[error("its {0} bytes would leave less than 1 GiB or half of the free disk space")]
+    DiskSpaceLimit(u64),
     /// Another task or process on this device holds the name's chunks or the partial download.
     #[error("another transfer of this record is running on this device; nothing was changed")]
     TransferInProgress,
@@ -173,7 +176,7 @@ impl VaultError {
     /// Whether the collection of a release failed because its sender made it invalid. Anyone can
     /// address such a release to a user, so an inbox skips it.
     pub fn is_invalid_release(&self) -> bool {
-        matches!(self, Self::MissingChunk | Self::UnexpectedRecord)
+        matches!(self, Self::UnexpectedRecord)
             || (self.as_operation_error().is_some() && !self.is_retryable())
     }
 
@@ -193,5 +196,17 @@ impl VaultError {
 
     pub(super) fn for_path(path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |source| Self::Io { path: path.to_owned(), source }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn missing_chunk_is_retryable_and_not_an_invalid_release() {
+        assert!(VaultError::MissingChunk.is_retryable());
+        assert!(!VaultError::MissingChunk.is_invalid_release());
+        assert!(VaultError::UnexpectedRecord.is_invalid_release());
     }
 }

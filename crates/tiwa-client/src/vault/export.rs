@@ -5,8 +5,10 @@ use std::{
     io::{self, ErrorKind, Read, Seek, Write},
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering},
 };
 
+use nix::sys::statvfs::statvfs;
 use tempfile::TempDir;
 use tiwa_crypto::hash::Digest;
 use tokio::sync::mpsc;
@@ -22,6 +24,8 @@ use super::{
     write_private_file,
 };
 use crate::OpenedEnvelope;
+
+const MIN_FREE_BYTES: u128 = 1 << 30;
 
 impl OpenedEnvelope {
     /// Returns the name of the release's subdirectory: 128 bits of its hash, in hexadecimal.
@@ -51,10 +55,14 @@ impl Vault {
 
     /// Creates the subdirectory [`OpenedEnvelope::get_id`] of `output_directory` atomically, and
     /// returns the path of the file or directory in it. It resumes, and never replaces a file.
+    ///
+    /// Concurrent calls share the counter `reserved_bytes`, and their chunked releases together
+    /// leave 1 GiB and half of the free disk space. `None` disables that limit.
     pub async fn export_release(
         &self,
         envelope: &OpenedEnvelope,
         output_directory: &Path,
+        reserved_bytes: Option<&AtomicU64>,
         on_progress: ProgressCallback<'_>,
     ) -> Result<(Content, PathBuf), VaultError> {
         let content = self.open_release(envelope).await?;
@@ -69,6 +77,19 @@ impl Vault {
             .map_err(VaultError::for_path(output_directory))?;
         let (path, partial_path) =
             (temporary.path().join(&file_name), self.get_partial_path(&subdirectory));
+        let _reservation = match (&content.body, reserved_bytes) {
+            (Body::Chunked(root), Some(reserved_bytes)) => {
+                // A directory is extracted before its partial file is deleted.
+                let peak_bytes = root.get_stream_bytes() * (1 + u64::from(content.is_directory));
+                let partial_bytes = partial_path.metadata().map_or(0, |metadata| metadata.len());
+                let byte_count = peak_bytes.saturating_sub(partial_bytes);
+                let free_bytes = measure_free_bytes(output_directory)
+                    .map_err(VaultError::for_path(output_directory))?;
+                let reservation = DiskReservation::new(reserved_bytes, byte_count, free_bytes);
+                Some(reservation.ok_or(VaultError::DiskSpaceLimit(content.size_bytes))?)
+            }
+            _ => None,
+        };
         let result = self.write_content(&content, &path, &partial_path, on_progress).await;
         if result.as_ref().is_err_and(VaultError::is_invalid_release) {
             let _ = fs::remove_file(&partial_path);
@@ -143,6 +164,33 @@ impl Vault {
         tokio::try_join!(self.download_range(root, range, sender, on_progress), append_chunks)?;
         Ok(file)
     }
+}
+
+/// Adds `byte_count` to `reserved_bytes` until it is dropped.
+struct DiskReservation<'a> {
+    reserved_bytes: &'a AtomicU64,
+    byte_count: u64,
+}
+
+impl<'a> DiskReservation<'a> {
+    /// Returns `None` unless all reservations leave [`MIN_FREE_BYTES`] and half of `free_bytes`.
+    fn new(reserved_bytes: &'a AtomicU64, byte_count: u64, free_bytes: u128) -> Option<Self> {
+        let total_bytes = reserved_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
+        let reservation = Self { reserved_bytes, byte_count };
+        let max_bytes = free_bytes.saturating_sub(MIN_FREE_BYTES).min(free_bytes / 2);
+        (u128::from(total_bytes) <= max_bytes).then_some(reservation)
+    }
+}
+
+impl Drop for DiskReservation<'_> {
+    fn drop(&mut self) {
+        self.reserved_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
+    }
+}
+
+fn measure_free_bytes(directory: &Path) -> io::Result<u128> {
+    let statistics = statvfs(directory)?;
+    Ok(u128::from(statistics.blocks_available()) * u128::from(statistics.fragment_size()))
 }
 
 /// Returns the absolute form of `path`, unless the final rename would fail.
@@ -226,4 +274,19 @@ fn rename_durably(source: &Path, destination: &Path) -> io::Result<()> {
 
 fn get_parent(path: &Path) -> io::Result<&Path> {
     path.parent().ok_or(ErrorKind::InvalidInput.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reservations_leave_one_gibibyte_and_half_of_the_free_space() {
+        let reserved_bytes = AtomicU64::new(0);
+        assert!(DiskReservation::new(&reserved_bytes, 1, 1 << 30).is_none());
+        let reservation = DiskReservation::new(&reserved_bytes, 4 << 30, 8 << 30).unwrap();
+        assert!(DiskReservation::new(&reserved_bytes, 1, 8 << 30).is_none());
+        drop(reservation);
+        assert_eq!(reserved_bytes.load(Ordering::Relaxed), 0);
+    }
 }

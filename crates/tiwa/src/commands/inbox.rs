@@ -1,14 +1,15 @@
 //! `tiwa address` and `tiwa inbox`.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     io::Read,
     path::{Path, PathBuf},
-    time::Duration,
+    sync::atomic::AtomicU64,
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{StreamExt, stream};
 use serde_json::{Value, json};
 use tiwa_client::{
@@ -29,6 +30,7 @@ use super::{
 /// `--watch` waits a random time in this range between scans.
 pub const WATCH_INTERVAL_MS: std::ops::Range<u64> = 4000..8000;
 pub const MAX_CONCURRENT_COLLECTIONS: usize = 8;
+const PERSISTENT_FAILURE_RETRY_DELAY: Duration = Duration::from_secs(600);
 const MAX_IDENTITY_FILE_BYTES: usize = 16 << 10;
 
 #[derive(clap::Args)]
@@ -42,6 +44,9 @@ pub struct InboxArguments {
     /// Also collect for the keys in this file, as age-keygen writes it
     #[arg(long = "identity", short, value_name = "FILE")]
     identity_files: Vec<PathBuf>,
+    /// Download this release even if it exceeds the disk space limit
+    #[arg(long = "download", value_name = "ID")]
+    requested_ids: Vec<String>,
 }
 
 pub fn show_address(session: &mut Session) -> Result<Report> {
@@ -72,6 +77,9 @@ pub async fn collect_releases(arguments: InboxArguments, session: &mut Session) 
         identities,
         output_directory: arguments.output_directory,
         reported_ids: BTreeSet::new(),
+        requested_ids: arguments.requested_ids,
+        retry_times: BTreeMap::new(),
+        reserved_bytes: AtomicU64::new(0),
     };
     if !arguments.watch {
         let outcome = collector.collect_new_releases().await?;
@@ -94,27 +102,27 @@ struct Collector<'a> {
     identities: Vec<Identity>,
     output_directory: PathBuf,
     reported_ids: BTreeSet<String>,
+    requested_ids: Vec<String>,
+    retry_times: BTreeMap<String, Instant>,
+    reserved_bytes: AtomicU64,
 }
 
 impl Collector<'_> {
-    /// Ends only with an error that a retry cannot cure.
+    /// Ends only if printing fails or a scan error is not retryable, never because of one envelope.
     async fn watch_feeds(&mut self, is_json: bool) -> Result<Report> {
         let mut last_warning = None;
         loop {
             let result = self.collect_new_releases().await;
-            let PartialReport { report, error } = result.unwrap_or_else(|error| PartialReport {
-                error: Some(error),
-                ..PartialReport::default()
-            });
+            let PartialReport { report, error } = match result {
+                Err(error) if error.downcast_ref().is_some_and(VaultError::is_retryable) => {
+                    PartialReport { error: Some(error), ..PartialReport::default() }
+                }
+                result => result?,
+            };
             if !report.text.is_empty() {
                 report.print_as(is_json)?;
             }
             let warning = error.as_ref().map(|error| format!("warning: {error:#}; retrying"));
-            if let Some(error) = error
-                && !error.downcast_ref().is_some_and(VaultError::is_retryable)
-            {
-                return Err(error);
-            }
             warning
                 .iter()
                 .filter(|_| warning != last_warning)
@@ -127,21 +135,41 @@ impl Collector<'_> {
     async fn collect_new_releases(&mut self) -> Result<PartialReport> {
         let mut inbox =
             self.vault.scan_inbox(&self.identities).await.context("cannot read the feeds")?;
-        inbox.envelopes.retain(|envelope| !self.reported_ids.contains(&envelope.get_id()));
+        self.retry_times.retain(|_, retry_time| *retry_time > Instant::now());
+        inbox.envelopes.retain(|envelope| {
+            let id = envelope.get_id();
+            !self.reported_ids.contains(&id) && !self.retry_times.contains_key(&id)
+        });
         let collections =
             stream::iter(&inbox.envelopes).map(|envelope| self.collect_release(envelope));
         let results: Vec<_> = collections.buffered(MAX_CONCURRENT_COLLECTIONS).collect().await;
-        let (mut report, mut rows, mut error) = (Report::default(), Vec::new(), None);
+        let (mut report, mut rows) = (Report::default(), Vec::new());
+        let mut error: Option<anyhow::Error> = None;
         for (envelope, result) in inbox.envelopes.iter().zip(results) {
             let id = envelope.get_id();
             match result {
                 Ok((text, mut json)) => {
                     json["id"] = json!(id);
                     report.text += &(escape_controls(&text, &[]) + "\n");
+                    if json["state"] == "deferred" {
+                        error.get_or_insert_with(|| anyhow!("release {id} was not downloaded"));
+                        self.retry_times
+                            .insert(id, Instant::now() + PERSISTENT_FAILURE_RETRY_DELAY);
+                    } else {
+                        self.reported_ids.insert(id);
+                    }
                     rows.push(json);
-                    self.reported_ids.insert(id);
                 }
-                Err(cause) => error = Some(cause.context(format!("cannot collect release {id}"))),
+                Err(cause) => {
+                    let cause = cause.context(format!("cannot collect release {id}"));
+                    if is_persistent_failure(&cause) {
+                        self.retry_times
+                            .insert(id, Instant::now() + PERSISTENT_FAILURE_RETRY_DELAY);
+                    }
+                    if let Some(previous) = error.replace(cause).filter(is_persistent_failure) {
+                        print_progress(&format!("warning: {previous:#}"));
+                    }
+                }
             }
         }
         let feed_count = inbox.unread_feed_count + inbox.unconfirmed_feed_count;
@@ -171,12 +199,26 @@ impl Collector<'_> {
             return Ok((format!("Already collected {kind}{subdirectory:?}, sender {label}"), json));
         }
         let on_progress = create_progress_display("Downloading");
-        let result =
-            self.vault.export_release(envelope, &self.output_directory, &on_progress).await;
+        let id = envelope.get_id();
+        let is_requested = self
+            .requested_ids
+            .iter()
+            .any(|requested_id| requested_id.trim().eq_ignore_ascii_case(&id));
+        let reserved_bytes = (!is_requested).then_some(&self.reserved_bytes);
+        let result = self
+            .vault
+            .export_release(envelope, &self.output_directory, reserved_bytes, &on_progress)
+            .await;
         let (content, path) = match result {
             Err(error) if error.is_invalid_release() => {
-                let text = format!("Ignored the invalid release {}: {error}", envelope.get_id());
+                let text = format!("Ignored the invalid release {id}: {error}");
                 return Ok((text, json!({ "state": "invalid" })));
+            }
+            Err(error @ VaultError::DiskSpaceLimit(size_bytes)) => {
+                json["state"] = json!("deferred");
+                json["size_bytes"] = json!(size_bytes);
+                let hint = format!("to download it, add `--download {id}`");
+                return Ok((format!("Deferred a release, sender {label}: {error}; {hint}"), json));
             }
             result => result?,
         };
@@ -192,6 +234,12 @@ impl Collector<'_> {
     }
 }
 
+/// Whether `error` will probably recur in the next scan.
+fn is_persistent_failure(error: &anyhow::Error) -> bool {
+    let cause = error.downcast_ref::<VaultError>();
+    cause.is_none_or(|cause| matches!(cause, VaultError::MissingChunk) || !cause.is_retryable())
+}
+
 fn read_identity_file(path: &Path) -> Result<Vec<Identity>> {
     let mut text = Zeroizing::new(String::with_capacity(MAX_IDENTITY_FILE_BYTES + 1));
     let result =
@@ -202,4 +250,17 @@ fn read_identity_file(path: &Path) -> Result<Vec<Identity>> {
         "the file exceeds {MAX_IDENTITY_FILE_BYTES} bytes"
     );
     Ok(parse_identities(&text)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn missing_chunks_and_io_errors_are_persistent_failures() {
+        let io_error = VaultError::Stream(std::io::ErrorKind::StorageFull.into());
+        assert!(is_persistent_failure(&io_error.into()));
+        assert!(is_persistent_failure(&VaultError::MissingChunk.into()));
+        assert!(!is_persistent_failure(&VaultError::TransferInProgress.into()));
+    }
 }
