@@ -77,7 +77,7 @@ pub struct Report {
 /// Bandwidth, CPU time and memory.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct ResourceUsage {
-    /// TCP payload that all peers sent.
+    /// TCP and UDP payload that all peers sent.
     pub peer_sent_bytes: Option<u64>,
     /// Handoff, anti-entropy and repair messages that all peers sent, without framing and TLS.
     pub repair_sent_bytes: Option<u64>,

@@ -32,7 +32,7 @@ pub(crate) fn format_config(config: &PeerConfig) -> String {
         [config.max_disk, config.max_monthly_traffic].map(|cap| cap.map(format_exact_size));
     let settings = [
         (
-            "The local address on which the peer accepts TCP connections.",
+            "The local address on which the peer accepts TCP and UDP.",
             format_setting("listen_address", config.listen_address),
         ),
         (

@@ -32,7 +32,7 @@ pub enum LinkPurpose {
     Bootstrap,
     /// Asks for the sender's IP address, and for a connection to that address.
     DialBack {
-        /// The TCP port to connect to.
+        /// The TCP and UDP port to connect to.
         port: u16,
     },
     /// Feed requests from an anonymous recipient to its guard.

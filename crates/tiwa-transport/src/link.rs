@@ -21,13 +21,15 @@ use tokio_rustls::TlsStream;
 use crate::{
     Connection, Link, TransportError,
     endpoint::Transport,
-    quic::STREAM_COUNT,
+    quic::{RECEIVE_WINDOW_BYTES, STREAM_COUNT},
     receiver::{Decoder, Input},
     throttle::{Direction, LinkMeter},
 };
 
 /// Queued messages are coalesced into one write up to this length.
 const WRITE_BATCH_BYTES: usize = 64 << 10;
+/// A blocked ring link queues nothing, so no overflow would close it.
+const QUIC_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The limits of one link.
 #[derive(Clone, Copy, Debug)]
@@ -80,10 +82,13 @@ impl Connection {
                 let (reader, writer) = tokio::io::split(*stream);
                 (Input::Tcp(reader), Output::Tcp(writer))
             }
-            Transport::Quic(connection) => (
-                Input::Quic(connection.clone(), Default::default()),
-                Output::Quic(connection, VecDeque::new()),
-            ),
+            Transport::Quic(connection) => {
+                connection.set_receive_window(RECEIVE_WINDOW_BYTES.into());
+                (
+                    Input::Quic(connection.clone(), Default::default()),
+                    Output::Quic(connection, VecDeque::new()),
+                )
+            }
         };
         let (message_sender, message_receiver) = mpsc::unbounded_channel();
         let queue = Arc::new(QueueState::default());
@@ -167,16 +172,28 @@ impl LinkWriter {
             }
             Output::Quic(connection, streams) => {
                 self.meter.charge_bytes(batch.len(), Direction::Send).await;
-                if streams.len() < STREAM_COUNT as usize {
-                    streams.push_front(connection.open_uni().await.map_err(io::Error::from)?);
-                }
-                // The write blocks unless it can leave at once, so a slow link builds no backlog.
-                connection.set_send_window(connection.congestion_state().window());
-                streams[0].write_chunk(batch.into()).await.map_err(io::Error::from)?;
-                streams.rotate_left(1);
+                let write = write_next_stream(connection, streams, batch);
+                timeout(QUIC_WRITE_TIMEOUT, write)
+                    .await
+                    .map_err(|_| TransportError::Timeout(QUIC_WRITE_TIMEOUT))??;
             }
         }
         self.queue.is_writing.store(false, Ordering::Relaxed);
         Ok(())
     }
+}
+
+async fn write_next_stream(
+    connection: &quinn::Connection,
+    streams: &mut VecDeque<quinn::SendStream>,
+    bytes: Vec<u8>,
+) -> io::Result<()> {
+    if streams.len() < STREAM_COUNT as usize {
+        streams.push_front(connection.open_uni().await?);
+    }
+    // The write blocks unless it can leave at once, so a slow link builds no backlog.
+    connection.set_send_window(connection.congestion_state().window());
+    streams[0].write_chunk(bytes.into()).await?;
+    streams.rotate_left(1);
+    Ok(())
 }

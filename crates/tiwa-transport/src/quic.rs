@@ -20,7 +20,9 @@ use crate::congestion::LossTolerantController;
 pub const STREAM_COUNT: u32 = 32;
 /// Linux lowers this to `net.core.rmem_max` and `net.core.wmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
-const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
+pub const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
+/// The window until the connection becomes a link, which bounds what a stranger can make a peer hold.
+const HANDSHAKE_WINDOW_BYTES: u32 = 64 << 10;
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// Above the packets of one frame, so that acknowledgements leave with the next frame.
@@ -35,7 +37,7 @@ static TRANSPORT_CONFIG: LazyLock<Arc<TransportConfig>> = LazyLock::new(|| {
         .max_concurrent_uni_streams((1 + STREAM_COUNT).into())
         .max_concurrent_bidi_streams(0u32.into())
         .datagram_receive_buffer_size(None)
-        .receive_window(RECEIVE_WINDOW_BYTES.into())
+        .receive_window(HANDSHAKE_WINDOW_BYTES.into())
         .send_fairness(false)
         .allow_spin(false)
         .initial_rtt(INITIAL_ROUND_TRIP)

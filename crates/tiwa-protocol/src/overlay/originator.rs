@@ -28,7 +28,7 @@ use crate::{
 
 /// Most circuits that are open and not overdue. Further requests wait.
 const MAX_AWAITED_CIRCUITS: usize = MAX_CIRCUITS_PER_CLIENT / 4;
-/// A working guard reports on every circuit within 3.3 s of receiving it.
+/// A working guard reports on every circuit within 3.3 s: 2 s in its queue, and 1.3 s open.
 const GUARD_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A request that a circuit can carry.

@@ -136,6 +136,7 @@ pub(super) fn isolate_signers(cluster: &mut Cluster) {
     let (victims, liars) = ([first, second], &members[2..5]);
     cluster.set_misbehavior(liars, Some(Misbehavior::IsolateSigners(victims)));
     let are_seated = (0..SHARE_COUNT).all(|_| {
+        send_to_peers(cluster, liars, &members, Message::NonSigners(victims.into()));
         restart_member(cluster, liars[0]);
         victims.iter().all(|victim| cluster.shuffle_members().contains(victim))
     });

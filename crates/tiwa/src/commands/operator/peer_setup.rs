@@ -40,7 +40,7 @@ pub struct InitArguments {
     /// Create a founding peer of a network that does not exist yet; nothing is tested
     #[arg(long, conflicts_with = "network_path")]
     founding: bool,
-    /// The public IP address and TCP port to which other peers connect
+    /// The public IP address and port (TCP and UDP) to which other peers connect
     #[arg(long = "advertise", value_name = "IP:PORT", value_parser = parse_address)]
     advertised_address: SocketAddr,
     /// The local address to listen on [default: the advertised port on every interface]
