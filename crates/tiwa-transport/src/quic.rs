@@ -8,8 +8,8 @@ use std::{
 };
 
 use quinn::{
-    AckFrequencyConfig, ClientConfig, Endpoint, Incoming, ServerConfig, TokioRuntime,
-    TransportConfig,
+    AckFrequencyConfig, ClientConfig, Endpoint, EndpointConfig, Incoming, MtuDiscoveryConfig,
+    ServerConfig, TokioRuntime, TransportConfig,
     crypto::rustls::{QuicClientConfig, QuicServerConfig},
 };
 use socket2::SockRef;
@@ -23,6 +23,8 @@ const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 pub const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
 /// The window until the connection becomes a link, which bounds what a stranger can make a peer hold.
 const HANDSHAKE_WINDOW_BYTES: u32 = 64 << 10;
+/// Where a path carries jumbo frames, as loopback does, fewer packets save CPU time.
+const MAX_DATAGRAM_BYTES: u16 = 8952;
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// Above the packets of one frame, so that acknowledgements leave with the next frame.
@@ -31,6 +33,8 @@ const MAX_UNACKNOWLEDGED_PACKETS: u32 = 20;
 static TRANSPORT_CONFIG: LazyLock<Arc<TransportConfig>> = LazyLock::new(|| {
     let mut ack_frequency = AckFrequencyConfig::default();
     ack_frequency.ack_eliciting_threshold(MAX_UNACKNOWLEDGED_PACKETS.into());
+    let mut mtu_discovery = MtuDiscoveryConfig::default();
+    mtu_discovery.upper_bound(MAX_DATAGRAM_BYTES);
     let mut config = TransportConfig::default();
     config
         // The first stream carries the hello.
@@ -38,6 +42,7 @@ static TRANSPORT_CONFIG: LazyLock<Arc<TransportConfig>> = LazyLock::new(|| {
         .max_concurrent_bidi_streams(0u32.into())
         .datagram_receive_buffer_size(None)
         .receive_window(HANDSHAKE_WINDOW_BYTES.into())
+        .mtu_discovery_config(Some(mtu_discovery))
         .send_fairness(false)
         .allow_spin(false)
         .initial_rtt(INITIAL_ROUND_TRIP)
@@ -85,7 +90,9 @@ pub fn bind_endpoint(address: SocketAddr, config: Option<ServerConfig>) -> io::R
     let socket = UdpSocket::bind(address)?;
     SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
     SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-    Endpoint::new(Default::default(), config, socket, Arc::new(TokioRuntime))
+    let mut endpoint_config = EndpointConfig::default();
+    endpoint_config.max_udp_payload_size(MAX_DATAGRAM_BYTES).map_err(io::Error::other)?;
+    Endpoint::new(endpoint_config, config, socket, Arc::new(TokioRuntime))
 }
 
 pub async fn connect(

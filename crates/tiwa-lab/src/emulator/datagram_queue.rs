@@ -6,6 +6,8 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use crate::workload::NetworkConditions;
 
+/// UDP payload of a 1,500-byte packet.
+const MAX_DATAGRAM_BYTES: usize = 1472;
 /// A rate-limited flow drops the datagrams that would wait longer than this.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 
@@ -46,7 +48,8 @@ impl DatagramQueue {
         self.last_send_time = self.last_send_time.max(now);
         let mut bytes = Vec::with_capacity(batch.bytes.len());
         for datagram in batch.bytes.chunks(batch.datagram_bytes.max(1)) {
-            let is_lost = self.rng.random_bool(self.conditions.loss_percent / 100.0);
+            let is_lost = datagram.len() > MAX_DATAGRAM_BYTES
+                || self.rng.random_bool(self.conditions.loss_percent / 100.0);
             if !is_lost && self.last_send_time <= now + MAX_QUEUE_DELAY {
                 let duration_ns =
                     bits_per_s.map_or(0, |rate| datagram.len() as u64 * 8_000_000_000 / rate);
