@@ -70,6 +70,5 @@ circuit from a guard is real. The cost is the same: four links for four observer
 
 ## Not tried
 
-QUIC, repair in dummy cells, a repair-efficient code, a faster X25519, and overlapping one user's
-consecutive writes to a record. The last matters most for save p99: the busiest record of `reference.json`
-gets 0.87 writes a second, and each takes 1.25 s.
+Repair in dummy cells, a repair-efficient code, and a faster X25519, which by estimate saves under 1 point of CPU.
+[QUIC](transport.md) and [overlapping operations](overlapping-operations.md) came later.

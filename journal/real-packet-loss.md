@@ -30,4 +30,4 @@ packets in order, which turns jitter into up to 50 ms more delay on a path, and 
 50 Mbit/s limit. TCP slow start on the unpadded links is the likely cause of the tail: a new process took
 3.3 to 4.2 s to read 2 MB, against 1.3 to 1.6 s for 4 KiB.
 
-QUIC has not been built, so the choice of transport is still open.
+These runs had TCP on every link. They led to the [comparison with QUIC](transport.md).
