@@ -165,6 +165,10 @@ impl OverlayLinks {
         (link_id, event)
     }
 
+    pub fn is_blocked(&self, link_id: LinkId) -> bool {
+        self.senders.get(&link_id).is_some_and(LinkSender::is_blocked)
+    }
+
     /// Queues each message on its link. Messages for closed links are dropped.
     pub fn send_messages(&self, messages: Vec<(LinkId, Vec<u8>)>) {
         for (link_id, message) in messages {

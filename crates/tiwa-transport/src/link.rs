@@ -4,11 +4,12 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
 
+use tiwa_protocol::link::LinkPurpose;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
     net::TcpStream,
@@ -21,6 +22,9 @@ use crate::{Connection, TransportError, traffic::count_transferred_bytes};
 
 /// Queued messages are coalesced into one write up to this length.
 const WRITE_BATCH_BYTES: usize = 64 << 10;
+
+/// A ring link's socket blocks beyond this many unsent bytes, so a slow link builds no backlog.
+const MAX_UNSENT_RING_BYTES: u32 = 4096;
 
 /// The limits of one link.
 #[derive(Clone, Copy, Debug)]
@@ -59,12 +63,18 @@ pub struct LinkWriter {
 #[derive(Default)]
 struct QueueState {
     queued_bytes: AtomicUsize,
+    is_writing: AtomicBool,
     overflow: Notify,
 }
 
 impl Connection {
     /// Starts exchanging messages.
     pub fn into_link(self, options: LinkOptions) -> (Link, LinkSender, LinkWriter) {
+        #[cfg(target_os = "linux")]
+        if let LinkPurpose::Ring { .. } = self.purpose {
+            let socket = socket2::SockRef::from(self.stream.get_ref().0);
+            let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_RING_BYTES);
+        }
         let (reader, writer) = tokio::io::split(self.stream);
         let (message_sender, message_receiver) = mpsc::unbounded_channel();
         let queue = Arc::new(QueueState::default());
@@ -117,6 +127,11 @@ impl Link {
 }
 
 impl LinkSender {
+    /// Whether the socket has not yet accepted an earlier message.
+    pub fn is_blocked(&self) -> bool {
+        self.queue.is_writing.load(Ordering::Relaxed)
+    }
+
     /// Queues `message` without waiting. If the other side has stopped reading and the queue is
     /// full, the link closes, so a link never omits a message and continues.
     pub fn send_message(&self, message: Vec<u8>) {
@@ -165,7 +180,10 @@ impl LinkWriter {
                 if batch.len() < WRITE_BATCH_BYTES { self.messages.try_recv().ok() } else { None };
         }
         count_transferred_bytes(batch.len());
+        self.queue.is_writing.store(true, Ordering::Relaxed);
         self.writer.write_all(&batch).await?;
-        Ok(self.writer.flush().await?)
+        self.writer.flush().await?;
+        self.queue.is_writing.store(false, Ordering::Relaxed);
+        Ok(())
     }
 }

@@ -70,6 +70,11 @@ impl DelayQueue {
         self.queued_bytes < MAX_QUEUED_BYTES
     }
 
+    /// Returns when the last queued segment leaves the sender.
+    pub fn get_idle_time(&self) -> Duration {
+        self.last_send_time
+    }
+
     /// Queues `bytes`, sent at `now`. Empty `bytes` are one segment, and stand for a FIN.
     pub fn push_bytes(&mut self, mut bytes: Bytes, now: Duration) {
         self.queued_bytes += bytes.len();

@@ -21,9 +21,11 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::DelayQueue;
+use super::{DelayQueue, MAX_QUEUED_BYTES, SEGMENT_BYTES};
 
 const MAX_READ_BYTES: usize = 64 << 10;
+/// The proxy's socket buffer for a slow sender, which must block as it would on a slow link.
+const SLOW_RECEIVE_BUFFER_BYTES: usize = 8 << 10;
 /// How often a partitioned connection with pending data checks whether the partition has healed.
 const PARTITION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Bounds the connection attempts that accumulate during a partition.
@@ -93,7 +95,7 @@ impl Direction<'_> {
     ) -> io::Result<()> {
         let origin = Instant::now();
         let mut timer = pin!(sleep_until(origin));
-        let mut is_reader_open = true;
+        let (mut is_reader_open, mut was_slow) = (true, false);
         loop {
             let now = origin.elapsed();
             let (due_bytes, wake_time) = match self.queue.peek_bytes() {
@@ -108,21 +110,30 @@ impl Direction<'_> {
                 Some(([], _)) => return writer.shutdown().await,
                 Some((bytes, _)) => (Some(bytes), None),
             };
+            let slow_bits_per_s = self.sender.slow_bits_per_s.load(Ordering::Relaxed);
+            let is_slow = slow_bits_per_s > 0;
+            if std::mem::replace(&mut was_slow, is_slow) != is_slow {
+                let buffer_bytes =
+                    if is_slow { SLOW_RECEIVE_BUFFER_BYTES } else { MAX_QUEUED_BYTES };
+                socket2::SockRef::from(reader.as_ref()).set_recv_buffer_size(buffer_bytes)?;
+                self.queue.set_rate(is_slow.then_some(slow_bits_per_s).or(self.bits_per_s));
+            }
+            let idle_time = Some(self.queue.get_idle_time()).filter(|&time| is_slow && time > now);
+            let wake_time = wake_time.into_iter().chain(idle_time).min();
+            let max_read_bytes = if is_slow { SEGMENT_BYTES } else { MAX_READ_BYTES };
             if let Some(deadline) = wake_time.map(|wake_time| origin + wake_time)
                 && deadline != timer.deadline()
             {
                 timer.as_mut().reset(deadline);
             }
-            let may_read = is_reader_open && self.queue.has_capacity();
+            let may_read = is_reader_open && self.queue.has_capacity() && idle_time.is_none();
             tokio::select! {
                 biased;
                 byte_count = writer.write(due_bytes.unwrap_or_default()), if due_bytes.is_some() => {
                     self.queue.consume_bytes(byte_count?);
                 }
-                bytes = poll_fn(|context| poll_bytes(&mut reader, context)), if may_read => {
+                bytes = poll_fn(|context| poll_bytes(&mut reader, max_read_bytes, context)), if may_read => {
                     is_reader_open = !bytes.is_empty();
-                    let slow_bits_per_s = self.sender.slow_bits_per_s.load(Ordering::Relaxed);
-                    self.queue.set_rate((slow_bits_per_s > 0).then_some(slow_bits_per_s).or(self.bits_per_s));
                     self.sender.sent_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
                     if self.is_delay_suspended.load(Ordering::Relaxed) {
                         self.queue.push_undelayed_bytes(bytes, origin.elapsed());
@@ -138,9 +149,13 @@ impl Direction<'_> {
 
 /// Reads through the stack, so that an idle connection holds no buffer. The result is empty at the
 /// end of the stream and after a reset.
-fn poll_bytes(reader: &mut ReadHalf<'_>, context: &mut Context<'_>) -> Poll<Bytes> {
+fn poll_bytes(
+    reader: &mut ReadHalf<'_>,
+    max_bytes: usize,
+    context: &mut Context<'_>,
+) -> Poll<Bytes> {
     let mut storage = [const { MaybeUninit::uninit() }; MAX_READ_BYTES];
-    let mut buffer = ReadBuf::uninit(&mut storage);
+    let mut buffer = ReadBuf::uninit(&mut storage[..max_bytes]);
     Pin::new(reader)
         .poll_read(context, &mut buffer)
         .map(|_| Bytes::copy_from_slice(buffer.filled()))

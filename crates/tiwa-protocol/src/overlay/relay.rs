@@ -63,6 +63,7 @@ struct Link {
     /// Circuits that this peer extended over the link.
     outbound: BTreeMap<CircuitId, CircuitHandle>,
     output: LinkOutput,
+    is_blocked: bool,
 }
 
 enum LinkOutput {
@@ -159,6 +160,14 @@ impl Relay {
         self.links.contains_key(&link_id)
     }
 
+    /// Makes ticks skip the ring links that have not yet sent their previous frame. Cells then wait in
+    /// the relay's queue, where short messages go first, instead of behind a backlog of dummies.
+    pub fn set_blocked_links(&mut self, is_blocked: impl Fn(LinkId) -> bool) {
+        for (&link_id, link) in &mut self.links {
+            link.is_blocked = is_blocked(link_id);
+        }
+    }
+
     /// Forgets a closed link, and reports it to the clients of the circuits that continued on it.
     pub fn remove_link(&mut self, link_id: LinkId) {
         let Some(link) = self.links.remove(&link_id) else { return };
@@ -243,10 +252,10 @@ impl Relay {
                         *neighbor,
                         queue.cell_count().min(cells_per_frame),
                     );
-                    messages.push((
-                        link_id,
-                        encode_frame(queue.pop_batch(self.link_rate, rng), cells_per_frame),
-                    ));
+                    if !link.is_blocked {
+                        let cells = queue.pop_batch(self.link_rate, rng);
+                        messages.push((link_id, encode_frame(cells, cells_per_frame)));
+                    }
                 }
                 LinkOutput::Guard { events } => {
                     events.shuffle(rng);
@@ -259,8 +268,10 @@ impl Relay {
     }
 
     fn add_link(&mut self, link_id: LinkId, output: LinkOutput) {
-        self.links
-            .insert(link_id, Link { inbound: BTreeMap::new(), outbound: BTreeMap::new(), output });
+        self.links.insert(
+            link_id,
+            Link { inbound: BTreeMap::new(), outbound: BTreeMap::new(), output, is_blocked: false },
+        );
     }
 
     /// Returns `None` if it drops the cell.
