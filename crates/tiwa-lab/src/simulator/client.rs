@@ -8,8 +8,8 @@ use tiwa_protocol::{
     directory::PeerId,
     placement::Configuration,
     register::{
-        FaultKind, MemberFault, Operation, OutgoingRequest, Precondition, ReadHint, ReadOperation,
-        ReadOutcome, ReadValue, Request, RequestEvent, RequestId, WriteOperation,
+        Commit, FaultKind, MemberFault, Operation, OutgoingRequest, Precondition, ReadHint,
+        ReadOperation, ReadOutcome, ReadValue, Request, RequestEvent, RequestId, WriteOperation,
     },
     time::MonotonicTime,
 };
@@ -68,6 +68,7 @@ pub(super) struct ClientOperation {
     machine: StateMachine,
     crash_point: Option<CrashPoint>,
     has_result: bool,
+    sent_commit: Option<Commit>,
     /// The `peer_id` and `is_commit` of each circuit that has delivered a reply.
     answered_circuits: BTreeSet<(PeerId, bool)>,
     failed_requests: BTreeSet<RequestId>,
@@ -83,6 +84,11 @@ impl ClientOperation {
     ) -> Self {
         let (keys, configuration) = (record.keys.clone(), record.configuration.clone());
         let is_final = kind == OperationKind::FinalRead;
+        // Half of all operations run on the device of the last writer.
+        let local_commit = record
+            .last_commit
+            .clone()
+            .filter(|commit| !is_final && commit.proposal.version().random.is_multiple_of(2));
         let machine = if matches!(kind, OperationKind::Write | OperationKind::Overwrite) {
             let mut plaintext = generate_plaintext(scenario, rng);
             while kind == OperationKind::Overwrite && plaintext.is_none() {
@@ -91,7 +97,12 @@ impl ClientOperation {
             let content_hash = plaintext.as_ref().map(|plaintext| hash_content(&plaintext.content));
             let precondition = match kind {
                 OperationKind::Overwrite => Precondition::Overwrite(record.activity.highest_saved),
-                _ => record.choose_precondition(rng),
+                _ => match (record.choose_precondition(rng), local_commit) {
+                    (Precondition::Overwrite(version), Some(commit)) => {
+                        Precondition::Overwrite(version.max(Some(commit.proposal.version())))
+                    }
+                    (precondition, _) => precondition,
+                },
             };
             let operation =
                 WriteOperation::new(keys, configuration, plaintext, precondition, now, rng);
@@ -106,6 +117,9 @@ impl ClientOperation {
                 _ => None,
             };
             let mut operation = ReadOperation::new(keys, configuration, hint, now, rng);
+            if let Some(commit) = local_commit {
+                operation = operation.expect_commit(commit);
+            }
             if kind == OperationKind::SurvivingRead {
                 operation = operation.accept_unconfirmed();
             }
@@ -124,6 +138,7 @@ impl ClientOperation {
             machine,
             crash_point,
             has_result: false,
+            sent_commit: None,
             answered_circuits: BTreeSet::new(),
             failed_requests: BTreeSet::new(),
         }
@@ -182,6 +197,11 @@ impl ClientOperation {
             {
                 crash_point.remaining_request_count -= 1;
             }
+            if let (Request::Commit(request), StateMachine::Write { .. }) =
+                (&message.request, &self.machine)
+            {
+                self.sent_commit = Some(request.authorization.clone());
+            }
             messages.push((circuit, message));
         }
         messages
@@ -193,6 +213,7 @@ impl ClientOperation {
         record: &mut SimulatedRecord,
         is_progress_promised: bool,
     ) -> Option<(Action, bool)> {
+        record.last_commit = self.sent_commit.take().or(record.last_commit.take());
         let is_crashed = self.is_crashed();
         let result = match &mut self.machine {
             _ if self.has_result => return None,

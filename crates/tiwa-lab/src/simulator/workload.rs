@@ -9,7 +9,7 @@ use tiwa_crypto::{
 use tiwa_protocol::{
     directory::Directory,
     placement::{Configuration, get_shard},
-    register::{Precondition, ReadHint, Version},
+    register::{Commit, Precondition, ReadHint, Version},
 };
 
 use super::{Scenario, SeededRng, invariants::WriteActivity, scenario::choose_value};
@@ -26,6 +26,8 @@ pub(super) struct SimulatedRecord {
     /// The content hash of each version that a client has learned. `None` is a delete.
     pub known_versions: BTreeMap<Version, Option<Digest>>,
     pub activity: WriteActivity,
+    /// The last commit that a writer sent. Operations on the same device know it.
+    pub last_commit: Option<Commit>,
 }
 
 impl SimulatedRecord {
@@ -37,6 +39,7 @@ impl SimulatedRecord {
             configuration: directory.get_configuration(shard),
             known_versions: BTreeMap::new(),
             activity: WriteActivity::default(),
+            last_commit: None,
         }
     }
 
