@@ -6,14 +6,14 @@ use tiwa_crypto::{keys::RecordKeys, record::Plaintext, secret::Secret};
 use tiwa_protocol::{
     placement::Configuration,
     register::{
-        MemberFault, Operation, Precondition, ReadHint, ReadOperation, ReadValue, RequestEvent,
-        RequestId, SaveProof, StoredRelease, Version, WriteOperation,
+        MemberFault, Operation, Precondition, ReadHint, ReadOperation, ReadValue, SaveProof,
+        StoredRelease, Version, WriteOperation,
     },
     release::ReleaseDraft,
 };
 use tiwa_transport::Clock;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
+    sync::{Semaphore, mpsc, oneshot, watch},
     task::JoinHandle,
 };
 
@@ -21,7 +21,9 @@ use crate::{
     ClientError, NetworkView,
     feed_scan::ScanClock,
     guard_link::GuardFinder,
-    session::{Command, EventSender, Session},
+    operation_driver::OperationDriver,
+    record_activity::{ActiveRecords, Download},
+    session::{Command, Session},
 };
 
 /// Further operations wait for one of these to end.
@@ -30,9 +32,10 @@ const MAX_CONCURRENT_OPERATIONS: u32 = 64;
 /// One user's connection to a network. Clones share the connection.
 #[derive(Clone)]
 pub struct Client {
-    network: watch::Receiver<Arc<NetworkView>>,
-    commands: mpsc::UnboundedSender<Command>,
+    pub(crate) network: watch::Receiver<Arc<NetworkView>>,
+    pub(crate) commands: mpsc::UnboundedSender<Command>,
     operation_permits: Arc<Semaphore>,
+    active_records: ActiveRecords,
     pub(crate) clock: Clock,
     pub(crate) scan_clock: ScanClock,
     /// Selects the guards.
@@ -94,6 +97,7 @@ impl Client {
             network,
             commands: command_sender,
             operation_permits,
+            active_records: ActiveRecords::default(),
             clock,
             scan_clock: ScanClock::default(),
             seed: seed.clone(),
@@ -115,12 +119,42 @@ impl Client {
     }
 
     /// Returns the latest saved version of a record, or an error. It never returns an older one.
+    ///
+    /// Concurrent reads of a large record fetch its content once, but each confirms the version.
     pub async fn read(
         &self,
         keys: &RecordKeys,
         hint: ReadHint,
     ) -> Result<CompletedRead, ClientError> {
-        self.run_read(keys, hint, |operation| operation).await
+        let activity = self.active_records.open_record(keys.record_id());
+        let read_with_hint = |hint| {
+            self.run_read(keys, hint, |operation| match activity.get_last_commit() {
+                Some(commit) => operation.expect_commit(commit),
+                None => operation,
+            })
+        };
+        let stripe_count = match (hint, activity.get_last_commit()) {
+            (ReadHint::None | ReadHint::SizeClass(_), Some(commit)) => {
+                commit.proposal.stripe_count()
+            }
+            (ReadHint::SizeClass(size_class), None) => size_class.stripe_count(),
+            _ => 0,
+        };
+        match (stripe_count > 1).then(|| activity.join_download()) {
+            None => read_with_hint(hint).await,
+            Some(Download::Leader(result)) => {
+                read_with_hint(hint).await.inspect(|read| drop(result.send(Some(read.clone()))))
+            }
+            Some(Download::Follower(mut result)) => {
+                let header = read_with_hint(ReadHint::HeaderOnly).await?;
+                let shared =
+                    result.wait_for(Option::is_some).await.ok().and_then(|read| read.clone());
+                match shared.filter(|shared| shared.version == header.version) {
+                    Some(shared) => Ok(CompletedRead { value: shared.value, ..header }),
+                    None => read_with_hint(hint).await,
+                }
+            }
+        }
     }
 
     /// Like [`Self::read`], but returns the surviving version of an unconfirmed record, which may be
@@ -132,6 +166,7 @@ impl Client {
     /// Saves `plaintext` as the record's next version, or deletes the record if it is `None`. Either
     /// cancels the record's release.
     ///
+    /// Concurrent writes of one record through this client are saved in the order of their calls.
     /// If the future is dropped before it completes, the write may or may not take effect.
     pub async fn write(
         &self,
@@ -148,9 +183,21 @@ impl Client {
         &self,
         keys: &RecordKeys,
         content: Option<(Plaintext, Option<ReleaseDraft>)>,
-        precondition: Precondition,
+        mut precondition: Precondition,
     ) -> Result<SavedWrite, ClientError> {
         content.as_ref().map(|(plaintext, _)| plaintext.get_size_class()).transpose()?;
+        let activity = self.active_records.open_record(keys.record_id());
+        let staging_guard = activity.staging_lock.lock().await;
+        match &mut precondition {
+            Precondition::Overwrite(version) => {
+                *version = activity
+                    .get_last_commit()
+                    .map(|commit| commit.proposal.version())
+                    .max(*version);
+            }
+            // Staging a version that does not replace the previous write would preempt that one.
+            Precondition::NotNewerThan(_) => drop(activity.commit_lock.lock().await),
+        }
         let mut driver = self.start_driver().await?;
         let configuration = self.network().get_configuration(&keys.record_id());
         let mut operation = WriteOperation::with_release(
@@ -160,11 +207,18 @@ impl Client {
             precondition,
             self.clock.now(),
             &mut rand::rng(),
-        )?;
+        )?
+        .defer_commit();
+        driver.run_until(&mut operation, WriteOperation::is_staged).await;
+        let _commit_guard = activity.commit_lock.lock().await;
+        if let Some(commit) = operation.allow_commit() {
+            activity.set_last_commit(commit.clone());
+        }
+        drop(staging_guard);
         let (outcome, faults) = driver.wait_for_result(&mut operation).await?;
         let configuration = operation.configuration().clone();
         let completion = tokio::spawn(async move {
-            while driver.advance_operation(&mut operation).await {}
+            driver.run_until(&mut operation, |_| false).await;
             operation.get_proof()
         });
         Ok(SavedWrite { proof: outcome.proof, configuration, faults, completion })
@@ -180,7 +234,7 @@ impl Client {
         &self,
         keys: &RecordKeys,
         hint: ReadHint,
-        configure: fn(ReadOperation) -> ReadOperation,
+        configure: impl FnOnce(ReadOperation) -> ReadOperation,
     ) -> Result<CompletedRead, ClientError> {
         let mut driver = self.start_driver().await?;
         let configuration = self.network().get_configuration(&keys.record_id());
@@ -208,65 +262,6 @@ impl Client {
             .await
             .expect("the semaphore is never closed");
         self.connect().await?;
-        let (event_sender, events) = mpsc::unbounded_channel();
-        Ok(OperationDriver { client: self.clone(), event_sender, events, _permit: permit })
-    }
-}
-
-/// Connects one operation's state machine to the session.
-pub(crate) struct OperationDriver {
-    client: Client,
-    event_sender: EventSender,
-    events: mpsc::UnboundedReceiver<(RequestId, RequestEvent)>,
-    _permit: OwnedSemaphorePermit,
-}
-
-impl OperationDriver {
-    pub async fn wait_for_result<O: Operation>(
-        &mut self,
-        operation: &mut O,
-    ) -> Result<(O::Output, Vec<MemberFault>), ClientError> {
-        self.send_requests(operation);
-        loop {
-            if let Some(result) = operation.poll_result() {
-                let faults = operation.faults().iter().copied().collect();
-                return match result {
-                    Ok(output) => Ok((output, faults)),
-                    Err(error) => Err(ClientError::Operation { error, faults }),
-                };
-            }
-            let is_running = self.advance_operation(operation).await;
-            assert!(is_running, "an operation ended without a result");
-        }
-    }
-
-    /// Waits for events or the timeout, and applies them. Returns false if the operation had ended.
-    async fn advance_operation(&mut self, operation: &mut impl Operation) -> bool {
-        let clock = self.client.clock;
-        let Some(deadline) = operation.poll_timeout() else { return false };
-        let mut events = Vec::new();
-        tokio::select! {
-            biased;
-            _ = self.events.recv_many(&mut events, usize::MAX) => {}
-            Ok(()) = self.client.network.changed() => {}
-            () = clock.sleep_until(Some(deadline)) => {}
-        }
-        for (request_id, event) in events {
-            operation.handle_event(request_id, event, clock.now(), &mut rand::rng());
-        }
-        let network = self.client.network.borrow_and_update().clone();
-        let configuration =
-            network.directory().get_configuration(operation.configuration().id.shard);
-        operation.handle_configuration(configuration, clock.now(), &mut rand::rng());
-        self.send_requests(operation);
-        true
-    }
-
-    fn send_requests(&self, operation: &mut impl Operation) {
-        let requests = operation.poll_requests(self.client.clock.now());
-        if !requests.is_empty() {
-            // If the runtime has dropped the session, the operation ends at its stall timeout.
-            let _ = self.client.commands.send(Command::Send(self.event_sender.clone(), requests));
-        }
+        Ok(OperationDriver::new(self.clone(), permit))
     }
 }

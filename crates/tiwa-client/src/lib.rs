@@ -10,6 +10,8 @@ mod export;
 mod feed_scan;
 mod guard_link;
 mod network_view;
+mod operation_driver;
+mod record_activity;
 mod release;
 mod session;
 mod stopwatch;

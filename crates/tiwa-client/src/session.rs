@@ -98,6 +98,11 @@ impl Session {
             deliver_events(originator.poll_events(self.clock.now()));
             let guard_deadline =
                 acknowledgement_deadline.into_iter().chain(originator.get_guard_deadline()).min();
+            // On a busy link, a request may wait behind a slow upload.
+            let get_request_deadline = move |now| match guard_deadline {
+                None => Some(now + acknowledgement_timeout),
+                Some(_) => acknowledgement_deadline,
+            };
             tokio::select! {
                 biased;
                 message = link.messages.recv() => {
@@ -105,13 +110,11 @@ impl Session {
                     self.handle_message(originator, &mut pacer, guard_id, &message?)?;
                 }
                 command = self.commands.recv() => {
-                    // On a busy link, the request may wait behind a slow upload.
-                    if guard_deadline.is_none() {
-                        acknowledgement_deadline = Some(self.clock.now() + acknowledgement_timeout);
-                    }
+                    acknowledgement_deadline = get_request_deadline(self.clock.now());
                     self.handle_command(originator, &link, command?);
                 }
                 () = self.clock.sleep_until(Some(cover_at)) => {
+                    acknowledgement_deadline = get_request_deadline(self.clock.now());
                     cover_at = self.clock.now() + draw_cover_interval();
                     let requests = generate_cover_read(&self.finder.get_network());
                     // An operation subscribes once to connect, and once with its requests.

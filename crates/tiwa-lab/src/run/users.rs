@@ -50,8 +50,6 @@ struct User {
 pub struct Record {
     pub user_index: usize,
     pub release: OnceLock<Box<Mutex<Release>>>,
-    /// A fair lock, so the owner's writes to this record run one at a time, in order.
-    write_queue: tokio::sync::Mutex<()>,
     cache: Mutex<CachedVersion>,
 }
 
@@ -150,7 +148,6 @@ impl Users {
         record_index: usize,
         content_bytes: Option<usize>,
     ) -> Result<(), ClientError> {
-        let _queue_head = self.records[record_index].write_queue.lock().await;
         let (record, client, keys) = self.open_record(record_index);
         let plaintext = content_bytes.map(|bytes| generate_plaintext(record_index, bytes));
         let content_hash = plaintext.as_ref().map(|plaintext| hash_content(&plaintext.content));

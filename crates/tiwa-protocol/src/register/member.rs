@@ -297,7 +297,7 @@ impl Member {
             }
             _ => {}
         }
-        if let Some(higher) = record.state.find_proposal_above(proposal.version()) {
+        if let Some(higher) = record.state.find_competing_proposal(proposal.version()) {
             return Ok(ReplyBody::Preempted(higher));
         }
         if record.state.is_staging_full() && record.state.find_version(proposal.version()).is_none()
@@ -368,11 +368,11 @@ impl Member {
         Ok(ReplyBody::Committed(self.sign_receipt(&record, proposal)))
     }
 
-    /// The writer of a higher staged version may replace `proposal` without having seen it, so the
+    /// The writer of a competing version may replace `proposal` without having seen it, so the
     /// two must not both be told that they saved.
     fn sign_receipt(&self, record: &OpenRecord, proposal: &Proposal) -> Option<Receipt> {
         let is_preempted =
-            record.state.versions().iter().any(|held| held.proposal.version() > proposal.version());
+            record.state.iter_competing_versions(proposal.version()).next().is_some();
         (!is_preempted).then(|| Receipt::sign(proposal, record.member_index, &self.identity_key))
     }
 

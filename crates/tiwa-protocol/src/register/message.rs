@@ -128,7 +128,8 @@ pub enum ReplyBody {
     Conflict(Commit),
     /// The member has staged this higher version.
     Preempted(SignedProposal),
-    /// The commit is on disk. There is no receipt if the member has staged a higher version.
+    /// The commit is on disk. There is no receipt if the member has staged a higher version that
+    /// does not replace this one.
     Committed(Option<Receipt>),
     /// Replaces `State` while the record has no commit in this configuration.
     CarriedState {

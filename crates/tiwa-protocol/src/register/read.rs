@@ -38,6 +38,8 @@ pub enum ReadHint {
     SizeClass(SizeClass),
     /// The caller has this version, and needs the content only if there is another.
     KnownVersion(Version),
+    /// The caller needs only the version and its release policy.
+    HeaderOnly,
 }
 
 /// The content of a version.
@@ -45,7 +47,8 @@ pub enum ReadHint {
 pub enum ReadValue {
     /// A quorum confirmed that the record was never written, or is deleted.
     NotFound,
-    /// The latest version is the one in [`ReadHint::KnownVersion`].
+    /// The latest version is the one in [`ReadHint::KnownVersion`], or the hint was
+    /// [`ReadHint::HeaderOnly`].
     Unchanged,
     /// The latest name and content.
     Found(Plaintext),
@@ -77,7 +80,8 @@ pub struct StoredRelease {
 ///
 /// Once 7 members have replied, the highest commit among the replies is the target. The read
 /// returns it when it is rebuilt and 7 members hold it or a higher commit, writing it back if
-/// necessary, so no later read returns an older version.
+/// necessary, so no later read returns an older version. It returns a lower version instead if some
+/// 7 of the replies would have decided on that one with no further request.
 pub struct ReadOperation {
     reader: Reader,
     hint: ReadHint,
@@ -86,6 +90,10 @@ pub struct ReadOperation {
     member_order: [MemberIndex; SHARE_COUNT],
     /// The highest commit of this configuration that each member has reported.
     member_versions: BTreeMap<MemberIndex, Option<Version>>,
+    /// The same, from each member's first reply.
+    first_versions: BTreeMap<MemberIndex, Option<Version>>,
+    /// The version of [`Self::expect_commit`].
+    expected_version: Option<Version>,
     collectors: BTreeMap<Version, VersionCollector>,
     carried: CarriedTally,
     accepts_unconfirmed: bool,
@@ -152,6 +160,8 @@ impl ReadOperation {
             hint,
             member_order,
             member_versions: BTreeMap::new(),
+            first_versions: BTreeMap::new(),
+            expected_version: None,
             collectors: BTreeMap::new(),
             carried: CarriedTally::default(),
             accepts_unconfirmed: false,
@@ -166,6 +176,13 @@ impl ReadOperation {
     /// That version may be stale, so only the owner's explicit request justifies this.
     pub fn accept_unconfirmed(mut self) -> Self {
         self.accepts_unconfirmed = true;
+        self
+    }
+
+    /// Treats `commit`, which a concurrent write is sending to the members, as if one had reported
+    /// it. The first requests then ask for its pieces, which members serve once they are staged.
+    pub fn expect_commit(mut self, commit: Commit) -> Self {
+        self.expected_version = self.add_commit(commit).ok();
         self
     }
 
@@ -272,6 +289,7 @@ impl ReadOperation {
     }
 
     fn raise_member_version(&mut self, member_index: MemberIndex, version: Option<Version>) {
+        self.first_versions.entry(member_index).or_insert(version);
         let highest = self.member_versions.entry(member_index).or_default();
         *highest = version.max(*highest);
     }
@@ -290,7 +308,8 @@ impl ReadOperation {
         if self.member_versions.len() < QUORUM || matches!(self.reader, Reader::Recipient { .. }) {
             return Ok(None);
         }
-        let committed = self.member_versions.values().flatten().max().copied();
+        let committed =
+            self.member_versions.values().flatten().max().copied().max(self.expected_version);
         let carried = self.carried.get_agreed_version();
         match &self.carried.agreed {
             _ if committed > carried => {}
@@ -309,7 +328,20 @@ impl ReadOperation {
                 release: None,
             }));
         };
+        if let Some(lower) = self.find_decided_version().filter(|&version| Some(version) > carried)
+        {
+            self.target.take_if(|target| target.version > lower);
+            return self.rebuild_target(lower);
+        }
         self.rebuild_target(highest)
+    }
+
+    /// Returns the highest commit among the 7 lowest first replies, if it is stable and complete.
+    fn find_decided_version(&self) -> Option<Version> {
+        let mut versions: Vec<_> = self.first_versions.values().copied().collect();
+        versions.sort_unstable();
+        let version = (*versions.get(QUORUM - 1)?)?;
+        (self.is_stable(version) && self.collectors.get(&version)?.is_complete()).then_some(version)
     }
 
     /// Makes `highest` the target unless there is one, and returns it once it is stable and rebuilt.
@@ -328,7 +360,9 @@ impl ReadOperation {
         }
         let (value, note) = match &target.rebuilt {
             Some(EncodedVersion { content: None, .. }) => (ReadValue::NotFound, None),
-            _ if self.hint == ReadHint::KnownVersion(version) => (ReadValue::Unchanged, None),
+            _ if [ReadHint::KnownVersion(version), ReadHint::HeaderOnly].contains(&self.hint) => {
+                (ReadValue::Unchanged, None)
+            }
             Some(rebuilt) => {
                 let (plaintext, note) =
                     self.reader.decrypt_version(rebuilt).ok_or(invalid_dealing)?;
@@ -344,17 +378,22 @@ impl ReadOperation {
 
     /// Asks every member for its highest commit, and for the pieces that the hint predicts.
     fn send_queries(&mut self) {
+        let version = self.expected_version;
         let stripe_count = match self.hint {
+            ReadHint::HeaderOnly => 0,
+            _ if let Some(version) = version => {
+                self.collectors[&version].commit.proposal.stripe_count()
+            }
             ReadHint::None => 1,
             ReadHint::SizeClass(size_class) => size_class.stripe_count(),
             ReadHint::KnownVersion(_) => 0,
         };
         for (position, member_index) in self.member_order.into_iter().enumerate() {
             let stripe_index = (position < count_requested_pieces(stripe_count)).then_some(0);
-            let task = Task { member_index, kind: TaskKind::Read, version: None, stripe_index };
+            let task = Task { member_index, kind: TaskKind::Read, version, stripe_index };
             self.reader.send_read(&mut self.tracker, task);
         }
-        self.request_pieces(None, stripe_count);
+        self.request_pieces(version, stripe_count);
     }
 
     /// `version` is `None` before the target is known.
@@ -423,6 +462,8 @@ impl Operation for ReadOperation {
     ) {
         if !self.is_ended && self.tracker.restart_in(configuration, now) {
             self.member_versions.clear();
+            self.first_versions.clear();
+            self.expected_version = None;
             self.collectors.clear();
             self.denying_members.clear();
             self.carried = CarriedTally::default();

@@ -255,16 +255,21 @@ impl RecordState {
         self.remove_versions(store, kept_count..self.versions.len());
     }
 
-    /// Returns the highest proposal above `version` for which the member accepted a `Store`.
-    pub fn find_proposal_above(&self, version: Version) -> Option<SignedProposal> {
-        self.versions.iter().rev().take_while(|held| held.proposal.version() > version).find_map(
-            |held| {
-                Some(SignedProposal {
-                    proposal: held.proposal.clone(),
-                    signature: held.proposal_signature?,
-                })
-            },
-        )
+    /// Iterates over the higher versions whose writers did not name `version` as the one to replace.
+    pub fn iter_competing_versions(&self, version: Version) -> impl Iterator<Item = &HeldVersion> {
+        let higher =
+            self.versions.iter().rev().take_while(move |held| held.proposal.version() > version);
+        higher.filter(move |held| held.proposal.header.replaces != Some(version))
+    }
+
+    /// Returns the highest competitor of `version` for which the member accepted a `Store`.
+    pub fn find_competing_proposal(&self, version: Version) -> Option<SignedProposal> {
+        self.iter_competing_versions(version).find_map(|held| {
+            Some(SignedProposal {
+                proposal: held.proposal.clone(),
+                signature: held.proposal_signature?,
+            })
+        })
     }
 
     /// Drops the versions below `version`, and returns whether there was one. One with a policy stays

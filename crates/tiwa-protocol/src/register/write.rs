@@ -63,6 +63,7 @@ pub struct WriteOperation {
     commit: Option<Commit>,
     /// Whether a commit was signed in any configuration, which fixes the version.
     has_committed: bool,
+    is_commit_deferred: bool,
     receipts: BTreeMap<MemberIndex, Receipt>,
     phase: Phase,
     result: Option<Result<WriteOutcome, OperationError>>,
@@ -177,10 +178,42 @@ impl WriteOperation {
             attempt_count: 1,
             commit: None,
             has_committed: false,
+            is_commit_deferred: false,
             receipts: BTreeMap::new(),
             phase: Phase::Saving,
             result: None,
         })
+    }
+
+    /// Makes the write wait for [`Self::allow_commit`], so that it can be staged while the version
+    /// that it replaces is still collecting receipts.
+    pub fn defer_commit(mut self) -> Self {
+        self.is_commit_deferred = true;
+        self
+    }
+
+    /// Whether 7 members of the current configuration have staged the version.
+    pub fn is_staged(&self) -> bool {
+        self.attempt.staged_members.len() >= QUORUM
+    }
+
+    /// Undoes [`Self::defer_commit`], and returns the commit if the write has one now.
+    pub fn allow_commit(&mut self) -> Option<&Commit> {
+        self.is_commit_deferred = false;
+        self.sign_commit_if_staged();
+        self.commit.as_ref()
+    }
+
+    fn sign_commit_if_staged(&mut self) {
+        if self.commit.is_none()
+            && self.is_staged()
+            && !self.is_commit_deferred
+            && self.phase != Phase::Ended
+        {
+            self.has_committed = true;
+            self.commit =
+                Some(self.attempt.signed.proposal.clone().sign_commit(&self.keys.owner_key));
+        }
     }
 
     /// Returns the commit and all receipts so far, if the write is saved.
@@ -213,10 +246,7 @@ impl WriteOperation {
         match (task.kind, body) {
             (TaskKind::Store, ReplyBody::Staged) => {
                 self.attempt.staged_members.insert(task.member_index);
-                if self.commit.is_none() && self.attempt.staged_members.len() >= QUORUM {
-                    self.has_committed = true;
-                    self.commit = Some(proposal.clone().sign_commit(&self.keys.owner_key));
-                }
+                self.sign_commit_if_staged();
             }
             (TaskKind::Store, ReplyBody::Conflict(commit)) => {
                 let is_current = commit.proposal.configuration == proposal.configuration;
@@ -291,7 +321,11 @@ impl WriteOperation {
     fn restart_if_rejected(&mut self, now: MonotonicTime, rng: &mut impl CryptoRng) {
         let answer_count =
             self.attempt.staged_members.union(&self.attempt.rejecting_members).count();
-        if self.phase != Phase::Saving || self.has_committed || answer_count < QUORUM {
+        if self.phase != Phase::Saving
+            || self.has_committed
+            || self.is_staged()
+            || answer_count < QUORUM
+        {
             return;
         }
         if self.attempt_count == MAX_ATTEMPT_COUNT {

@@ -195,17 +195,34 @@ impl Committee {
             } else if requests.is_empty() {
                 self.now = operation.poll_timeout().unwrap();
             }
-            for outgoing in requests {
-                let request_id = outgoing.request_id;
-                let index =
-                    self.configuration.find_member_index(outgoing.peer_id).unwrap().to_usize();
-                if indexes.contains(&index) {
-                    let message = encode(&outgoing.into_request(&build_binding(0)));
-                    let mut reply = encode(&self.send_bytes(index, message, build_binding(0)));
-                    modify_reply(index, &mut reply);
-                    let event = RequestEvent::Reply(reply);
-                    operation.handle_event(request_id, event, self.now, &mut self.rng);
-                }
+            self.deliver_requests(operation, requests, indexes.clone(), &mut modify_reply);
+        }
+    }
+
+    /// Runs one round trip of `operation`, and returns its request count.
+    pub fn run_round(&mut self, operation: &mut impl Operation, indexes: Range<usize>) -> usize {
+        let requests = operation.poll_requests(self.now);
+        let request_count = requests.len();
+        self.deliver_requests(operation, requests, indexes, |_, _| {});
+        request_count
+    }
+
+    fn deliver_requests(
+        &mut self,
+        operation: &mut impl Operation,
+        requests: Vec<OutgoingRequest>,
+        indexes: Range<usize>,
+        mut modify_reply: impl FnMut(usize, &mut Vec<u8>),
+    ) {
+        for outgoing in requests {
+            let request_id = outgoing.request_id;
+            let index = self.configuration.find_member_index(outgoing.peer_id).unwrap().to_usize();
+            if indexes.contains(&index) {
+                let message = encode(&outgoing.into_request(&build_binding(0)));
+                let mut reply = encode(&self.send_bytes(index, message, build_binding(0)));
+                modify_reply(index, &mut reply);
+                let event = RequestEvent::Reply(reply);
+                operation.handle_event(request_id, event, self.now, &mut self.rng);
             }
         }
     }

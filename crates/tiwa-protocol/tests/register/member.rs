@@ -60,11 +60,11 @@ fn staged_and_superseded_versions_are_bounded() {
 }
 
 #[test]
-fn commit_below_a_staged_version_is_installed_without_a_receipt() {
+fn commit_below_a_competing_version_is_installed_without_a_receipt() {
     let mut committee = Committee::new();
     let lower = committee.deal_version(1, 1);
     committee.stage_version(&lower, 0..1);
-    committee.abandon_versions(2..3, 0..1);
+    committee.abandon_versions(3..4, 0..1);
     let store = committee.build_store(&lower.proposal, lower.get_part(0, MemberIndex::ALL[0]));
     assert!(matches!(committee.send_request(0, &store), Ok(ReplyBody::Preempted(_))));
     assert!(!committee.has_part(0, 0));

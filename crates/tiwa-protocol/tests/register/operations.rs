@@ -104,3 +104,53 @@ fn overdue_write_sends_one_hedge_to_each_member() {
     }
     assert_eq!(write.poll_requests(now).len(), 9);
 }
+
+#[test]
+fn write_is_staged_while_the_version_that_it_replaces_collects_receipts() {
+    let mut committee = Committee::new();
+    let first = committee.deal_version(1, 1);
+    committee.stage_version(&first, 0..7);
+    let mut second = committee
+        .start_write(build_plaintext(2, 1), Precondition::Overwrite(build_version(1)))
+        .defer_commit();
+    assert_eq!(committee.run_round(&mut second, 0..9), 9);
+    assert!(second.is_staged());
+    assert_eq!(committee.run_round(&mut second, 0..9), 0);
+    committee.stage_version(&first, 7..9);
+    committee.commit_version(&first.proposal, 0..9);
+    assert!(second.allow_commit().is_some());
+    committee.run_operation(&mut second, 0..9, |_, _| {}).unwrap();
+    assert_eq!(committee.read_value(0..9), Ok(ReadValue::Found(build_plaintext(2, 1))));
+}
+
+#[test]
+fn read_ignores_a_commit_that_seven_replies_lack() {
+    for (holder_count, expected_counter) in [(2, 1), (3, 2)] {
+        let mut committee = Committee::new();
+        committee.save_version(1, 1, 0..9);
+        let version = committee.deal_version(2, 1);
+        committee.stage_version(&version, 0..9);
+        committee.commit_version(&version.proposal, 0..holder_count);
+        assert_eq!(
+            committee.read_value(0..9),
+            Ok(ReadValue::Found(build_plaintext(expected_counter, 1)))
+        );
+    }
+}
+
+#[test]
+fn expected_commit_is_read_in_one_round_only_if_it_is_stable() {
+    for (holder_count, is_decided) in [(7, true), (6, false), (0, false)] {
+        let mut committee = Committee::new();
+        let version = committee.deal_version(1, TWO_STRIPE_BYTES);
+        committee.stage_version(&version, 0..9);
+        committee.commit_version(&version.proposal, 0..holder_count);
+        let commit = version.proposal.sign_commit(&committee.keys.owner_key);
+        let mut read = committee.start_read().expect_commit(commit);
+        committee.run_round(&mut read, 0..9);
+        assert_eq!(committee.run_round(&mut read, 0..9) == 0, is_decided);
+        let outcome = committee.run_operation(&mut read, 0..9, |_, _| {}).unwrap();
+        assert_eq!(outcome.version, build_version(1));
+        assert_eq!(committee.read_value(2..9), Ok(outcome.value));
+    }
+}
