@@ -98,6 +98,14 @@ impl Direction<'_> {
         let (mut is_reader_open, mut was_slow) = (true, false);
         loop {
             let now = origin.elapsed();
+            let slow_bits_per_s = self.sender.slow_bits_per_s.load(Ordering::Relaxed);
+            let is_slow = slow_bits_per_s > 0;
+            if std::mem::replace(&mut was_slow, is_slow) != is_slow {
+                let buffer_bytes =
+                    if is_slow { SLOW_RECEIVE_BUFFER_BYTES } else { MAX_QUEUED_BYTES };
+                socket2::SockRef::from(reader.as_ref()).set_recv_buffer_size(buffer_bytes)?;
+                self.queue.set_rate(is_slow.then_some(slow_bits_per_s).or(self.bits_per_s));
+            }
             let (due_bytes, wake_time) = match self.queue.peek_bytes() {
                 None => (None, None),
                 Some((_, arrival_time)) if arrival_time > now => (None, Some(arrival_time)),
@@ -110,14 +118,6 @@ impl Direction<'_> {
                 Some(([], _)) => return writer.shutdown().await,
                 Some((bytes, _)) => (Some(bytes), None),
             };
-            let slow_bits_per_s = self.sender.slow_bits_per_s.load(Ordering::Relaxed);
-            let is_slow = slow_bits_per_s > 0;
-            if std::mem::replace(&mut was_slow, is_slow) != is_slow {
-                let buffer_bytes =
-                    if is_slow { SLOW_RECEIVE_BUFFER_BYTES } else { MAX_QUEUED_BYTES };
-                socket2::SockRef::from(reader.as_ref()).set_recv_buffer_size(buffer_bytes)?;
-                self.queue.set_rate(is_slow.then_some(slow_bits_per_s).or(self.bits_per_s));
-            }
             let idle_time = Some(self.queue.get_idle_time()).filter(|&time| is_slow && time > now);
             let wake_time = wake_time.into_iter().chain(idle_time).min();
             let max_read_bytes = if is_slow { SEGMENT_BYTES } else { MAX_READ_BYTES };
