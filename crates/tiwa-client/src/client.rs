@@ -128,9 +128,14 @@ impl Client {
     ) -> Result<CompletedRead, ClientError> {
         let activity = self.active_records.open_record(keys.record_id());
         let read_with_hint = |hint| {
-            self.run_read(keys, hint, |operation| match activity.get_last_commit() {
-                Some(commit) => operation.expect_commit(commit),
-                None => operation,
+            self.run_read(keys, hint, |operation| {
+                match activity
+                    .get_last_commit()
+                    .filter(|_| tiwa_protocol::get_switch!("TIWA_EXPECT_COMMIT", 1) == 1)
+                {
+                    Some(commit) => operation.expect_commit(commit),
+                    None => operation,
+                }
             })
         };
         let stripe_count = match (hint, activity.get_last_commit()) {
@@ -140,7 +145,9 @@ impl Client {
             (ReadHint::SizeClass(size_class), None) => size_class.stripe_count(),
             _ => 0,
         };
-        match (stripe_count > 1).then(|| activity.join_download()) {
+        match (stripe_count > 1 && tiwa_protocol::get_switch!("TIWA_SHARE_DOWNLOAD", 1) == 1)
+            .then(|| activity.join_download())
+        {
             None => read_with_hint(hint).await,
             Some(Download::Leader(result)) => {
                 read_with_hint(hint).await.inspect(|read| drop(result.send(Some(read.clone()))))

@@ -68,7 +68,10 @@ impl OperationDriver {
     }
 
     fn send_requests(&self, operation: &mut impl Operation) {
-        let requests = operation.poll_requests(self.client.clock.now());
+        let mut requests = operation.poll_requests(self.client.clock.now());
+        if requests.len() <= 9 && tiwa_protocol::get_switch!("TIWA_DUPLICATE", 0) == 1 {
+            requests.extend_from_within(..);
+        }
         if !requests.is_empty() {
             // If the runtime has dropped the session, the operation ends at its stall timeout.
             let _ = self.client.commands.send(Command::Send(self.event_sender.clone(), requests));

@@ -72,6 +72,23 @@ impl Listener {
     }
 
     pub async fn run(self: Arc<Self>) {
+        if tiwa_protocol::get_switch!("TIWA_QUIC", 0) > 0 {
+            let endpoint = self
+                .acceptor
+                .listen_quic(self.context.config.listen_address)
+                .expect("the UDP port is free");
+            let listener = self.clone();
+            tokio::spawn(async move {
+                while let Some(incoming) = endpoint.accept().await {
+                    let listener = listener.clone();
+                    tokio::spawn(async move {
+                        if let Ok(connection) = listener.acceptor.accept_quic(incoming).await {
+                            listener.overlay_links.serve_connection(connection).await
+                        }
+                    });
+                }
+            });
+        }
         let permits = Arc::new(Semaphore::new(MAX_UNLISTED_CONNECTIONS));
         loop {
             let Ok((stream, source)) = self.socket.accept().await else {

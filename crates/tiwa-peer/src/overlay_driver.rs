@@ -79,7 +79,7 @@ pub async fn run_overlay(
             // The next report replaces one that a full queue drops.
             let _ = context
                 .directory_commands
-                .try_send(DirectoryCommand::ReportLinks(received_times, relay.poll_link_report()));
+                .try_send(DirectoryCommand::ReportLinks(received_times, relay.poll_link_report().filter(|_| tiwa_protocol::get_switch!("TIWA_FIXED_RATE", 0) == 0)));
         }
     }
 }

@@ -12,3 +12,15 @@ pub mod rate_limit;
 pub mod register;
 pub mod release;
 pub mod time;
+
+/// Reads an experiment's numeric switch from the environment, once.
+#[macro_export]
+macro_rules! get_switch {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name)
+                .map_or($default, |value| value.parse().expect("a switch is a number"))
+        });
+        *VALUE
+    }};
+}

@@ -22,7 +22,7 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::{
-    tls,
+    quic, tls,
     traffic::{HANDSHAKE_BYTES, count_transferred_bytes},
 };
 
@@ -57,7 +57,7 @@ pub enum TransportError {
 
 /// An authenticated connection whose hello has been exchanged.
 pub struct Connection {
-    pub(crate) stream: TlsStream<TcpStream>,
+    pub(crate) stream: quic::BoxedStream,
     /// The key that the other side proved, or `None` if it is not authenticated.
     pub remote_key: Option<VerifyingKey>,
     /// What the side that connected asked to carry.
@@ -101,6 +101,26 @@ impl Connector {
         purpose: LinkPurpose,
     ) -> Result<Connection, TransportError> {
         run_handshake(async {
+            if tiwa_protocol::get_switch!("TIWA_QUIC", 0) > 0
+                && (matches!(purpose, LinkPurpose::Ring { .. } | LinkPurpose::Entry)
+                    || purpose == LinkPurpose::Client
+                        && tiwa_protocol::get_switch!("TIWA_TCP_CLIENT", 0) == 0)
+            {
+                let config = Arc::new(tls::build_client_config(self.identity.clone(), remote_key));
+                let connection = quic::connect(config, address).await?;
+                let (mut writer, reader) = connection.open_bi().await.map_err(io::Error::from)?;
+                let hello = encode(&Hello::new(self.network_id, purpose));
+                writer
+                    .write_all(&[&[hello.len() as u8], &hello[..]].concat())
+                    .await
+                    .map_err(io::Error::from)?;
+                let stream = quic::spread_circuits(
+                    connection,
+                    Box::new(tokio::io::join(reader, writer)),
+                    purpose,
+                );
+                return Ok(Connection { stream, remote_key, purpose });
+            }
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             if let Some(source_ip) = self.source_ip.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
                 socket.bind(SocketAddr::new(source_ip, 0))?;
@@ -112,7 +132,7 @@ impl Connector {
             let hello = encode(&Hello::new(self.network_id, purpose));
             stream.write_all(&[&[hello.len() as u8], &hello[..]].concat()).await?;
             stream.flush().await?;
-            Ok(Connection { stream: stream.into(), remote_key, purpose })
+            Ok(Connection { stream: box_stream(stream.into(), purpose), remote_key, purpose })
         })
         .await
     }
@@ -123,6 +143,36 @@ impl Acceptor {
     pub fn new(network_id: Digest, identity_key: &SigningKey) -> Self {
         let config = tls::build_server_config(tls::build_identity(identity_key));
         Self { network_id, tls_acceptor: Arc::new(config).into() }
+    }
+
+    /// Listens for QUIC connections.
+    pub fn listen_quic(&self, address: SocketAddr) -> io::Result<quinn::Endpoint> {
+        quic::listen(self.tls_acceptor.config().clone(), address)
+    }
+
+    /// Completes a QUIC handshake.
+    pub async fn accept_quic(
+        &self,
+        incoming: quic::Incoming,
+    ) -> Result<Connection, TransportError> {
+        run_handshake(async {
+            let connection = incoming.await.map_err(io::Error::from)?;
+            let (writer, reader) = connection.accept_bi().await.map_err(io::Error::from)?;
+            let mut stream = tokio::io::join(reader, writer);
+            let mut hello = vec![0; usize::from(stream.read_u8().await?)];
+            stream.read_exact(&mut hello).await?;
+            let Hello { purpose, .. } = decode(&hello)?;
+            let keys = connection
+                .peer_identity()
+                .and_then(|keys| keys.downcast::<Vec<rustls::pki_types::CertificateDer>>().ok());
+            let remote_key = keys.and_then(|keys| tls::parse_public_key(keys.first()?).ok());
+            Ok(Connection {
+                stream: quic::spread_circuits(connection, Box::new(stream), purpose),
+                remote_key,
+                purpose,
+            })
+        })
+        .await
     }
 
     /// Completes the handshake on an accepted `stream`.
@@ -139,10 +189,20 @@ impl Acceptor {
             }
             let keys = stream.get_ref().1.peer_certificates().unwrap_or_default();
             let remote_key = keys.first().and_then(|key| tls::parse_public_key(key).ok());
-            Ok(Connection { stream: stream.into(), remote_key, purpose })
+            Ok(Connection { stream: box_stream(stream.into(), purpose), remote_key, purpose })
         })
         .await
     }
+}
+
+fn box_stream(stream: TlsStream<TcpStream>, purpose: LinkPurpose) -> quic::BoxedStream {
+    if matches!(purpose, LinkPurpose::Ring { .. })
+        && tiwa_protocol::get_switch!("TIWA_SKIP_FRAMES", 1) == 1
+    {
+        let _ = socket2::SockRef::from(stream.get_ref().0)
+            .set_tcp_notsent_lowat(crate::link::MAX_UNSENT_RING_BYTES);
+    }
+    Box::new(stream)
 }
 
 async fn run_handshake(

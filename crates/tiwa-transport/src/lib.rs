@@ -6,6 +6,7 @@
 mod clock;
 mod endpoint;
 mod link;
+mod quic;
 mod tls;
 mod traffic;
 

@@ -9,14 +9,11 @@ use std::{
     time::Duration,
 };
 
-use tiwa_protocol::link::LinkPurpose;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
-    net::TcpStream,
     sync::{Notify, mpsc},
     time::timeout,
 };
-use tokio_rustls::TlsStream;
 
 use crate::{Connection, TransportError, traffic::count_transferred_bytes};
 
@@ -24,7 +21,7 @@ use crate::{Connection, TransportError, traffic::count_transferred_bytes};
 const WRITE_BATCH_BYTES: usize = 64 << 10;
 
 /// A ring link's socket blocks beyond this many unsent bytes, so a slow link builds no backlog.
-const MAX_UNSENT_RING_BYTES: u32 = 4096;
+pub(crate) const MAX_UNSENT_RING_BYTES: u32 = 4096;
 
 /// The limits of one link.
 #[derive(Clone, Copy, Debug)]
@@ -41,7 +38,7 @@ pub struct LinkOptions {
 
 /// The receiving side of a link.
 pub struct Link {
-    reader: ReadHalf<TlsStream<TcpStream>>,
+    reader: ReadHalf<crate::quic::BoxedStream>,
     options: LinkOptions,
 }
 
@@ -54,7 +51,7 @@ pub struct LinkSender {
 
 /// Writes a link's queued messages while [`Self::run`] is polled.
 pub struct LinkWriter {
-    writer: WriteHalf<TlsStream<TcpStream>>,
+    writer: WriteHalf<crate::quic::BoxedStream>,
     messages: mpsc::UnboundedReceiver<Vec<u8>>,
     queue: Arc<QueueState>,
     heartbeat_interval: Option<Duration>,
@@ -70,11 +67,6 @@ struct QueueState {
 impl Connection {
     /// Starts exchanging messages.
     pub fn into_link(self, options: LinkOptions) -> (Link, LinkSender, LinkWriter) {
-        #[cfg(target_os = "linux")]
-        if let LinkPurpose::Ring { .. } = self.purpose {
-            let socket = socket2::SockRef::from(self.stream.get_ref().0);
-            let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_RING_BYTES);
-        }
         let (reader, writer) = tokio::io::split(self.stream);
         let (message_sender, message_receiver) = mpsc::unbounded_channel();
         let queue = Arc::new(QueueState::default());

@@ -149,7 +149,13 @@ impl Guard {
                 age if age >= CIRCUIT_LIFETIME => {
                     Some((key, AccessEvent::Failed(FailureReason::Expired)))
                 }
-                age if age >= OVERDUE_AFTER && !circuit.is_overdue => {
+                age if age
+                    >= Duration::from_millis(crate::get_switch!(
+                        "TIWA_OVERDUE_MS",
+                        OVERDUE_AFTER.as_millis() as u64
+                    ))
+                    && !circuit.is_overdue =>
+                {
                     Some((key, AccessEvent::Overdue))
                 }
                 _ => None,

@@ -14,6 +14,7 @@ use crate::{directory::PeerId, placement::Configuration, time::MonotonicTime};
 pub struct RequestId(pub u64);
 
 /// A request that the driver sends on a new circuit.
+#[derive(Clone)]
 pub struct OutgoingRequest {
     /// Names the request in later [`RequestEvent`]s.
     pub request_id: RequestId,
@@ -23,6 +24,7 @@ pub struct OutgoingRequest {
 }
 
 /// A request before its circuit is known.
+#[derive(Clone)]
 pub(crate) enum RequestTemplate {
     Read(ReadKind, ReadRequest, SigningKey),
     Complete(Box<Request>),

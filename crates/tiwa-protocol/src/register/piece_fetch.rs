@@ -13,6 +13,9 @@ use crate::placement::QUORUM;
 /// Returns how many pieces a read requests: the fewest for which those of any 7 members suffice.
 pub fn count_requested_pieces(stripe_count: u8) -> usize {
     let required_count = THRESHOLD * usize::from(stripe_count);
+    if stripe_count > 2 && crate::get_switch!("TIWA_FEWER_PIECES", 0) == 1 {
+        return required_count + required_count.div_ceil(8);
+    }
     required_count + (SHARE_COUNT - QUORUM) * required_count.div_ceil(QUORUM)
 }
 
