@@ -77,9 +77,12 @@ pub async fn run_overlay(
                 .map(|link| (link.assignment.remote_id, link.last_received_at))
                 .collect();
             // The next report replaces one that a full queue drops.
-            let _ = context
-                .directory_commands
-                .try_send(DirectoryCommand::ReportLinks(received_times, relay.poll_link_report().filter(|_| tiwa_protocol::get_switch!("TIWA_FIXED_RATE", 0) == 0)));
+            let _ = context.directory_commands.try_send(DirectoryCommand::ReportLinks(
+                received_times,
+                relay
+                    .poll_link_report()
+                    .filter(|_| tiwa_protocol::get_switch!("TIWA_FIXED_RATE", 0) == 0),
+            ));
         }
     }
 }
