@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use rand::{CryptoRng, seq::SliceRandom};
+use rand::{CryptoRng, RngExt, seq::SliceRandom};
 
 use super::{
     cell::{Cell, MAX_CELLS_PER_MESSAGE},
@@ -62,72 +62,30 @@ impl CellQueue {
         }
     }
 
-    /// Removes the cells of one frame. The circuits are shuffled, so the batch does not reveal
-    /// their order of arrival.
-    pub fn pop_batch(
-        &mut self,
-        link_rate: LinkRate,
-        rng: &mut impl CryptoRng,
-    ) -> impl Iterator<Item = Cell> {
-        let mut batch = BTreeMap::<_, Vec<Cell>>::new();
-        let cells = std::iter::from_fn(|| self.pop_cell(link_rate));
-        for (circuit, cell) in cells.take(link_rate.cells_per_frame.into()) {
-            batch.entry(circuit).or_default().push(cell);
-        }
-        let mut batch: Vec<_> = batch.into_values().collect();
-        batch.shuffle(rng);
-        batch.into_iter().flatten()
-    }
-
-    fn pop_cell(&mut self, link_rate: LinkRate) -> Option<(CircuitHandle, Cell)> {
-        let mut key = *self.cells.first_key_value()?.0;
-        if self.popped_count.is_multiple_of(2) {
-            let lengths =
-                (key.0..=MAX_CELLS_PER_MESSAGE).filter(|&length| self.cell_counts[length] > 0);
-            let heads = lengths.filter_map(|length| {
-                self.cells.range((length, CircuitHandle::default(), 0)..).next()
-            });
-            let (&oldest_key, &(arrival, _)) = heads.min_by_key(|(_, (arrival, _))| *arrival)?;
-            if self.popped_count - arrival > get_admission_limit(link_rate) {
-                key = oldest_key;
-            }
-        }
-        self.popped_count += 1;
-        self.cell_counts[key.0] -= 1;
-        self.cells.remove(&key).map(|(_, cell)| (key.1, cell))
+    /// Releases each cell with a fixed probability, so its delay is memoryless. A circuit's cells
+    /// keep their order, which no observer can see.
+    pub fn pop_batch(&mut self, link_rate: LinkRate, rng: &mut impl CryptoRng) -> Vec<Cell> {
+        let probability = f64::from(link_rate.tick_ms) / *MEAN_DELAY_MS;
+        let mut due: Vec<_> =
+            self.cells.keys().copied().filter(|_| rng.random_bool(probability)).collect();
+        due.shuffle(rng);
+        due.truncate(link_rate.cells_per_frame.into());
+        due.into_iter()
+            .filter_map(|(cell_count, circuit, _)| {
+                let key = *self.cells.range((cell_count, circuit, 0)..).next()?.0;
+                self.cell_counts[cell_count] -= 1;
+                Some(self.cells.remove(&key)?.1)
+            })
+            .collect()
     }
 }
+
+static MEAN_DELAY_MS: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
+    std::env::var("TIWA_MIX_DELAY_MS")
+        .map_or(20.0, |value| value.parse().expect("the delay is a number"))
+});
 
 fn get_admission_limit(link_rate: LinkRate) -> usize {
     (link_rate.cells_per_s() as usize * MAX_ADMISSION_DELAY_MS / 1000)
         .clamp(MIN_ADMITTED_CELLS, MAX_QUEUED_CELLS / 4)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::overlay::{CellBody, CircuitId, cell::CellKind};
-
-    #[test]
-    fn flood_of_short_messages_delays_a_long_one_but_does_not_block_it() {
-        let (mut queue, link_rate) = (CellQueue::default(), LinkRate::default());
-        let push_cell = |queue: &mut CellQueue, message_cell_count, kind| {
-            let cell =
-                Cell { kind, circuit_id: CircuitId([0; 4]), body: CellBody::from_prefix(&[]) };
-            queue.push_cell(CircuitHandle::default(), message_cell_count, cell);
-        };
-        let mut long_cell_times = Vec::new();
-        for time in 0..100 {
-            while queue.has_capacity(1, true, link_rate) {
-                push_cell(&mut queue, 1, CellKind::Create);
-            }
-            if time == 0 {
-                assert!(queue.has_capacity(15, true, link_rate));
-                (0..15).for_each(|_| push_cell(&mut queue, 15, CellKind::Forward));
-            }
-            let (_, cell) = queue.pop_cell(link_rate).unwrap();
-            long_cell_times.extend((cell.kind == CellKind::Forward).then_some(time));
-        }
-        assert_eq!(long_cell_times, (62..92).step_by(2).collect::<Vec<_>>());
-    }
 }

@@ -16,8 +16,6 @@ const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
 /// Reports exclude at most one candidate in this many, which limits how far false reports can steer
 /// a client towards chosen peers.
 const CANDIDATES_PER_AVOIDED_PEER: usize = 3;
-/// Random paths among which a circuit takes the one that overlaps least with its batch.
-const SAMPLED_PATH_COUNT: usize = 8;
 
 /// The hops of a circuit, from the entry relay to the member.
 pub(super) type Path = Vec<PeerId>;
@@ -50,14 +48,12 @@ impl AvoidedPeers {
 pub struct PathSelector<'a> {
     topology: &'a Topology,
     avoided_relays: &'a [PeerId],
-    /// How many of the batch's paths go from one peer to another.
-    use_counts: BTreeMap<(PeerId, PeerId), usize>,
 }
 
 impl<'a> PathSelector<'a> {
     /// Starts a batch whose paths do not pass through `avoided_relays`.
     pub fn new(topology: &'a Topology, avoided_relays: &'a [PeerId]) -> Self {
-        Self { topology, avoided_relays, use_counts: BTreeMap::new() }
+        Self { topology, avoided_relays }
     }
 
     /// Returns an index into `members` and a path, for each member that can be reached.
@@ -102,58 +98,23 @@ impl<'a> PathSelector<'a> {
         &mut self,
         entry_relay: PeerId,
         member: PeerId,
-        has_extra_hop: bool,
+        _has_extra_hop: bool,
         rng: &mut impl CryptoRng,
     ) -> Option<Path> {
         if entry_relay == member {
             return None;
         }
-        let list_relays = |peer_id| {
-            let neighbors = self.topology.get_neighbors(peer_id).iter().copied();
-            neighbors.filter(|&relay| {
-                relay != entry_relay
-                    && relay != member
-                    && !self.avoided_relays.contains(&relay)
-                    && self.topology.is_routable(relay)
-            })
-        };
-        let extra_hops =
-            if has_extra_hop { list_relays(entry_relay).map(Some).collect() } else { vec![None] };
-        let last_relays: Vec<_> = list_relays(member).collect();
-        // Parallel links repeat a candidate, which weights it by capacity.
-        let mut candidates = Vec::new();
-        for extra_hop in extra_hops {
-            for first in list_relays(extra_hop.unwrap_or(entry_relay)) {
-                let neighbors = self.topology.get_neighbors(first);
-                for &second in last_relays.iter().filter(|&&second| Some(second) != extra_hop) {
-                    for _ in 0..count_links(neighbors, second) {
-                        candidates.push((extra_hop, first, second));
-                    }
-                }
-            }
+        let mut path = vec![entry_relay];
+        for layer in &self.topology.layers[1..] {
+            let mut mixes = layer.clone();
+            mixes.retain(|&mix| {
+                mix != member
+                    && !self.avoided_relays.contains(&mix)
+                    && self.topology.is_routable(mix)
+            });
+            path.push(*mixes.choose(rng)?);
         }
-        let path = candidates
-            .sample(rng, SAMPLED_PATH_COUNT)
-            .map(|&(extra_hop, first, second)| {
-                [&[entry_relay], extra_hop.as_slice(), &[first, second, member]].concat()
-            })
-            .min_by_key(|path| self.compute_overlap(path))?;
-        for pair in path.windows(2) {
-            *self.use_counts.entry((pair[0], pair[1])).or_default() += 1;
-        }
+        path.push(member);
         Some(path)
     }
-
-    /// Sums the batch's circuits per link along `path`, in hundredths.
-    fn compute_overlap(&self, path: &[PeerId]) -> usize {
-        let compute_load = |pair: &[PeerId]| {
-            let use_count = self.use_counts.get(&(pair[0], pair[1])).unwrap_or(&0);
-            100 * use_count / count_links(self.topology.get_neighbors(pair[0]), pair[1])
-        };
-        path.windows(2).map(compute_load).sum()
-    }
-}
-
-fn count_links(neighbors: &[PeerId], peer_id: PeerId) -> usize {
-    neighbors.iter().filter(|&&neighbor| neighbor == peer_id).count()
 }

@@ -32,6 +32,8 @@ use crate::{
 pub(super) const CIRCUIT_LIFETIME: Duration = Duration::from_secs(10);
 /// Most open circuits that arrive on one link.
 const MAX_CIRCUITS_PER_LINK: usize = 2048;
+/// Loop cover on each link, besides the circuits that guards send through the mixes and back.
+const LOOP_CELLS_PER_S: f64 = 10.0;
 
 /// Names a circuit at one relay. It is never reused, so a late reply cannot enter another circuit.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -150,7 +152,11 @@ impl Relay {
 
     /// Returns the latest measurement of the ring links, once.
     pub fn poll_link_report(&mut self) -> Option<LinkReport> {
-        self.report.take()
+        self.report.take().map(|report| LinkReport {
+            utilization: None,
+            slow_peers: Vec::new(),
+            ..report
+        })
     }
 
     /// Starts sending frames on an authenticated link to the storage peer `neighbor`.
@@ -262,7 +268,17 @@ impl Relay {
                     );
                     if !link.is_blocked {
                         let cells = queue.pop_batch(self.link_rate, rng);
-                        messages.push((link_id, encode_frame(cells, cells_per_frame)));
+                        // On the wire a dummy is the same as a cell of a mix's loop.
+                        let loop_probability =
+                            LOOP_CELLS_PER_S * f64::from(self.link_rate.tick_ms) / 1000.0;
+                        let cell_count = cells.len()
+                            + usize::from(rand::RngExt::random_bool(rng, loop_probability));
+                        if cell_count > 0 {
+                            messages.push((
+                                link_id,
+                                encode_frame(cells.into_iter(), cell_count.min(cells_per_frame)),
+                            ));
+                        }
                     }
                 }
                 LinkOutput::Guard { events } => {

@@ -17,7 +17,7 @@ use crate::{
 pub const RING_COUNT: u8 = 8;
 
 const LINK_COUNT: usize = 2 * RING_COUNT as usize;
-const MAX_ENTRY_RELAY_COUNT: usize = 64;
+const MIXES_PER_LAYER: usize = 4;
 /// A client's guard and its standbys. Each further one is another peer that may see its address.
 const GUARDS_PER_CLIENT: usize = 3;
 
@@ -28,6 +28,7 @@ pub struct Topology {
     neighbors: BTreeMap<PeerId, [PeerId; LINK_COUNT]>,
     /// The storage peers that no circuit may pass through.
     unroutable_peers: BTreeSet<PeerId>,
+    pub(super) layers: [Vec<PeerId>; 3],
 }
 
 impl Topology {
@@ -46,7 +47,11 @@ impl Topology {
         }
         let unroutable =
             directory.iter_peers_with_role(Role::Storage).filter(|(_, peer)| !peer.is_routable());
-        Self { neighbors, unroutable_peers: unroutable.map(|(peer_id, _)| peer_id).collect() }
+        Self {
+            layers: select_layers(directory),
+            neighbors,
+            unroutable_peers: unroutable.map(|(peer_id, _)| peer_id).collect(),
+        }
     }
 
     /// Returns the peer to which `peer_id` opens its link on ring `ring_index`.
@@ -89,9 +94,21 @@ pub struct AssignedLink {
 /// Computes all overlay links of `peer_id`.
 pub fn compute_assigned_links(directory: &Directory, peer_id: PeerId) -> BTreeSet<AssignedLink> {
     let mut links = BTreeSet::new();
-    for (index, &remote_id) in (0u8..).zip(Topology::new(directory).get_neighbors(peer_id)) {
-        let purpose = LinkPurpose::Ring { ring_index: index / 2 };
-        links.insert(AssignedLink { remote_id, purpose, is_outgoing: index % 2 == 0 });
+    let [first, second, third] = select_layers(directory);
+    let is_linked =
+        |one, other| third.contains(&one) || first.contains(&one) && second.contains(&other);
+    if directory.get_peer(peer_id).is_some_and(|peer| peer.role == Role::Storage) {
+        for (remote_id, _) in directory.iter_peers_with_role(Role::Storage) {
+            if remote_id != peer_id
+                && (is_linked(peer_id, remote_id) || is_linked(remote_id, peer_id))
+            {
+                links.insert(AssignedLink {
+                    remote_id,
+                    purpose: LinkPurpose::Ring { ring_index: 0 },
+                    is_outgoing: peer_id < remote_id,
+                });
+            }
+        }
     }
     for (guard_id, guard) in directory.iter_peers_with_role(Role::Guard) {
         let is_outgoing = guard_id == peer_id;
@@ -105,14 +122,17 @@ pub fn compute_assigned_links(directory: &Directory, peer_id: PeerId) -> BTreeSe
     links
 }
 
-/// Returns the storage peers, at most 64, through which `guard` sends circuits.
-pub fn select_entry_relays(directory: &Directory, guard: &PeerInfo) -> Vec<PeerId> {
-    let ranking = rank_peers(
-        directory,
-        Role::Storage,
-        &hash_value("tiwa/1/entry-relays", &guard.placement_seed),
-    );
-    ranking.into_iter().take(MAX_ENTRY_RELAY_COUNT).map(|(peer_id, _)| peer_id).collect()
+/// Returns the mixes of each layer.
+fn select_layers(directory: &Directory) -> [Vec<PeerId>; 3] {
+    let ranking = rank_peers(directory, Role::Storage, &hash_value("tiwa/1/mixes", &()));
+    let mut peer_ids = ranking.into_iter().map(|(peer_id, _)| peer_id);
+    std::array::from_fn(|_| peer_ids.by_ref().take(MIXES_PER_LAYER).collect())
+}
+
+/// Returns the first layer, through which every guard sends circuits.
+pub fn select_entry_relays(directory: &Directory, _guard: &PeerInfo) -> Vec<PeerId> {
+    let [first, ..] = select_layers(directory);
+    first
 }
 
 /// Returns the guard of the owner of `seed`, then its standbys, from the same group if possible.
