@@ -30,7 +30,7 @@ A released peer must have no switch for a defence, so each control is derived fr
 Some controls still fail, and the causes are not isolated:
 
 - Volume on a later 16-peer peak trace: 3%. Probably a departure shifts whole series, which are standardized over the run. A moving baseline is the next thing to try.
-- Round trips on quiet QUIC traces. It passed at 100% on TCP, where one loss stalled about six frames and not one. QUIC may leak less, or the analysis may model it worse.
+- Round trips on quiet 16-peer QUIC traces. At 64 peers it failed with 308 operations, and passed with 1,327. It passed at 100% on TCP, where one loss stalled about six frames and not one. QUIC may leak less, or the analysis may model it worse.
 - The guard at 4,000 quiet peers: 12%. Probably 100 simulated cover circuits a member are too few.
 
 ## What the analyses found

@@ -42,4 +42,5 @@ tight pacing, and 80 ms more once a loss no longer stalls other circuits. Latenc
 ## Costs
 
 A killed peer sends no reset, so its neighbours notice after 2 s instead of at once. Volunteers must open UDP too. The
-overlay threads of a local 16-peer cluster took 1.2 of 2 cores, so links now use jumbo datagrams where the path carries them.
+overlay threads of a busy local 16-peer cluster took 1.2 of 2 cores, so links now use jumbo datagrams where the path carries them. That gain
+is not established: later samples were 0.7 to 1.4 cores.

@@ -39,7 +39,7 @@ pub fn draw_check_in_delay(
     let (min_ms, max_ms) = SPREAD_RANGE_MS;
     let spread_ms = (release_count as u64 * SPREAD_PER_RELEASE_MS).clamp(min_ms, max_ms);
     let max_delay_ms = if release_count > 1 { spread_ms.min(remaining_ms / 100) } else { 0 };
-    Duration::from_millis(rng.random_range(0..=max_delay_ms))
+    Duration::from_millis(max_delay_ms).mul_f64(rng.random())
 }
 
 /// Returns a delay for each name, in the order of the deadlines. Sorting the delays keeps each

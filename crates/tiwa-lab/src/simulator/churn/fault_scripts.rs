@@ -279,9 +279,17 @@ pub(super) fn commit_disjoint_records(cluster: &mut Cluster) {
 }
 
 pub(super) fn partition_many_peers(cluster: &mut Cluster) {
-    let mut victims = cluster.shuffle_members()[..2].to_vec();
+    partition_two_members_and_two_others(cluster, 2);
+    // That may have cut off 3 or 4 members, which starts no handoff.
+    partition_two_members_and_two_others(cluster, SHARE_COUNT);
+}
+
+/// The others are not among the first `excluded_count` members.
+fn partition_two_members_and_two_others(cluster: &mut Cluster, excluded_count: usize) {
+    let (members, initial_count) = (cluster.shuffle_members(), cluster.metrics.handoff_count);
+    let mut victims = members[..2].to_vec();
     let mut others = cluster.list_peer_ids();
-    others.retain(|peer_id| !victims.contains(peer_id));
+    others.retain(|peer_id| !members[..excluded_count].contains(peer_id));
     victims.extend(others.sample(&mut cluster.rng, 2));
     cluster.clients.load_probability = 0.05;
     cluster.set_partitioned(&victims, true);
@@ -290,7 +298,8 @@ pub(super) fn partition_many_peers(cluster: &mut Cluster) {
     cluster.finish_operations();
     cluster.run_for(Duration::from_secs(180));
     // Each shard leaves the victims in at most two steps, returns, and repairs a missed write.
-    let is_bounded = cluster.metrics.handoff_count <= 4 * cluster.directory.shard_count() as usize;
+    let is_bounded = cluster.metrics.handoff_count - initial_count
+        <= 4 * cluster.directory.shard_count() as usize;
     cluster.check_expectation(is_bounded, "a partition starts no loop of handoffs");
 }
 

@@ -164,6 +164,8 @@ fn guides_work_from_founding_to_departure_under_load() {
     let network = read_network_file(&partners.coordinator.get_path("network.toml")).unwrap();
     let load =
         Load::start(network, Invitation::from_code(&partners.create_invitation(10_000)).unwrap());
+    // The load first refills its tokens, which needs the first issuer.
+    load.wait_for_operations();
     partners.upgrade_groups_in_turn(&load);
 
     let first_administrator = partners.create_new_group();
