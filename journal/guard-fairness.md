@@ -19,8 +19,8 @@ Rejected by reasoning, not by a run.
 | Relays send congestion signals to guards | They would say which links, and so which members, a client uses |
 | **A window that a client below its share may exceed** | Chosen |
 
-The window is what the entry relays' links carry in half a second. Overdue circuits leave it, or a paused
-relay would fill it for 10 s. Connection slots work alike: an address may take every free one, and loses
+The window is what the entry relays' links carry in half a second. A circuit leaves it after 2 s, or a paused
+relay would fill it for 10 s. That used to happen once it was overdue, and lowering that time to 1 s let the flood below get a request refused. Connection slots work alike: an address may take every free one, and loses
 its newest when another address has fewer.
 
 ## Measurements

@@ -33,6 +33,9 @@ const CLIENT_RATE_LIMIT: RateLimit = RateLimit {
 
 /// A request that has waited this long for the window is refused. Clients allow the guard 4 s.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+/// An unanswered circuit leaves the window after this long, or a paused relay would fill it. A shorter
+/// time would let a flood replace circuits that still wait in queues.
+const MAX_WINDOW_OCCUPANCY: Duration = Duration::from_secs(2);
 /// One large operation fits the window at any link rate.
 const MIN_WINDOW_SIZE: usize = 256;
 
@@ -45,7 +48,7 @@ pub struct Guard {
     entry_links: BTreeMap<PeerId, LinkId>,
     /// Keyed by the entry link and the circuit's ID on it.
     circuits: BTreeMap<(LinkId, CircuitId), Circuit>,
-    /// Counts the clients' circuits until they end or are overdue.
+    /// Counts the clients' circuits for up to [`MAX_WINDOW_OCCUPANCY`].
     window: FairQueue<WaitingRequest>,
     messages: Vec<(LinkId, Vec<u8>)>,
     /// Built when it is first needed after a change of the peers or the entry links.
@@ -75,6 +78,7 @@ struct Circuit {
     origin: Origin,
     opened_at: MonotonicTime,
     is_overdue: bool,
+    is_in_window: bool,
 }
 
 impl Guard {
@@ -179,6 +183,14 @@ impl Guard {
             .collect();
         for (key, event) in events {
             self.forward_event(key, event);
+        }
+        for circuit in self.circuits.values_mut() {
+            if now >= circuit.opened_at + MAX_WINDOW_OCCUPANCY
+                && std::mem::take(&mut circuit.is_in_window)
+                && let (Some(client_key), _) = circuit.origin
+            {
+                self.window.release_circuit(client_key);
+            }
         }
         let is_expired = |arrived_at| now.duration_since(arrived_at) >= MAX_QUEUE_DELAY;
         for request in self.window.take_expired(is_expired) {
@@ -302,8 +314,10 @@ impl Guard {
         }
         let circuit_id =
             CircuitId::generate_unused(rng, |id| self.circuits.contains_key(&(link_id, id)));
-        self.circuits
-            .insert((link_id, circuit_id), Circuit { origin, opened_at: now, is_overdue: false });
+        self.circuits.insert(
+            (link_id, circuit_id),
+            Circuit { origin, opened_at: now, is_overdue: false, is_in_window: true },
+        );
         self.messages
             .push((link_id, encode(&AccessMessage::Request { circuit_id, entry_relay, bodies })));
     }
@@ -316,7 +330,7 @@ impl Guard {
         let Some(circuit) = self.circuits.get_mut(&key) else { return };
         let (origin, was_overdue) =
             (circuit.origin, std::mem::replace(&mut circuit.is_overdue, true));
-        if !was_overdue {
+        if event != AccessEvent::Overdue && circuit.is_in_window {
             self.release_window(origin);
         }
         if event != AccessEvent::Overdue {

@@ -297,6 +297,9 @@ fn partition_two_members_and_two_others(cluster: &mut Cluster, excluded_count: u
     cluster.set_partitioned(&victims, false);
     cluster.finish_operations();
     cluster.run_for(Duration::from_secs(180));
+    let has_quorum = victims[2..].iter().all(|victim| !members.contains(victim));
+    let has_handoff = cluster.metrics.handoff_count > initial_count;
+    cluster.check_expectation(has_handoff || !has_quorum, "a shard with 7 members is repaired");
     // Each shard leaves the victims in at most two steps, returns, and repairs a missed write.
     let is_bounded = cluster.metrics.handoff_count - initial_count
         <= 4 * cluster.directory.shard_count() as usize;
