@@ -33,7 +33,7 @@ pub enum VaultError {
     /// A quorum returned an older version than the index holds, which exceeds the fault budget.
     #[error("the committee returned an older version than this device has already verified")]
     Rollback,
-    /// A handoff could not establish the record's latest version. [`super::Vault::get_surviving`]
+    /// A handoff could not establish the record's latest version. [`super::Vault::open_surviving_record`]
     /// and [`super::PutMode::Overwrite`] still work.
     #[error("the record's latest version is unconfirmed, because too many members are missing")]
     Unconfirmed,

@@ -1,6 +1,6 @@
 //! Measures what observers and curious peers learn from the traces of a test cluster.
 //!
-//! A [`Trace`] comes from a real run or from the simulator. Each analysis turns one operation into a
+//! A trace comes from a real run or from the simulator. Each analysis turns one operation into a
 //! score for every candidate, and a trial adds the scores of several operations on one record.
 
 mod analysis;
