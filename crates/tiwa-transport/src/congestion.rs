@@ -1,5 +1,5 @@
 //! Congestion control for QUIC links: additive increase and multiplicative decrease, in which a loss
-//! counts only if a queue has formed or losses are frequent.
+//! counts only if losses are frequent.
 //!
 //! quinn's CUBIC treats random loss as congestion. Its BBR never leaves start-up on a link that
 //! sends less than the path could carry, so its window grows without limit.
@@ -18,14 +18,15 @@ const MAX_WINDOW_BYTES: u64 = 1 << 20;
 const PACKET_BYTES: u64 = 1452;
 const MIN_WINDOW_BYTES: u64 = 4 * PACKET_BYTES;
 const DECREASE_PERCENT: u64 = 70;
-/// A round trip that is this much above the minimum shows a queue.
+/// A round trip that is this much above the minimum shows a queue, which slows the growth. It does not
+/// make a loss count, because a busy CPU also lengthens the round trip.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// The minimum covers the last two periods of this length, so it follows a change of route.
 const MINIMUM_PERIOD: Duration = Duration::from_secs(10);
 /// Without a queue, the window grows by one part in this many each round trip.
 const GROWTH_DIVISOR: u64 = 4;
 /// Losses are frequent once they exceed one byte in this many by [`MAX_EXCESS_LOSS_BYTES`].
-const BYTES_PER_TOLERATED_LOSS: u64 = 20;
+const BYTES_PER_TOLERATED_LOSS: u64 = 33;
 const MAX_EXCESS_LOSS_BYTES: u64 = 10 * PACKET_BYTES;
 
 #[derive(Clone)]
@@ -63,15 +64,15 @@ impl LossTolerantController {
         self.has_queue = round_trip > (*current).min(*previous) + MAX_QUEUE_DELAY;
         self.excess_loss_bytes =
             self.excess_loss_bytes.saturating_sub(byte_count / BYTES_PER_TOLERATED_LOSS);
-        let increase = match self.is_congested() {
+        let increase = match self.has_queue || self.has_frequent_loss() {
             true => byte_count * PACKET_BYTES / self.window_bytes,
             false => byte_count / GROWTH_DIVISOR,
         };
         self.window_bytes = (self.window_bytes + increase).min(MAX_WINDOW_BYTES);
     }
 
-    fn is_congested(&self) -> bool {
-        self.has_queue || self.excess_loss_bytes > MAX_EXCESS_LOSS_BYTES
+    fn has_frequent_loss(&self) -> bool {
+        self.excess_loss_bytes > MAX_EXCESS_LOSS_BYTES
     }
 }
 
@@ -94,7 +95,7 @@ impl Controller for LossTolerantController {
         self.excess_loss_bytes =
             (self.excess_loss_bytes + lost_bytes).min(2 * MAX_EXCESS_LOSS_BYTES);
         // An event without loss is a router's explicit notification.
-        let is_congested = self.is_congested() || is_persistent || lost_bytes == 0;
+        let is_congested = self.has_frequent_loss() || is_persistent || lost_bytes == 0;
         if is_congested && self.decreased_at < Some(sent_at) {
             let used_bytes = self.window_bytes.min(self.in_flight_bytes + lost_bytes);
             self.window_bytes = (used_bytes * DECREASE_PERCENT / 100).max(MIN_WINDOW_BYTES);
@@ -147,9 +148,9 @@ mod tests {
     }
 
     #[test]
-    fn loss_shrinks_the_window_only_with_a_queue_or_if_it_is_frequent() {
+    fn loss_shrinks_the_window_only_if_it_is_frequent() {
         for (packets_per_loss, queue_delay_ms, is_congested) in
-            [(50, 20, false), (50, 100, true), (4, 0, true)]
+            [(50, 20, false), (50, 100, false), (4, 0, true)]
         {
             let (mut controller, start) = (LossTolerantController::new(), Instant::now());
             for index in 0..2000 {
