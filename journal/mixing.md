@@ -28,4 +28,4 @@ The constant-rate runs overloaded the machine (emulator lag 49 ms at p99, agains
 
 Mixes halve the bandwidth at peak and are quicker when quiet, but at peak they hide hardly more than no defence: the control,
 with no padding and no cover, scored 5.8% / 43% / 100%. A member's burst of pieces stands out on its own links, whatever the mixes in between do. Longer
-delays were not tried, because a circuit has 6 of them and the latency is already above that of constant-rate links. Constant-rate links stay.
+delays were not tried, because a circuit has 6 of them and the median at peak is already above that of constant-rate links. Constant-rate links stay.

@@ -33,11 +33,19 @@ tight pacing, and 80 ms more once a loss no longer stalls other circuits. Latenc
   turns on 32 streams whatever they hold, and a fixed-length trailer lets the receiver restore each circuit's order.
 - **Neither controller was usable.** A fixed window is no congestion control. Nor is quinn's BBR on these links: by its source, it never
   leaves start-up while the application limits the rate, which explains the equal figures. CUBIC was not run, because by the usual formula 0.5% loss
-  limits it to under 3 Mbit/s. The links use additive increase and multiplicative decrease, and ignore a rare loss unless the round trip has grown.
+  limits it to under 3 Mbit/s. The links use additive increase and multiplicative decrease, and ignore losses under 3%.
 - **A lifetime minimum round trip is wrong.** The first controller used quinn's. The lab opened links with no delay and then added it, so
   every loss counted as congestion, and read p50 was 1.38 s. A change of route would do the same. The minimum now covers 10 to 20 s.
 - **Clients stay on TCP,** which SOCKS5 proxies and Tor need. QUIC there is worth 0.3 s of small-read p99, but needs a
   fallback, a smaller initial window, and limits for anonymous QUIC connections.
+
+## Unresolved: high link rates
+
+`heavy.json` had a read p99 of 1.5 s on TCP. With QUIC, reply slots and the guards' window, 71% of its reads were refused. The links sent 21 Mbit/s of 92 or more,
+which is what additive increase gives at 0.5% loss. The controller then counted any loss while the round trip was 50 ms above its minimum, and the
+busy machine kept it there. It now counts only frequent losses, but the rerun did not finish within 240 s, so that was
+at most part of the cause. A frame at that rate is 6 to 8 packets, and peers, clients and emulator shared 32 cores. Next is a run with a machine
+for each peer; if that collapses too, TCP was the better choice.
 
 ## Costs
 
