@@ -133,10 +133,7 @@ fn contains_bytes(content: &[u8], value: &[u8]) -> bool {
 }
 
 fn check_file(file: &StoredFile, secrets: &Secrets, leaks: &mut Leaks) {
-    // Every peer appends each epoch to this file, with or without requests.
-    if !file.path.ends_with("directory/log.sqlite-wal")
-        && file.times.iter().any(|time| secrets.request_times.contains(time))
-    {
+    if file.times.iter().any(|time| secrets.request_times.contains(time)) {
         leaks.insert(("file time", format!("{:?}", file.path)));
     }
     if file.path.ends_with("peer.log") {

@@ -19,7 +19,7 @@ use tiwa_client::{
 use tiwa_crypto::{encoding::encode, vss::THRESHOLD};
 use tiwa_protocol::register::RecordStore;
 use tiwa_storage::DiskStore;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::run::{EXECUTABLE, Fixture};
 
@@ -57,6 +57,19 @@ fn list_client_addresses() -> Vec<SocketAddr> {
         fields.next()?[2..].starts_with("01007F:").then(|| u16::from_str_radix(port, 16).unwrap())
     });
     ports.map(|port| (Ipv4Addr::LOCALHOST, port).into()).collect()
+}
+
+/// Each epoch rewrites the directory log and the status file, with or without requests.
+async fn wait_for_later_epoch(cluster: &LocalCluster) {
+    let iter_epochs =
+        || cluster.list_peers().unwrap().into_iter().map(|peer| peer.status.unwrap().epoch);
+    let highest_epoch = iter_epochs().max();
+    let poll_epochs = async {
+        while iter_epochs().min() <= highest_epoch {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(180), poll_epochs).await.expect("the directory advances");
 }
 
 /// Uses every kind of request, and returns what no peer may have stored.
@@ -108,6 +121,7 @@ async fn stored_bytes_and_logs_reveal_nothing_and_planted_leaks_are_found() {
     secrets.values.extend(addresses.iter().map(|address| ("client address", encode(address))));
     secrets.values.push(("client address", "127.0.0.1".into()));
     sleep(IDLE_DURATION).await;
+    wait_for_later_epoch(&cluster).await;
     cluster.stop().unwrap();
 
     let load_peer = |index| PeerState::load(&cluster.get_config_path(index));
