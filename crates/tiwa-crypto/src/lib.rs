@@ -8,6 +8,7 @@ pub mod encoding;
 pub mod envelope;
 pub mod erasure;
 pub mod hash;
+mod kem;
 pub mod keys;
 pub mod onion;
 pub mod record;

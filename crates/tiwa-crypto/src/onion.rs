@@ -4,7 +4,6 @@ use std::fmt;
 
 use hpke::{
     Deserializable, Kem, OpModeR, OpModeS, Serializable, aead::ChaCha20Poly1305, kdf::HkdfSha256,
-    kem::X25519HkdfSha256,
 };
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -13,6 +12,7 @@ use zeroize::Zeroizing;
 use crate::{
     aead::{AeadKey, DecryptionError, NONCE_BYTES, TAG_BYTES},
     encoding::hex_or_bytes,
+    kem::AwsLcKem,
     secret::Secret,
 };
 
@@ -26,7 +26,7 @@ const EXPORT_CONTEXT: &[u8] = b"hop-secret";
 
 /// A relay's private X25519 key.
 #[derive(Clone)]
-pub struct OnionSecretKey(<X25519HkdfSha256 as Kem>::PrivateKey, OnionPublicKey);
+pub struct OnionSecretKey(<AwsLcKem as Kem>::PrivateKey, OnionPublicKey);
 
 /// A relay's public X25519 key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,8 +43,8 @@ pub struct InvalidOnionKey;
 
 /// The client's side of an HPKE layer whose keys are agreed but whose plaintext is not yet known.
 pub struct PendingLayer {
-    encapsulated_key: <X25519HkdfSha256 as Kem>::EncappedKey,
-    context: hpke::aead::AeadCtxS<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>,
+    encapsulated_key: <AwsLcKem as Kem>::EncappedKey,
+    context: hpke::aead::AeadCtxS<ChaCha20Poly1305, HkdfSha256, AwsLcKem>,
 }
 
 /// The keys that the client shares with one hop.
@@ -67,7 +67,7 @@ pub struct LayerCipher {
 impl OnionSecretKey {
     /// Expands `seed` into a key.
     pub fn from_secret(seed: &Secret) -> Self {
-        let (private_key, public_key) = X25519HkdfSha256::derive_keypair(seed.expose_bytes());
+        let (private_key, public_key) = AwsLcKem::derive_keypair(seed.expose_bytes());
         Self(private_key, OnionPublicKey(public_key.to_bytes().into()))
     }
 
@@ -82,7 +82,7 @@ impl OnionSecretKey {
             layer.split_at_checked(ENCAPSULATED_KEY_BYTES).ok_or(DecryptionError)?;
         let encapsulated_key =
             Deserializable::from_bytes(encapsulated_key).map_err(|_| DecryptionError)?;
-        let mut context = hpke::setup_receiver::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
+        let mut context = hpke::setup_receiver::<ChaCha20Poly1305, HkdfSha256, AwsLcKem>(
             &OpModeR::Base,
             &self.0,
             &encapsulated_key,
