@@ -54,6 +54,9 @@ pub enum TransportError {
     /// The other side has another genesis epoch.
     #[error("the other side belongs to another network")]
     WrongNetwork,
+    /// The other side used TCP for a link that runs on QUIC, or the reverse.
+    #[error("a {0:?} link does not run on this transport")]
+    WrongTransport(LinkPurpose),
     /// The other side announced a message of this length.
     #[error("a message of {0} bytes exceeds the link's limit")]
     MessageTooLarge(usize),
@@ -138,11 +141,7 @@ impl Connector {
             None => None,
         };
         run_handshake(async {
-            if proxied_stream.is_none()
-                && tiwa_protocol::x("TCP", 0) == 0
-                && (purpose != LinkPurpose::Entry || tiwa_protocol::x("ETCP", 0) == 0)
-                && matches!(purpose, LinkPurpose::Ring { .. } | LinkPurpose::Entry)
-            {
+            if proxied_stream.is_none() && uses_quic(purpose) {
                 let connection =
                     quic::connect(self.get_quic_endpoint(address).await?, config, address).await?;
                 let mut stream = connection.open_uni().await.map_err(io::Error::from)?;
@@ -214,7 +213,7 @@ impl Acceptor {
     pub async fn accept(&self, stream: TcpStream) -> Result<Connection, TransportError> {
         run_handshake(async {
             let mut stream = self.tls_acceptor.accept(configure_socket(stream)?).await?;
-            let purpose = self.read_hello(&mut stream).await?;
+            let purpose = self.read_hello(&mut stream, false).await?;
             let remote_key = stream.get_ref().1.peer_certificates().and_then(parse_remote_key);
             Ok(Connection {
                 transport: Transport::Tcp(Box::new(stream.into())),
@@ -235,7 +234,7 @@ impl Acceptor {
         run_handshake(async {
             let connection = attempt.0.await.map_err(io::Error::from)?;
             let purpose = self
-                .read_hello(&mut connection.accept_uni().await.map_err(io::Error::from)?)
+                .read_hello(&mut connection.accept_uni().await.map_err(io::Error::from)?, true)
                 .await?;
             let keys = connection
                 .peer_identity()
@@ -249,15 +248,26 @@ impl Acceptor {
     async fn read_hello(
         &self,
         stream: &mut (impl AsyncRead + Unpin),
+        is_quic: bool,
     ) -> Result<LinkPurpose, TransportError> {
         let mut hello = vec![0; usize::from(stream.read_u8().await?)];
         stream.read_exact(&mut hello).await?;
-        let Hello { wire_version, network_id, purpose } = decode(&hello)?;
+        // Another version may have other fields. One below 128 is encoded in one byte.
+        let wire_version = decode(&hello[..hello.len().min(1)])?;
         if wire_version != WIRE_VERSION {
             return Err(TransportError::UnsupportedVersion(wire_version));
         }
+        let Hello { network_id, purpose, .. } = decode(&hello)?;
+        if uses_quic(purpose) != is_quic {
+            return Err(TransportError::WrongTransport(purpose));
+        }
         (network_id == self.network_id).then_some(purpose).ok_or(TransportError::WrongNetwork)
     }
+}
+
+/// QUIC links reorder messages and buffer one on each stream, which only these purposes allow for.
+fn uses_quic(purpose: LinkPurpose) -> bool {
+    matches!(purpose, LinkPurpose::Ring { .. } | LinkPurpose::Entry)
 }
 
 fn parse_remote_key(keys: &[CertificateDer]) -> Option<VerifyingKey> {
@@ -280,4 +290,26 @@ fn configure_socket(stream: TcpStream) -> io::Result<TcpStream> {
     #[cfg(target_os = "linux")]
     let _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"bbr");
     Ok(stream)
+}
+
+#[cfg(test)]
+mod tests {
+    use tiwa_crypto::secret::Secret;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn hello_must_fit_its_transport_and_this_version() {
+        let network_id = Digest([1; 32]);
+        let acceptor =
+            Acceptor::new(network_id, &SigningKey::from_secret(&Secret::from_bytes([1; 32])));
+        for (purpose, is_quic) in [(LinkPurpose::Entry, true), (LinkPurpose::Client, false)] {
+            let hello = encode(&encode(&Hello::new(network_id, purpose)));
+            assert_eq!(acceptor.read_hello(&mut &hello[..], is_quic).await.unwrap(), purpose);
+            let result = acceptor.read_hello(&mut &hello[..], !is_quic).await;
+            assert!(matches!(result, Err(TransportError::WrongTransport(_))));
+        }
+        let result = acceptor.read_hello(&mut &[2, 99, 0][..], false).await;
+        assert!(matches!(result, Err(TransportError::UnsupportedVersion(99))));
+    }
 }

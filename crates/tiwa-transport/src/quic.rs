@@ -63,6 +63,7 @@ impl QuicListener {
         let mut config = ServerConfig::with_crypto(Arc::new(tls));
         config
             .transport_config(TRANSPORT_CONFIG.clone())
+            .migration(false)
             .max_incoming(MAX_PENDING_HANDSHAKES)
             .incoming_buffer_size_total(SOCKET_BUFFER_BYTES as u64);
         bind_endpoint(address, Some(config)).map(Self)

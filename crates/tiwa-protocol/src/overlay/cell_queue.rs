@@ -20,6 +20,11 @@ const MAX_QUEUED_CELLS: usize = 4096;
 const MAX_ADMISSION_DELAY_MS: usize = 800;
 /// At any rate, the first link admits this many, so that one large operation fits an idle network.
 const MIN_ADMITTED_CELLS: usize = 4 * MAX_CELLS_PER_MESSAGE;
+/// The repeats of messages up to this length go before longer messages. The reply slots follow the
+/// round trips of such messages, so hiding their losses shortens every operation.
+const MAX_SHORT_MESSAGE_CELLS: usize = 5;
+/// A queue that takes longer than this to send leaves no cell for repeats.
+const MAX_DELAY_WITH_REPEATS: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct CellQueue {
@@ -71,14 +76,14 @@ impl CellQueue {
         repeat_count: usize,
         rng: &mut impl CryptoRng,
     ) -> [Vec<Cell>; 2] {
-        let has_backlog = link_rate.compute_transmission_time(self.cells.len())
-            > Duration::from_millis(crate::x("RQ", 200) as u64); //X MAX_DELAY_WITH_REPEATS
+        let has_backlog =
+            link_rate.compute_transmission_time(self.cells.len()) > MAX_DELAY_WITH_REPEATS;
         let mut circuits = BTreeMap::<_, Vec<Cell>>::new();
         for free_count in (1..=usize::from(link_rate.cells_per_frame)).rev() {
             let Some(key @ (message_cell_count, circuit, _)) = self.select_cell(link_rate) else {
                 break;
             };
-            let is_long = message_cell_count > crate::x("SHORT", 4); //X MAX_SHORT_MESSAGE_CELLS
+            let is_long = message_cell_count > MAX_SHORT_MESSAGE_CELLS;
             if is_long && free_count <= repeat_count && !has_backlog {
                 break;
             }
@@ -125,14 +130,28 @@ mod tests {
     use super::*;
     use crate::overlay::{CellBody, CircuitId, cell::CellKind};
 
+    fn push_cell(queue: &mut CellQueue, message_cell_count: usize, kind: CellKind) {
+        let cell = Cell { kind, circuit_id: CircuitId([0; 4]), body: CellBody::from_prefix(&[]) };
+        queue.push_cell(CircuitHandle::default(), message_cell_count, cell);
+    }
+
+    #[test]
+    fn only_long_messages_without_a_backlog_leave_dummies_for_repeats() {
+        let link_rate = LinkRate { tick_ms: 10, cells_per_frame: 2 };
+        for (message_cell_count, queued_count, expected) in
+            [(5, 5, [2, 0]), (6, 6, [0, 1]), (15, 45, [0, 2])]
+        {
+            let mut queue = CellQueue::default();
+            (0..queued_count)
+                .for_each(|_| push_cell(&mut queue, message_cell_count, CellKind::Forward));
+            let batch = queue.pop_batch(link_rate, 1, &mut ChaCha8Rng::seed_from_u64(1));
+            assert_eq!(batch.map(|cells| cells.len()), expected);
+        }
+    }
+
     #[test]
     fn flood_of_short_messages_delays_a_long_one_but_does_not_block_it() {
         let (mut queue, link_rate) = (CellQueue::default(), LinkRate::default());
-        let push_cell = |queue: &mut CellQueue, message_cell_count, kind| {
-            let cell =
-                Cell { kind, circuit_id: CircuitId([0; 4]), body: CellBody::from_prefix(&[]) };
-            queue.push_cell(CircuitHandle::default(), message_cell_count, cell);
-        };
         let mut long_cell_times = Vec::new();
         for time in 0..100 {
             while queue.has_capacity(1, true, link_rate) {

@@ -77,15 +77,7 @@ impl FrameEncoder {
                         false => &mut self.long_repeats,
                     };
                     let bytes = cell.to_vec();
-                    if crate::x("FILL", 1) > 0 {
-                        //X
-                        repeats.push_back(Repeat {
-                            frame_index,
-                            cell_index,
-                            previous_distance,
-                            bytes,
-                        });
-                    } //X
+                    repeats.push_back(Repeat { frame_index, cell_index, previous_distance, bytes });
                     (cell_index, previous_distance)
                 }
                 None => self.pop_repeat(frame_index).map_or((end_index, 0), |repeat| {
