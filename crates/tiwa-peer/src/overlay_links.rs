@@ -13,7 +13,10 @@ use std::{
 use tiwa_protocol::{
     directory::{PeerInfo, Role},
     link::{LinkId, LinkPurpose, SourceId},
-    overlay::{AssignedLink, FrameOrder, MAX_ACCESS_MESSAGE_BYTES, MAX_FRAME_BYTES},
+    overlay::{
+        AssignedLink, FrameDecoder, FrameEncoder, MAX_ACCESS_MESSAGE_BYTES, MAX_FRAME_BYTES,
+        RelayOutput,
+    },
     time::MonotonicTime,
 };
 use tiwa_transport::{Connection, LinkOptions, LinkSender, TransportError};
@@ -73,7 +76,7 @@ pub struct PeerLink {
     pub last_received_at: MonotonicTime,
     last_assigned_at: MonotonicTime,
     /// Present for a ring link.
-    frame_order: Option<FrameOrder>,
+    codec: Option<(FrameEncoder, FrameDecoder)>,
 }
 
 enum TaskEvent {
@@ -147,8 +150,8 @@ impl OverlayLinks {
             TaskEvent::Message(mut message) => {
                 if let Some(link) = self.peer_links.get_mut(&link_id) {
                     link.last_received_at = now;
-                    if let Some(frame_order) = &mut link.frame_order {
-                        message = frame_order.receive_frame(&message).unwrap_or_default();
+                    if let Some((_, decoder)) = &mut link.codec {
+                        message = decoder.receive_frame(&message).unwrap_or_default();
                     }
                 }
                 LinkEvent::Message(message)
@@ -169,7 +172,7 @@ impl OverlayLinks {
                             assignment,
                             last_received_at: now,
                             last_assigned_at: now,
-                            frame_order: is_ring.then(FrameOrder::default),
+                            codec: is_ring.then(Default::default),
                         },
                     );
                 }
@@ -184,21 +187,25 @@ impl OverlayLinks {
         (link_id, event)
     }
 
-    pub fn is_blocked(&self, link_id: LinkId) -> bool {
-        self.senders.get(&link_id).is_some_and(LinkSender::is_blocked)
+    /// Returns the dummies that a ring link needs for repeats, or `None` if it cannot send a frame.
+    pub fn get_repeat_count(&self, link_id: LinkId) -> Option<usize> {
+        self.senders.get(&link_id).filter(|sender| !sender.is_blocked())?;
+        Some(self.peer_links.get(&link_id)?.codec.as_ref()?.0.get_short_repeat_count())
     }
 
-    /// Queues each message on its link. Messages for closed links are dropped.
-    pub fn send_messages(&mut self, messages: Vec<(LinkId, Vec<u8>)>) {
-        for (link_id, mut message) in messages {
-            if let Some(PeerLink { frame_order: Some(frame_order), .. }) =
-                self.peer_links.get_mut(&link_id)
-            {
-                frame_order.append_trailer(&mut message);
-            }
-            if let Some(sender) = self.senders.get(&link_id) {
-                sender.send_message(message);
-            }
+    pub fn send_relay_output(&mut self, mut output: RelayOutput) {
+        if let Some(PeerLink { codec: Some((encoder, _)), .. }) =
+            self.peer_links.get_mut(&output.link_id)
+        {
+            encoder.finish_frame(&mut output.bytes, output.short_cell_count);
+        }
+        self.send_message(output.link_id, output.bytes);
+    }
+
+    /// Queues `message`, unless its link is closed.
+    pub fn send_message(&self, link_id: LinkId, message: Vec<u8>) {
+        if let Some(sender) = self.senders.get(&link_id) {
+            sender.send_message(message);
         }
     }
 }

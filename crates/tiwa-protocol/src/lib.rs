@@ -13,3 +13,13 @@ pub mod register;
 pub mod release;
 pub mod time;
 pub mod token;
+
+/// An experiment's switch.
+pub fn x(name: &str, default: usize) -> usize {
+    static VALUES: std::sync::LazyLock<Vec<(String, usize)>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter_map(|(k, v)| Some((k.strip_prefix("X_")?.to_owned(), v.parse().ok()?)))
+            .collect()
+    });
+    VALUES.iter().find(|(key, _)| key == name).map_or(default, |(_, value)| *value)
+}

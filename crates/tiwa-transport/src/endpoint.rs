@@ -139,6 +139,8 @@ impl Connector {
         };
         run_handshake(async {
             if proxied_stream.is_none()
+                && tiwa_protocol::x("TCP", 0) == 0
+                && (purpose != LinkPurpose::Entry || tiwa_protocol::x("ETCP", 0) == 0)
                 && matches!(purpose, LinkPurpose::Ring { .. } | LinkPurpose::Entry)
             {
                 let connection =

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use tiwa_protocol::link::LinkPurpose;
 use tokio::{
     io::{AsyncWriteExt, WriteHalf},
     net::TcpStream,
@@ -58,6 +59,8 @@ pub struct LinkWriter {
     queue: Arc<QueueState>,
     heartbeat_interval: Option<Duration>,
     meter: LinkMeter,
+    is_client_link: bool,
+    needs_tail_probe: bool,
 }
 
 enum Output {
@@ -102,7 +105,15 @@ impl Connection {
         (
             Link { input, decoder, silence_timeout },
             LinkSender { messages: message_sender, queue: queue.clone(), max_queued_bytes },
-            LinkWriter { output, messages: message_receiver, queue, heartbeat_interval, meter },
+            LinkWriter {
+                output,
+                messages: message_receiver,
+                queue,
+                heartbeat_interval,
+                meter,
+                is_client_link: self.purpose == LinkPurpose::Client,
+                needs_tail_probe: false,
+            },
         )
     }
 }
@@ -144,13 +155,19 @@ impl LinkWriter {
     }
 
     async fn write_batch(&mut self) -> Result<(), TransportError> {
-        let first_message = match self.heartbeat_interval {
+        let probe_delay = Duration::from_millis(tiwa_protocol::x("TAIL", 20) as u64);
+        let first_message = match Some(probe_delay)
+            .filter(|delay| self.needs_tail_probe && !delay.is_zero())
+            .or(self.heartbeat_interval)
+        {
             Some(interval) => {
                 timeout(interval, self.messages.recv()).await.unwrap_or(Some(Vec::new()))
             }
             None => self.messages.recv().await,
         };
-        let mut next_message = Some(first_message.ok_or(TransportError::Closed)?);
+        let first_message = first_message.ok_or(TransportError::Closed)?;
+        self.needs_tail_probe = self.is_client_link && !first_message.is_empty();
+        let mut next_message = Some(first_message);
         let mut batch = Vec::new();
         while let Some(message) = next_message {
             batch.reserve(size_of::<u32>() + message.len());

@@ -1,5 +1,7 @@
 //! The rate of the links between storage peers, and the steps in which the log changes it.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 /// `(tick_ms, cells_per_frame)`, in ascending order of rate. A shorter tick than 10 ms costs more CPU
@@ -57,6 +59,11 @@ impl LinkRate {
     /// Cells a second on one link, in each direction.
     pub fn cells_per_s(self) -> u32 {
         1000 * u32::from(self.cells_per_frame) / u32::from(self.tick_ms)
+    }
+
+    /// Returns the time that one link takes to send `cell_count` cells.
+    pub fn compute_transmission_time(self, cell_count: usize) -> Duration {
+        Duration::from_secs(cell_count as u64) / self.cells_per_s()
     }
 
     /// Returns `other` if it has at least as many cells a second, and otherwise `self`.

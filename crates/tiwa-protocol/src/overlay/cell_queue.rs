@@ -4,7 +4,7 @@
 //! another, which completes all but the last sooner than taking turns would. A flood of short
 //! messages cannot starve long ones: they keep half the queue, and half the link once they have waited.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::{CryptoRng, seq::SliceRandom};
 
@@ -62,24 +62,40 @@ impl CellQueue {
         }
     }
 
-    /// Removes the cells of one frame. The circuits are shuffled, so the batch does not reveal
-    /// their order of arrival.
+    /// Removes the cells of one frame: those of short messages, and the others. The latter leave
+    /// `repeat_count` dummies, unless the queue is long. The circuits are shuffled, so the batch does
+    /// not reveal their order of arrival.
     pub fn pop_batch(
         &mut self,
         link_rate: LinkRate,
+        repeat_count: usize,
         rng: &mut impl CryptoRng,
-    ) -> impl Iterator<Item = Cell> {
-        let mut batch = BTreeMap::<_, Vec<Cell>>::new();
-        let cells = std::iter::from_fn(|| self.pop_cell(link_rate));
-        for (circuit, cell) in cells.take(link_rate.cells_per_frame.into()) {
-            batch.entry(circuit).or_default().push(cell);
+    ) -> [Vec<Cell>; 2] {
+        let has_backlog = link_rate.compute_transmission_time(self.cells.len())
+            > Duration::from_millis(crate::x("RQ", 200) as u64); //X MAX_DELAY_WITH_REPEATS
+        let mut circuits = BTreeMap::<_, Vec<Cell>>::new();
+        for free_count in (1..=usize::from(link_rate.cells_per_frame)).rev() {
+            let Some(key @ (message_cell_count, circuit, _)) = self.select_cell(link_rate) else {
+                break;
+            };
+            let is_long = message_cell_count > crate::x("SHORT", 4); //X MAX_SHORT_MESSAGE_CELLS
+            if is_long && free_count <= repeat_count && !has_backlog {
+                break;
+            }
+            self.popped_count += 1;
+            self.cell_counts[message_cell_count] -= 1;
+            let cell = self.cells.remove(&key).map(|(_, cell)| cell);
+            circuits.entry((is_long, circuit)).or_default().extend(cell);
         }
-        let mut batch: Vec<_> = batch.into_values().collect();
-        batch.shuffle(rng);
-        batch.into_iter().flatten()
+        let (mut circuits, mut batch) = (Vec::from_iter(circuits), [Vec::new(), Vec::new()]);
+        circuits.shuffle(rng);
+        for ((is_long, _), cells) in circuits {
+            batch[usize::from(is_long)].extend(cells);
+        }
+        batch
     }
 
-    fn pop_cell(&mut self, link_rate: LinkRate) -> Option<(CircuitHandle, Cell)> {
+    fn select_cell(&self, link_rate: LinkRate) -> Option<(usize, CircuitHandle, u64)> {
         let mut key = *self.cells.first_key_value()?.0;
         if self.popped_count.is_multiple_of(2) {
             let lengths =
@@ -92,9 +108,7 @@ impl CellQueue {
                 key = oldest_key;
             }
         }
-        self.popped_count += 1;
-        self.cell_counts[key.0] -= 1;
-        self.cells.remove(&key).map(|(_, cell)| (key.1, cell))
+        Some(key)
     }
 }
 
@@ -105,6 +119,9 @@ fn get_admission_limit(link_rate: LinkRate) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
     use super::*;
     use crate::overlay::{CellBody, CircuitId, cell::CellKind};
 
@@ -125,8 +142,8 @@ mod tests {
                 assert!(queue.has_capacity(15, true, link_rate));
                 (0..15).for_each(|_| push_cell(&mut queue, 15, CellKind::Forward));
             }
-            let (_, cell) = queue.pop_cell(link_rate).unwrap();
-            long_cell_times.extend((cell.kind == CellKind::Forward).then_some(time));
+            let [_, long_cells] = queue.pop_batch(link_rate, 0, &mut ChaCha8Rng::seed_from_u64(1));
+            long_cell_times.extend(long_cells.iter().map(|_| time));
         }
         assert_eq!(long_cell_times, (62..92).step_by(2).collect::<Vec<_>>());
     }

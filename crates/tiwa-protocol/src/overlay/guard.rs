@@ -166,31 +166,24 @@ impl Guard {
     /// Reports overdue and expired circuits. The driver calls this every tick.
     pub fn handle_tick(&mut self, now: MonotonicTime, rng: &mut impl CryptoRng) {
         let overdue_after = OVERDUE_AFTER
-            + Duration::from_secs(MAX_CELLS_PER_MESSAGE as u64)
-                / self.directory.link_rate().cells_per_s();
-        let events: Vec<_> = self
-            .circuits
-            .iter()
-            .filter_map(|(&key, circuit)| match now.duration_since(circuit.opened_at) {
-                age if age >= CIRCUIT_LIFETIME => {
-                    Some((key, AccessEvent::Failed(FailureReason::Expired)))
-                }
-                age if age >= overdue_after && !circuit.is_overdue => {
-                    Some((key, AccessEvent::Overdue))
-                }
-                _ => None,
-            })
-            .collect();
-        for (key, event) in events {
-            self.forward_event(key, event);
-        }
-        for circuit in self.circuits.values_mut() {
-            if now >= circuit.opened_at + MAX_WINDOW_OCCUPANCY
+            + self.directory.link_rate().compute_transmission_time(MAX_CELLS_PER_MESSAGE);
+        let mut events = Vec::new();
+        for (&key, circuit) in &mut self.circuits {
+            let age = now.duration_since(circuit.opened_at);
+            if age >= CIRCUIT_LIFETIME {
+                events.push((key, AccessEvent::Failed(FailureReason::Expired)));
+            } else if age >= overdue_after && !circuit.is_overdue {
+                events.push((key, AccessEvent::Overdue));
+            }
+            if age >= MAX_WINDOW_OCCUPANCY
                 && std::mem::take(&mut circuit.is_in_window)
                 && let (Some(client_key), _) = circuit.origin
             {
                 self.window.release_circuit(client_key);
             }
+        }
+        for (key, event) in events {
+            self.forward_event(key, event);
         }
         let is_expired = |arrived_at| now.duration_since(arrived_at) >= MAX_QUEUE_DELAY;
         for request in self.window.take_expired(is_expired) {
@@ -328,14 +321,13 @@ impl Guard {
 
     fn forward_event(&mut self, key: (LinkId, CircuitId), event: AccessEvent) {
         let Some(circuit) = self.circuits.get_mut(&key) else { return };
-        let (origin, was_overdue) =
-            (circuit.origin, std::mem::replace(&mut circuit.is_overdue, true));
-        if event != AccessEvent::Overdue && circuit.is_in_window {
-            self.release_window(origin);
-        }
+        let (origin, is_in_window) = (circuit.origin, circuit.is_in_window);
         if event != AccessEvent::Overdue {
             self.circuits.remove(&key);
-        } else if was_overdue {
+            if is_in_window {
+                self.release_window(origin);
+            }
+        } else if std::mem::replace(&mut circuit.is_overdue, true) {
             return;
         }
         self.send_event(origin, event);

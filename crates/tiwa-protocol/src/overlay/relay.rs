@@ -20,6 +20,7 @@ use super::{
     link_monitor::{LinkMonitor, LinkReport},
     observer::{CircuitEvent, CircuitObserver},
     onion_keys::OnionKeys,
+    relay_link::{HeldReply, Link, LinkOutput},
     reply_schedule::ReplySchedule,
 };
 use crate::{
@@ -61,28 +62,14 @@ pub struct Relay {
     observer: CircuitObserver,
 }
 
-struct Link {
-    /// Circuits that reach this peer over the link.
-    inbound: BTreeMap<CircuitId, CircuitHandle>,
-    /// Circuits that this peer extended over the link.
-    outbound: BTreeMap<CircuitId, CircuitHandle>,
-    output: LinkOutput,
-    is_blocked: bool,
-}
-
-enum LinkOutput {
-    Ring { neighbor: PeerId, queue: CellQueue },
-    Guard { replies: Vec<HeldReply> },
-}
-
-/// A complete reply that waits at the entry relay for its slot.
-struct HeldReply {
-    circuit_id: CircuitId,
-    bodies: Vec<CellBody>,
-    request_cell_count: usize,
-    opened_at: MonotonicTime,
-    /// Set at the first tick after the reply's arrival.
-    due_at: Option<MonotonicTime>,
+/// A frame or a reply to send.
+pub struct RelayOutput {
+    /// Its link.
+    pub link_id: LinkId,
+    /// A frame without its trailer, or an encoded [`AccessMessage`].
+    pub bytes: Vec<u8>,
+    /// The number of cells of short messages, with which a frame starts.
+    pub short_cell_count: usize,
 }
 
 struct Circuit {
@@ -102,40 +89,6 @@ enum NextHop {
     Member(Vec<u8>),
     /// No further forward cell is expected.
     None,
-}
-
-impl HeldReply {
-    fn is_due(&mut self, schedule: &mut ReplySchedule, rate: LinkRate, now: MonotonicTime) -> bool {
-        let (round_trip, cell_count) =
-            (now.duration_since(self.opened_at), self.request_cell_count + self.bodies.len());
-        let compute_due_time =
-            || self.opened_at + schedule.schedule_reply(round_trip, cell_count, rate);
-        *self.due_at.get_or_insert_with(compute_due_time) <= now
-    }
-}
-
-impl Link {
-    fn get_queued_cell_count(&self) -> usize {
-        match &self.output {
-            LinkOutput::Ring { queue, .. } => queue.cell_count(),
-            LinkOutput::Guard { .. } => 0,
-        }
-    }
-
-    fn has_capacity(&self, message_cell_count: usize, is_first_link: bool, rate: LinkRate) -> bool {
-        match &self.output {
-            LinkOutput::Ring { queue, .. } => {
-                queue.has_capacity(message_cell_count, is_first_link, rate)
-            }
-            LinkOutput::Guard { .. } => true,
-        }
-    }
-
-    fn push_cell(&mut self, handle: CircuitHandle, message_cell_count: usize, cell: Cell) {
-        if let LinkOutput::Ring { queue, .. } = &mut self.output {
-            queue.push_cell(handle, message_cell_count, cell);
-        }
-    }
 }
 
 impl Relay {
@@ -189,14 +142,6 @@ impl Relay {
     /// Whether `link_id` is one of the relay's open links.
     pub fn has_link(&self, link_id: LinkId) -> bool {
         self.links.contains_key(&link_id)
-    }
-
-    /// Makes ticks skip the ring links that have not yet sent their previous frame. Cells then wait in
-    /// the relay's queue, where short messages go first, instead of behind a backlog of dummies.
-    pub fn set_blocked_links(&mut self, is_blocked: impl Fn(LinkId) -> bool) {
-        for (&link_id, link) in &mut self.links {
-            link.is_blocked = is_blocked(link_id);
-        }
     }
 
     /// Forgets a closed link, and reports it to the clients of the circuits that continued on it.
@@ -263,11 +208,16 @@ impl Relay {
     }
 
     /// Returns one frame for every ring link, and the due replies for guards.
+    ///
+    /// `get_repeat_count` returns how many dummies a link needs for repeats, or `None` if it has not
+    /// yet sent its previous frame. It then skips the tick, so that its cells wait here, where short
+    /// messages go first, instead of behind a backlog of dummies.
     pub fn handle_tick(
         &mut self,
         now: MonotonicTime,
+        get_repeat_count: impl Fn(LinkId) -> Option<usize>,
         rng: &mut impl CryptoRng,
-    ) -> Vec<(LinkId, Vec<u8>)> {
+    ) -> Vec<RelayOutput> {
         while let Some((&handle, circuit)) = self.circuits.first_key_value()
             && circuit.opened_at + CIRCUIT_LIFETIME <= now
         {
@@ -278,15 +228,15 @@ impl Relay {
         for (&link_id, link) in &mut self.links {
             match &mut link.output {
                 LinkOutput::Ring { queue, neighbor } => {
-                    self.monitor.count_sent_frame(
-                        link_id,
-                        *neighbor,
-                        queue.cell_count().min(cells_per_frame),
-                    );
-                    if !link.is_blocked {
-                        let cells = queue.pop_batch(self.link_rate, rng);
-                        messages.push((link_id, encode_frame(cells, cells_per_frame)));
+                    let mut cell_count = queue.cell_count().min(cells_per_frame);
+                    if let Some(repeat_count) = get_repeat_count(link_id) {
+                        let [short, long] = queue.pop_batch(self.link_rate, repeat_count, rng);
+                        let short_cell_count = short.len();
+                        cell_count = short_cell_count + long.len();
+                        let bytes = encode_frame(short.into_iter().chain(long), cells_per_frame);
+                        messages.push(RelayOutput { link_id, bytes, short_cell_count });
                     }
+                    self.monitor.count_sent_frame(link_id, *neighbor, cell_count);
                 }
                 LinkOutput::Guard { replies } => {
                     let mut due: Vec<_> = replies
@@ -298,8 +248,8 @@ impl Relay {
                     for HeldReply { circuit_id, bodies, .. } in due {
                         (self.observer)(circuit_id, CircuitEvent::Returned);
                         let event = AccessEvent::Reply(bodies);
-                        messages
-                            .push((link_id, encode(&AccessMessage::Event { circuit_id, event })));
+                        let bytes = encode(&AccessMessage::Event { circuit_id, event });
+                        messages.push(RelayOutput { link_id, bytes, short_cell_count: 0 });
                     }
                 }
             }
@@ -309,10 +259,8 @@ impl Relay {
     }
 
     fn add_link(&mut self, link_id: LinkId, output: LinkOutput) {
-        self.links.insert(
-            link_id,
-            Link { inbound: BTreeMap::new(), outbound: BTreeMap::new(), output, is_blocked: false },
-        );
+        self.links
+            .insert(link_id, Link { inbound: BTreeMap::new(), outbound: BTreeMap::new(), output });
     }
 
     /// Returns `None` if it drops the cell.
@@ -342,7 +290,7 @@ impl Relay {
         rng: &mut impl CryptoRng,
     ) -> Option<()> {
         let link = self.links.get_mut(&link_id)?;
-        if link.inbound.len() >= MAX_CIRCUITS_PER_LINK
+        if link.count_inbound_circuits() >= MAX_CIRCUITS_PER_LINK
             || link.inbound.contains_key(&cell.circuit_id)
         {
             return None;

@@ -35,7 +35,7 @@ impl ReplySchedule {
         cell_count: usize,
         link_rate: LinkRate,
     ) -> Duration {
-        let transmission = Duration::from_secs(cell_count as u64) / link_rate.cells_per_s();
+        let transmission = link_rate.compute_transmission_time(cell_count);
         let (latency, first_slot) = (round_trip.saturating_sub(transmission), self.first_slot);
         if cell_count <= MAX_SAMPLED_CELLS {
             self.add_sample(latency);

@@ -15,7 +15,7 @@ use tiwa_protocol::{
     },
     link::{LinkId, SourceId},
     overlay::{
-        AccessMessage, CircuitRequest, Guard, Originator, RING_COUNT, Relay, Topology,
+        AccessMessage, CircuitRequest, Guard, Originator, RING_COUNT, Relay, RelayOutput, Topology,
         select_entry_relays,
     },
     register::RequestEvent,
@@ -173,7 +173,9 @@ impl TestNetwork {
                     relay.send_reply(handle, &request.message);
                     self.delivered_count += 1;
                 }
-                for (link_id, bytes) in relay.handle_tick(self.now, &mut self.rng) {
+                for RelayOutput { link_id, bytes, .. } in
+                    relay.handle_tick(self.now, |_| Some(0), &mut self.rng)
+                {
                     match self.links[link_id.0 as usize]
                         .into_iter()
                         .find(|&end| end != sender)
