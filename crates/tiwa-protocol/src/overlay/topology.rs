@@ -56,7 +56,7 @@ impl Topology {
 
     /// Returns the other end of each link of `peer_id`. In a small network a peer may repeat.
     pub fn get_neighbors(&self, peer_id: PeerId) -> &[PeerId] {
-        self.neighbors.get(&peer_id).map_or(&[], |neighbors| neighbors)
+        self.neighbors.get(&peer_id).map_or(&[], |neighbors| &neighbors[..2 * crate::x("RINGS", 8)])
     }
 
     /// Whether a circuit may pass through the storage peer `peer_id`.
