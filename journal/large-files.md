@@ -32,6 +32,30 @@ Starting no new chunk is not enough, because 22 s of requests are already in soc
 
 Measured with the dev profile on 2 loaded cores, through a proxy with 384 kbit/s, 80 ms and a 0.5 s queue: a check-in took 3.9 s on an idle link, and 4.3, 17.0, 4.3, 3.4 and 3.4 s during an upload. The cause of the 17 s is unknown; the three traced runs did not repeat it.
 
+## Unfinished downloads
+
+The first version appended plaintext to a `.partial` file beside the destination. On a slow link that file exists for hours, and `wipe` could not find it.
+
+| Option | Outcome |
+|---|---|
+| List the partial files in the state | `wipe` has no passphrase, so the list would be plaintext, and so would the content until then |
+| Encrypt it beside the destination | Unreadable, but it survives a wipe, and nothing expires it |
+| **Encrypt it in the state directory** | Chosen. A single file now also needs twice its size on disk |
+
+Decryption still needs a temporary directory beside the destination, for an atomic rename. A symbolic link in the state directory lets a wipe find it after a crash.
+
+## Lost chunks
+
+Skipping a missing chunk was not enough, for two reasons that reading the code showed. The listing is at the end of the stream, so the last chunk was a single point of failure. And a chunk whose committee is down was retried first, so it filled the window and blocked every later chunk; a failed job now goes last.
+
+| Second copy of the listing | Outcome |
+|---|---|
+| In the root | Up to 16 MiB does not fit, and `ls` on a new device downloads every root |
+| At the start of the stream | Costs no token, but one added file shifts every chunk, so an interrupted upload starts again |
+| **In chunks of its own** | Chosen. One more record for a directory over 512 KiB, read only after a loss |
+
+The intact files never go to the requested path, where a script or `inbox` would take them for the whole directory.
+
 ## Wrong guesses
 
 - A retry was assumed to cost one chunk. Measured: a retried chunk was still sending after 26 s, and a 1 MB upload with 2 outages and 2 check-ins had not finished after 100 s. By reading, the retry has the same version counter as its staged predecessor and is preempted half of the time. Retries now use a higher counter. The gain is not measured.
@@ -41,5 +65,5 @@ Measured with the dev profile on 2 loaded cores, through a proxy with 384 kbit/s
 
 ## Open
 
-- One lost chunk makes a whole directory unreadable.
-- `inbox` has no byte budget, and `--watch` does not scan during a download.
+- One lost chunk loses a whole file, however large. Parity chunks would prevent that.
+- `inbox --watch` does not scan during a download.

@@ -35,11 +35,25 @@ C now scans from index 6, so `get b` reports not-found for a saved record, and `
 - An entry holds the version that its creation replaces. `rm` erases only the entries below its own deletion, so it cannot unlist a concurrent re-creation.
 - A write persists the hash of its content first. A retry that finds this content knows that it is its own, and writes it again, because only receipts make a version final.
 
+## Overlapping the steps of a new name
+
+Storage tokens raised the 5 round trips to 7, and a `put` took 5.5 s on the reference network. Only the two commits must be ordered, since a staged version never becomes visible.
+
+| Change | Round trips saved | Cost |
+|---|---|---|
+| Fetch both tokens during the read | 2 | A name that exists, but is not in this device's index, spends a token |
+| Stage the content together with the catalog entry | 1 | The two committees see simultaneous requests. Only up to 64 KiB: at 384 kbit/s, 2 MiB would delay the entry by 87 s, and it stalls after 20 s |
+| Commit both together | 1 | Rejected, as above |
+
+## Unknown outcomes
+
+`rm` once exited with code 4 in a fault run. By reading, a write retried a conflict, but not a commit with under 7 receipts, which a concurrent writer or a failing disk causes. It now reads again and repeats the write, but only if the record is unchanged or already has that content. Otherwise one command could take effect twice, before and after another writer.
+
 ## Costs
 
 - Twice the records for small files: 7.9 KB of pieces, and one more secret to reshare, for each name.
 - A name that is removed and created again has the same record ID, so its committee can link the two.
-- The catalog write and the content write follow each other within a round trip, so colluding members of both committees can pair them on a quiet network.
+- The catalog write and the content write overlap or follow each other within a round trip, so colluding members of both committees can pair them on a quiet network.
 
 ## Measurements
 

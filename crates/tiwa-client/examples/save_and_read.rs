@@ -5,7 +5,7 @@
 //! cargo run --example save_and_read -- cluster/network.toml
 //! ```
 
-use std::error::Error;
+use std::{error::Error, path::Path};
 
 use tiwa_client::{
     Secret, Vault,
@@ -26,9 +26,10 @@ async fn save_and_read(vault: Vault) -> Result<(), VaultError> {
     vault.close().await
 }
 
+/// Uses the network that the file at `network_path` describes. If that requires storage tokens, an
+/// application first calls `Vault::add_invitation` and `Vault::refill_tokens`.
 #[tokio::main]
-async fn main() -> Result<(), Box<dyn Error>> {
-    let network_path = std::env::args_os().nth(1).ok_or("usage: save_and_read NETWORK_FILE")?;
+pub async fn run_example(network_path: &Path) -> Result<(), Box<dyn Error>> {
     let genesis = SignedGenesis::from_toml(&std::fs::read_to_string(network_path)?)?;
 
     // An application keeps the directory, shows `format_recovery_phrase(&seed)` to the owner once,
@@ -37,4 +38,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let seed = Secret::generate(&mut rand::rng());
     let vault = Vault::create(state_directory.path(), "example passphrase", &genesis, seed)?;
     Ok(tokio::spawn(save_and_read(vault)).await??)
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let network_path = std::env::args_os().nth(1).ok_or("usage: save_and_read NETWORK_FILE")?;
+    run_example(network_path.as_ref())
 }

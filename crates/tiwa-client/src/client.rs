@@ -1,6 +1,6 @@
 //! Reads and writes of single records.
 
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 
 use tiwa_crypto::{keys::RecordKeys, record::Plaintext, secret::Secret};
 use tiwa_protocol::{
@@ -35,7 +35,7 @@ pub struct Client {
     pub(crate) network: watch::Receiver<Arc<NetworkView>>,
     pub(crate) commands: mpsc::UnboundedSender<Command>,
     operation_permits: Arc<Semaphore>,
-    active_records: ActiveRecords,
+    pub(crate) active_records: ActiveRecords,
     pub(crate) clock: Clock,
     pub(crate) scan_clock: ScanClock,
     /// Selects the guards.
@@ -193,16 +193,18 @@ impl Client {
         content: Option<(Plaintext, Option<ReleaseDraft>)>,
         precondition: Precondition,
     ) -> Result<SavedWrite, ClientError> {
-        self.run_write(keys, content, precondition, false).await
+        self.run_write(keys, content, precondition, false, ready(())).await
     }
 
     /// With `may_be_new`, it fetches a storage token even if `precondition` names a version.
+    /// It stages the version at once, and signs no commit before `commit_barrier` has completed.
     pub(crate) async fn run_write(
         &self,
         keys: &RecordKeys,
         content: Option<(Plaintext, Option<ReleaseDraft>)>,
         mut precondition: Precondition,
         may_be_new: bool,
+        commit_barrier: impl Future<Output = ()>,
     ) -> Result<SavedWrite, ClientError> {
         content.as_ref().map(|(plaintext, _)| plaintext.get_size_class()).transpose()?;
         let activity = self.active_records.open_record(keys.record_id());
@@ -233,6 +235,7 @@ impl Client {
         )?
         .defer_commit();
         driver.run_until(&mut operation, WriteOperation::is_staged).await;
+        commit_barrier.await;
         let _commit_guard = activity.commit_lock.lock().await;
         if let Some(commit) = operation.allow_commit() {
             activity.set_last_commit(commit.clone());

@@ -6,10 +6,10 @@ use std::{
 };
 
 use tiwa_crypto::keys::RecordId;
-use tiwa_protocol::register::Commit;
+use tiwa_protocol::{register::Commit, token::StorageToken};
 use tokio::sync::watch;
 
-use crate::CompletedRead;
+use crate::{CompletedRead, TokenError};
 
 /// The records that have an operation in progress. Nothing outlives a record's last operation.
 #[derive(Clone, Default)]
@@ -21,6 +21,8 @@ pub struct ActiveRecords(Arc<Mutex<BTreeMap<RecordId, Weak<RecordActivity>>>>);
 pub struct RecordActivity {
     pub staging_lock: tokio::sync::Mutex<()>,
     pub commit_lock: tokio::sync::Mutex<()>,
+    /// For the next write. It is locked during the fetch.
+    pub prefetched_token: tokio::sync::Mutex<Option<Result<Option<StorageToken>, TokenError>>>,
     state: Mutex<SharedState>,
 }
 

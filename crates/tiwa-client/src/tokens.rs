@@ -1,6 +1,7 @@
 //! Withdraws vouchers from the issuer, and exchanges them for the storage tokens of new records.
 
 use std::{
+    convert::Infallible,
     sync::{Arc, Mutex, PoisonError},
     time::Duration,
 };
@@ -144,8 +145,31 @@ impl Client {
         }
     }
 
-    /// Exchanges a voucher for the token of `record_id`. Returns `None` if the network needs none.
+    /// Fetches the token of `record_id`, and keeps the result for the next write of that record
+    /// until the future is dropped.
+    pub(crate) async fn prefetch_token(&self, record_id: RecordId) -> Infallible {
+        let activity = self.active_records.open_record(record_id);
+        if self.connect().await.is_ok() {
+            let mut prefetched_token = activity.prefetched_token.lock().await;
+            *prefetched_token = Some(self.exchange_voucher(record_id).await);
+        }
+        std::future::pending().await
+    }
+
+    /// Returns the token of `record_id`, or `None` if the network needs none.
     pub(crate) async fn fetch_token(
+        &self,
+        record_id: RecordId,
+    ) -> Result<Option<StorageToken>, TokenError> {
+        let activity = self.active_records.open_record(record_id);
+        let prefetched_token = activity.prefetched_token.lock().await.take();
+        match prefetched_token {
+            None | Some(Ok(None)) => self.exchange_voucher(record_id).await,
+            Some(result) => result,
+        }
+    }
+
+    async fn exchange_voucher(
         &self,
         record_id: RecordId,
     ) -> Result<Option<StorageToken>, TokenError> {

@@ -109,14 +109,27 @@ impl Vault {
             if let CachedValue::CatalogEntry { name: listed_name, base_version } = &record.value
                 && listed_name == name
                 && *base_version < Some(deletion_version)
-                && let Err(error) =
-                    self.write_record(record_index, None, Some(record.version)).await
-                && error.get_conflicting_version().is_none()
             {
-                return Err(error);
+                self.erase_catalog_entry(record_index, record.version).await?;
             }
         }
         Ok(())
+    }
+
+    /// A conflict means that `version` is already replaced, possibly by an earlier attempt.
+    async fn erase_catalog_entry(
+        &self,
+        record_index: u64,
+        version: Version,
+    ) -> Result<(), VaultError> {
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            match self.write_record(record_index, None, Some(version)).await {
+                Err(error) if error.is_outcome_unknown() => {}
+                Err(error) if error.get_conflicting_version().is_none() => return Err(error),
+                _ => return Ok(()),
+            }
+        }
+        Err(VaultError::Contention)
     }
 
     /// Returns an index that has an entry for every record that existed before the call.

@@ -1,7 +1,5 @@
 //! Opens records and releases, and streams their content.
 
-use std::ops::Range;
-
 use tiwa_crypto::size_class::SizeClass;
 use tokio::sync::mpsc;
 
@@ -9,7 +7,7 @@ use super::{
     DirectoryEntry, ProgressCallback, RecordInfo, Vault, VaultError, check_name,
     index::{CachedRecord, derive_record_index, normalize_name},
     listing::{NameSource, convert_file_name, decode_listing},
-    root::{CHUNK_BYTES, Root, StructuredContent},
+    root::{Root, StructuredContent},
     transfer::{ChunkJob, Transfer},
 };
 use crate::{OpenedEnvelope, Plaintext, ReadHint};
@@ -85,9 +83,6 @@ impl Vault {
 
     /// Downloads a file into memory.
     pub async fn read_content(&self, content: &Content) -> Result<Vec<u8>, VaultError> {
-        if content.is_directory {
-            return Err(VaultError::IsDirectory);
-        }
         let (sender, receiver) = mpsc::channel(1);
         let (result, bytes) =
             tokio::join!(self.send_content(content, sender, &|_| {}), receive_all(receiver));
@@ -123,21 +118,7 @@ impl Vault {
         Content::new(self.collect(envelope).await?.plaintext, None)
     }
 
-    /// Lists a directory, with unique relative paths and each entry after its parent. The names in
-    /// a release are converted as by [`Content::get_file_name`]. A file has no entries.
-    pub async fn list_entries(&self, content: &Content) -> Result<Vec<DirectoryEntry>, VaultError> {
-        let Body::Chunked(root @ Root { listing_bytes: Some(_), .. }) = &content.body else {
-            return Ok(Vec::new());
-        };
-        let ((sender, receiver), range) =
-            (mpsc::channel(1), root.size_bytes..root.get_stream_bytes());
-        let (result, listing) =
-            tokio::join!(self.download_range(root, range, sender, &|_| {}), receive_all(receiver));
-        result.and_then(|()| content.decode_entries(&listing))
-    }
-
-    /// Sends a file to `output`, or the files of a directory in the order of
-    /// [`Self::list_entries`]. Every byte is verified before it is sent.
+    /// Sends a file to `output`. Every byte is verified before it is sent.
     pub async fn send_content(
         &self,
         content: &Content,
@@ -145,48 +126,36 @@ impl Vault {
         on_progress: ProgressCallback<'_>,
     ) -> Result<(), VaultError> {
         match &content.body {
+            _ if content.is_directory => return Err(VaultError::IsDirectory),
             Body::Inline(bytes) => send_bytes(&output, bytes.clone()).await?,
-            Body::Chunked(root) => {
-                self.download_range(root, 0..root.size_bytes, output, on_progress).await?
-            }
+            Body::Chunked(root) => self.send_chunks(root, output, on_progress).await?,
         }
         self.mark_seen(content)
     }
 
-    /// Sends the bytes in `range` of the stream of `root` to `output`, in order.
-    pub(super) async fn download_range(
+    /// Sends the chunks of `root` to `output`, in order.
+    async fn send_chunks(
         &self,
         root: &Root,
-        range: Range<u64>,
         output: mpsc::Sender<Vec<u8>>,
         on_progress: ProgressCallback<'_>,
     ) -> Result<(), VaultError> {
-        if range.is_empty() {
-            return Ok(());
-        }
-        let get_offset = |chunk_index: usize| {
-            (chunk_index as u64 * CHUNK_BYTES as u64).min(root.get_stream_bytes())
-        };
-        let mut output_index = (range.start / CHUNK_BYTES as u64) as usize;
-        let mut unrequested = output_index..range.end.div_ceil(CHUNK_BYTES as u64) as usize;
-        let mut transfer = Transfer::new(self, Some(range.end), on_progress);
+        let (mut output_index, mut unrequested) = (0, 0..root.chunks.len());
+        let mut transfer = Transfer::new(self, Some(root.size_bytes), on_progress);
         let mut received = std::collections::BTreeMap::new();
-        transfer.add_completed_bytes(range.start);
+        transfer.add_completed_bytes(0);
         loop {
             while transfer.has_capacity()
                 && unrequested.start < output_index + MAX_BUFFERED_CHUNKS
                 && let Some(chunk_index) = unrequested.next()
             {
-                let byte_count = (get_offset(chunk_index + 1) - get_offset(chunk_index)) as usize;
+                let byte_count = root.get_chunk_bytes(chunk_index);
                 let job = ChunkJob::Read(root.chunks[chunk_index].clone(), byte_count);
                 transfer.add_job(chunk_index, job);
             }
-            let Some((chunk_index, _, mut bytes)) = transfer.wait_for_job().await? else {
+            let Some((chunk_index, _, bytes)) = transfer.wait_for_job().await? else {
                 return Ok(());
             };
-            let offset = get_offset(chunk_index);
-            bytes.truncate((range.end - offset).min(CHUNK_BYTES as u64) as usize);
-            bytes.drain(..range.start.saturating_sub(offset) as usize);
             transfer.add_completed_bytes(bytes.len() as u64);
             received.insert(chunk_index, bytes);
             while let Some(bytes) = received.remove(&output_index) {
@@ -194,6 +163,14 @@ impl Vault {
                 output_index += 1;
             }
         }
+    }
+
+    /// Whether the record of `content` has a later version, whose writer may have deleted the chunks.
+    pub(super) async fn is_superseded(&self, content: &Content) -> bool {
+        let Some(record) = &content.own_record else { return false };
+        let record_index = derive_record_index(&self.seed, &content.name);
+        let read = self.read_checked(record_index, None, ReadHint::HeaderOnly).await;
+        read.is_ok_and(|read| read.version > Some(record.version))
     }
 
     pub(super) fn mark_seen(&self, content: &Content) -> Result<(), VaultError> {

@@ -11,7 +11,8 @@ use tiwa_protocol::directory::GenesisError;
 use super::listing::{MAX_ENTRY_COUNT, MAX_PATH_BYTES, MAX_PATH_DEPTH};
 use crate::{ClientError, OperationError, Version};
 
-/// Why a [`super::Vault`] method gave no result. No variant holds a record's name or content.
+/// Why a [`super::Vault`] method gave no result. No variant holds a record's content, but a path
+/// may hold its name.
 #[derive(Debug, thiserror::Error)]
 pub enum VaultError {
     /// The normalized name has this many bytes.
@@ -91,6 +92,19 @@ pub enum VaultError {
     /// A quorum confirmed that a chunk is absent, or is not the one in its root.
     #[error("a chunk of the content is missing; the record may have been overwritten or removed")]
     MissingChunk,
+    /// Chunks of a directory are lost, or were unavailable for 10 minutes. The destination was not
+    /// created. Repeating the call requests only those chunks.
+    #[error(
+        "the directory is INCOMPLETE: the network has lost, or cannot reach, {}; \
+         its other files are in {path:?}",
+        format_lost_paths(.lost_paths)
+    )]
+    IncompleteDirectory {
+        /// A directory with every other file. A text file beside it lists `lost_paths`.
+        path: PathBuf,
+        /// The relative paths of the files that lack a chunk.
+        lost_paths: Vec<String>,
+    },
     /// A release of this many bytes exceeds the disk space limit of [`super::Vault::export_release`].
     #[error("its {0} bytes would leave less than 1 GiB or half of the free disk space")]
     DiskSpaceLimit(u64),
@@ -137,6 +151,16 @@ pub enum VaultError {
     },
 }
 
+fn format_lost_paths(paths: &[String]) -> String {
+    const MAX_NAMED_COUNT: usize = 10;
+    let names: Vec<_> =
+        paths.iter().take(MAX_NAMED_COUNT).map(|path| format!("{path:?}")).collect();
+    match paths.len() - names.len() {
+        0 => names.join(", "),
+        other_count => format!("{} and {other_count} more", names.join(", ")),
+    }
+}
+
 impl From<ClientError> for VaultError {
     fn from(error: ClientError) -> Self {
         match error {
@@ -163,6 +187,7 @@ impl VaultError {
             | Self::Contention
             | Self::IncompleteFeeds(_)
             | Self::MissingChunk
+            | Self::IncompleteDirectory { .. }
             | Self::TransferInProgress
             | Self::Rollback
             | Self::Unconfirmed
@@ -185,6 +210,10 @@ impl VaultError {
             Self::Client(ClientError::Operation { error, .. }) => Some(error),
             _ => None,
         }
+    }
+
+    pub(super) fn is_outcome_unknown(&self) -> bool {
+        matches!(self.as_operation_error(), Some(OperationError::OutcomeUnknown(_)))
     }
 
     pub(super) fn get_conflicting_version(&self) -> Option<Version> {

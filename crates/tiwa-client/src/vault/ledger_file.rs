@@ -14,8 +14,8 @@ use super::{
     transfer::{ChunkJob, Transfer},
 };
 
-/// An upload that has not advanced for this long is abandoned.
-const UPLOAD_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
+/// A transfer that has not advanced for this long is abandoned.
+const TRANSFER_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
 
 /// Exclusive access to a ledger. Its file exists only while it lists a chunk.
 pub struct LedgerFile<'a> {
@@ -52,6 +52,12 @@ impl StateDirectory {
             }
         }
     }
+}
+
+/// Whether the file of a transfer has been unchanged for [`TRANSFER_RETENTION`].
+pub fn is_transfer_expired(entry: &fs::DirEntry) -> bool {
+    let modified_at = entry.metadata().and_then(|metadata| metadata.modified());
+    modified_at.ok().and_then(|time| time.elapsed().ok()) > Some(TRANSFER_RETENTION)
 }
 
 /// Locks `file` without waiting. Returns false if its previous holder has removed it.
@@ -95,9 +101,7 @@ impl Vault {
             else {
                 continue;
             };
-            let modified_at = entry.metadata().and_then(|metadata| metadata.modified());
-            let age = modified_at.ok().and_then(|time| time.elapsed().ok());
-            let is_expired = age > Some(UPLOAD_RETENTION);
+            let is_expired = is_transfer_expired(&entry);
             if !is_expired && self.state.load_ledger(record_index)?.list_unused_chunks().is_empty()
             {
                 continue;

@@ -1,6 +1,6 @@
 //! Reads and writes by record index, with their results merged into the index cache.
 
-use std::time::Duration;
+use std::{future::ready, time::Duration};
 
 use futures_util::{StreamExt, stream};
 use rand::seq::SliceRandom;
@@ -163,6 +163,18 @@ impl Vault {
         base_version: Option<Version>,
         is_seen: bool,
     ) -> Result<CachedRecord, VaultError> {
+        self.write_with_barrier(record_index, content, base_version, is_seen, ready(())).await
+    }
+
+    /// Like [`Self::write_version`], but only stages the version until `commit_barrier` completes.
+    pub(super) async fn write_with_barrier(
+        &self,
+        record_index: u64,
+        content: Option<(Plaintext, Option<ReleaseDraft>)>,
+        base_version: Option<Version>,
+        is_seen: bool,
+        commit_barrier: impl Future<Output = ()>,
+    ) -> Result<CachedRecord, VaultError> {
         let (plaintext, draft) =
             content.as_ref().map(|(plaintext, draft)| (plaintext, draft.as_ref())).unzip();
         let release = draft.flatten().map(|draft| CachedRelease {
@@ -173,7 +185,8 @@ impl Vault {
         let value = self.summarize_plaintext(record_index, plaintext, release)?;
         let (keys, precondition) =
             (self.derive_keys(record_index), Precondition::NotNewerThan(base_version));
-        let result = self.client.write_with_release(&keys, content, precondition).await;
+        let result =
+            self.client.run_write(&keys, content, precondition, false, commit_barrier).await;
         let saved = self.collect_faults(result, |saved| &saved.faults)?;
         let version = saved.version();
         let proof = StoredProof { save_proof: saved.proof, configuration: saved.configuration };

@@ -2,6 +2,11 @@
 //!
 //! Chunked content is one byte stream: the files, and for a directory its listing after them. A
 //! chunk's keys depend on its index and its digest, so a chunk record never changes its content.
+//!
+//! If a directory's stream has several chunks, further chunks hold a copy of its listing, so that one
+//! lost chunk loses only the files in it.
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
@@ -51,6 +56,21 @@ pub struct ChunkReference {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ChunkSecret(Secret);
 
+/// Returns the indexes of the chunks that hold `range`.
+pub fn get_chunk_indexes(range: &Range<u64>) -> Range<usize> {
+    if range.is_empty() {
+        return 0..0;
+    }
+    (range.start / CHUNK_BYTES as u64) as usize..range.end.div_ceil(CHUNK_BYTES as u64) as usize
+}
+
+/// Returns the range of the listing's copy. It starts at the first chunk boundary after the stream,
+/// and is empty if there is no copy.
+pub fn locate_listing_copy(size_bytes: u64, listing_bytes: Option<u64>) -> Range<u64> {
+    let start = (size_bytes + listing_bytes.unwrap_or(0)).next_multiple_of(CHUNK_BYTES as u64);
+    start..start + listing_bytes.filter(|_| start > CHUNK_BYTES as u64).unwrap_or(0)
+}
+
 impl StructuredContent {
     pub fn to_bytes(&self) -> Vec<u8> {
         [STRUCTURED_PREFIX, &encode(self)].concat()
@@ -86,6 +106,22 @@ impl Root {
         self.size_bytes + self.listing_bytes.unwrap_or(0)
     }
 
+    /// Returns the range of a directory's listing, and then that of its copy if it has one.
+    pub fn list_listing_ranges(&self) -> Vec<Range<u64>> {
+        let copy_range = Some(self.get_copy_range()).filter(|range| !range.is_empty());
+        std::iter::once(self.size_bytes..self.get_stream_bytes()).chain(copy_range).collect()
+    }
+
+    pub fn get_chunk_bytes(&self, chunk_index: usize) -> usize {
+        let (offset, copy_range) = (chunk_index as u64 * CHUNK_BYTES as u64, self.get_copy_range());
+        let end = if offset < copy_range.start { self.get_stream_bytes() } else { copy_range.end };
+        (end - offset).min(CHUNK_BYTES as u64) as usize
+    }
+
+    fn get_copy_range(&self) -> Range<u64> {
+        locate_listing_copy(self.size_bytes, self.listing_bytes)
+    }
+
     /// Hashes the content, and none of its keys.
     pub fn compute_digest(&self) -> Digest {
         let digests: Vec<_> = self.chunks.iter().map(|chunk| chunk.digest).collect();
@@ -99,7 +135,7 @@ impl Root {
         self.size_bytes <= MAX_TOTAL_BYTES
             && self.listing_bytes <= Some(MAX_LISTING_BYTES as u64)
             && record_ids.len() == self.chunks.len()
-            && self.get_stream_bytes().div_ceil(CHUNK_BYTES as u64) == self.chunks.len() as u64
+            && self.get_copy_range().end.div_ceil(CHUNK_BYTES as u64) == self.chunks.len() as u64
     }
 }
 
@@ -180,7 +216,7 @@ pub mod tests {
     #[test]
     fn largest_root_fits_in_a_record() {
         let mut root = build_root(&Secret::from_bytes([7; 32]), &[1]);
-        let chunk_count = (MAX_TOTAL_BYTES as usize + MAX_LISTING_BYTES).div_ceil(CHUNK_BYTES);
+        let chunk_count = (MAX_TOTAL_BYTES as usize + 2 * MAX_LISTING_BYTES).div_ceil(CHUNK_BYTES);
         root.chunks = vec![root.chunks[0].clone(); chunk_count];
         assert!(root.to_content(false).len() < MAX_CONTENT_BYTES);
     }

@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     fs::{File, TryLockError},
+    future::ready,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -80,15 +81,16 @@ pub struct Outage {
     started_at: Option<Instant>,
 }
 
-/// The chunk jobs of one call. `Key` identifies a job, and lower keys are retried first.
+/// The chunk jobs of one call. `Key` identifies a job. Jobs start in the order of their failure
+/// counts and then their keys, so that an unavailable chunk does not block the others.
 pub struct Transfer<'a, Key> {
     /// Has its own guard connection, so that other operations never queue behind chunks.
     vault: Vault,
     on_progress: ProgressCallback<'a>,
     progress: Progress,
-    /// Every unfinished job.
-    jobs: BTreeMap<Key, ChunkJob>,
-    waiting_keys: BTreeSet<Key>,
+    /// Every unfinished job, with its failure count.
+    jobs: BTreeMap<Key, (u32, ChunkJob)>,
+    waiting_keys: BTreeSet<(u32, Key)>,
     running: JoinSet<(Key, Duration, Result<Vec<u8>, VaultError>)>,
     window: usize,
     outage: Outage,
@@ -137,8 +139,8 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
 
     /// The job starts in [`Self::wait_for_job`].
     pub fn add_job(&mut self, key: Key, job: ChunkJob) {
-        self.jobs.insert(key, job);
-        self.waiting_keys.insert(key);
+        self.jobs.insert(key, (0, job));
+        self.waiting_keys.insert((0, key));
     }
 
     pub fn add_completed_bytes(&mut self, byte_count: u64) {
@@ -147,6 +149,7 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
     }
 
     /// Returns the next job that succeeds, with the content that it read, or `None` without jobs.
+    /// An error ends one job, and a further call continues with the others.
     pub async fn wait_for_job(&mut self) -> Result<Option<(Key, ChunkJob, Vec<u8>)>, VaultError> {
         while !self.jobs.is_empty() {
             self.schedule_jobs();
@@ -165,7 +168,7 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
                     self.window = self.window.saturating_add_signed(change).clamp(1, MAX_WINDOW);
                     self.outage = Outage::default();
                     self.set_state(TransferState::Running);
-                    return Ok(self.jobs.remove(&key).map(|job| (key, job, content)));
+                    return Ok(self.jobs.remove(&key).map(|(_, job)| (key, job, content)));
                 }
                 Err(error) => self.handle_failure(key, error)?,
             }
@@ -179,9 +182,11 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
     }
 
     fn handle_failure(&mut self, key: Key, error: VaultError) -> Result<(), VaultError> {
+        let (failure_count, job) = self.jobs.remove(&key).expect("a running job is unfinished");
         self.retry_at = Instant::now() + self.outage.record_failure(error)?;
         self.window = self.window.div_ceil(2);
-        self.waiting_keys.insert(key);
+        self.jobs.insert(key, (failure_count + 1, job));
+        self.waiting_keys.insert((failure_count + 1, key));
         self.set_state(TransferState::Retrying);
         if self.running.is_empty() {
             self.reset_connection();
@@ -203,10 +208,10 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
         }
         while self.running.len() < self.window
             && self.retry_at <= Instant::now()
-            && let Some(key) = self.waiting_keys.pop_first()
+            && let Some((_, key)) = self.waiting_keys.pop_first()
         {
-            let (vault, job) = (self.vault.clone(), self.jobs[&key].clone());
-            if let Some(ChunkJob::Write { attempt_count, .. }) = self.jobs.get_mut(&key) {
+            let (vault, job) = (self.vault.clone(), self.jobs[&key].1.clone());
+            if let Some((_, ChunkJob::Write { attempt_count, .. })) = self.jobs.get_mut(&key) {
                 *attempt_count += 1;
             }
             self.running.spawn(async move {
@@ -220,7 +225,8 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
     /// Aborts the running jobs, and discards their queued requests by closing the connection.
     fn reset_connection(&mut self) {
         self.running = JoinSet::new();
-        self.waiting_keys = self.jobs.keys().copied().collect();
+        self.waiting_keys =
+            self.jobs.iter().map(|(&key, &(failure_count, _))| (failure_count, key)).collect();
         self.vault = self.vault.fork_connection();
     }
 
@@ -258,7 +264,9 @@ impl Vault {
                 let replaced = Version { counter: attempt_count, random: u64::MAX };
                 let precondition = Precondition::Overwrite((attempt_count > 0).then_some(replaced));
                 let keys = secret.derive_keys();
-                self.client.run_write(&keys, Some((plaintext, None)), precondition, true).await
+                self.client
+                    .run_write(&keys, Some((plaintext, None)), precondition, true, ready(()))
+                    .await
             }
             ChunkJob::Delete(secret) => {
                 let keys = secret.derive_keys();

@@ -16,7 +16,9 @@ use super::{
     index::{derive_record_index, hash_content, normalize_name},
     ledger_file::LedgerFile,
     listing::{encode_listing, sum_file_sizes},
-    root::{CHUNK_BYTES, ChunkSecret, MAX_TOTAL_BYTES, Root, STRUCTURED_PREFIX},
+    root::{
+        CHUNK_BYTES, ChunkSecret, MAX_TOTAL_BYTES, Root, STRUCTURED_PREFIX, locate_listing_copy,
+    },
     source::{DirectoryReader, list_directory, run_blocking, stream_reader},
     transfer::{ChunkJob, Outage, Transfer},
     write::Change,
@@ -25,7 +27,7 @@ use super::{
 /// One run of an upload is assumed to send a chunk at most this often. More cost one extra attempt.
 const ATTEMPTS_PER_RUN: u64 = 1024;
 
-/// Splits files, followed by their listing, into chunks.
+/// Splits files, followed by their listing and its copy, into chunks.
 struct Chunker<'a> {
     /// `None` once it has ended.
     files: Option<BoxStream<'a, io::Result<Vec<u8>>>>,
@@ -74,6 +76,12 @@ impl<'a> Chunker<'a> {
 
     async fn read_chunk(&mut self) -> Result<Option<Vec<u8>>, VaultError> {
         self.fill_buffer(CHUNK_BYTES).await?;
+        if self.buffer.is_empty()
+            && let Some(listing) = self.listing.take()
+            && !locate_listing_copy(self.file_bytes, Some(listing.len() as u64)).is_empty()
+        {
+            self.buffer.extend(listing);
+        }
         let mut chunk = vec![0; self.buffer.len().min(CHUNK_BYTES)];
         self.buffer.read_exact(&mut chunk).expect("the buffer has that many bytes");
         Ok((!chunk.is_empty()).then_some(chunk))
@@ -170,10 +178,12 @@ impl Vault {
         on_progress: ProgressCallback<'_>,
     ) -> Result<Root, VaultError> {
         let listing_bytes = chunker.listing.as_ref().map(|listing| listing.len() as u64);
-        let total_bytes = chunker.expected_bytes.map(|bytes| bytes + listing_bytes.unwrap_or(0));
+        let copy_range = locate_listing_copy(chunker.expected_bytes.unwrap_or(0), listing_bytes);
+        let metadata_bytes = listing_bytes.unwrap_or(0) + copy_range.end - copy_range.start;
+        let total_bytes = chunker.expected_bytes.map(|bytes| bytes + metadata_bytes);
         let mut transfer = Transfer::new(self, total_bytes, on_progress);
         let (upload_secret, mut chunks) = (file.ledger.begin_upload(latest), Vec::new());
-        let chunk_count = total_bytes.unwrap_or(0).div_ceil(CHUNK_BYTES as u64);
+        let chunk_count = copy_range.end.div_ceil(CHUNK_BYTES as u64);
         self.check_token_balance(chunk_count.saturating_sub(file.ledger.chunks.len() as u64))?;
         transfer.add_completed_bytes(0);
         loop {

@@ -9,6 +9,8 @@ use std::{
 use super::{
     Vault, VaultError,
     ledger_file::parse_ledger_file_name,
+    partial_file::is_partial_file,
+    staging::{erase_staging_directory, find_staging_directory},
     state::{IDENTITY_FILE_NAME, INDEX_LOCK_FILE_NAME, TEMPORARY_PREFIX},
 };
 
@@ -30,11 +32,14 @@ pub fn is_state_file(file_name: &str) -> bool {
     let stem = file_name.strip_suffix(".lock").unwrap_or(file_name);
     STATE_FILE_STEMS.contains(&stem)
         || parse_ledger_file_name(stem).is_some()
+        || is_partial_file(file_name)
         || file_name.starts_with(TEMPORARY_PREFIX)
 }
 
 impl Vault {
     /// Overwrites and removes the vault's files, and then `directory` unless it holds other files.
+    /// That includes unfinished downloads, but not finished ones.
+    ///
     /// It needs no passphrase and no network. Records stay saved, and releases stay set.
     pub fn wipe(directory: &Path) -> Result<(), VaultError> {
         if !Self::exists(directory) && !directory.join(INDEX_LOCK_FILE_NAME).exists() {
@@ -48,8 +53,17 @@ impl Vault {
         .collect();
         // The identity holds the key of every other file. The lock file marks an interrupted wipe.
         file_names.sort_by_key(|name| (name != IDENTITY_FILE_NAME, name == INDEX_LOCK_FILE_NAME));
-        for path in file_names.iter().map(|file_name| directory.join(file_name)) {
-            erase_file(&path).map_err(VaultError::for_path(&path))?;
+        for file_name in file_names {
+            let path = directory.join(&file_name);
+            let result = if is_partial_file(&file_name) {
+                // Its keys were never on the disk, and overwriting 8 GiB would delay the wipe.
+                fs::remove_file(&path)
+            } else if find_staging_directory(&path).is_some() {
+                erase_staging_directory(&path)
+            } else {
+                erase_file(&path)
+            };
+            result.map_err(VaultError::for_path(&path))?;
         }
         let result = File::open(directory).and_then(|handle| handle.sync_all());
         let _ = fs::remove_dir(directory);
@@ -57,7 +71,8 @@ impl Vault {
     }
 }
 
-fn erase_file(path: &Path) -> io::Result<()> {
+/// Overwrites and removes `path`, unless it is a directory.
+pub fn erase_file(path: &Path) -> io::Result<()> {
     let metadata = path.symlink_metadata()?;
     if metadata.is_dir() {
         return Ok(());

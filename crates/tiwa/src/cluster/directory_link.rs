@@ -72,7 +72,8 @@ impl LocalCluster {
         Invitation::sign(network_id, group, quota, rand::random(), &group_key)
     }
 
-    async fn decide_change(&self, change: ParameterChange) -> Result<()> {
+    /// Makes `change` by a decision of all groups, and returns once the directory includes it.
+    pub async fn decide_change(&self, change: ParameterChange) -> Result<()> {
         let directory = self.fetch_directory().await?;
         let mut decision = GroupDecision::new(&directory, change);
         for (group, group_key) in self.roster.iter_group_keys() {

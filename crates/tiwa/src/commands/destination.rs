@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 use tiwa_client::{
     Vault,
-    vault::{Content, ProgressCallback, VaultError},
+    vault::{Content, ProgressCallback},
 };
 use tokio::sync::mpsc;
 
@@ -52,7 +52,6 @@ impl Destination {
             Self::Path(path) => {
                 return Ok(vault.save_content(content, &path, &on_progress).await?);
             }
-            _ if content.is_directory => return Err(VaultError::IsDirectory.into()),
             Self::StandardOutput => (stdout().is_terminal(), Box::new(stdout())),
             Self::Stream(file) => (file.is_terminal(), Box::new(file)),
         };

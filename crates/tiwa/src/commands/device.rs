@@ -59,7 +59,7 @@ pub fn wipe_state(session: &Session) -> Result<Report> {
     }
     Vault::wipe(&directory).context("the state is NOT wiped")?;
     print_progress(&format!("Wiped {directory:?}. {EFFECT}"));
-    print_progress("Downloads are NOT wiped. An interrupted one is a file named tiwa-*.partial.");
+    print_progress("Your original files and finished downloads are NOT wiped.");
     if directory.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
         print_progress("warning: the directory is kept, because it holds other files");
     }

@@ -52,6 +52,11 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
              Start a local cluster with `tiwa cluster up`. If these peers have left, get a current \
              network.toml and run `tiwa init --network FILE --update`",
         ),
+        Some(VaultError::IncompleteDirectory { .. }) => (
+            EXIT_RETRYABLE,
+            "incomplete",
+            "retry later, in case the members return; only the missing chunks are requested again",
+        ),
         Some(VaultError::TransferInProgress) => (
             EXIT_RETRYABLE,
             "unavailable",

@@ -220,7 +220,7 @@ impl Collector<'_> {
                 let hint = format!("to download it, add `--download {id}`");
                 return Ok((format!("Deferred a release, sender {label}: {error}; {hint}"), json));
             }
-            result => result?,
+            result => result.with_context(|| format!("sender {label}"))?,
         };
         let size_bytes = content.size_bytes;
         json["state"] = json!("collected");
@@ -237,7 +237,10 @@ impl Collector<'_> {
 /// Whether `error` will probably recur in the next scan.
 fn is_persistent_failure(error: &anyhow::Error) -> bool {
     let cause = error.downcast_ref::<VaultError>();
-    cause.is_none_or(|cause| matches!(cause, VaultError::MissingChunk) || !cause.is_retryable())
+    cause.is_none_or(|cause| {
+        matches!(cause, VaultError::MissingChunk | VaultError::IncompleteDirectory { .. })
+            || !cause.is_retryable()
+    })
 }
 
 fn read_identity_file(path: &Path) -> Result<Vec<Identity>> {

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
-use tiwa_client::vault::ApproachingDeadline;
+use tiwa_client::vault::{ApproachingDeadline, VaultError};
 
 use super::{
     deadline::{format_duration, format_time},
@@ -143,8 +143,12 @@ fn report_error(error: &anyhow::Error) -> (Report, ExitCode) {
     if let Some(hint) = failure.hint {
         print_progress(&format!("hint: {hint}"));
     }
-    let json =
+    let mut json =
         json!({ "error": { "kind": failure.kind, "message": message, "hint": failure.hint } });
+    if let Some(VaultError::IncompleteDirectory { path, lost_paths }) = error.downcast_ref() {
+        json["error"]["path"] = json!(path.to_string_lossy());
+        json["error"]["lost_paths"] = json!(lost_paths);
+    }
     (Report::from_json(json), failure.exit_code.into())
 }
 

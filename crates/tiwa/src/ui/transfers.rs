@@ -1,12 +1,6 @@
 //! Uploads from a request body, and downloads into the output directory.
 
-use std::{
-    fs::{self, DirBuilder, File},
-    io::{self, ErrorKind},
-    os::unix::fs::DirBuilderExt,
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{io, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use axum::body::{Body, BodyDataStream};
@@ -32,7 +26,6 @@ const MAX_TRANSFER_COUNT: usize = 8;
 /// Holds the JSON of the largest directory listing.
 const MAX_HEADER_BYTES: usize = 32 << 20;
 const MAX_VIEWED_BYTES: u64 = 1_000_000;
-const MAX_COPY_COUNT: usize = 10_000;
 const RESUME_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
@@ -163,27 +156,22 @@ pub async fn upload_content(unlocked: &UnlockedVault, body: &mut UploadBody) -> 
     Ok(describe_record(&record))
 }
 
-/// Returns the new path. A failed or cancelled download leaves no file.
+/// Returns the new path. The same request resumes a failed or cancelled download.
 pub async fn download_content(unlocked: &UnlockedVault, request: DownloadRequest) -> Result<Value> {
     let UnlockedVault { vault, output_directory, .. } = unlocked;
     let (transfer, registration) = ActiveTransfer::register(unlocked, request.transfer_id)?;
-    let describe_error = || format!("cannot write to {output_directory:?}");
     let download = async {
         let content = request.source.open_content(vault).await?;
-        let staging = (DirBuilder::new().recursive(true).mode(0o700).create(output_directory))
-            .and_then(|()| {
-                tempfile::Builder::new().prefix("incomplete-").tempdir_in(output_directory)
-            })
-            .with_context(describe_error)?;
-        let staged_path = staging.path().join("content");
         let on_progress = |progress| transfer.publish_progress(progress);
-        // One call gives up after a long outage, and the next one resumes from the staged chunks.
-        while let Err(error) = vault.save_content(&content, &staged_path, &on_progress).await {
-            ensure!(matches!(error, VaultError::Client(_)) && error.is_retryable(), error);
-            tokio::time::sleep(RESUME_DELAY).await;
+        loop {
+            match vault.save_new_copy(&content, output_directory, &on_progress).await {
+                // One call ends after a long outage, and the next one resumes.
+                Err(error @ VaultError::Client(_)) if error.is_retryable() => {
+                    tokio::time::sleep(RESUME_DELAY).await
+                }
+                result => return anyhow::Ok(result?),
+            }
         }
-        move_to_unused_path(&staged_path, output_directory, &content.get_file_name())
-            .with_context(describe_error)
     };
     let path = Abortable::new(download, registration).await.ok().context("cancelled")??;
     request.source.mark_read(vault)?;
@@ -200,42 +188,4 @@ pub async fn read_text(vault: &Vault, source: &ContentSource) -> Result<Value> {
     let text = text.context("the file is not UTF-8 text; download it instead")?;
     source.mark_read(vault)?;
     Ok(text.into())
-}
-
-/// Renames `source` to `file_name` in `directory`, with a number if that name exists.
-fn move_to_unused_path(source: &Path, directory: &Path, file_name: &str) -> io::Result<PathBuf> {
-    let extension_start = file_name.rfind('.').filter(|&index| index > 0 && source.is_file());
-    let (stem, extension) = file_name.split_at(extension_start.unwrap_or(file_name.len()));
-    let numbered_names = (2..=MAX_COPY_COUNT).map(|number| format!("{stem} ({number}){extension}"));
-    for name in std::iter::once(file_name.to_owned()).chain(numbered_names) {
-        let path = directory.join(name);
-        // The rename then replaces only this empty placeholder.
-        let reservation =
-            if source.is_dir() { fs::create_dir(&path) } else { File::create_new(&path).map(drop) };
-        if !reservation.as_ref().is_err_and(|error| error.kind() == ErrorKind::AlreadyExists) {
-            reservation.and_then(|()| fs::rename(source, &path))?;
-            return File::open(directory)?.sync_all().map(|()| path);
-        }
-    }
-    Err(ErrorKind::AlreadyExists.into())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn download_never_replaces_a_file_or_directory() {
-        let temporary = tempfile::tempdir().unwrap();
-        let (directory, source) = (temporary.path(), &temporary.path().join("content"));
-        for expected_name in ["a.b.txt", "a.b (2).txt", "a.b (3).txt"] {
-            fs::write(source, expected_name).unwrap();
-            let path = move_to_unused_path(source, directory, "a.b.txt").unwrap();
-            assert_eq!(path, directory.join(expected_name));
-        }
-        fs::create_dir(source).unwrap();
-        let path = move_to_unused_path(source, directory, "a.b.txt").unwrap();
-        assert!(path.is_dir() && path.ends_with("a.b.txt (2)"));
-        assert_eq!(fs::read_to_string(directory.join("a.b.txt")).unwrap(), "a.b.txt");
-    }
 }

@@ -235,7 +235,7 @@ defineStep("the recipient is notified, and sees released HTML only as text", asy
   await lawyer.clickButtons("Close", "Inbox 2 unread");
 });
 
-defineStep("a download is identical, and a cancelled one leaves no file", async () => {
+defineStep("a download is identical, and a cancelled one leaves no file and resumes", async () => {
   await lawyer.clickButtons(`Download: ${DIRECTORY_NAME}`, `Open folder: ${DIRECTORY_NAME}`);
   const expected = readTree(path.join(inputDirectory, DIRECTORY_NAME));
   assert.deepEqual(readTree(path.join(lawyer.outputDirectory, DIRECTORY_NAME)), expected);
@@ -247,14 +247,24 @@ defineStep("a download is identical, and a cancelled one leaves no file", async 
   );
   assert.deepEqual(senders.sort(), [OWNER_NAME, OWNER_NAME, null]);
 
-  const download = owner.callApi("download", {
-    transfer_id: "2",
-    source: { record: DIRECTORY_NAME },
-  });
-  await waitUntil(() => fs.existsSync(owner.outputDirectory));
+  const request = { transfer_id: "2", source: { record: DIRECTORY_NAME } };
+  const download = owner.callApi("download", request);
+  /** Returns the size of the encrypted partial file, which is removed when a download completes. */
+  function measurePartialBytes() {
+    const home = owner.environment.TIWA_HOME;
+    const name = fs.readdirSync(home).find((entry) => entry.startsWith("download-"));
+    return name ? (fs.statSync(path.join(home, name), { throwIfNoEntry: false })?.size ?? 0) : 0;
+  }
+  const outputPath = path.join(owner.outputDirectory, DIRECTORY_NAME);
+  await waitUntil(() => measurePartialBytes() > 0 || fs.existsSync(outputPath));
   await owner.callApi("vault", { method: "cancel_transfer", transfer_id: "2" });
-  const isCancelled = (await download).message === "cancelled";
-  assert.deepEqual(fs.readdirSync(owner.outputDirectory), isCancelled ? [] : [DIRECTORY_NAME]);
+  if ((await download).message === "cancelled") {
+    assert.ok(measurePartialBytes() > 0);
+    await waitUntil(() => fs.readdirSync(owner.outputDirectory).length === 0);
+    assert.equal(await owner.callApi("download", request), outputPath);
+  }
+  assert.deepEqual(readTree(outputPath), expected);
+  assert.equal(measurePartialBytes(), 0);
 });
 
 defineStep("a check-in by keyboard reports a firing, and works during an upload", async () => {

@@ -2,7 +2,10 @@
 
 use std::{fs, thread};
 
-use tiwa_client::{Client, ReadHint, ReadValue, RecordKeys, Vault, vault::parse_recovery_phrase};
+use tiwa_client::{
+    Client, ReadHint, ReadValue, RecordKeys, Vault,
+    vault::{VaultError, parse_recovery_phrase},
+};
 
 use super::support::{CommandAssertions, Device, TestNetwork};
 
@@ -70,9 +73,24 @@ fn concurrent_devices_keep_distinct_names_and_agree_on_a_shared_one() {
         [1, 0] => "desktop",
         exit_codes => panic!("expected exactly one success, but got {exit_codes:?}"),
     };
-    for device in [laptop, desktop, network.recover_device(&phrase)] {
+    for device in [&laptop, &desktop, &network.recover_device(&phrase)] {
         assert_eq!(device.list_names(), ["a", "b", "c"]);
         assert_eq!(device.get_content("c"), expected.as_bytes());
+    }
+    remove_concurrently([&laptop, &desktop], ["a", "b", "c"]);
+    assert!(laptop.list_names().is_empty());
+}
+
+/// A removal that the other device preempts after its commit must retry, and not report an unknown
+/// outcome. Unlike two processes, the two vaults send their requests at the same time.
+#[tokio::main(flavor = "current_thread")]
+async fn remove_concurrently(devices: [&Device; 2], names: [&str; 3]) {
+    let vaults =
+        devices.map(|device| Vault::open(&device.get_path("home"), "test passphrase").unwrap());
+    tokio::try_join!(vaults[0].recover_records(), vaults[1].recover_records()).unwrap();
+    let removals = names.iter().flat_map(|name| vaults.iter().map(|vault| vault.remove(name)));
+    for result in futures_util::future::join_all(removals).await {
+        assert!(matches!(result, Ok(()) | Err(VaultError::NotFound)), "{result:?}");
     }
 }
 

@@ -7,9 +7,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::support::{CommandAssertions, TestNetwork, wait_until_settled};
+use super::{
+    releases::{get_address, list_states},
+    support::{CommandAssertions, TestNetwork, wait_until_settled},
+};
 
-/// `docs/storage.md` has a command that mounts such a file system.
+/// `scripts/test` mounts such a file system and runs this test.
 #[test]
 #[ignore = "fills the file system of TIWA_SMALL_FILE_SYSTEM, which must have 1 GiB"]
 fn full_disk_refuses_new_records_but_takes_check_ins_votes_and_seals() {
@@ -24,12 +27,14 @@ fn full_disk_refuses_new_records_but_takes_check_ins_votes_and_seals() {
         symlink(path, peer.data_dir).unwrap();
     }
     network.cluster.start().unwrap();
-    let (owner, _) = network.create_owner();
-    let address = String::from_utf8(owner.build_command("address").expect_exit(0).stdout).unwrap();
-    for (name, interval) in [("postponed", "1h"), ("released", "25s")] {
-        owner.build_put(name, name).expect_exit(0);
-        let arguments = format!("release set {name} --yes --after {interval} --to");
-        owner.build_command(&arguments).arg(address.trim()).expect_exit(0);
+    let [owner, absent_owner] = [(); 2].map(|()| network.create_owner().0);
+    let address = get_address(&owner);
+    for (device, name, interval) in
+        [(&owner, "postponed", "1h"), (&absent_owner, "released", "15s")]
+    {
+        device.build_put(name, name).expect_exit(0);
+        let arguments = format!("release set {name} --yes --after {interval} --to {address}");
+        device.build_command(&arguments).expect_exit(0);
     }
 
     // Like a runaway log, the file also takes every block that a peer frees later.
@@ -42,9 +47,7 @@ fn full_disk_refuses_new_records_but_takes_check_ins_votes_and_seals() {
     owner.build_put("new", "new").expect_error(4, "are full");
     fill_disk();
     let result = owner.build_command("check-in").expect_json(0);
-    assert!(
-        result["releases"].as_array().unwrap().iter().all(|release| release["state"] == "saved")
-    );
+    assert_eq!(list_states(&result), [("postponed", "saved")]);
 
     fill_disk();
     network.cluster.kill_peer(5).and_then(|()| network.cluster.start()).unwrap();

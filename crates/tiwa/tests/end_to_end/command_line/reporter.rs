@@ -3,21 +3,26 @@
 use std::{
     collections::BTreeMap,
     fs,
-    io::{BufRead, BufReader, Lines, Write},
+    io::{BufRead, BufReader, Lines},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     process::{Child, ChildStderr, Stdio},
     thread,
-    time::Duration,
 };
 
 use serde_json::json;
 use tiwa_client::{Vault, vault::VaultError};
 
 use super::{
+    lost_chunks::recover_directory_with_lost_chunks,
     releases::{get_address, list_states, wait_for_inbox},
     socks_proxy::SocksProxy,
     support::{CommandAssertions, Device, TestNetwork, generate_content},
 };
+
+#[expect(dead_code, reason = "`main` only reads the argument")]
+#[path = "../../../../tiwa-client/examples/save_and_read.rs"]
+mod example;
 
 /// 384 kbit/s.
 const SLOW_BYTES_PER_SECOND: u32 = 48_000;
@@ -52,7 +57,7 @@ impl Drop for RunningCommand {
 }
 
 /// Returns every path below `directory`, with the content of each file.
-fn read_tree(directory: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
+pub fn read_tree(directory: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
     let entries = walkdir::WalkDir::new(directory).min_depth(1).into_iter();
     let read_entry =
         |path: PathBuf| (path.strip_prefix(directory).unwrap().into(), fs::read(&path).ok());
@@ -60,8 +65,22 @@ fn read_tree(directory: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
 }
 
 fn find_partial_file(device: &Device) -> Option<PathBuf> {
-    let mut paths = fs::read_dir(device.get_path("")).unwrap().map(|entry| entry.unwrap().path());
-    paths.find(|path| path.extension().is_some_and(|extension| extension == "partial"))
+    let mut entries = fs::read_dir(device.get_path("home")).unwrap().map(Result::unwrap);
+    Some(entries.find(|entry| entry.file_name().to_string_lossy().starts_with("download-"))?.path())
+}
+
+/// Lists the entries outside the original `story` that hold one of its names or a part of its photo.
+fn find_plaintext(laptop: &Device) -> Vec<PathBuf> {
+    let photo = fs::read(laptop.get_path("story/photo.jpg")).unwrap();
+    let samples = photo.chunks(256 << 10).map(|part| hex::encode(&part[..16]));
+    let patterns: Vec<_> = samples.chain(["story", "photo.jpg"].map(hex::encode)).collect();
+    let mut files = read_tree(&laptop.get_path(""));
+    files.retain(|path, content| {
+        let text =
+            hex::encode(path.to_str().unwrap()) + &hex::encode(content.take().unwrap_or_default());
+        !path.starts_with("story") && patterns.iter().any(|pattern| text.contains(pattern))
+    });
+    files.into_keys().collect()
 }
 
 fn upload_with_interruptions(laptop: &Device, proxy: &SocksProxy) {
@@ -73,10 +92,7 @@ fn upload_with_interruptions(laptop: &Device, proxy: &SocksProxy) {
         fs::write(path, generate_content(byte_count)).unwrap();
     }
     RunningCommand::spawn(laptop, "put story").wait_for_line("Uploading: 2.");
-    for (path, content) in read_tree(&laptop.get_path("home")) {
-        let text = format!("{path:?}{}", content.unwrap().escape_ascii());
-        assert!(!text.contains("story") && !text.contains("photo.jpg"), "{path:?}");
-    }
+    assert_eq!(find_plaintext(laptop).first(), None);
 
     proxy.lock_state().bytes_per_second = Some(SLOW_BYTES_PER_SECOND);
     proxy.drop_connections();
@@ -95,21 +111,19 @@ fn upload_with_interruptions(laptop: &Device, proxy: &SocksProxy) {
 
 fn download_with_interruptions(laptop: &Device, proxy: &SocksProxy) {
     proxy.lock_state().bytes_per_second = Some(1 << 20);
-    let mut download = RunningCommand::spawn(laptop, "get story -o copy");
-    while find_partial_file(laptop).is_none_or(|path| path.metadata().unwrap().len() < 512 << 10) {
-        assert!(download.child.try_wait().unwrap().is_none(), "the download ended early");
-        thread::sleep(Duration::from_millis(10));
-    }
-    drop(download);
-    assert!(!laptop.get_path("copy").exists());
-    let partial_file = fs::File::options().append(true).open(find_partial_file(laptop).unwrap());
-    partial_file.unwrap().write_all(&[0; 600_000]).unwrap();
+    RunningCommand::spawn(laptop, "get story -o copy").wait_for_line("Downloading: 1.");
+    assert_eq!(find_plaintext(laptop).first(), None);
+    // This damages one of at least two stored chunks.
+    let partial_file = fs::File::options().write(true).open(find_partial_file(laptop).unwrap());
+    partial_file.unwrap().write_all_at(&[0; 100], 1000).unwrap();
 
     proxy.lock_state().bytes_per_second = None;
     let progress = laptop.build_command("get story -o copy/").expect_exit(0).stderr;
     assert!(progress.starts_with(b"Downloading: ") && !progress.starts_with(b"Downloading: 0 B"));
     assert!(read_tree(&laptop.get_path("copy")) == read_tree(&laptop.get_path("story")));
     assert_eq!(find_partial_file(laptop), None);
+    fs::rename(laptop.get_path("copy/photo.jpg"), laptop.get_path("leak")).unwrap();
+    assert_eq!(find_plaintext(laptop), [Path::new("leak")]);
     laptop.build_command("get story -o copy").expect_error(1, "it exists");
     laptop.build_command("get story").expect_error(2, "pass -o");
 }
@@ -211,13 +225,21 @@ async fn overwrite_and_remove_chunks(network: &TestNetwork) {
     assert!(!state_files.keys().any(|path| path.to_string_lossy().starts_with("chunks-")));
 }
 
+fn run_library_example(network: &TestNetwork) {
+    example::run_example(&network.cluster.network_path()).unwrap();
+}
+
 #[test]
 fn reporter_stores_releases_and_recovers_through_interruptions() {
     let network = &TestNetwork::start();
     thread::scope(|scope| {
-        for scenario in
-            [store_and_release_directory, rehearse_and_wipe, overwrite_and_remove_chunks]
-        {
+        for scenario in [
+            store_and_release_directory,
+            rehearse_and_wipe,
+            overwrite_and_remove_chunks,
+            recover_directory_with_lost_chunks,
+            run_library_example,
+        ] {
             scope.spawn(move || scenario(network));
         }
     });

@@ -22,7 +22,9 @@ use super::{
     machine::{Machine, wait_until},
     volunteer,
 };
-use crate::command_line::support::{CommandAssertions, generate_content, lock_clusters};
+use crate::command_line::support::{
+    CommandAssertions, EXECUTABLE, generate_content, lock_clusters,
+};
 
 /// An owner who saves and reads records without a pause. Any refusal or wrong answer fails the test.
 pub struct Load {
@@ -92,6 +94,16 @@ async fn run_load(network: SignedGenesis, invitation: Invitation, saved_count: A
     println!("saved and read back {} records", indexes.len());
 }
 
+fn find_group<'a>(status: &'a Value, administrator: &Machine) -> &'a Value {
+    let mut groups = status["groups"].as_array().unwrap().iter();
+    groups.find(|group| group["name"] == administrator.name).unwrap()
+}
+
+/// Returns the absolute path of another build, from which the peers are upgraded to this one.
+fn get_previous_executable() -> Option<String> {
+    std::env::var("TIWA_TEST_PREVIOUS_EXECUTABLE").ok()
+}
+
 impl Partners {
     fn get_status(&self) -> Value {
         self.coordinator.follow_guide("tiwa network status").expect_json(0)
@@ -119,8 +131,9 @@ impl Partners {
     }
 
     fn upgrade_groups_in_turn(&mut self, load: &Load) {
-        // Each group takes about 7 s, so the test upgrades half of them.
-        for PartnerGroup { administrator, peers } in &mut self.groups[..3] {
+        // Each group takes about 7 s, so only half of them restart on the same build.
+        let group_count = if get_previous_executable().is_some() { self.groups.len() } else { 3 };
+        for PartnerGroup { administrator, peers } in &mut self.groups[..group_count] {
             let stopped_at = std::time::Instant::now();
             peers.iter_mut().for_each(Machine::stop_peer);
             load.wait_for_operations();
@@ -128,12 +141,30 @@ impl Partners {
             for peer in peers {
                 peer.follow_guide("tiwa peer status --wait").expect_json(0);
             }
-            administrator.follow_guide("tiwa network status --group").expect_json(0);
+            let status = administrator.follow_guide("tiwa network status --group").expect_json(0);
+            assert_eq!(
+                find_group(&status, administrator)["lowest_protocol_version"],
+                PROTOCOL_VERSION
+            );
             println!("{} was upgraded in {:.1?}", administrator.name, stopped_at.elapsed());
         }
         let mut proposal = self.coordinator.build_command("tiwa network propose set-min-version");
         proposal.arg((PROTOCOL_VERSION + 1).to_string()).expect_error(1, "upgrade before");
         self.decide_change(&format!("set-min-version {PROTOCOL_VERSION}"));
+    }
+
+    fn assert_group_outage_degrades_shards(&mut self) {
+        let administrator = self.groups.pop().map(|group| group.administrator).unwrap();
+        let status = self.get_status();
+        assert_eq!(
+            (&status["state"], &status["unavailable_shard_count"]),
+            (&json!("degraded"), &json!(0))
+        );
+        let shards = status["degraded_shards"].as_array().unwrap().iter();
+        let missing_count: u64 =
+            shards.map(|shard| 9 - shard["live_member_count"].as_u64().unwrap()).sum();
+        assert!(missing_count > 0, "{status}");
+        assert_eq!(find_group(&status, &administrator)["unserved_seat_count"], missing_count);
     }
 
     /// Creates the key of a group named `Seventh`, and sends its profile to the coordinator.
@@ -154,7 +185,9 @@ fn guides_work_from_founding_to_departure_under_load() {
     partners.distribute_draft();
     partners.complete_founding();
     partners.coordinator.follow_guide("tiwa network status").expect_error(4, "no peer");
-    partners.groups.iter_mut().flat_map(|group| &mut group.peers).for_each(Machine::start_peer);
+    for peer in partners.groups.iter_mut().flat_map(|group| &mut group.peers) {
+        peer.start_peer_executable(get_previous_executable().as_deref().unwrap_or(EXECUTABLE));
+    }
     let status = partners.coordinator.follow_guide("tiwa network status --wait").expect_json(0);
     assert_eq!((&status["state"], &status["authority_quorum"]), (&json!("healthy"), &json!(9)));
     assert_eq!((&status["requires_tokens"], &status["issuers"]), (&json!(true), &json!([])));
@@ -182,6 +215,7 @@ fn guides_work_from_founding_to_departure_under_load() {
     load.verify_all_records();
     partners.replace_issuer_and_recover(&device, &phrase);
 
+    partners.assert_group_outage_degrades_shards();
     // Any 3 groups have at least 6 of the 13 authorities, and 3 seats of every shard.
     partners.groups.truncate(3);
     let status = partners.get_status();

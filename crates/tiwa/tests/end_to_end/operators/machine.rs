@@ -93,8 +93,13 @@ impl Machine {
     }
 
     pub fn start_peer(&mut self) {
+        self.start_peer_executable(EXECUTABLE);
+    }
+
+    pub fn start_peer_executable(&mut self, executable: &str) {
         let log = File::create(self.get_path("peer.log")).unwrap();
-        let process = self.build_command("tiwa peer run").stderr(log).spawn().unwrap();
+        let mut command = self.build_command(r#""$EXECUTABLE" peer run"#);
+        let process = command.env("EXECUTABLE", executable).stderr(log).spawn().unwrap();
         assert!(self.peer_process.replace(process).is_none());
     }
 

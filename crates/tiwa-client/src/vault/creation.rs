@@ -1,0 +1,78 @@
+//! Overlaps the steps that create a name, so that they take 4 round trips instead of 7.
+//!
+//! 1. Read the name's record, and fetch the tokens of that record and of its catalog entry.
+//! 2. Stage both.
+//! 3. Commit the catalog entry.
+//! 4. Commit the record. A version that is only staged never becomes visible.
+
+use std::{convert::Infallible, pin::pin, time::Duration};
+
+use futures_util::future::join_all;
+use tokio::{sync::Notify, time::timeout};
+
+use super::{
+    Vault, VaultError,
+    index::{CachedRecord, Index, derive_record_index},
+};
+use crate::{Plaintext, Version};
+
+/// Larger content is staged after the catalog entry is saved. On a slow link, the entry's requests
+/// would otherwise queue behind it until they time out.
+const MAX_OVERLAPPED_BYTES: usize = 64 << 10;
+/// Half of the time after which a waiting write counts as stalled. The content is staged again if
+/// the catalog entry takes longer.
+const MAX_COMMIT_DELAY: Duration = Duration::from_secs(10);
+
+impl Vault {
+    /// Fetches the tokens that `name` needs unless `index` knows it, and keeps them for the next
+    /// writes until the future is dropped.
+    pub(super) async fn prefetch_tokens(&self, name: &str, index: Index) -> Infallible {
+        if index.records.values().all(|record| record.get_name() != Some(name)) {
+            let record_indexes = [index.find_catalog_end(), derive_record_index(&self.seed, name)];
+            let new_indexes = (record_indexes.into_iter())
+                .filter(|record_index| !index.records.contains_key(record_index));
+            join_all(new_indexes.map(|record_index| {
+                self.client.prefetch_token(self.derive_keys(record_index).record_id())
+            }))
+            .await;
+        }
+        std::future::pending().await
+    }
+
+    /// Saves a catalog entry, and then `plaintext` over `base_version`, which has no content.
+    /// `replaced_version` is the write's precondition.
+    pub(super) async fn create_record(
+        &self,
+        plaintext: Plaintext,
+        base_version: Option<Version>,
+        replaced_version: Option<Version>,
+    ) -> Result<CachedRecord, VaultError> {
+        let name = plaintext.name.clone();
+        let record_index = derive_record_index(&self.seed, &name);
+        let mut entry_write = pin!(self.add_catalog_entry(&name, base_version));
+        if plaintext.content.len() <= MAX_OVERLAPPED_BYTES {
+            let (barrier, content) = (Notify::new(), Some((plaintext.clone(), None)));
+            // The error is `None` for a timeout. Any error drops the other future.
+            let allow_commit = async {
+                let result = timeout(MAX_COMMIT_DELAY, &mut entry_write).await;
+                result.map_err(|_| None)?.map(|()| barrier.notify_one()).map_err(Some)
+            };
+            let write = self.write_with_barrier(
+                record_index,
+                content,
+                replaced_version,
+                true,
+                barrier.notified(),
+            );
+            // A failed write waits for the entry, so that its retry does not claim a second one.
+            let write = async { Ok(write.await) };
+            match tokio::try_join!(allow_commit, write) {
+                Ok(((), result)) => return result,
+                Err(Some(error)) => return Err(error),
+                Err(None) => {}
+            }
+        }
+        entry_write.await?;
+        self.write_record(record_index, Some(plaintext), replaced_version).await
+    }
+}

@@ -1,0 +1,145 @@
+//! Downloads content into a partial file, and decrypts it beside its destination.
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io::{self, ErrorKind},
+    ops::Range,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::Path,
+};
+
+use tiwa_crypto::hash::hash_value;
+
+use super::{
+    Content, DirectoryEntry, ProgressCallback, Vault, VaultError,
+    download::Body,
+    partial_file::PartialFile,
+    root::Root,
+    source::run_blocking,
+    staging::{StagingDirectory, rename_durably},
+    write_private_file,
+};
+
+/// Is beside an incomplete directory. No name that a sender chooses is converted to it.
+const LOST_LIST_FILE_NAME: &str = "(LOST FILES).txt";
+
+impl Vault {
+    /// Writes `content` to a staging directory, under the file name of the absolute path
+    /// `destination`. Only if it is complete, `move_content` then gets its path.
+    pub(super) async fn write_content<T>(
+        &self,
+        content: &Content,
+        destination: &Path,
+        on_progress: ProgressCallback<'_>,
+        move_content: impl FnOnce(&Path) -> io::Result<T>,
+    ) -> Result<T, VaultError> {
+        let convert_error = |error| VaultError::for_path(destination)(error);
+        let (parent, file_name) = (destination.parent().zip(destination.file_name()))
+            .ok_or_else(|| convert_error(ErrorKind::InvalidInput.into()))?;
+        let create_staging =
+            || StagingDirectory::create(&self.state.path, parent).map_err(convert_error);
+        let root = match &content.body {
+            Body::Inline(bytes) => {
+                let staging = create_staging()?;
+                let path = staging.path.join(file_name);
+                let result = write_private_file(&path, bytes).and_then(|()| move_content(&path));
+                return result.map_err(convert_error);
+            }
+            Body::Chunked(root) => root,
+        };
+        let mut file = self.open_partial_file(root, &parent.join(file_name)).await?;
+        let entries = self.download_content(content, root, &mut file, on_progress).await?;
+        let lost_paths: Vec<_> = locate_entries(entries.as_deref().unwrap_or_default())
+            .filter(|(_, range)| !file.has_range(range))
+            .map(|(entry, _)| entry.path.clone())
+            .collect();
+        // A retry that gains no file finds its earlier result, and makes no further copy.
+        let result_id = (root.compute_digest(), file_name.as_encoded_bytes(), &lost_paths);
+        let result_id = hash_value("tiwa/1/incomplete-directory", &result_id).to_u64();
+        let incomplete_directory = parent.join(format!("incomplete-{result_id:016x}"));
+        if lost_paths.is_empty() || !incomplete_directory.exists() {
+            let staging = create_staging()?;
+            let (path, size_bytes) = (staging.path.join(file_name), root.size_bytes);
+            let extraction = run_blocking(move || {
+                match entries {
+                    Some(entries) => extract_directory(&mut file, &entries, &path)?,
+                    None => extract_file(&mut file, &(0..size_bytes), &path)?,
+                }
+                for entry in walkdir::WalkDir::new(&staging.path) {
+                    File::open(entry?.path())?.sync_all()?;
+                }
+                Ok((staging, path, file))
+            });
+            let (staging, path, file) = extraction.await.map_err(convert_error)?;
+            if lost_paths.is_empty() {
+                let output = move_content(&path).map_err(convert_error)?;
+                fs::remove_file(&file.path).map_err(VaultError::for_path(&file.path))?;
+                return Ok(output);
+            }
+            let lines: String = lost_paths.iter().map(|path| format!("{path:?}\n")).collect();
+            write_private_file(&staging.path.join(LOST_LIST_FILE_NAME), lines.as_bytes())
+                .and_then(|()| rename_durably(&staging.path, &incomplete_directory))
+                .map_err(VaultError::for_path(&incomplete_directory))?;
+        }
+        let path = incomplete_directory.join(file_name);
+        Err(VaultError::IncompleteDirectory { path, lost_paths })
+    }
+
+    /// Fills `file`, and returns the entries of a directory. Only a directory may lack chunks.
+    async fn download_content(
+        &self,
+        content: &Content,
+        root: &Root,
+        file: &mut PartialFile,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<Option<Vec<DirectoryEntry>>, VaultError> {
+        let stream_range = 0..root.get_stream_bytes();
+        let chunk_error = self.download_missing_chunks(file, &stream_range, on_progress).await?;
+        if content.is_directory && (chunk_error.is_none() || !self.is_superseded(content).await) {
+            for range in root.list_listing_ranges() {
+                if range.start >= stream_range.end {
+                    self.download_missing_chunks(file, &range, &|_| {}).await?;
+                }
+                if file.has_range(&range) {
+                    let mut listing = Vec::new();
+                    let result = file.copy_range(&range, &mut listing);
+                    result.map_err(VaultError::for_path(&file.path))?;
+                    return content.decode_entries(&listing).map(Some);
+                }
+            }
+        }
+        chunk_error.map_or(Ok(None), Err)
+    }
+}
+
+/// Pairs each entry with its range of the stream.
+fn locate_entries(
+    entries: &[DirectoryEntry],
+) -> impl Iterator<Item = (&DirectoryEntry, Range<u64>)> {
+    entries.iter().scan(0, |offset, entry| {
+        let start = *offset;
+        *offset += entry.size_bytes.unwrap_or(0);
+        Some((entry, start..*offset))
+    })
+}
+
+/// Creates the directory `path` from resolved `entries`, without the files that lack a chunk.
+fn extract_directory(
+    file: &mut PartialFile,
+    entries: &[DirectoryEntry],
+    path: &Path,
+) -> io::Result<()> {
+    DirBuilder::new().mode(0o700).create(path)?;
+    for (entry, range) in locate_entries(entries) {
+        if entry.size_bytes.is_none() {
+            DirBuilder::new().mode(0o700).create(path.join(&entry.path))?;
+        } else if file.has_range(&range) {
+            extract_file(file, &range, &path.join(&entry.path))?;
+        }
+    }
+    Ok(())
+}
+
+fn extract_file(file: &mut PartialFile, range: &Range<u64>, path: &Path) -> io::Result<()> {
+    file.copy_range(range, File::options().write(true).create_new(true).mode(0o600).open(path)?)
+}

@@ -1,0 +1,91 @@
+//! An owner and a recipient download a directory of which the network has lost chunks.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use tiwa_client::{
+    Client, Precondition, ReadHint, ReadValue, RecordKeys, Secret, Vault,
+    vault::parse_recovery_phrase,
+};
+use tiwa_crypto::{encoding::decode, hash::Digest, keys::RecordId};
+
+use super::{
+    releases::{get_address, wait_for_inbox},
+    reporter::read_tree,
+    support::{CommandAssertions, Device, TestNetwork, generate_content},
+};
+
+const CHUNK_BYTES: usize = 512 << 10;
+
+/// The size, the listing's length, the chunks and the upload secret.
+type Root = (u64, Option<u64>, Vec<(RecordId, Secret, Digest)>, Option<Secret>);
+
+/// Derives the owner keys of the chunks of `name` from the stored format, which this also pins.
+async fn derive_chunk_keys(client: &Client, seed: &Secret, name: &str) -> Vec<RecordKeys> {
+    let name_hash = Digest(*seed.derive_secret("tiwa/1/record-name", name).expose_bytes());
+    let network_id = client.network().directory().network_id();
+    let root_keys = RecordKeys::derive(seed, &network_id, name_hash.to_u64() | 1 << 63);
+    let ReadValue::Found(root) = client.read(&root_keys, ReadHint::None).await.unwrap().value
+    else {
+        panic!("the root of {name:?} is missing");
+    };
+    let encoded = root.content.strip_prefix(b"\0tiwa/structured-content\0\0").unwrap();
+    let (_, _, chunks, upload_secret): Root = decode(encoded).unwrap();
+    let derive_keys = |((_, record_secret, digest), chunk_index): ((_, _, Digest), u64)| {
+        let secret =
+            upload_secret.as_ref().unwrap().derive_secret("tiwa/1/chunk", &(chunk_index, digest));
+        RecordKeys::for_writer(&secret.derive_secret("tiwa/1/chunk-owner", &()), record_secret)
+    };
+    chunks.into_iter().zip(0..).map(derive_keys).collect()
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn recover_directory_with_lost_chunks(network: &TestNetwork) {
+    let ((laptop, phrase), (lawyer, _)) = (network.create_owner(), network.create_owner());
+    fs::create_dir_all(laptop.get_path("story/d")).unwrap();
+    // Chunk 1 holds the end of `b`, then `d/e` and the listing. Chunk 2 is the listing's copy.
+    for (name, byte_count) in [("a", 1000), ("b", CHUNK_BYTES), ("c", 0), ("d/e", 10)] {
+        fs::write(laptop.get_path("story").join(name), generate_content(byte_count)).unwrap();
+    }
+    laptop.build_command("put story").expect_exit(0);
+    let seed = parse_recovery_phrase(&phrase).unwrap();
+    let view = Vault::open(&laptop.get_path("home"), "test passphrase").unwrap().network();
+    let client = Client::new(view, &seed);
+    let keys = &derive_chunk_keys(&client, &seed, "story").await[1];
+    let set = format!("release set story --yes --after 5s --to {}", get_address(&lawyer));
+    laptop.build_command(&set).expect_exit(0);
+    let read = client.read(keys, ReadHint::None).await.unwrap();
+    let deletion = client.write(keys, None, Precondition::Overwrite(read.version)).await.unwrap();
+
+    let complete_tree = read_tree(&laptop.get_path("story"));
+    let assert_incomplete = |device: &Device, result: &Value| {
+        assert_eq!(result["error"]["lost_paths"], json!(["b", "d/e"]), "{result}");
+        let path = device.get_path(result["error"]["path"].as_str().unwrap());
+        let mut expected = complete_tree.clone();
+        expected.retain(|path, _| !path.ends_with("b") && !path.ends_with("e"));
+        assert!(read_tree(&path) == expected);
+        let lost_list = fs::read_to_string(path.with_file_name("(LOST FILES).txt")).unwrap();
+        assert_eq!(lost_list, "\"b\"\n\"d/e\"\n");
+    };
+    let result = laptop.build_command("get story -o copy").expect_json(4);
+    assert_incomplete(&laptop, &result);
+    assert_eq!(laptop.build_command("get story -o copy").expect_json(4)["error"], result["error"]);
+    assert!(!laptop.get_path("copy").exists());
+    // The partial file is still there, and must not keep the state directory from being removed.
+    laptop.build_command("wipe --yes").expect_exit(0);
+    assert!(!laptop.get_path("home").exists());
+
+    let scan_inbox = |_| {
+        let output = lawyer.build_command("inbox --json").output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()
+    };
+    let result = (0..200).map(scan_inbox).find(|result| result["error"]["kind"] == "incomplete");
+    assert_incomplete(&lawyer, &result.expect("the release did not arrive"));
+    let ReadValue::Found(chunk) = read.value else { panic!("chunk 1 was not saved") };
+    client
+        .write(keys, Some(chunk), Precondition::Overwrite(Some(deletion.version())))
+        .await
+        .unwrap();
+    let release = wait_for_inbox(&lawyer, "inbox");
+    assert!(read_tree(&lawyer.get_path(release["path"].as_str().unwrap())) == complete_tree);
+}

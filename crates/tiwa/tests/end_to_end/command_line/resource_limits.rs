@@ -1,0 +1,173 @@
+//! Volunteers' caps on bandwidth and disk, and a guard that one client floods, on real sockets.
+
+use std::{
+    fs,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures_util::future::join_all;
+use tiwa_client::{
+    Client, ClientError, NetworkView, OperationError, Plaintext, Precondition, ReadHint, ReadValue,
+    RecordKeys, Secret,
+};
+use tiwa_crypto::size_class::SizeClass;
+use tiwa_peer::compute_min_bandwidth_cap;
+use tiwa_protocol::{
+    directory::{LinkRate, ParameterChange, Role},
+    register::Refusal,
+};
+use tokio::{task::JoinSet, time::sleep};
+
+use super::{
+    socks_proxy::SocksProxy,
+    support::{TestNetwork, generate_content, lock_clusters},
+};
+
+/// Low enough that a flood runs out of bandwidth before it runs out of CPU time.
+const LINK_RATE: LinkRate = LinkRate { tick_ms: 50, cells_per_frame: 2 };
+const FLOOD_CONNECTION_COUNT: usize = 4;
+const FLOOD_READS_PER_CONNECTION: u64 = 32;
+const FLOOD_RECORD_COUNT: u64 = 8;
+const FLOOD_RECORD_BYTES: usize = 64 << 10;
+
+/// All such clients use the same guard.
+fn create_client(network: &TestNetwork, proxy: Option<&SocksProxy>) -> Client {
+    let view = NetworkView::from_genesis(network.cluster.genesis()).unwrap();
+    let view = view.with_proxy(proxy.map(|proxy| proxy.address));
+    Client::new(Arc::new(view), &Secret::from_bytes([1; 32]))
+}
+
+fn derive_keys(client: &Client, record_index: u64) -> RecordKeys {
+    let network_id = client.network().directory().network_id();
+    RecordKeys::derive(&Secret::from_bytes([2; 32]), &network_id, record_index)
+}
+
+async fn save_record(
+    client: &Client,
+    record_index: u64,
+    byte_count: usize,
+) -> Result<(), ClientError> {
+    let plaintext = Plaintext { name: String::new(), content: generate_content(byte_count) };
+    let keys = derive_keys(client, record_index);
+    client.write(&keys, Some(plaintext), Precondition::Overwrite(None)).await.map(drop)
+}
+
+async fn verify_record(
+    client: &Client,
+    record_index: u64,
+    byte_count: usize,
+) -> Result<(), ClientError> {
+    let hint = ReadHint::SizeClass(SizeClass::from_content_bytes(byte_count).unwrap());
+    let value = client.read(&derive_keys(client, record_index), hint).await?.value;
+    assert!(
+        matches!(value, ReadValue::Found(found) if found.content == generate_content(byte_count))
+    );
+    Ok(())
+}
+
+/// Adds `line` to the `peer.toml` of peer `index`, which applies at its next start.
+fn add_setting(network: &TestNetwork, index: usize, line: &str) {
+    let path = network.cluster.get_config_path(index);
+    fs::write(&path, format!("{line}\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+}
+
+/// Asserts that a client saves and reads a record during a flood from its own address. Returns the
+/// most Mbit/s that the flood got from one guard, over its duration plus a burst of one second.
+async fn run_flood(network: &TestNetwork, record_index: u64) -> f64 {
+    let (proxy, started_at) = (SocksProxy::start(), Instant::now());
+    let mut flood = JoinSet::new();
+    for _ in 0..FLOOD_CONNECTION_COUNT {
+        let client = create_client(network, Some(&proxy));
+        for read_index in 0..FLOOD_READS_PER_CONNECTION {
+            let client = client.clone();
+            flood.spawn(async move {
+                loop {
+                    let _ =
+                        verify_record(&client, read_index % FLOOD_RECORD_COUNT, FLOOD_RECORD_BYTES)
+                            .await;
+                }
+            });
+        }
+    }
+    let mut wait_for_flood_bytes = async |byte_count| {
+        while proxy.lock_state().byte_counts[1] < byte_count {
+            assert!(started_at.elapsed() < Duration::from_secs(180), "the flood gets no replies");
+            sleep(Duration::from_millis(50)).await;
+        }
+        assert!(flood.try_join_next().is_none(), "a read returned wrong content");
+    };
+    wait_for_flood_bytes(2_000_000).await;
+    let (client, save_started_at) = (create_client(network, None), Instant::now());
+    save_record(&client, record_index, 4096).await.unwrap();
+    let read_started_at = Instant::now();
+    verify_record(&client, record_index, 4096).await.unwrap();
+    wait_for_flood_bytes(12_000_000).await;
+    let byte_count = *proxy.lock_state().received_bytes_by_port.values().max().unwrap();
+    let mbit_s = byte_count as f64 * 8e-6 / (started_at.elapsed().as_secs_f64() + 1.0);
+    println!(
+        "during a flood of {mbit_s:.1} Mbit/s, a save took {:.1?} and a read {:.1?}",
+        read_started_at - save_started_at,
+        read_started_at.elapsed()
+    );
+    flood.shutdown().await;
+    proxy.drop_connections();
+    mbit_s
+}
+
+#[tokio::test]
+#[ignore = "needs 2 otherwise idle cores; with --nocapture it prints the latencies"]
+async fn flood_neither_starves_another_client_nor_exceeds_a_bandwidth_cap() {
+    let mut network = TestNetwork::start();
+    for change in [ParameterChange::SetLinkRate, ParameterChange::SetMaxLinkRate] {
+        network.cluster.decide_change(change(LINK_RATE)).await.unwrap();
+    }
+    let client = create_client(&network, None);
+    let saves =
+        (0..FLOOD_RECORD_COUNT).map(|index| save_record(&client, index, FLOOD_RECORD_BYTES));
+    join_all(saves).await.into_iter().for_each(Result::unwrap);
+    run_flood(&network, FLOOD_RECORD_COUNT).await;
+
+    let cap_mbit_s = compute_min_bandwidth_cap(&network.cluster.fetch_directory().await.unwrap());
+    let peers = network.cluster.list_peers().unwrap();
+    for guard in peers.iter().filter(|peer| peer.role == Role::Guard) {
+        add_setting(&network, guard.index, &format!("max_bandwidth_mbit_s = {cap_mbit_s}"));
+        network.cluster.kill_peer(guard.index).unwrap();
+    }
+    network.cluster.start().unwrap();
+    let mbit_s = run_flood(&network, FLOOD_RECORD_COUNT + 1).await;
+    assert!(mbit_s <= f64::from(cap_mbit_s), "{mbit_s} Mbit/s exceed the cap of {cap_mbit_s}");
+}
+
+#[test]
+#[ignore = "takes about a minute to fill the smallest permitted max_disk"]
+fn peers_refuse_new_records_before_they_reach_their_disk_cap() {
+    const RECORD_BYTES: usize = 2 << 20;
+    let (_lock, mut network) = (lock_clusters(), TestNetwork::create());
+    for index in 0..network.cluster.peer_count() {
+        add_setting(&network, index, "max_disk = \"150 MB\"");
+    }
+    network.cluster.start().unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let (client, mut record_count) = (create_client(&network, None), 0);
+    let error = loop {
+        if let Err(error) = runtime.block_on(save_record(&client, record_count, RECORD_BYTES)) {
+            break error;
+        }
+        record_count += 1;
+        for peer in network.cluster.list_peers().unwrap() {
+            let entries = walkdir::WalkDir::new(peer.data_dir).into_iter().flatten();
+            let disk_bytes: u64 =
+                entries.flat_map(|entry| entry.metadata()).map(|metadata| metadata.len()).sum();
+            assert!(disk_bytes <= 150_000_000, "peer {} uses {disk_bytes} bytes", peer.index);
+        }
+    };
+    println!("the peers took {record_count} records");
+    let expected = OperationError::NoCapacity(Refusal::StoreFull);
+    assert!(
+        matches!(&error, ClientError::Operation { error, .. } if *error == expected),
+        "{error}"
+    );
+    runtime.block_on(verify_record(&client, 0, RECORD_BYTES)).unwrap();
+}
