@@ -66,8 +66,11 @@ pub enum VaultError {
     #[error("the network file describes another network than this device uses")]
     OtherNetwork,
     /// The record is removed, but its catalog entry is not. Repeating the removal erases it.
-    #[error("the content is removed, but its encrypted name is still stored")]
-    NameNotErased(#[source] Box<VaultError>),
+    #[error(
+        "the content is removed, but its encrypted name is still stored: {}",
+        .0.to_string().trim_end_matches("; nothing was changed")
+    )]
+    NameNotErased(Box<VaultError>),
     /// A record decrypted, but is not the catalog entry or the name that its index stands for.
     #[error("a record has an unexpected name or format; a newer Tiwa may have written it")]
     UnexpectedRecord,
