@@ -8,7 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 use crate::directory::LinkRate;
 
 /// The first slot is this percentile of recent round trips, so nearly all replies take equally long.
-const FIRST_SLOT_PERCENTILE: usize = 97;
+const FIRST_SLOT_PERCENTILE: usize = 99;
 /// Bounds the delay that slow or lying peers can impose on other circuits.
 const MAX_FIRST_SLOT: Duration = Duration::from_millis(850);
 /// Later slots are this fraction of the first one apart.
