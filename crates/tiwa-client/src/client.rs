@@ -111,7 +111,7 @@ impl Client {
         self.network.borrow().clone()
     }
 
-    /// Opens the guard connection, unless it is open.
+    /// Opens the guard connection unless it is open, and waits for an announced directory update.
     pub async fn connect(&self) -> Result<(), ClientError> {
         let (sender, result) = oneshot::channel();
         let _ = self.commands.send(Command::Connect(sender));
@@ -243,10 +243,7 @@ impl Client {
         drop(staging_guard);
         let (outcome, faults) = driver.wait_for_result(&mut operation).await?;
         let configuration = operation.configuration().clone();
-        let completion = tokio::spawn(async move {
-            driver.run_until(&mut operation, |_| false).await;
-            operation.get_proof()
-        });
+        let completion = tokio::spawn(driver.complete_write(operation));
         Ok(SavedWrite { proof: outcome.proof, configuration, faults, completion })
     }
 
@@ -264,7 +261,6 @@ impl Client {
     ) -> Result<CompletedRead, ClientError> {
         let mut driver = self.start_driver().await?;
         let configuration = self.network().get_configuration(&keys.record_id());
-        driver.draw_omission(&configuration);
         let mut operation = configure(ReadOperation::new(
             keys.clone(),
             configuration,

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use rand::seq::IndexedRandom;
-use tiwa_crypto::keys::RecordId;
+use tiwa_crypto::{keys::RecordId, vss::SHARE_COUNT};
 use tiwa_protocol::{
-    directory::{PeerId, PeerInfo},
-    placement::Configuration,
-    register::{AdmissionTracker, MemberFault, Operation, RequestEvent, RequestId},
+    register::{
+        AdmissionTracker, MemberFault, Operation, RequestEvent, RequestId, SaveProof, Substitution,
+        WriteOperation,
+    },
     time::MonotonicTime,
 };
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -17,10 +17,9 @@ use crate::{
     session::{Command, EventSender},
 };
 
-/// The share of reads that treat a working member as unreachable.
-const OMISSION_PROBABILITY: f64 = 0.125;
-/// A read that takes longer may need that member.
-const OMISSION_DURATION: Duration = Duration::from_secs(1);
+/// An operation changes its configuration only at multiples of this from its start. A restart on the
+/// arrival of an epoch would show that its shard is one of the few that the epoch activated.
+const RESTART_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct OperationDriver {
     client: Client,
@@ -29,8 +28,8 @@ pub(crate) struct OperationDriver {
     admission: AdmissionTracker,
     /// Reported only if members demand the token, because the record may exist.
     token_error: Option<TokenError>,
-    /// Requests to this member fail until this time.
-    omission: Option<(PeerId, MonotonicTime)>,
+    substitution: Substitution,
+    next_restart_at: MonotonicTime,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -38,26 +37,14 @@ impl OperationDriver {
     pub fn new(client: Client, permit: OwnedSemaphorePermit) -> Self {
         let (event_sender, events) = mpsc::unbounded_channel();
         Self {
+            next_restart_at: client.clock.now() + RESTART_INTERVAL,
             client,
             event_sender,
             events,
             admission: AdmissionTracker::default(),
             token_error: None,
-            omission: None,
+            substitution: Substitution::default(),
             _permit: permit,
-        }
-    }
-
-    /// Sometimes omits a member. The client's link shows that, and the directory lists the
-    /// unreachable peers, so omitting only those would reveal the committee.
-    pub fn draw_omission(&mut self, configuration: &Configuration) {
-        let (network, members) =
-            (self.client.network(), configuration.seats.map(|seat| seat.peer_id));
-        let is_reachable =
-            |&id| network.directory().get_peer(id).is_some_and(PeerInfo::is_reachable);
-        if members.iter().all(is_reachable) && rand::random_bool(OMISSION_PROBABILITY) {
-            let ends_at = self.client.clock.now() + OMISSION_DURATION;
-            self.omission = members.choose(&mut rand::rng()).map(|&member| (member, ends_at));
         }
     }
 
@@ -87,10 +74,24 @@ impl OperationDriver {
         }
     }
 
+    /// Continues a saved write until every member or its substitute has answered, or the write ends.
+    pub async fn complete_write(mut self, mut operation: WriteOperation) -> Option<SaveProof> {
+        loop {
+            let proof = operation.get_proof()?;
+            if proof.receipts.len() + self.substitution.count_committed_substitutes() >= SHARE_COUNT
+                || !self.advance_operation(&mut operation).await
+            {
+                return Some(proof);
+            }
+        }
+    }
+
     /// Waits for events or the timeout, and applies them. Returns false if the operation had ended.
     async fn advance_operation(&mut self, operation: &mut impl Operation) -> bool {
         let clock = self.client.clock;
         let Some(deadline) = operation.poll_timeout() else { return false };
+        let deadline = deadline.min(self.next_restart_at);
+        let deadline = self.substitution.poll_timeout().map_or(deadline, |time| time.min(deadline));
         let mut events = Vec::new();
         tokio::select! {
             biased;
@@ -99,21 +100,20 @@ impl OperationDriver {
             () = clock.sleep_until(Some(deadline)) => {}
         }
         for (request_id, event) in events {
-            self.admission.handle_event(
-                operation,
-                request_id,
-                event,
-                clock.now(),
-                &mut rand::rng(),
-            );
+            let now = clock.now();
+            if let Some(event) = self.substitution.filter_event(request_id, event, now) {
+                self.admission.handle_event(operation, request_id, event, now, &mut rand::rng());
+            }
         }
         if let Some(record_id) = self.admission.poll_token_request() {
             self.fetch_token(record_id).await;
         }
-        let network = self.client.network.borrow_and_update().clone();
-        let configuration =
-            network.directory().get_configuration(operation.configuration().id.shard);
-        operation.handle_configuration(configuration, clock.now(), &mut rand::rng());
+        if clock.now() >= self.next_restart_at {
+            self.next_restart_at = clock.now() + RESTART_INTERVAL;
+            let shard = operation.configuration().id.shard;
+            let configuration = self.client.network().directory().get_configuration(shard);
+            operation.handle_configuration(configuration, clock.now(), &mut rand::rng());
+        }
         self.send_requests(operation);
         true
     }
@@ -127,13 +127,15 @@ impl OperationDriver {
     }
 
     fn send_requests(&mut self, operation: &mut impl Operation) {
-        let now = self.client.clock.now();
-        let mut requests = self.admission.poll_requests(operation, now, &mut rand::rng());
+        let (network, now, rng) =
+            (self.client.network(), self.client.clock.now(), &mut rand::rng());
+        for request_id in self.substitution.update_members(operation, network.directory(), now, rng)
+        {
+            self.admission.handle_event(operation, request_id, RequestEvent::Failed, now, rng);
+        }
+        let mut requests = self.admission.poll_requests(operation, now, rng);
+        self.substitution.replace_requests(operation, &mut requests);
         if !requests.is_empty() {
-            let omitted = self.omission.filter(|&(_, ends_at)| now < ends_at).unzip().0;
-            for request in requests.extract_if(.., |request| Some(request.peer_id) == omitted) {
-                let _ = self.event_sender.send((request.request_id, RequestEvent::Failed));
-            }
             // If the runtime has dropped the session, the operation ends at its stall timeout.
             let _ = self.client.commands.send(Command::Send(self.event_sender.clone(), requests));
         }

@@ -2,17 +2,21 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tiwa_crypto::encoding::{decode, encode};
+use tiwa_crypto::{
+    encoding::{decode, encode},
+    keys::RecordId,
+};
 use tiwa_protocol::{
     directory::PeerId,
     overlay::{AccessMessage, Originator, UpdatePacer, select_entry_relays},
     register::{OutgoingRequest, RequestEvent, RequestId},
+    time::MonotonicTime,
 };
 use tiwa_transport::Clock;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    ClientError, NetworkView,
+    Client, ClientError, NetworkView,
     cover::{SessionRequest, draw_cover_interval, generate_cover_read},
     guard_link::{GuardFinder, GuardLink},
 };
@@ -25,22 +29,60 @@ const MIN_CONNECTION_DURATION: Duration = Duration::from_secs(60);
 /// time that connecting took.
 const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Operations wait this long for an announced directory update, and then start without it.
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// Delivers an operation's events. It holds at most two for each request of the operation.
 pub type EventSender = mpsc::UnboundedSender<(RequestId, RequestEvent)>;
 
 /// `None` for a cover request.
-type Token = Option<(EventSender, RequestId)>;
+type Token = Option<(EventSender, RequestId, Option<RecordId>)>;
+type ConnectSender = oneshot::Sender<Result<(), ClientError>>;
+type LinkObserver = Box<dyn Fn(RecordId, &AccessMessage) + Send>;
 
 pub enum Command {
-    /// Reports once a guard connection is open, or none can be opened.
-    Connect(oneshot::Sender<Result<(), ClientError>>),
+    /// Reports once a guard connection is open and the directory is current, or none can be opened.
+    Connect(ConnectSender),
     Send(EventSender, Vec<OutgoingRequest>),
+    Observe(LinkObserver),
 }
 
 pub struct Session {
     pub finder: GuardFinder,
     pub commands: mpsc::UnboundedReceiver<Command>,
     pub clock: Clock,
+}
+
+/// The state of one guard connection.
+struct Connection {
+    guard_id: PeerId,
+    link: GuardLink,
+    originator: Originator<Token, SessionRequest>,
+    /// Whether the guard has announced an update that has not arrived. An operation that started
+    /// now would restart only if its own shard had changed, and the link would show that.
+    is_outdated: bool,
+    /// The operations that have yet to start, each with its deadline. `None` is a cover read.
+    pending_starts: Vec<(MonotonicTime, Option<ConnectSender>)>,
+    observer: Option<LinkObserver>,
+}
+
+impl Client {
+    /// Shows `observer` each message of the current guard connection about a record's circuit.
+    pub fn observe_link(&self, observer: impl Fn(RecordId, &AccessMessage) + Send + 'static) {
+        let _ = self.commands.send(Command::Observe(Box::new(observer)));
+    }
+}
+
+impl Connection {
+    fn notify_observer(&self, message: &AccessMessage) {
+        if let Some(observer) = &self.observer
+            && let AccessMessage::Request { circuit_id, .. }
+            | AccessMessage::Event { circuit_id, .. } = message
+            && let Some(&Some((_, _, Some(record_id)))) = self.originator.get_token(*circuit_id)
+        {
+            observer(record_id, message);
+        }
+    }
 }
 
 impl Session {
@@ -51,15 +93,26 @@ impl Session {
             let started_at = self.clock.now();
             match self.finder.connect_to_guard(failed_guard).await {
                 Ok((guard_id, link)) => {
-                    let mut originator =
-                        Originator::new(list_entry_relays(&self.finder.get_network(), guard_id));
-                    self.handle_command(&mut originator, &link, command);
+                    let entry_relays = list_entry_relays(&self.finder.get_network(), guard_id);
+                    let mut connection = Connection {
+                        guard_id,
+                        link,
+                        originator: Originator::new(entry_relays),
+                        is_outdated: false,
+                        pending_starts: Vec::new(),
+                        observer: None,
+                    };
+                    self.handle_command(&mut connection, command);
                     let acknowledgement_timeout = MIN_ACKNOWLEDGEMENT_TIMEOUT
                         .max(2 * self.clock.now().duration_since(started_at));
                     let stable_at = self.clock.now() + MIN_CONNECTION_DURATION;
-                    self.serve_connection(&mut originator, guard_id, link, acknowledgement_timeout)
-                        .await;
-                    let events = originator.close();
+                    self.serve_connection(&mut connection, acknowledgement_timeout).await;
+                    // Their first requests open the next connection.
+                    for sender in connection.pending_starts.into_iter().filter_map(|start| start.1)
+                    {
+                        let _ = sender.send(Ok(()));
+                    }
+                    let events = connection.originator.close();
                     let has_failed = !events.is_empty() || self.clock.now() < stable_at;
                     failed_guard = has_failed.then_some(guard_id);
                     deliver_events(events);
@@ -78,9 +131,7 @@ impl Session {
     /// Returns when the guard fails or misbehaves, or the client is dropped.
     async fn serve_connection(
         &mut self,
-        originator: &mut Originator<Token, SessionRequest>,
-        guard_id: PeerId,
-        mut link: GuardLink,
+        connection: &mut Connection,
         acknowledgement_timeout: Duration,
     ) -> Option<()> {
         let log_time_ms = self.finder.get_network().directory().log_time_ms();
@@ -88,13 +139,17 @@ impl Session {
         let mut cover_at = self.clock.now() + draw_cover_interval();
         let mut pacer = UpdatePacer::new(log_time_ms, self.clock.now());
         loop {
+            self.start_operations(connection);
             while let Some(message) =
-                { originator.poll_message(self.clock.now(), &mut rand::rng()) }
+                { connection.originator.poll_message(self.clock.now(), &mut rand::rng()) }
             {
-                link.sender.send_message(encode(&message));
+                connection.notify_observer(&message);
+                connection.link.sender.send_message(encode(&message));
                 // Lets the link send this circuit while the next one is built.
                 tokio::task::yield_now().await;
             }
+            let start_deadline = connection.pending_starts.first().map(|&(deadline, _)| deadline);
+            let Connection { originator, link, .. } = connection;
             deliver_events(originator.poll_events(self.clock.now()));
             let guard_deadline =
                 acknowledgement_deadline.into_iter().chain(originator.get_guard_deadline()).min();
@@ -107,38 +162,63 @@ impl Session {
                 biased;
                 message = link.messages.recv() => {
                     acknowledgement_deadline = None;
-                    self.handle_message(originator, &mut pacer, guard_id, &message?)?;
+                    self.handle_message(connection, &mut pacer, &message?)?;
                 }
                 command = self.commands.recv() => {
-                    acknowledgement_deadline = get_request_deadline(self.clock.now());
-                    self.handle_command(originator, &link, command?);
+                    if !matches!(command, Some(Command::Observe(_))) {
+                        acknowledgement_deadline = get_request_deadline(self.clock.now());
+                    }
+                    self.handle_command(connection, command?);
                 }
                 () = self.clock.sleep_until(Some(cover_at)) => {
                     acknowledgement_deadline = get_request_deadline(self.clock.now());
                     cover_at = self.clock.now() + draw_cover_interval();
-                    let requests = generate_cover_read(&self.finder.get_network());
-                    // An operation subscribes once to connect, and once with its requests.
-                    link.request_update(&self.finder.get_network());
-                    self.queue_requests(originator, &link, requests.map(|request| (None, request)));
+                    self.queue_start(connection, None);
                 }
+                () = self.clock.sleep_until(start_deadline) => connection.is_outdated = false,
                 () = self.clock.sleep_until(originator.poll_timeout()) => {}
                 () = self.clock.sleep_until(guard_deadline) => return None,
             }
         }
     }
 
+    fn queue_start(&self, connection: &mut Connection, sender: Option<ConnectSender>) {
+        connection.link.request_update(&self.finder.get_network());
+        connection.pending_starts.push((self.clock.now() + UPDATE_TIMEOUT, sender));
+    }
+
+    fn start_operations(&self, connection: &mut Connection) {
+        if connection.is_outdated {
+            return;
+        }
+        for (_, sender) in std::mem::take(&mut connection.pending_starts) {
+            if let Some(sender) = sender {
+                let _ = sender.send(Ok(()));
+            } else {
+                let requests = generate_cover_read(&self.finder.get_network());
+                self.queue_requests(connection, requests.map(|request| (None, request)));
+            }
+        }
+    }
+
     fn handle_message(
         &self,
-        originator: &mut Originator<Token, SessionRequest>,
+        connection: &mut Connection,
         pacer: &mut UpdatePacer,
-        guard_id: PeerId,
         message: &[u8],
     ) -> Option<()> {
-        match decode(message).ok()? {
+        let message = decode(message).ok()?;
+        connection.notify_observer(&message);
+        let originator = &mut connection.originator;
+        match message {
             AccessMessage::Event { circuit_id, event } => {
                 originator.handle_event(circuit_id, event, self.clock.now(), &mut rand::rng())
             }
+            AccessMessage::DirectoryUpdate(response) if response.is_empty() => {
+                connection.is_outdated = true
+            }
             AccessMessage::DirectoryUpdate(response) => {
+                connection.is_outdated = false;
                 let previous = self.finder.get_network();
                 let Some(network) = previous.apply_update(&response).ok()?.map(Arc::new) else {
                     return Some(());
@@ -150,7 +230,7 @@ impl Session {
                 if network.directory().get_peers_hash() != previous.directory().get_peers_hash() {
                     originator.handle_membership(
                         network.directory(),
-                        list_entry_relays(&network, guard_id),
+                        list_entry_relays(&network, connection.guard_id),
                     );
                 }
             }
@@ -160,32 +240,27 @@ impl Session {
         Some(())
     }
 
-    fn handle_command(
-        &self,
-        originator: &mut Originator<Token, SessionRequest>,
-        link: &GuardLink,
-        command: Command,
-    ) {
+    fn handle_command(&self, connection: &mut Connection, command: Command) {
         match command {
-            Command::Connect(result) => {
-                link.request_update(&self.finder.get_network());
-                let _ = result.send(Ok(()));
-            }
+            Command::Connect(sender) => self.queue_start(connection, Some(sender)),
             Command::Send(events, requests) => {
-                originator
-                    .retain_queued(|token| token.iter().all(|(events, _)| !events.is_closed()));
+                (connection.originator)
+                    .retain_queued(|token| token.iter().all(|(events, ..)| !events.is_closed()));
+                let is_observed = connection.observer.is_some();
                 let requests = requests.into_iter().map(|request| {
-                    (Some((events.clone(), request.request_id)), SessionRequest::Operation(request))
+                    let record_id = is_observed.then(|| request.get_record_id()).flatten();
+                    let token = Some((events.clone(), request.request_id, record_id));
+                    (token, SessionRequest::Operation(request))
                 });
-                self.queue_requests(originator, link, requests);
+                self.queue_requests(connection, requests);
             }
+            Command::Observe(observer) => connection.observer = Some(observer),
         }
     }
 
     fn queue_requests(
         &self,
-        originator: &mut Originator<Token, SessionRequest>,
-        link: &GuardLink,
+        Connection { originator, link, .. }: &mut Connection,
         requests: impl Iterator<Item = (Token, SessionRequest)>,
     ) {
         let network = self.finder.get_network();
@@ -211,19 +286,18 @@ fn fail_command(command: Command, error: &ClientError) {
     match command {
         Command::Connect(result) => drop(result.send(Err(error.clone()))),
         Command::Send(events, requests) => {
-            deliver_events(
-                requests.iter().map(|request| {
-                    (Some((events.clone(), request.request_id)), RequestEvent::Failed)
-                }),
-            );
+            deliver_events(requests.iter().map(|request| {
+                (Some((events.clone(), request.request_id, None)), RequestEvent::Failed)
+            }));
         }
+        Command::Observe(_) => {}
     }
 }
 
 /// Events for operations that have ended are dropped.
 fn deliver_events(events: impl IntoIterator<Item = (Token, RequestEvent)>) {
     for (token, event) in events {
-        if let Some((sender, request_id)) = token {
+        if let Some((sender, request_id, _)) = token {
             let _ = sender.send((request_id, event));
         }
     }

@@ -20,12 +20,12 @@ pub const MAX_MESSAGE_BYTES: usize =
 pub(super) const MIN_HOP_COUNT: usize = 4;
 pub(super) const MAX_HOP_COUNT: usize = 5;
 /// Most cells in each direction of a circuit.
-pub(super) const MAX_CELLS_PER_MESSAGE: usize = 15;
+pub const MAX_CELLS_PER_MESSAGE: usize = 15;
 pub(super) const BODY_BYTES: usize = CELL_BYTES - HEADER_BYTES;
 /// Message bytes in a circuit's first cell.
 pub(super) const CREATE_PAYLOAD_BYTES: usize = get_create_layer_bytes(MAX_HOP_COUNT);
-/// Message bytes in every other cell.
-pub(super) const DATA_PAYLOAD_BYTES: usize = get_data_layer_bytes(MAX_HOP_COUNT);
+/// Message bytes in every cell but a circuit's first.
+pub const DATA_PAYLOAD_BYTES: usize = get_data_layer_bytes(MAX_HOP_COUNT);
 /// The next-hop field of the layer for the member.
 pub(super) const NO_NEXT_HOP: u32 = u32::MAX;
 

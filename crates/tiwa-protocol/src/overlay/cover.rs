@@ -26,7 +26,7 @@ const SCHEDULE_WINDOW: Duration = Duration::from_secs(1);
 /// No encoded request starts with this.
 const COVER_PREFIX: &[u8] = b"\xffcover";
 /// The header, signatures, share and Merkle proof that accompany a piece.
-const PIECE_OVERHEAD_BYTES: usize = 640;
+pub const PIECE_OVERHEAD_BYTES: usize = 640;
 /// Of all circuits, the share that carries a piece in neither direction.
 const CONTROL_FRACTION: f64 = 0.17;
 /// Of the circuits that carry a piece, the share that carries it towards the member.
@@ -44,6 +44,11 @@ impl CoverRequest {
     pub fn imitate_read(destination: PeerId, size_class: Option<SizeClass>) -> Self {
         let reply_bytes = size_class.map_or(0, |class| class.piece_bytes() + PIECE_OVERHEAD_BYTES);
         Self { destination, request_bytes: 0, reply_bytes }
+    }
+
+    /// Imitates a request of `request_bytes` that has a short reply.
+    pub fn imitate_write(destination: PeerId, request_bytes: usize) -> Self {
+        Self { destination, request_bytes, reply_bytes: 0 }
     }
 
     /// Draws the sizes from those of all circuits in a busy network.

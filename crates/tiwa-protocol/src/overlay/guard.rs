@@ -97,18 +97,26 @@ impl Guard {
         }
     }
 
-    /// Applies a later epoch, and sends its changes to the clients that have open circuits.
+    /// Applies a later epoch, and sends its changes to the clients that have open circuits. Each
+    /// other client is told once that it has fallen behind.
     pub fn handle_directory(&mut self, directory: Arc<Directory>) {
         let previous = std::mem::replace(&mut self.directory, directory);
         if previous.get_peers_hash() != self.directory.get_peers_hash() {
             self.cover = None;
         }
         if previous.get_public_hash() != self.directory.get_public_hash() {
-            self.changed_epoch = self.directory.epoch();
-            let active = self.clients.iter().filter(|(_, client)| client.circuit_count > 0);
-            for link_id in active.map(|(&link_id, _)| link_id).collect::<Vec<_>>() {
-                self.update_client(link_id);
+            let outdated_epochs = self.changed_epoch..self.directory.epoch();
+            self.changed_epoch = outdated_epochs.end;
+            let mut active_links = Vec::new();
+            for (&link_id, client) in &self.clients {
+                if client.circuit_count > 0 {
+                    active_links.push(link_id);
+                } else if client.epoch.is_some_and(|epoch| outdated_epochs.contains(&epoch)) {
+                    self.messages
+                        .push((link_id, encode(&AccessMessage::DirectoryUpdate(Vec::new()))));
+                }
             }
+            active_links.into_iter().for_each(|link_id| self.update_client(link_id));
         }
     }
 

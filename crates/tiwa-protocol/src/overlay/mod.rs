@@ -29,8 +29,11 @@ mod topology;
 mod update_pacer;
 
 pub use access::{AccessEvent, AccessMessage, MAX_ACCESS_MESSAGE_BYTES};
-pub use cell::{CELL_BYTES, CellBody, CircuitId, FailureReason, MAX_MESSAGE_BYTES};
-pub use cover::{CoverRequest, draw_interval, draw_size_class};
+pub use cell::{
+    CELL_BYTES, CellBody, CircuitId, DATA_PAYLOAD_BYTES, FailureReason, MAX_CELLS_PER_MESSAGE,
+    MAX_MESSAGE_BYTES,
+};
+pub use cover::{CoverRequest, PIECE_OVERHEAD_BYTES, draw_interval, draw_size_class};
 pub use frame_codec::{FrameDecoder, FrameEncoder, MAX_FRAME_BYTES};
 pub use guard::Guard;
 pub use link_monitor::LinkReport;

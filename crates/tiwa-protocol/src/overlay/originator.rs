@@ -42,11 +42,14 @@ pub trait CircuitRequest {
 
 impl CircuitRequest for OutgoingRequest {
     fn destination(&self) -> PeerId {
-        self.peer_id
+        self.substitute.as_ref().map_or(self.peer_id, CircuitRequest::destination)
     }
 
     fn into_message(self, binding: &CircuitBinding) -> Vec<u8> {
-        encode(&self.into_request(binding))
+        match self.substitute {
+            Some(substitute) => substitute.into_message(binding),
+            None => encode(&self.into_request(binding)),
+        }
     }
 }
 
@@ -188,6 +191,11 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
             return Some(AccessMessage::Request { circuit_id, entry_relay, bodies });
         }
         None
+    }
+
+    /// Returns the token of an open circuit.
+    pub fn get_token(&self, circuit_id: CircuitId) -> Option<&Token> {
+        Some(&self.circuits.get(&circuit_id)?.token)
     }
 
     /// Handles the guard's report on a circuit.

@@ -19,6 +19,7 @@ mod record_state;
 mod replication;
 mod request_tracker;
 mod store;
+mod substitution;
 mod version_collector;
 mod write;
 
@@ -41,4 +42,5 @@ pub(crate) use record_state::RecordState;
 pub use replication::EncodedVersion;
 pub(crate) use request_tracker::{RequestTracker, Task, TaskKind};
 pub use store::{MemoryStore, PieceKey, RecordKey, RecordStore, StoreError};
+pub use substitution::Substitution;
 pub use write::{Precondition, WriteOperation, WriteOutcome};

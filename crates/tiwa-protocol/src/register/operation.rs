@@ -4,10 +4,15 @@ use std::{collections::BTreeSet, fmt};
 
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use tiwa_crypto::{onion::CircuitBinding, signature::SigningKey, vss::MemberIndex};
+use tiwa_crypto::{
+    keys::RecordId, onion::CircuitBinding, signature::SigningKey, size_class::SizeClass,
+    vss::MemberIndex,
+};
 
 use super::{Commit, ReadKind, ReadRequest, Refusal, Request, StoreRequest, Version};
-use crate::{directory::PeerId, placement::Configuration, time::MonotonicTime};
+use crate::{
+    directory::PeerId, overlay::CoverRequest, placement::Configuration, time::MonotonicTime,
+};
 
 /// Identifies one request of one operation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -20,6 +25,8 @@ pub struct OutgoingRequest {
     /// The member.
     pub peer_id: PeerId,
     pub(super) template: RequestTemplate,
+    /// What the circuit carries instead, if the member is unreachable.
+    pub(crate) substitute: Option<CoverRequest>,
 }
 
 /// A request before its circuit is known.
@@ -41,7 +48,16 @@ impl RequestTemplate {
 impl OutgoingRequest {
     /// Wraps a `request` that does not depend on its circuit.
     pub fn new(request_id: RequestId, peer_id: PeerId, request: Request) -> Self {
-        Self { request_id, peer_id, template: RequestTemplate::Complete(Box::new(request)) }
+        let template = RequestTemplate::Complete(Box::new(request));
+        Self { request_id, peer_id, template, substitute: None }
+    }
+
+    /// Returns the request's [`Request::record_id`].
+    pub fn get_record_id(&self) -> Option<RecordId> {
+        match &self.template {
+            RequestTemplate::Read(_, request, _) => Some(request.record_id),
+            RequestTemplate::Complete(request) => request.record_id(),
+        }
     }
 
     /// Returns the request for the circuit whose last hop has `binding`.
@@ -175,6 +191,14 @@ pub trait Operation {
 
     /// The configuration that the operation addresses. It verifies a saved write's proof.
     fn configuration(&self) -> &Configuration;
+
+    /// Makes a read that has sent no request yet ask `members` for pieces last.
+    fn deprioritize_members(&mut self, _members: &[PeerId]) {}
+
+    /// Returns the size class of the pieces that a read expects, if it knows that.
+    fn get_read_size_class(&self) -> Option<SizeClass> {
+        None
+    }
 
     /// Returns the requests to send now. The driver calls this at the start, after events, and at
     /// the time that [`Self::poll_timeout`] gives.

@@ -23,6 +23,7 @@ use super::{
     version_collector::VersionCollector,
 };
 use crate::{
+    directory::PeerId,
     placement::{Configuration, QUORUM},
     release::{Policy, ReleaseNote},
     time::MonotonicTime,
@@ -473,6 +474,23 @@ impl Operation for ReadOperation {
 
     fn configuration(&self) -> &Configuration {
         &self.tracker.configuration
+    }
+
+    fn deprioritize_members(&mut self, members: &[PeerId]) {
+        if !self.tracker.has_tasks() {
+            let configuration = &self.tracker.configuration;
+            self.member_order
+                .sort_by_key(|&index| members.contains(&configuration.get_seat(index).peer_id));
+        }
+    }
+
+    fn get_read_size_class(&self) -> Option<SizeClass> {
+        let version = self.target.as_ref().map(|target| target.version).or(self.expected_version);
+        match (version.or(self.collectors.keys().next_back().copied()), self.hint) {
+            (Some(version), _) => self.collectors.get(&version)?.commit.proposal.size_class(),
+            (None, ReadHint::SizeClass(size_class)) => Some(size_class),
+            (None, _) => None,
+        }
     }
 
     fn poll_requests(&mut self, now: MonotonicTime) -> Vec<OutgoingRequest> {

@@ -224,7 +224,13 @@ impl RequestTracker {
         state.open_requests.insert(request_id);
         self.requests.insert(request_id, task);
         let peer_id = self.configuration.get_seat(task.member_index).peer_id;
-        self.outgoing.push(OutgoingRequest { request_id, peer_id, template: build_request() });
+        let template = build_request();
+        self.outgoing.push(OutgoingRequest { request_id, peer_id, template, substitute: None });
+    }
+
+    /// Whether a request has been sent in this configuration.
+    pub fn has_tasks(&self) -> bool {
+        !self.tasks.is_empty()
     }
 
     pub fn take_requests(&mut self) -> Vec<OutgoingRequest> {

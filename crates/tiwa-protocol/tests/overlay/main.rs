@@ -1,6 +1,7 @@
 //! The overlay state machines, connected in memory.
 
 mod circuits;
+mod directory_updates;
 mod fairness;
 mod network;
 mod robustness;

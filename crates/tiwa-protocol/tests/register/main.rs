@@ -7,4 +7,5 @@ mod encoding;
 mod member;
 mod operations;
 mod release;
+mod substitution;
 mod tokens;
