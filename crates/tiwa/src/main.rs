@@ -98,7 +98,7 @@ enum ClientCommand {
     Put(PutArguments),
     /// Read the latest version of a record
     Get(GetArguments),
-    /// List the records, with their sizes in bytes
+    /// List the records
     Ls(ListArguments),
     /// Remove a record
     Rm(RemoveArguments),

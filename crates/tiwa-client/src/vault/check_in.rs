@@ -98,7 +98,7 @@ impl<'a> Batch<'a> {
 impl Vault {
     /// Lists the releases with their deadlines. This is not a check-in.
     pub async fn list_releases(&self) -> Result<ReleaseReport, VaultError> {
-        self.visit_releases(false).await
+        self.visit_releases(false, Duration::ZERO).await
     }
 
     /// Postpones every pending release, those of other devices included, to its interval from now.
@@ -106,11 +106,18 @@ impl Vault {
     ///
     /// It has its own connection, and pauses the chunk transfers of every process on this state.
     pub async fn check_in(&self) -> Result<ReleaseReport, VaultError> {
+        self.check_in_over(Duration::ZERO).await
+    }
+
+    /// Like [`Self::check_in`], at random times within `spread`, or within 1% of the time until the
+    /// earliest cached deadline if that is less. A deadline that another device has since brought
+    /// forward may pass meanwhile.
+    pub async fn check_in_over(&self, spread: Duration) -> Result<ReleaseReport, VaultError> {
         let vault = self.fork_connection();
         let report = tokio::select! {
             biased;
             never = self.pause_transfers() => match never {},
-            report = vault.visit_releases(true) => report,
+            report = vault.visit_releases(true, spread) => report,
         };
         // The checkpoint is only a cache, and a full disk must not hide the outcome.
         let _ = vault.close().await;
@@ -119,16 +126,29 @@ impl Vault {
 
     /// The releases that this device knows do not wait for the catalog, and no check-in waits for
     /// the download of a record.
-    async fn visit_releases(&self, is_check_in: bool) -> Result<ReleaseReport, VaultError> {
+    async fn visit_releases(
+        &self,
+        is_check_in: bool,
+        spread: Duration,
+    ) -> Result<ReleaseReport, VaultError> {
         let index = self.state.load_index()?;
-        let schedule = schedule_check_ins(&self.list_cached_deadlines(&index), &mut rand::rng());
+        let schedule =
+            schedule_check_ins(&self.list_cached_deadlines(&index), spread, &mut rand::rng());
         let visit_known = async {
             let batch = Batch::new(&index, is_check_in, schedule.len());
             let mut visits = Vec::new();
             for (name, delay) in &schedule {
                 visits.push(self.visit_name(&batch, name.clone(), is_check_in.then_some(*delay)));
             }
-            join_all(visits).await
+            let mut visits = join_all(visits).await;
+            let last_delay = schedule.last().filter(|_| is_check_in).map(|&(_, delay)| delay);
+            for (visit, (_, delay)) in visits.iter_mut().zip(&schedule) {
+                if let Some(Ok(ReleaseState::Pending { remaining_ms, .. })) = &mut visit.state {
+                    let age = last_delay.unwrap_or_default().saturating_sub(*delay);
+                    *remaining_ms = remaining_ms.saturating_sub(age.as_millis() as u64);
+                }
+            }
+            visits
         };
         let visit_others = async {
             let catalog_error = self.refresh_catalog().await.err();

@@ -44,14 +44,23 @@ pub fn draw_check_in_delay(
 
 /// Returns a delay for each name, in the order of the deadlines. Sorting the delays keeps each
 /// within its limit, because the limits are sorted too.
+///
+/// `requested_spread` is limited to 1% of the time until the earliest deadline, because the caller
+/// learns of a failure only after the last check-in.
 pub fn schedule_check_ins(
     deadlines: &[ApproachingDeadline],
+    requested_spread: Duration,
     rng: &mut impl Rng,
 ) -> Vec<(String, Duration)> {
     let mut deadlines = deadlines.to_vec();
     deadlines.sort_by_key(|deadline| deadline.deadline_ms);
+    let min_remaining_ms = deadlines.first().map_or(0, |deadline| deadline.remaining_ms);
+    let spread = requested_spread.min(Duration::from_millis(min_remaining_ms / 100));
     let mut delays: Vec<_> = (deadlines.iter())
-        .map(|deadline| draw_check_in_delay(deadlines.len(), deadline.remaining_ms, rng))
+        .map(|deadline| {
+            draw_check_in_delay(deadlines.len(), deadline.remaining_ms, rng)
+                .max(spread.mul_f64(rng.random()))
+        })
         .collect();
     delays.sort_unstable();
     deadlines.into_iter().map(|deadline| deadline.name).zip(delays).collect()
@@ -121,12 +130,20 @@ mod tests {
             interval_ms: u64::MAX - index,
         };
         let deadlines: Vec<_> = (0..40).rev().map(build_deadline).collect();
-        let schedule = schedule_check_ins(&deadlines, &mut ChaCha8Rng::seed_from_u64(1));
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        let schedule = schedule_check_ins(&deadlines, Duration::MAX, rng);
         for ((name, delay), index) in schedule.iter().zip(0..) {
             assert_eq!(*name, u64::to_string(&index));
             assert!(*delay <= Duration::from_secs(index.min(20)));
         }
         assert!(schedule.is_sorted_by(|earlier, later| earlier.1 < later.1));
         assert!(schedule[39].1 > Duration::from_secs(10));
+
+        let distant_deadlines: Vec<_> = (1..40).map(|index| build_deadline(1000 * index)).collect();
+        for (requested_s, limit_s) in [(0, 20), (600, 600), (86_400, 1000)] {
+            let schedule =
+                schedule_check_ins(&distant_deadlines, Duration::from_secs(requested_s), rng);
+            assert!((limit_s / 2..limit_s).contains(&schedule[38].1.as_secs()));
+        }
     }
 }

@@ -18,6 +18,7 @@ mod inbox;
 mod index;
 mod ledger_file;
 mod listing;
+mod names;
 mod partial_file;
 mod phrase;
 mod release;

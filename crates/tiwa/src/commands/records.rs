@@ -45,6 +45,9 @@ pub struct GetArguments {
 
 #[derive(clap::Args)]
 pub struct ListArguments {
+    /// Show sizes, as --json does; this reads every record, so peers can tell that they share an owner
+    #[arg(long, short)]
+    long: bool,
     /// List this device's cache without using the network; it may be out of date
     #[arg(long)]
     cached: bool,
@@ -135,6 +138,7 @@ pub async fn get_record(arguments: GetArguments, session: &mut Session) -> Resul
 }
 
 pub async fn list_records(arguments: ListArguments, session: &mut Session) -> Result<Report> {
+    let is_json = session.is_json;
     if arguments.repair && !session.is_confirmed {
         ask_confirmation("Keep the surviving names, without waiting for the missing members?")?;
     }
@@ -157,6 +161,16 @@ pub async fn list_records(arguments: ListArguments, session: &mut Session) -> Re
         } else {
             "There is no loss to acknowledge."
         });
+    }
+    if !(is_json
+        || arguments.long
+        || arguments.cached
+        || arguments.accept_unconfirmed
+        || arguments.repair)
+    {
+        let names = vault.list_names().await.context("cannot list the records")?;
+        let text = names.iter().map(|name| format!("{}\n", escape_controls(name, &[]))).collect();
+        return Ok(Report { text, json: json!({}) });
     }
     let result = if arguments.cached {
         vault.list_cached()

@@ -78,6 +78,10 @@ pub struct CheckInArguments {
     /// The network file, for use with the recovery phrase [default: network.toml]
     #[arg(long, value_name = "FILE", requires = "ephemeral")]
     network: Option<PathBuf>,
+    /// Keep running for up to this long, such as 1h, so that peers cannot relate your releases by time;
+    /// do not use it after another device has brought a deadline forward
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, conflicts_with = "network")]
+    spread: Option<Duration>,
 }
 
 pub async fn run_command(command: ReleaseCommand, session: &mut Session) -> Result<Report> {
@@ -111,8 +115,14 @@ pub async fn check_in(arguments: CheckInArguments, session: &mut Session) -> Res
     } else {
         session.open_vault()
     };
-    let outcome =
-        describe_releases(vault.context(FAILURE)?.check_in().await.context(FAILURE)?, true);
+    let vault = vault.context(FAILURE)?;
+    if arguments.spread.is_some() {
+        print_progress(
+            "Keep this command running and the device awake; the check-in is NOT saved until it says so.",
+        );
+    }
+    let report = vault.check_in_over(arguments.spread.unwrap_or_default()).await;
+    let outcome = describe_releases(report.context(FAILURE)?, true);
     session.shows_deadlines = outcome.error.is_none();
     outcome.into_result(session)
 }

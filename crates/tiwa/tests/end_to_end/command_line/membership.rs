@@ -69,9 +69,10 @@ fn unconfirmed_record_is_refused_until_it_is_accepted_or_overwritten() {
 
     device.build_command("ls").expect_error(4, "tiwa ls --repair");
     device.build_command("check-in").expect_error(4, "may NOT be postponed");
-    for arguments in ["ls --accept-unconfirmed", "ls --repair", "ls"] {
+    for arguments in ["ls --accept-unconfirmed", "ls --repair", "ls --long"] {
         assert_eq!(device.build_command(arguments).expect_exit(0).stdout, b"      3  notes\n");
     }
+    assert_eq!(device.build_command("ls").expect_exit(0).stdout, b"notes\n");
     device.build_put("other --overwrite", "").expect_exit(0);
     assert_eq!(network.recover_device(&phrase).list_names(), ["notes", "other"]);
     device.build_command("check-in").expect_error(1, "lost entries");

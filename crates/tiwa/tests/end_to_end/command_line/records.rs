@@ -38,8 +38,10 @@ fn name_is_overwritten_removed_and_created_again() {
 
     device.build_put("caf\u{e9}", "third").expect_exit(0);
     device.build_put("../\u{1b}[2J\n", "").expect_exit(0);
-    let listing = String::from_utf8(device.build_command("ls").expect_exit(0).stdout).unwrap();
+    let listing = String::from_utf8(device.build_command("ls -l").expect_exit(0).stdout).unwrap();
     assert_eq!(listing, "      0  ../\\u001b[2J\\u000a\n      5  caf\u{e9}\n");
+    let names = String::from_utf8(device.build_command("ls").expect_exit(0).stdout).unwrap();
+    assert_eq!(names, "../\\u001b[2J\\u000a\ncaf\u{e9}\n");
 }
 
 #[test]

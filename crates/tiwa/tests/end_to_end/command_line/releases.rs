@@ -96,7 +96,7 @@ fn change_from_two_devices(network: &TestNetwork, recipient: &Device) {
     let deadline = jiff::Timestamp::now() + Duration::from_secs(7200);
     let first = set(format!("--to {kept} {removed} --at {deadline}")).expect_json(0);
 
-    let checked_in = desktop.build_command("check-in").expect_json(0);
+    let checked_in = desktop.build_command("check-in --spread 1s").expect_json(0);
     assert_eq!(list_states(&checked_in), [("notes", "saved")]);
     assert!(
         checked_in["releases"][0]["deadline_unix_ms"].as_u64() > first["deadline_unix_ms"].as_u64()
