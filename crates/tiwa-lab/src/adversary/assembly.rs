@@ -10,7 +10,7 @@ use tiwa_protocol::{overlay::CELL_BYTES, placement::compute_shard};
 
 use super::{
     owners::OwnerCommands,
-    trace::{Access, Circuit, Epoch, Links, Network, Operation, Trace},
+    trace::{Access, Circuit, ClientCircuit, Epoch, Links, Network, Operation, Trace},
 };
 use crate::{
     emulator::{TappedConnection, Transmission},
@@ -35,6 +35,7 @@ pub struct Recording {
     pub epochs: Vec<Epoch>,
     pub connections: Vec<TappedConnection>,
     pub circuits: Vec<(Option<RecordId>, Circuit)>,
+    pub client_circuits: Vec<(RecordId, ClientCircuit)>,
     pub owner_commands: Vec<OwnerCommands>,
 }
 
@@ -48,7 +49,10 @@ impl Recording {
             let guard = user_connections.get(&user)?.peers[1]?;
             self.network.guards.iter().position(|&peer| peer == guard)
         };
+        let peer_count = self.network.neighbors.len();
+        let planned_count = report.workload.compute_mean_departures(peer_count);
         let mut trace = Trace {
+            planned_churn_fraction: (planned_count / report.departures.len() as f64).min(1.0),
             workload_name: report.workload.name.clone(),
             duration_us,
             read_latency_ms: [report.read.p50_ms, report.read.p99_ms],
@@ -56,6 +60,7 @@ impl Recording {
                 .map(|user| find_guard(user).expect("every user connected to a guard"))
                 .collect(),
             listing_offsets_us: self.list_offsets(|commands| &commands.listing_us),
+            long_listing_offsets_us: self.list_offsets(|commands| &commands.long_listing_us),
             check_in_offsets_us: self.list_offsets(|commands| &commands.check_in_us),
             network: self.network,
             epochs: self.epochs,
@@ -65,23 +70,39 @@ impl Recording {
             accesses: vec![Vec::new(); self.peer_count],
         };
         let (shard_count, mut records) = (trace.get_committees(0).len() as u32, HashMap::new());
+        let mut invocations = BTreeMap::new();
         for entry in history {
-            let [start_us, end_us] =
+            let [invoked_us, end_us] =
                 [entry.start_us, entry.end_us].map(|time| time as i64 - self.history_origin_us);
             let user = entry.client_id as usize;
             // A user that has left its first guard has no labelled connection, and is omitted.
             if let Some(kind) = get_kind(&entry.action)
-                && (0..duration_us).contains(&start_us)
+                && (0..duration_us).contains(&invoked_us)
                 && let Some(connection) = user_connections.get(&user)
-                && let Some((start_us, client_bytes)) = measure_burst(connection, start_us..end_us)
+                && let Some((start_us, client_bytes)) =
+                    measure_burst(connection, invoked_us..end_us)
             {
                 let record_count = records.len();
                 let record = *records.entry(entry.record_id).or_insert(record_count);
                 let shard = compute_shard(shard_count, &entry.record_id).0 as usize;
-                let circuits = Vec::new();
-                let operation =
-                    Operation { user, record, shard, kind, start_us, client_bytes, circuits };
-                trace.operations.push(operation);
+                invocations.insert((entry.record_id, invoked_us), trace.operations.len());
+                let (circuits, client_circuits) = (Vec::new(), Vec::new());
+                trace.operations.push(Operation {
+                    user,
+                    record,
+                    shard,
+                    kind,
+                    start_us,
+                    client_bytes,
+                    circuits,
+                    client_circuits,
+                });
+            }
+        }
+        for (record_id, circuit) in self.client_circuits {
+            let latest = invocations.range(..=(record_id, circuit.sent_us)).next_back();
+            if let Some((_, &index)) = latest.filter(|(key, _)| key.0 == record_id) {
+                trace.operations[index].client_circuits.push(circuit);
             }
         }
         trace.operations.sort_by_key(|operation| operation.start_us);

@@ -9,19 +9,22 @@ use tiwa_protocol::{directory::LinkRate, overlay::CELL_BYTES};
 
 use super::trace::{Links, Network, Trace};
 use crate::{
-    emulator::{SEGMENT_BYTES, TappedConnection, Transmission},
+    emulator::{MAX_DATAGRAM_BYTES, RETRANSMISSION_ROUND_TRIPS, TappedConnection, Transmission},
     workload::NetworkConditions,
 };
 
-/// A cell that arrives later than this before a tick misses it.
-const PROCESSING_US: i64 = 300;
+/// A cell that arrives later than this before a tick misses it. Real peers may need longer.
+pub const MIN_PROCESSING_US: i64 = 300;
 /// The index of a recording has one element for each interval of this length.
 const INDEX_INTERVAL_US: u32 = 1 << 14;
 /// A connection with a longer mean interval between writes is not a ring link.
 const MAX_FRAME_INTERVAL_US: usize = 100_000;
+/// Writes that are closer belong to one frame.
+const MIN_FRAME_INTERVAL_US: i64 = 2000;
 const MIN_FRAME_COUNT: usize = 50;
 
-/// Frames at a constant rate, with the emulator's delay, jitter and stalls after a loss.
+/// Frames at a constant rate, with the emulator's delay and jitter. As on QUIC, a lost datagram delays
+/// only its own frame.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct FrameModel {
     pub link_rate: LinkRate,
@@ -41,7 +44,7 @@ pub struct RingLink {
 /// One direction of a link.
 #[derive(Clone)]
 pub enum Frames {
-    Recorded { transmissions: Arc<[Transmission]>, first_indexes: Vec<u32> },
+    Recorded { transmissions: Arc<[Transmission]>, first_indexes: Vec<u32>, processing_us: i64 },
     Modelled(ModelledFrames),
 }
 
@@ -53,9 +56,9 @@ pub struct ModelledFrames {
     tick_us: i64,
     delay_us: i64,
     jitter_us: i64,
-    stall_us: i64,
-    /// The probability that an interval of `stall_us` is a stall, times 2^32.
-    stall_threshold: i64,
+    retransmission_us: i64,
+    /// The probability that a frame loses a datagram, times 2^32.
+    loss_threshold: i64,
 }
 
 impl RingLinks {
@@ -81,10 +84,10 @@ impl RingLinks {
         let NetworkConditions { round_trip_ms, jitter_ms, loss_percent } = model.conditions;
         let mut rng = ChaCha8Rng::seed_from_u64(model.seed);
         let tick_us = 1000 * i64::from(model.link_rate.tick_ms);
-        let stall_us = (1250.0 * round_trip_ms).max(1.0);
         let frame_bytes = usize::from(model.link_rate.cells_per_frame) * CELL_BYTES;
-        let segment_count = stall_us / tick_us as f64 * frame_bytes.div_ceil(SEGMENT_BYTES) as f64;
-        let stall_probability = 1.0 - (1.0 - loss_percent / 100.0).powf(segment_count);
+        let datagram_count = frame_bytes.div_ceil(MAX_DATAGRAM_BYTES) as i32;
+        let loss_probability = 1.0 - (1.0 - loss_percent / 100.0).powi(datagram_count);
+        let retransmission_ms = RETRANSMISSION_ROUND_TRIPS * (round_trip_ms + jitter_ms / 2.0);
         let phases: Vec<_> =
             network.neighbors.iter().map(|_| rng.random_range(0..tick_us)).collect();
         let mut links = Self(phases.iter().map(|_| Vec::new()).collect());
@@ -96,8 +99,8 @@ impl RingLinks {
                     tick_us,
                     delay_us: (500.0 * round_trip_ms) as i64,
                     jitter_us: (500.0 * jitter_ms) as i64,
-                    stall_us: stall_us as i64,
-                    stall_threshold: (stall_probability * f64::from(u32::MAX)) as i64,
+                    retransmission_us: (1000.0 * retransmission_ms) as i64,
+                    loss_threshold: (loss_probability * f64::from(u32::MAX)) as i64,
                 });
                 links.add_link([peer, neighbor], frames.map(Frames::Modelled));
             }
@@ -112,10 +115,27 @@ impl RingLinks {
         }
     }
 
+    /// Sets how long before a tick a recorded frame must arrive for its cells to leave at that tick.
+    pub fn set_processing_time(&mut self, time_us: i64) {
+        for link in self.0.iter_mut().flatten() {
+            for frames in [&mut link.outbound, &mut link.inbound] {
+                if let Frames::Recorded { processing_us, .. } = frames {
+                    *processing_us = time_us;
+                }
+            }
+        }
+    }
+
     /// Returns the first tick of `peer` at or after `time_us`.
     pub fn find_next_tick(&self, peer: usize, time_us: i64) -> Option<i64> {
         self.0[peer].iter().find_map(|link| Some(link.outbound.find_next_frame(time_us)?.0))
     }
+}
+
+/// Returns how much later than its first cell a message's last cell leaves on an idle link.
+pub fn compute_last_cell_delay_us(link_rate: LinkRate, cell_count: usize) -> i64 {
+    let frame_count = cell_count.saturating_sub(1) / usize::from(link_rate.cells_per_frame);
+    1000 * i64::from(link_rate.tick_ms) * frame_count as i64
 }
 
 fn iter_frames(transmissions: &[Transmission]) -> impl Iterator<Item = Transmission> {
@@ -136,21 +156,34 @@ impl Frames {
         for (index, transmission) in (0..).zip(&frames) {
             first_indexes.resize((transmission.sent_us / INDEX_INTERVAL_US + 1) as usize, index);
         }
-        Self::Recorded { transmissions: frames.into(), first_indexes }
+        Self::Recorded {
+            transmissions: frames.into(),
+            first_indexes,
+            processing_us: MIN_PROCESSING_US,
+        }
     }
 
     /// Returns when the receiver has processed a cell that the sender queued at `time_us`, if no
-    /// other cell is ahead of it. `None` if the link was not open.
+    /// other cell is ahead of it. The next frame repeats it. `None` if the link was not open.
     #[inline]
     pub fn find_delivery_time(&self, time_us: i64) -> Option<i64> {
-        Some(self.find_next_frame(time_us)?.1 + PROCESSING_US)
+        let (sent_us, arrival_us) = self.find_next_frame(time_us)?;
+        let repeat_arrival_us = match self {
+            Self::Modelled(frames) if !frames.is_lost(sent_us) => arrival_us,
+            _ => self.find_next_frame(sent_us + MIN_FRAME_INTERVAL_US)?.1,
+        };
+        let processing_us = match *self {
+            Self::Recorded { processing_us, .. } => processing_us,
+            Self::Modelled(_) => MIN_PROCESSING_US,
+        };
+        Some(arrival_us.min(repeat_arrival_us) + processing_us)
     }
 
     /// Returns when the first frame at or after `time_us` left and arrived.
     #[inline]
     fn find_next_frame(&self, time_us: i64) -> Option<(i64, i64)> {
         match self {
-            Self::Recorded { transmissions, first_indexes } => {
+            Self::Recorded { transmissions, first_indexes, .. } => {
                 let interval = time_us as usize / INDEX_INTERVAL_US as usize;
                 let mut index = *first_indexes.get(interval)? as usize;
                 while i64::from(transmissions.get(index)?.sent_us) < time_us {
@@ -161,11 +194,9 @@ impl Frames {
             }
             Self::Modelled(frames) => {
                 let sent_us = time_us + (frames.phase_us - time_us).rem_euclid(frames.tick_us);
-                let stall_phase_us = (frames.seed >> u32::BITS) as i64;
-                let end_us = sent_us + (stall_phase_us - sent_us).rem_euclid(frames.stall_us);
-                let is_stalled = frames.hash_value(!end_us) < frames.stall_threshold;
                 let jitter_us = (frames.hash_value(sent_us) * frames.jitter_us) >> u32::BITS;
-                let departure_us = if is_stalled { end_us } else { sent_us };
+                let departure_us =
+                    sent_us + i64::from(frames.is_lost(sent_us)) * frames.retransmission_us;
                 Some((sent_us, departure_us + frames.delay_us + jitter_us))
             }
         }
@@ -173,6 +204,11 @@ impl Frames {
 }
 
 impl ModelledFrames {
+    #[inline]
+    fn is_lost(&self, sent_us: i64) -> bool {
+        self.hash_value(!sent_us) < self.loss_threshold
+    }
+
     /// Returns 32 pseudorandom bits, by a folded multiplication.
     #[inline]
     fn hash_value(&self, value: i64) -> i64 {

@@ -6,6 +6,7 @@
 mod analysis;
 mod assembly;
 mod circuit_log;
+mod client_log;
 mod command;
 mod frames;
 mod owners;
@@ -19,6 +20,7 @@ mod trace;
 pub(crate) use assembly::Recording;
 pub use circuit_log::open_circuit_log;
 pub(crate) use circuit_log::{create_circuit_log, get_unix_time_us, read_circuit_logs};
+pub(crate) use client_log::ClientLog;
 pub use command::{AdversaryOptions, ScoreOptions, run_adversary_command, run_score_command};
 pub(crate) use owners::run_owner_commands;
 pub(crate) use trace::{Epoch, Network, Trace};

@@ -7,7 +7,7 @@ use futures_util::future::try_join_all;
 use tempfile::TempDir;
 use tiwa_client::{
     Secret, Vault,
-    vault::{Deadline, PutMode, SignedGenesis},
+    vault::{Deadline, PutMode, SignedGenesis, VaultError},
 };
 use tiwa_crypto::keys::RecordId;
 
@@ -21,6 +21,7 @@ const RELEASE_INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
 pub struct OwnerCommands {
     pub record_ids: Vec<RecordId>,
     pub listing_us: Range<i64>,
+    pub long_listing_us: Range<i64>,
     pub check_in_us: Range<i64>,
 }
 
@@ -46,15 +47,20 @@ async fn run_commands(vault: &Vault) -> Result<OwnerCommands> {
         record_ids.push(proof.save_proof.commit.proposal.record_id());
     }
     vault.close().await?;
-    let listing_start_us = get_unix_time_us();
-    vault.list().await?;
-    // The last circuits of the listing must not count for the check-in.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    let check_in_start_us = get_unix_time_us();
-    vault.check_in().await?;
     Ok(OwnerCommands {
         record_ids,
-        listing_us: listing_start_us..check_in_start_us,
-        check_in_us: check_in_start_us..get_unix_time_us(),
+        listing_us: measure_period(vault.list_names()).await?,
+        long_listing_us: measure_period(vault.list()).await?,
+        check_in_us: measure_period(vault.check_in()).await?,
     })
+}
+
+/// Runs `command`, and waits for its last circuits, so that they do not count for the next one.
+async fn measure_period<T>(
+    command: impl Future<Output = Result<T, VaultError>>,
+) -> Result<Range<i64>> {
+    let start_us = get_unix_time_us();
+    command.await?;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    Ok(start_us..get_unix_time_us())
 }

@@ -14,13 +14,16 @@ use tiwa_protocol::{
         Directory, Entry, LinkRate, PeerId, PeerKeys, Statement, StatementKind,
         generate_local_network,
     },
-    overlay::{CELL_BYTES, PathSelector, ReplySchedule, Topology},
+    overlay::{
+        CELL_BYTES, DATA_PAYLOAD_BYTES, MAX_CELLS_PER_MESSAGE, PIECE_OVERHEAD_BYTES, PathSelector,
+        ReplySchedule, Topology,
+    },
     register::count_requested_pieces,
 };
 
 use super::{
     assembly::add_accesses,
-    frames::{FrameModel, Frames, RingLinks},
+    frames::{FrameModel, Frames, RingLinks, compute_last_cell_delay_us},
     parallel::map_indexes,
     tally::MAX_OPERATION_COUNT,
     trace::{Access, Circuit, Epoch, Hop, Links, Network, Operation, Trace},
@@ -34,11 +37,8 @@ use crate::{
 const MAX_DURATION_S: f64 = 1e6;
 /// The share of cells that are not dummies, at which the directory's link rate settles.
 const UTILIZATION: f64 = 0.5;
-const MAX_MESSAGE_CELLS: f64 = 15.0;
 /// Only a sample of the cover circuits is simulated, for the analyses to learn from.
 const COVER_CIRCUITS_PER_PEER: usize = 100;
-const CELL_PAYLOAD_BYTES: usize = 1110;
-const PIECE_OVERHEAD_BYTES: usize = 640;
 /// The members of an unobserved operation get its first requests within this time.
 const ACCESS_SPREAD_US: i64 = 60_000;
 
@@ -72,6 +72,7 @@ pub fn simulate_trace(
         workload_name: workload.name,
         duration_us: (workload.duration_s * 1e6) as i64,
         read_latency_ms: [None; 2],
+        planned_churn_fraction: 1.0,
         user_guards: (0..workload.users)
             .map(|_| rng.random_range(..network.guards.len()))
             .collect(),
@@ -82,6 +83,7 @@ pub fn simulate_trace(
         cover_circuits: Vec::new(),
         accesses: vec![Vec::new(); peer_count],
         listing_offsets_us: Vec::new(),
+        long_listing_offsets_us: Vec::new(),
         check_in_offsets_us: Vec::new(),
     };
     let mut draw_record =
@@ -105,8 +107,17 @@ pub fn simulate_trace(
         let (record, mut rng) = (index % record_count, fork_rng(index));
         let (user, shard) = (observed[record].0, observed[record].1 as usize);
         let start_us = schedule.arrivals[index * stride].offset.as_micros() as i64;
-        let (kind, circuits) = (OperationKind::Read, Vec::new());
-        let mut read = Operation { user, record, shard, kind, start_us, client_bytes: 0, circuits };
+        let (kind, circuits, client_circuits) = (OperationKind::Read, Vec::new(), Vec::new());
+        let mut read = Operation {
+            user,
+            record,
+            shard,
+            kind,
+            start_us,
+            client_bytes: 0,
+            circuits,
+            client_circuits,
+        };
         simulator.add_circuits(&mut read, get_size_class(&schedule.arrivals[record]), &mut rng);
         read
     });
@@ -143,7 +154,7 @@ fn get_size_class(arrival: &Arrival) -> SizeClass {
 }
 
 fn count_piece_cells(size_class: SizeClass) -> usize {
-    (size_class.piece_bytes() + PIECE_OVERHEAD_BYTES).div_ceil(CELL_PAYLOAD_BYTES)
+    (size_class.piece_bytes() + PIECE_OVERHEAD_BYTES).div_ceil(DATA_PAYLOAD_BYTES)
 }
 
 fn add_unobserved_operation(
@@ -177,7 +188,7 @@ impl Simulator<'_> {
         let guard_count = self.trace.network.guards.len();
         let member = PeerId(rng.random_range(guard_count..self.trace.count_peers()) as u32);
         let (_, path) = self.select_paths(rng.random_range(..guard_count), &[member], rng).pop()?;
-        let cell_count = MAX_MESSAGE_CELLS.powf(rng.random()).round() as usize;
+        let cell_count = (MAX_CELLS_PER_MESSAGE as f64).powf(rng.random()).round() as usize;
         self.simulate_circuit(&path, rng.random_range(0..self.trace.duration_us), cell_count, rng)
     }
 
@@ -216,7 +227,7 @@ impl Simulator<'_> {
             hops.push(Hop { peer, opened_us: time_us, answered_us: time_us });
             links.push(link);
         }
-        time_us += self.convert_cells_to_us((reply_cell_count - 1) as f64);
+        time_us += compute_last_cell_delay_us(self.model.link_rate, reply_cell_count);
         for (hop, link) in hops.iter_mut().zip(links).rev() {
             time_us = self.send_message(&link.inbound, time_us, reply_cell_count, rng)?;
             hop.answered_us = time_us;
@@ -227,7 +238,8 @@ impl Simulator<'_> {
 
     /// All links are alike, so one schedule stands for those of all entry relays.
     fn schedule_replies<'c>(&self, circuits: impl Iterator<Item = &'c mut Circuit>) {
-        let mut schedule = ReplySchedule::default();
+        let (mut schedule, mut circuits) = (ReplySchedule::default(), Vec::from_iter(circuits));
+        circuits.sort_by_key(|circuit| circuit.hops[0].opened_us);
         for circuit in circuits {
             let round_trip = Duration::from_micros(circuit.get_round_trip_us() as u64);
             let cell_count = circuit.request_cell_count + circuit.reply_cell_count;
@@ -246,7 +258,7 @@ impl Simulator<'_> {
         cell_count: usize,
         rng: &mut ChaCha8Rng,
     ) -> Option<i64> {
-        let load = UTILIZATION * (cell_count as f64 + 1.0) / (MAX_MESSAGE_CELLS + 1.0);
+        let load = UTILIZATION * (cell_count as f64 + 1.0) / (MAX_CELLS_PER_MESSAGE as f64 + 1.0);
         let mean_wait = cell_count as f64 / (2.0 * (1.0 - load));
         let wait = (mean_wait * (load / (1.0 - rng.random::<f64>())).ln()).max(0.0);
         frames.find_delivery_time(time_us + self.convert_cells_to_us(wait))

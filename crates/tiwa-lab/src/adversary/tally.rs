@@ -37,7 +37,8 @@ pub struct Tally {
     /// For each of [`OPERATION_COUNTS`], one trial for each record with that many operations.
     trials: [Vec<Trial>; 3],
     /// The scores of single operations, rotated so that the true candidate is first.
-    pool: Vec<Vec<f32>>,
+    /// Each has its [`Analysis::evidence_probability`].
+    pool: Vec<(Vec<f32>, f64)>,
     /// Records of which the adversary saw nothing.
     unobserved_count: usize,
 }
@@ -79,10 +80,12 @@ impl Tally {
         for (count, operation) in (1..=MAX_OPERATION_COUNT).zip(operations) {
             if let Some(mut scores) = (analysis.score_operation)(operation) {
                 tally.unobserved_count = 0;
-                add_scores(&mut total, &scores);
+                if rng.random_bool(analysis.evidence_probability) {
+                    add_scores(&mut total, &scores);
+                }
                 if count <= MAX_POOLED_PER_RECORD && candidate_count <= MAX_POOLED_CANDIDATES {
                     scores.rotate_left(true_index);
-                    tally.pool.push(scores);
+                    tally.pool.push((scores, analysis.evidence_probability));
                 }
             }
             if let Ok(index) = OPERATION_COUNTS.binary_search(&count) {
@@ -145,7 +148,7 @@ impl Tally {
         let sums_of_10 = draw_sums(&sample, &mut rng);
         let sums_of_100 = draw_sums(&sums_of_10.iter().collect::<Vec<_>>(), &mut rng);
         [sums_of_10, sums_of_100].map(|sums| {
-            let run_trial = |scores: &Vec<f32>| {
+            let run_trial = |(scores, _): &(Vec<f32>, f64)| {
                 let is_observed = rng.random_range(..record_count) >= unobserved_count;
                 if is_observed { Trial::new(scores, 0, &mut rng) } else { guess.clone() }
             };
@@ -154,11 +157,14 @@ impl Tally {
     }
 }
 
-/// Returns sums of 10 random `terms`.
-fn draw_sums(terms: &[&Vec<f32>], rng: &mut ChaCha8Rng) -> Vec<Vec<f32>> {
-    let mut sums = vec![vec![0.0; terms[0].len()]; TRIALS_PER_REPLICATE];
-    for sum in &mut sums {
-        (0..10).filter_map(|_| terms.choose(rng)).for_each(|term| add_scores(sum, term));
+/// Returns sums of 10 random `terms`, each of which counts with its probability.
+fn draw_sums(terms: &[&(Vec<f32>, f64)], rng: &mut ChaCha8Rng) -> Vec<(Vec<f32>, f64)> {
+    let mut sums = vec![(vec![0.0; terms[0].0.len()], 1.0); TRIALS_PER_REPLICATE];
+    for (sum, _) in &mut sums {
+        for _ in 0..10 {
+            let term = terms.choose(rng).filter(|term| rng.random_bool(term.1));
+            term.into_iter().for_each(|(scores, _)| add_scores(sum, scores));
+        }
     }
     sums
 }

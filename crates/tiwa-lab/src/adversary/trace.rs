@@ -11,7 +11,7 @@ use tiwa_crypto::{
     vss::SHARE_COUNT,
 };
 use tiwa_protocol::{
-    directory::{Directory, PeerId, Role},
+    directory::{Directory, LinkRate, PeerId, Role},
     overlay::{Topology, select_entry_relays},
     placement::ShardId,
 };
@@ -20,7 +20,7 @@ use super::frames::FrameModel;
 use crate::{emulator::TappedConnection, schedule::OperationKind};
 
 /// Starts a trace file, and names its format version.
-const FILE_HEADER: [u8; 12] = *b"tiwa-trace-1";
+const FILE_HEADER: [u8; 12] = *b"tiwa-trace-2";
 
 pub type Committee = [u16; SHARE_COUNT];
 
@@ -30,6 +30,8 @@ pub struct Trace {
     pub duration_us: i64,
     /// The median and the 99th percentile, if they were measured.
     pub read_latency_ms: [Option<f64>; 2],
+    /// The departures that the workload's churn rate gives in this time, divided by the run's.
+    pub planned_churn_fraction: f64,
     pub network: Network,
     /// The index in `network.guards` of each user's guard.
     pub user_guards: Vec<usize>,
@@ -43,6 +45,8 @@ pub struct Trace {
     pub accesses: Vec<Vec<Access>>,
     /// For each `ls`, member and pair of the owner's records, the time between their first requests.
     pub listing_offsets_us: Vec<i64>,
+    /// The same for each `ls --long`.
+    pub long_listing_offsets_us: Vec<i64>,
     /// The same for each `check-in`.
     pub check_in_offsets_us: Vec<i64>,
 }
@@ -66,6 +70,7 @@ pub struct Epoch {
     pub committees: Option<Vec<Committee>>,
     pub activated_shards: Vec<usize>,
     pub unreachable_peers: Vec<usize>,
+    pub link_rate: LinkRate,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,8 +89,18 @@ pub struct Operation {
     pub start_us: i64,
     /// Both directions of the client's link.
     pub client_bytes: u64,
-    /// The answered circuits, in order of time.
+    /// The circuits that a member answered, in order of time.
     pub circuits: Vec<Circuit>,
+    /// All circuits on the client's link, in order of time. A model has none.
+    pub client_circuits: Vec<ClientCircuit>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ClientCircuit {
+    pub sent_us: i64,
+    pub request_cell_count: usize,
+    /// 0 if no reply arrived.
+    pub reply_cell_count: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -142,6 +157,10 @@ impl Trace {
     /// Returns the epochs until `time_us`, and at least the first.
     pub fn get_epochs_until(&self, time_us: i64) -> &[Epoch] {
         &self.epochs[..self.epochs.partition_point(|epoch| epoch.time_us <= time_us).max(1)]
+    }
+
+    pub fn get_epoch(&self, time_us: i64) -> &Epoch {
+        self.get_epochs_until(time_us).last().expect("a trace has an epoch")
     }
 
     pub fn get_committees(&self, time_us: i64) -> &[Committee] {
@@ -201,7 +220,8 @@ impl Epoch {
         }
         let unreachable = directory.iter_peers().filter(|(_, peer)| !peer.is_reachable());
         let unreachable_peers = unreachable.map(|(peer_id, _)| peer_id.0 as usize).collect();
-        Self { time_us, committees: Some(committees), activated_shards, unreachable_peers }
+        let (committees, link_rate) = (Some(committees), directory.link_rate());
+        Self { time_us, committees, activated_shards, unreachable_peers, link_rate }
     }
 }
 

@@ -7,12 +7,12 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use crate::workload::NetworkConditions;
 
 /// UDP payload of a 1,500-byte packet.
-const MAX_DATAGRAM_BYTES: usize = 1472;
+pub const MAX_DATAGRAM_BYTES: usize = 1472;
 /// A rate-limited flow drops the datagrams that would wait longer than this.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 
 /// About how long QUIC takes to resend a lost datagram.
-const RETRANSMISSION_ROUND_TRIPS: f64 = 1.25;
+pub const RETRANSMISSION_ROUND_TRIPS: f64 = 1.25;
 
 /// Drops datagrams at random, and holds the others until they arrive, in order.
 pub struct DatagramQueue {

@@ -21,6 +21,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+pub(crate) use datagram_queue::{MAX_DATAGRAM_BYTES, RETRANSMISSION_ROUND_TRIPS};
 pub use delay_queue::{DelayQueue, MAX_QUEUED_BYTES, SEGMENT_BYTES};
 use proxy::{Direction, Host, proxy_connection};
 pub use tap::{Tap, TappedConnection, Transmission};

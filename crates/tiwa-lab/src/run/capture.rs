@@ -12,8 +12,8 @@ use tokio::{
 use super::{setup::connect_users, testbed::Testbed, users::Users};
 use crate::{
     adversary::{
-        Epoch, Network, Recording, create_circuit_log, get_unix_time_us, read_circuit_logs,
-        run_owner_commands,
+        ClientLog, Epoch, Network, Recording, create_circuit_log, get_unix_time_us,
+        read_circuit_logs, run_owner_commands,
     },
     emulator::Tap,
     workload::Workload,
@@ -27,6 +27,7 @@ const DIRECTORY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Capture {
     tap: Arc<Tap>,
+    client_log: ClientLog,
     duration: Duration,
     /// Counts the peers that will join too.
     peer_count: usize,
@@ -49,6 +50,7 @@ impl Capture {
         }
         Ok(Self {
             tap: testbed.emulator.install_tap(),
+            client_log: ClientLog::default(),
             duration: Duration::from_secs_f64(workload.duration_s),
             peer_count,
             origins_us: [0; 2],
@@ -61,6 +63,7 @@ impl Capture {
         for user_index in 0..users.count_users() {
             connect_users(users, user_index..user_index + 1).await?;
             self.tap.label_newest_client(user_index);
+            self.client_log.observe_client(users.get_client(user_index));
         }
         Ok(())
     }
@@ -92,6 +95,7 @@ impl Capture {
             epochs,
             connections: self.tap.take_connections(),
             circuits: read_circuit_logs(&config_paths, origin_us)?,
+            client_circuits: self.client_log.take_circuits(origin_us),
             owner_commands,
         })
     }

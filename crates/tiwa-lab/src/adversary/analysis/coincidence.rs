@@ -75,9 +75,12 @@ pub fn find_shard(trace: &Trace, coalition: Coalition, is_control: bool) -> Anal
 
 /// Finds the shard of another record of the same owner. Each operation stands for a command's request
 /// for its record, and the other record's request is added at an offset from a real command.
-pub fn find_sibling(trace: &Trace, is_check_in: bool, is_control: bool) -> Analysis<'_> {
-    let offsets = if is_check_in { &trace.check_in_offsets_us } else { &trace.listing_offsets_us };
-    let kind = if is_check_in { OperationKind::CheckIn } else { OperationKind::Read };
+pub fn find_sibling<'a>(
+    trace: &'a Trace,
+    offsets: &'a [i64],
+    kind: OperationKind,
+    is_control: bool,
+) -> Analysis<'a> {
     let is_similar = move |access: &Access| access.kind == kind && !is_control;
     let (rates, seats) = (compute_shard_rates(trace, is_similar), list_seats(trace));
     // The offsets are modelled by a Laplace distribution with this scale.
@@ -89,8 +92,11 @@ pub fn find_sibling(trace: &Trace, is_check_in: bool, is_control: bool) -> Analy
         shards.retain(|&shard| shard != operation.shard);
         shards.shuffle(&mut ChaCha8Rng::seed_from_u64(operation.record as u64));
         shards.truncate(SIBLING_CANDIDATE_COUNT);
-        let offset_us =
-            offsets.choose(&mut ChaCha8Rng::seed_from_u64(operation.start_us as u64))?;
+        let mut rng = ChaCha8Rng::seed_from_u64(operation.start_us as u64);
+        let Some(offset_us) = offsets.choose(&mut rng) else {
+            // No member got requests for two of an owner's records.
+            return Some(vec![0.0; SIBLING_CANDIDATE_COUNT]);
+        };
         let others = find_accesses(trace, member, operation.start_us - 8 * scale_us, 16 * scale_us);
         let others = (others.iter().filter(|access| is_similar(access)))
             .map(|access| (access.shard as usize, access.time_us - operation.start_us));

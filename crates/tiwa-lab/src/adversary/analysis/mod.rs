@@ -13,9 +13,11 @@ mod volume;
 
 use anyhow::Result;
 use coincidence::Coalition;
+use handoff::Evidence;
 use serde::Serialize;
 
 use super::trace::{Operation, Trace};
+use crate::schedule::OperationKind;
 
 /// Returns the log-likelihood of each candidate, or `None` if the adversary never sees the record.
 type ScoreOperation<'a> = Box<dyn Fn(&Operation) -> Option<Vec<f32>> + Sync + 'a>;
@@ -25,6 +27,8 @@ type BuildAnalysis = for<'a> fn(&'a Trace, bool) -> Analysis<'a>;
 pub struct Analysis<'a> {
     pub target: Target,
     pub score_operation: ScoreOperation<'a>,
+    /// The share of operations that the trace stands for. The others give no evidence.
+    pub evidence_probability: f64,
 }
 
 /// What an analysis tries to name.
@@ -54,10 +58,25 @@ const OWN_GUARD: Option<&str> = Some("a guard has one user and one entry relay")
 const ALONE: Option<&str> = Some("no other user is active");
 
 /// The score, the name, the control and the constructor of each analysis.
-const ANALYSES: [(u8, &str, Option<&str>, BuildAnalysis); 15] = [
+const ANALYSES: [(u8, &str, Option<&str>, BuildAnalysis); 20] = [
     (1, "observer: timing and volume", Some("no padding and no cover"), volume::build_analysis),
     (1, "observer: round trips", Some("one link, replies at once"), round_trip::build_analysis),
-    (1, "observer: handoffs", Some("every read waits for a handoff"), handoff::build_analysis),
+    (1, "observer: handoffs", Some("every read waits for a handoff"), |trace, control| {
+        handoff::build_analysis(trace, &Evidence::ALL, control)
+    }),
+    (1, "observer: handoffs, by listed members alone", None, |trace, _| {
+        handoff::build_analysis(trace, &[Evidence::ListedMembers], false)
+    }),
+    (1, "observer: handoffs, by unlisted members alone", None, |trace, _| {
+        handoff::build_analysis(trace, &[Evidence::UnlistedMembers], false)
+    }),
+    (1, "observer: handoffs, by restarts alone", None, |trace, _| {
+        handoff::build_analysis(trace, &[Evidence::Restarts], false)
+    }),
+    (1, "observer: handoffs, at the planned churn", None, |trace, _| Analysis {
+        evidence_probability: trace.planned_churn_fraction,
+        ..handoff::build_analysis(trace, &Evidence::ALL, false)
+    }),
     (2, "guard", Some("replies show each member's own latency"), guard::build_analysis),
     (2, "entry relay", OWN_GUARD, |trace, control| origin::find_user(trace, Some(0), control)),
     (2, "first relay", OWN_GUARD, |trace, control| origin::find_user(trace, Some(1), control)),
@@ -79,11 +98,31 @@ const ANALYSES: [(u8, &str, Option<&str>, BuildAnalysis); 15] = [
     (5, "member: the record's guard", Some("a guard has one entry relay"), |trace, control| {
         origin::find_guard(trace, None, control)
     }),
-    (5, "member: same owner, by ls", ALONE, |trace, control| {
-        coincidence::find_sibling(trace, false, control)
+    (
+        5,
+        "member: same owner, by ls",
+        Some("it reads every record, and no other user is active"),
+        |trace, control| {
+            let offsets =
+                if control { &trace.long_listing_offsets_us } else { &trace.listing_offsets_us };
+            coincidence::find_sibling(trace, offsets, OperationKind::Read, control)
+        },
+    ),
+    (5, "member: same owner, by ls --long", ALONE, |trace, control| {
+        coincidence::find_sibling(
+            trace,
+            &trace.long_listing_offsets_us,
+            OperationKind::Read,
+            control,
+        )
     }),
     (5, "member: same owner, by check-in", ALONE, |trace, control| {
-        coincidence::find_sibling(trace, true, control)
+        coincidence::find_sibling(
+            trace,
+            &trace.check_in_offsets_us,
+            OperationKind::CheckIn,
+            control,
+        )
     }),
 ];
 
@@ -113,7 +152,7 @@ pub fn add_scores(total: &mut [f32], scores: &[f32]) {
 
 impl<'a> Analysis<'a> {
     fn new(target: Target, score: impl Fn(&Operation) -> Option<Vec<f32>> + Sync + 'a) -> Self {
-        Self { target, score_operation: Box::new(score) }
+        Self { target, score_operation: Box::new(score), evidence_probability: 1.0 }
     }
 }
 

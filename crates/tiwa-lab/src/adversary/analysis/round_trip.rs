@@ -11,7 +11,7 @@ use super::{
     learning::{Folds, MemberEvidence, RatioTable, iter_scored_circuits, score_committees},
 };
 use crate::adversary::{
-    frames::{RingLink, RingLinks},
+    frames::{MIN_PROCESSING_US, RingLink, RingLinks, compute_last_cell_delay_us},
     trace::{Circuit, Hop, Trace},
 };
 
@@ -20,8 +20,13 @@ const BIN_US: i64 = 10_000;
 const BIN_COUNT: usize = 200;
 /// A client pairs an entry relay with a member that needs a longer path about this much less often.
 pub const LONG_PATH_WEIGHT: f32 = 0.12;
+/// The processing time is fitted up to this value, in these steps, on this many operations.
+const MAX_PROCESSING_US: i64 = 8000;
+const PROCESSING_STEP_US: usize = 500;
+const FITTED_OPERATION_COUNT: usize = 500;
 
-struct Observer {
+struct Observer<'a> {
+    trace: &'a Trace,
     links: RingLinks,
     is_control: bool,
     /// The path lengths that clients use.
@@ -33,6 +38,7 @@ struct PathSearch<'a> {
     links: &'a RingLinks,
     entry_relay: usize,
     start_us: i64,
+    reply_delay_us: i64,
     /// The likelihood ratio of the observed round trip, for each predicted one.
     ratios: Vec<f32>,
     path: Vec<&'a RingLink>,
@@ -44,10 +50,11 @@ struct PathSearch<'a> {
 
 pub fn build_analysis(trace: &Trace, is_control: bool) -> Analysis<'_> {
     let mut observer =
-        Observer { links: RingLinks::from_trace(trace), is_control, link_counts: 0..=0 };
+        Observer { trace, links: RingLinks::from_trace(trace), is_control, link_counts: 0..=0 };
     let circuits = trace.operations.iter().flat_map(|operation| &operation.circuits);
     let link_counts = circuits.map(|circuit| observer.observe_circuit(circuit).0.len() - 1);
     observer.link_counts = link_counts.clone().min().unwrap_or(1)..=link_counts.max().unwrap_or(1);
+    observer.fit_processing_time();
     let folds = Folds::train(trace, |operations| {
         let circuits = operations.iter().flat_map(|operation| iter_scored_circuits(operation));
         let mut table = RatioTable::default();
@@ -68,7 +75,33 @@ fn compute_bin(links: &RingLinks, peer: usize, start_us: i64, time_us: i64) -> O
     Some((((duration_us + BIN_US / 2) / BIN_US) as usize).min(BIN_COUNT - 1))
 }
 
-impl Observer {
+impl Observer<'_> {
+    /// Selects the processing time that predicts the most hops exactly. Any peer could measure it.
+    fn fit_processing_time(&mut self) {
+        let operations = self.trace.operations.iter().take(FITTED_OPERATION_COUNT);
+        let pairs: Vec<_> = operations
+            .flat_map(iter_scored_circuits)
+            .flat_map(|circuit| circuit.hops.windows(2))
+            .collect();
+        let candidates = (MIN_PROCESSING_US..MAX_PROCESSING_US).step_by(PROCESSING_STEP_US);
+        let best_us = candidates.max_by_key(|&time_us| {
+            self.links.set_processing_time(time_us);
+            pairs.iter().filter(|pair| matches!(self.find_used_link(pair), Some((0, _)))).count()
+        });
+        self.links.set_processing_time(best_us.expect("there are candidates"));
+    }
+
+    /// Returns when the request's last cell is first in its queue, and how long the reply's waits.
+    fn locate_last_cells(&self, circuit: &Circuit) -> (i64, i64) {
+        let opened_us = self.observe_circuit(circuit).0[0].opened_us;
+        let link_rate = self.trace.get_epoch(opened_us).link_rate;
+        let compute_delay = |cell_count| compute_last_cell_delay_us(link_rate, cell_count);
+        (
+            opened_us + compute_delay(circuit.request_cell_count),
+            compute_delay(circuit.reply_cell_count),
+        )
+    }
+
     /// Returns the hops and the time of the reply. The control starts at the last relay.
     fn observe_circuit<'c>(&self, circuit: &'c Circuit) -> (&'c [Hop], i64) {
         match circuit.hops.last_chunk::<2>() {
@@ -89,19 +122,20 @@ impl Observer {
     fn add_sample(&self, table: &mut RatioTable, circuit: &Circuit) -> Option<()> {
         let (entry_relay, start_us, observed_bin) = self.measure_round_trip(circuit)?;
         let hops = self.observe_circuit(circuit).0;
-        let path: Option<Vec<_>> = hops.windows(2).map(|pair| self.find_used_link(pair)).collect();
+        let path: Option<Vec<_>> =
+            hops.windows(2).map(|pair| Some(self.find_used_link(pair)?.1)).collect();
         let path = path?;
-        let delivered_us = (path.iter()).try_fold(hops[0].opened_us, |time_us, link| {
-            link.outbound.find_delivery_time(time_us)
-        })?;
-        let reply_us = predict_reply_time(&path, delivered_us)?;
+        let (request_us, reply_delay_us) = self.locate_last_cells(circuit);
+        let delivered_us = (path.iter())
+            .try_fold(request_us, |time_us, link| link.outbound.find_delivery_time(time_us))?;
+        let reply_us = predict_reply_time(&path, delivered_us + reply_delay_us)?;
         let predicted_bin = compute_bin(&self.links, entry_relay, start_us, reply_us)?;
         table.add_sample(circuit.get_length_class(), predicted_bin, observed_bin);
         Some(())
     }
 
-    /// Of parallel links between two hops, returns the one that fits their times best.
-    fn find_used_link(&self, pair: &[Hop]) -> Option<&RingLink> {
+    /// Of parallel links between two hops, returns the least error of their times, and its link.
+    fn find_used_link(&self, pair: &[Hop]) -> Option<(i64, &RingLink)> {
         let (near, far) = (pair[0], pair[1]);
         let compute_error = |peer, predicted_us, actual_us| {
             let find_tick = |time_us| self.links.find_next_tick(peer, time_us);
@@ -114,25 +148,26 @@ impl Observer {
             let request_error = compute_error(far.peer, request_us, far.opened_us)?;
             Some((request_error + compute_error(near.peer, reply_us, near.answered_us)?, link))
         });
-        errors.min_by_key(|&(error, _)| error).map(|(_, link)| link)
+        errors.min_by_key(|&(error, _)| error)
     }
 
     fn test_paths(&self, table: &RatioTable, circuit: &Circuit) -> Option<Vec<MemberEvidence>> {
         let (entry_relay, start_us, observed_bin) = self.measure_round_trip(circuit)?;
         let peer_count = self.links.0.len();
+        let (request_us, reply_delay_us) = self.locate_last_cells(circuit);
         let mut search = PathSearch {
             links: &self.links,
             entry_relay,
             start_us,
+            reply_delay_us,
             ratios: table.compute_ratios(circuit.get_length_class(), observed_bin, BIN_COUNT),
             path: Vec::new(),
             evidence: vec![MemberEvidence::default(); peer_count],
             totals: Vec::new(),
         };
-        let opened_us = self.observe_circuit(circuit).0[0].opened_us;
         for (link_count, weight) in self.link_counts.clone().zip([1.0, LONG_PATH_WEIGHT]) {
             search.totals = vec![(0.0, 0.0); peer_count];
-            search.extend_path(entry_relay, opened_us, link_count);
+            search.extend_path(entry_relay, request_us, link_count);
             for (evidence, &(path_count, sum)) in search.evidence.iter_mut().zip(&search.totals) {
                 if path_count > 0.0 {
                     *evidence =
@@ -166,7 +201,8 @@ impl PathSearch<'_> {
                 self.path.push(link);
                 if link_count > 1 {
                     self.extend_path(next, time_us, link_count - 1);
-                } else if let Some(reply_us) = predict_reply_time(&self.path, time_us)
+                } else if let Some(reply_us) =
+                    predict_reply_time(&self.path, time_us + self.reply_delay_us)
                     && let Some(bin) =
                         compute_bin(self.links, self.entry_relay, self.start_us, reply_us)
                 {

@@ -2,13 +2,12 @@
 //!
 //! It is a matched filter on each peer's bytes and write times, and assumes nothing of the overlay.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, ops::Range};
 
-use tiwa_crypto::vss::SHARE_COUNT;
 use tiwa_protocol::overlay::CELL_BYTES;
 
 use super::{
-    Analysis, Target,
+    Analysis, Target, add_scores,
     learning::{Folds, sum_over_committees},
 };
 use crate::{
@@ -23,6 +22,8 @@ const BIN_US: i64 = 10_000;
 const BINS_PER_WINDOW: usize = 6;
 /// Consecutive windows from the start of an operation.
 const WINDOW_COUNT: usize = 40;
+/// A series' baseline is its mean over this many bins on each side, so it follows churn.
+const BASELINE_RADIUS: usize = 300;
 const CHANNEL_COUNT: usize = Channel::Irregularity as usize + 1;
 const FEATURE_COUNT: usize = CHANNEL_COUNT * WINDOW_COUNT;
 /// A weight of this many standard errors is halved, and smaller ones nearly vanish.
@@ -45,27 +46,34 @@ enum Channel {
 struct Series<'a> {
     trace: &'a Trace,
     values: Vec<Vec<f32>>,
+    /// For each peer, the bins from its first write to a storage peer until its last.
+    active_bins: Vec<Range<usize>>,
 }
 
 pub fn build_analysis(trace: &Trace, is_control: bool) -> Analysis<'_> {
     let last_start_us = trace.operations.last().map_or(0, |operation| operation.start_us);
     let bin_count = (last_start_us / BIN_US) as usize + (WINDOW_COUNT + 1) * BINS_PER_WINDOW;
-    let mut series =
-        Series { trace, values: vec![vec![0.0; bin_count]; trace.count_peers() * CHANNEL_COUNT] };
+    let values = vec![vec![0.0; bin_count]; trace.count_peers() * CHANNEL_COUNT];
+    let mut series = Series { trace, values, active_bins: Vec::new() };
     match &trace.links {
         Links::Recorded(connections) if !is_control => {
             connections.iter().for_each(|connection| series.add_connection(connection));
         }
         _ => series.add_unpadded_circuits(),
     }
+    for bins in series.values.iter().skip(Channel::SentToStorage as usize).step_by(CHANNEL_COUNT) {
+        let is_used = |&byte_count: &f32| byte_count > 0.0;
+        let bounds = bins.iter().position(is_used).zip(bins.iter().rposition(is_used));
+        series.active_bins.push(bounds.map_or(0..0, |(first, last)| first..last));
+    }
     series.values = map_indexes(series.values.len(), |index| standardize(&series.values[index]));
     let folds = Folds::train(trace, |operations| series.learn_templates(operations));
     Analysis::new(Target::Shard, move |operation| {
         let mut peer_scores = vec![0.0; trace.count_peers()];
         if let Some(template) = folds.get_model(operation).get(&get_class(operation)) {
-            for (peer, score) in peer_scores.iter_mut().enumerate() {
-                let features = series.get_features(operation, peer);
-                *score = features.iter().zip(template).map(|(value, weight)| value * weight).sum();
+            for (peer, features) in series.list_features(operation) {
+                peer_scores[peer] =
+                    features.iter().zip(template).map(|(value, weight)| value * weight).sum();
             }
         }
         Some(sum_over_committees(trace, operation, &peer_scores))
@@ -77,14 +85,24 @@ fn get_class(operation: &Operation) -> (u8, u32) {
     (operation.kind as u8, operation.client_bytes.max(1).ilog(8))
 }
 
-/// Returns the z-score of the compressed sum of the window that starts at each bin.
+/// Returns the z-score of the compressed sum of the window that starts at each bin, over its baseline.
 fn standardize(bins: &[f32]) -> Vec<f32> {
     let compress = |window: &[f32]| (window.iter().sum::<f32>() / (4 * CELL_BYTES) as f32).asinh();
     let values: Vec<_> = bins.windows(BINS_PER_WINDOW).map(compress).map(f64::from).collect();
-    let mean = values.iter().sum::<f64>() / values.len() as f64;
-    let squares = values.iter().map(|value| (value - mean) * (value - mean));
-    let deviation = (squares.sum::<f64>() / values.len() as f64).sqrt().max(1e-6);
-    values.iter().map(|value| ((value - mean) / deviation) as f32).collect()
+    let mut prefix_sums = vec![0.0];
+    values
+        .iter()
+        .enumerate()
+        .for_each(|(index, value)| prefix_sums.push(prefix_sums[index] + value));
+    let residuals = values.iter().enumerate().map(|(index, value)| {
+        let first = index.saturating_sub(BASELINE_RADIUS);
+        let end = values.len().min(index + BASELINE_RADIUS);
+        value - (prefix_sums[end] - prefix_sums[first]) / (end - first) as f64
+    });
+    // The residual is exactly 0 while the peer is absent.
+    let squares = residuals.clone().filter(|&value| value != 0.0).map(|value| value * value);
+    let deviation = (squares.clone().sum::<f64>() / squares.count() as f64).sqrt().max(1e-6);
+    residuals.map(|value| (value / deviation) as f32).collect()
 }
 
 impl Series<'_> {
@@ -144,30 +162,39 @@ impl Series<'_> {
         }
     }
 
-    fn get_features(&self, operation: &Operation, peer: usize) -> [f32; FEATURE_COUNT] {
+    /// Returns the features of each storage peer that is present, minus their mean over those peers.
+    fn list_features(&self, operation: &Operation) -> Vec<(usize, [f32; FEATURE_COUNT])> {
         let first_bin = (operation.start_us / BIN_US) as usize;
-        std::array::from_fn(|index| {
+        let end_bin = first_bin + WINDOW_COUNT * BINS_PER_WINDOW;
+        let get_feature = |peer: usize, index: usize| {
             let values = &self.values[peer * CHANNEL_COUNT + index / WINDOW_COUNT];
             values[first_bin + index % WINDOW_COUNT * BINS_PER_WINDOW]
-        })
+        };
+        let mut peers: Vec<(_, [_; FEATURE_COUNT])> = (self.active_bins.iter().enumerate())
+            .filter(|(_, bins)| bins.start < end_bin && first_bin < bins.end)
+            .map(|(peer, _)| (peer, std::array::from_fn(|index| get_feature(peer, index))))
+            .collect();
+        for index in 0..FEATURE_COUNT {
+            let sum: f32 = peers.iter().map(|(_, features)| features[index]).sum();
+            let mean = sum / peers.len() as f32;
+            peers.iter_mut().for_each(|(_, features)| features[index] -= mean);
+        }
+        peers
     }
 
     /// Returns, for each class, by how much the members' features exceed other storage peers'.
     fn learn_templates(&self, operations: &[&Operation]) -> HashMap<(u8, u32), Vec<f32>> {
-        let (mut sums, network) = (HashMap::new(), &self.trace.network);
-        let storage_peers = network.guards.len()..network.neighbors.len();
-        let other_weight =
-            -(SHARE_COUNT as f32) / (storage_peers.len() - SHARE_COUNT).max(1) as f32;
+        let mut sums = HashMap::new();
         for operation in operations {
             let (count, sums) =
-                sums.entry(get_class(operation)).or_insert((0.0, [0.0; FEATURE_COUNT]));
+                sums.entry(get_class(operation)).or_insert((f32::EPSILON, [0.0; FEATURE_COUNT]));
             let committee = self.trace.get_committees(operation.start_us)[operation.shard];
-            for peer in storage_peers.clone() {
-                let weight = if committee.contains(&(peer as u16)) { 1.0 } else { other_weight };
-                let features = self.get_features(operation, peer);
-                sums.iter_mut().zip(features).for_each(|(sum, value)| *sum += weight * value);
-            }
-            *count += SHARE_COUNT as f32;
+            let mut peers = self.list_features(operation);
+            let peer_count = peers.len().max(1);
+            peers.retain(|&(peer, _)| committee.contains(&(peer as u16)));
+            peers.iter().for_each(|(_, features)| add_scores(sums, features));
+            // The variance of that sum, if the features are independent of membership.
+            *count += (peers.len() * (peer_count - peers.len())) as f32 / peer_count as f32;
         }
         let compute_weight = |sum: f32, count: f32| {
             let strength = (sum * sum / count / SIGNIFICANCE.powi(2)).powi(2);
