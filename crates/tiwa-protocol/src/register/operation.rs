@@ -80,6 +80,8 @@ pub enum RequestEvent {
     Failed,
     /// As `Failed`, but a guard or a relay had no capacity, so a retry adds to an overload.
     Overloaded,
+    /// The guard admits no further large operation, so this one should end.
+    Congested,
 }
 
 impl fmt::Debug for RequestEvent {
@@ -87,6 +89,7 @@ impl fmt::Debug for RequestEvent {
         match self {
             Self::Reply(message) => write!(formatter, "Reply({} bytes)", message.len()),
             Self::Overdue => formatter.write_str("Overdue"),
+            Self::Congested => formatter.write_str("Congested"),
             Self::Overloaded => formatter.write_str("Overloaded"),
             Self::Failed => formatter.write_str("Failed"),
         }

@@ -253,12 +253,16 @@ impl RequestTracker {
         if event != RequestEvent::Overdue {
             state.open_requests.remove(&request_id);
         }
-        self.overload_budgets[task.member_index.to_usize()] -=
-            i32::from(event == RequestEvent::Overloaded);
+        let budget = &mut self.overload_budgets[task.member_index.to_usize()];
+        match event {
+            RequestEvent::Overloaded => *budget = budget.saturating_sub(1),
+            RequestEvent::Congested => *budget = i32::MIN,
+            _ => {}
+        }
         let failure_count = &mut self.failure_counts[task.member_index.to_usize()];
         let reply = match &event {
             RequestEvent::Reply(message) => Some(decode::<Reply>(message)),
-            RequestEvent::Overdue | RequestEvent::Failed | RequestEvent::Overloaded => None,
+            _ => None,
         };
         let is_handing_off = match &reply {
             Some(Ok(Reply::Refused(refusal))) => *refusal == Refusal::NotServing,
