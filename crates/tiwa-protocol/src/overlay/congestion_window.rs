@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use crate::time::MonotonicTime;
 
-/// One large operation always fits.
-const MIN_SIZE: usize = 256;
+/// One large operation fits at any link rate, unless congestion lasts.
+const MIN_UNCONGESTED_SIZE: usize = 256;
+/// A guard with the lowest bandwidth cap forwards this many full circuits in under a second.
+const MIN_SIZE: usize = 64;
 const PERIOD: Duration = Duration::from_millis(500);
 /// A period lasts until it has this many replies.
 const MIN_SAMPLE_COUNT: usize = 32;
@@ -32,7 +34,7 @@ pub(super) struct CongestionWindow {
 impl CongestionWindow {
     /// Returns the window, given that the links could carry `link_capacity` circuits.
     pub fn get_size(&self, link_capacity: usize) -> usize {
-        self.limit.unwrap_or(usize::MAX).min(link_capacity).max(MIN_SIZE)
+        self.limit.unwrap_or(usize::MAX).min(link_capacity.max(MIN_UNCONGESTED_SIZE))
     }
 
     /// Records the `round_trip` of a reply, while `open_count` circuits are in the window.
@@ -62,8 +64,8 @@ mod tests {
     fn window_follows_queue_delay_and_not_distance() {
         for base_ms in [100, 2000] {
             let (mut window, mut now) = (CongestionWindow::default(), MonotonicTime::default());
-            let sizes = [0, 600, 800, 0].map(|delay_ms| {
-                for _ in 0..3000 {
+            let sizes = [0, 600, 900, 0].map(|delay_ms| {
+                for _ in 0..4000 {
                     now = now + Duration::from_millis(10);
                     window.handle_reply(Duration::from_millis(base_ms + delay_ms), 1000, now);
                 }

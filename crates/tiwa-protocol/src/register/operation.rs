@@ -80,7 +80,7 @@ pub enum RequestEvent {
     Failed,
     /// As `Failed`, but a guard or a relay had no capacity, so a retry adds to an overload.
     Overloaded,
-    /// The guard admits no further large operation, so this one should end.
+    /// The guard admits no further large operation.
     Congested,
 }
 

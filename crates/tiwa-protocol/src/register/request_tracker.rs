@@ -256,7 +256,8 @@ impl RequestTracker {
         let budget = &mut self.overload_budgets[task.member_index.to_usize()];
         match event {
             RequestEvent::Overloaded => *budget = budget.saturating_sub(1),
-            RequestEvent::Congested => *budget = i32::MIN,
+            // A small operation retries, and is admitted once the connection has few circuits.
+            RequestEvent::Congested if task.stripe_index > Some(0) => *budget = i32::MIN,
             _ => {}
         }
         let failure_count = &mut self.failure_counts[task.member_index.to_usize()];
