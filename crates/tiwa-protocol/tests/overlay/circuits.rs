@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use tiwa_crypto::{encoding::encode, hash::hash_value};
+use tiwa_crypto::{encoding::encode, hash::hash_value, secret::Secret};
 use tiwa_protocol::{
     directory::PeerId,
-    overlay::{AccessMessage, CELL_BYTES, MAX_ACCESS_MESSAGE_BYTES, MAX_MESSAGE_BYTES},
+    overlay::{
+        AccessMessage, CELL_BYTES, MAX_ACCESS_MESSAGE_BYTES, MAX_MESSAGE_BYTES, select_guards,
+    },
     register::RequestEvent,
 };
 
@@ -174,4 +176,15 @@ fn wire_format_matches_snapshot() {
         format!("{hash:?}"),
         "b078cf8f1f933da42363bb25f5c946fcad38a086d327b917cfb9e3f33e0dbeaf"
     );
+}
+
+#[test]
+fn guards_depend_on_the_seed_and_not_on_the_epoch() {
+    let directory = TestNetwork::new(64, 1).directory;
+    let later_directory = directory.apply_entries(&[], 60_000).unwrap();
+    let seeds = [1, 2].map(|byte| Secret::from_bytes([byte; 32]));
+    let guards = select_guards(&directory, &seeds[0]);
+    assert_eq!(guards.len(), 3);
+    assert_eq!(guards, select_guards(&later_directory, &seeds[0]));
+    assert_ne!(guards, select_guards(&directory, &seeds[1]));
 }
