@@ -1,7 +1,10 @@
 //! Divides a guard's window of circuits equally among source addresses, and then among the
 //! connections of one address. Requests wait only while the window is full.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use tiwa_crypto::vss::SHARE_COUNT;
 
@@ -14,8 +17,9 @@ use crate::{
 /// Most waiting requests of all clients together.
 const MAX_QUEUED_REQUESTS: usize = 2048;
 /// The queue is crowded for a connection while this many other sources, or other connections of its
-/// own source, have waiting requests.
+/// own source, have requests that have waited for [`CROWDED_DELAY`].
 const CROWDED_COUNT: usize = 8;
+const CROWDED_DELAY: Duration = Duration::from_secs(1);
 /// What a connection may have open or waiting until it is admitted: two small operations.
 const MAX_UNADMITTED_REQUESTS: usize = 2 * SHARE_COUNT;
 
@@ -56,7 +60,7 @@ impl<Request> FairQueue<Request> {
         request: Request,
         now: MonotonicTime,
     ) -> Option<(Request, FailureReason)> {
-        let is_admitted = self.is_admitted((source_id, link_id));
+        let is_admitted = self.is_admitted((source_id, link_id), now);
         let source = self.sources.entry(source_id).or_insert_with(|| Source {
             clients: BTreeMap::new(),
             open_count: 0,
@@ -88,12 +92,17 @@ impl<Request> FairQueue<Request> {
         self.open_count
     }
 
-    fn is_admitted(&self, (source_id, link_id): ClientKey) -> bool {
+    fn is_admitted(&self, (source_id, link_id): ClientKey, now: MonotonicTime) -> bool {
+        let is_delayed = |client: &Client<Request>| {
+            client.queue.front().is_some_and(|&(arrived_at, _)| arrived_at + CROWDED_DELAY <= now)
+        };
         let clients = self.sources.get(&source_id).map(|source| &source.clients);
-        let waiting_sources =
-            self.sources.iter().filter(|&(&id, source)| id != source_id && source.queued_count > 0);
+        let waiting_sources = self
+            .sources
+            .iter()
+            .filter(|&(&id, source)| id != source_id && source.clients.values().any(is_delayed));
         let waiting_clients = (clients.into_iter().flatten())
-            .filter(|&(&id, client)| id != link_id && !client.queue.is_empty());
+            .filter(|&(&id, client)| id != link_id && is_delayed(client));
         clients.and_then(|clients| clients.get(&link_id)).is_some_and(|client| client.is_admitted)
             || waiting_sources.count() + waiting_clients.count() < CROWDED_COUNT
     }
@@ -168,5 +177,27 @@ impl<Request> FairQueue<Request> {
             self.sources.remove(&source_id);
         }
         output
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_operation_is_refused_only_if_many_sources_have_waited_long() {
+        for (source_count, delay_ms, expected_count) in [(1, 1000, 0), (8, 999, 0), (8, 1000, 27)] {
+            let (mut queue, start) = (FairQueue::new(), MonotonicTime::default());
+            for index in 1..=8 {
+                queue.push_request((SourceId(1 + index % source_count), LinkId(index)), (), start);
+            }
+            let now = start + Duration::from_millis(delay_ms);
+            let refusals =
+                (0..45).filter_map(|_| queue.push_request((SourceId(0), LinkId(0)), (), now));
+            assert_eq!(
+                Vec::from_iter(refusals),
+                vec![((), FailureReason::Congested); expected_count]
+            );
+        }
     }
 }

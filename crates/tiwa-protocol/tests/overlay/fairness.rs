@@ -49,18 +49,3 @@ fn flood_from_another_or_the_same_address_starves_no_request() {
         assert!(network.delivered_count > 600, "the flood must still get the unused capacity");
     }
 }
-
-#[test]
-fn large_operation_is_refused_at_once_only_if_many_addresses_wait() {
-    for (source_count, expected_refusal_count) in [(1, 0), (8, 27)] {
-        let mut network = TestNetwork::new(16, 1);
-        for id in FLOOD_LINKS {
-            network.guard.add_client_link(LinkId(id), SourceId(1 + id % source_count));
-        }
-        (0..8).for_each(|_| run_flooded_tick(&mut network));
-        network.send_requests(&network.list_members().repeat(5), b"request");
-        run_flooded_tick(&mut network);
-        let refusals = network.events.iter().filter(|events| **events == [RequestEvent::Congested]);
-        assert_eq!(refusals.count(), expected_refusal_count);
-    }
-}
