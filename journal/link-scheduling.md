@@ -70,5 +70,5 @@ circuit from a guard is real. The cost is the same: four links for four observer
 
 ## Not tried
 
-Repair in dummy cells, a repair-efficient code, and a faster X25519, which by estimate saves under 1 point of CPU.
+Repair in dummy cells, which now carry [repeats](repeated-cells.md), and a repair-efficient code.
 [QUIC](transport.md) and [overlapping operations](overlapping-operations.md) came later.

@@ -33,3 +33,23 @@ three members. That rule has a unit test, but no run at 9 cells has measured it.
 
 A hedge budget that grows only when a hedge wins separates loss from queueing without a clock: under
 queueing the original arrives first.
+
+## Beyond the highest link rate
+
+A guard's window followed only the link rate. Past capacity, or when peers lacked CPU time, nearly every operation still made a little progress, so few were refused and the backlog grew.
+
+The window now shrinks while the median round trip is 700 ms above its base, and a crowded guard refuses new large operations at once. Each row is one 30 s run of `reference.json`
+on 12 peers at scale 4, which is 21 times the peak load a peer, with Zipf exponent 0.3 and no churn.
+
+| Variant | Reads refused | Small reads refused | Check-ins refused | Read p50 (s) | Backlog after the load (s) |
+|---|---|---|---|---|---|
+| Fixed window | 5% | 4% | 4% | 3.0 | 33 |
+| Adaptive window; a refusal ends any operation | 28% | 20% | 15% | 1.8 | 15 |
+| It ends only large operations, and the window may fall to 64 | 8% | 1.1% | 0.8% | 2.0 | Not recorded |
+
+The second row was worse for check-ins, because a connection with a large operation under way had no allowance left for them. The third **failed the lab's P1 check**: one
+final read was refused four times, although the network was only busy. Eight waiting connections had counted as a crowd, however briefly they waited. They must now have waited 1 s.
+[Performance](../docs/performance.md) has the result.
+
+A fixed threshold for the round trip was rejected, because a network of distant peers would always exceed it. The first runs, at Zipf exponent 0.8, timed out with and without the change. The probable cause is that the busiest
+record got more writes than the 1.7 a second that one client saves in order.

@@ -39,13 +39,12 @@ tight pacing, and 80 ms more once a loss no longer stalls other circuits. Latenc
 - **Clients stay on TCP,** which SOCKS5 proxies and Tor need. QUIC there is worth 0.3 s of small-read p99, but needs a
   fallback, a smaller initial window, and limits for anonymous QUIC connections.
 
-## Unresolved: high link rates
+## High link rates
 
 `heavy.json` had a read p99 of 1.5 s on TCP. With QUIC, reply slots and the guards' window, 71% of its reads were refused. The links sent 21 Mbit/s of 92 or more,
 which is what additive increase gives at 0.5% loss. The controller then counted any loss while the round trip was 50 ms above its minimum, and the
 busy machine kept it there. It now counts only frequent losses, but the rerun did not finish within 240 s, so that was
-at most part of the cause. A frame at that rate is 6 to 8 packets, and peers, clients and emulator shared 32 cores. Next is a run with a machine
-for each peer; if that collapses too, TCP was the better choice.
+at most part of the cause. A frame at that rate is 6 to 8 packets, and peers, clients and emulator shared 32 cores. The cause was [CPU saturation](cpu-cost.md).
 
 ## Costs
 
