@@ -29,6 +29,7 @@ const KILLED_MEMBER_COUNT: usize = 2;
 pub async fn run_demo(session: &mut Session) -> Result<Report> {
     // The cluster is on loopback, which a proxy such as Tor does not reach.
     session.proxy = None;
+    session.shows_deadlines = true;
     let termination = listen_for_termination()?;
     let directory = tempfile::TempDir::with_prefix("tiwa-demo-")
         .context("cannot create a temporary directory; set TMPDIR to a writable directory")?;
