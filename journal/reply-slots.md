@@ -27,7 +27,7 @@ Each was applied to the reply times of one saved 64-peer peak trace, so the figu
 | Slots from 650 ms, 200 ms apart | 0.3% (0 to 0.9) | 2.3% | 656 ms |
 | Pad the entry links | Not built: by estimate a third more bandwidth, and the guard still sees round trips | | |
 
-Slots from 550 ms hide at least as much as the random delay, and are quicker. The first slot is the 97th percentile of the relay's last 1,024 short circuits, so that it
+Slots from 550 ms hide at least as much as the random delay, and are quicker. The first slot is the 99th percentile (at first the 97th) of the relay's last 1,024 short circuits, so that it
 fits other networks. It is at most 850 ms, which bounds what slow or lying peers can impose on others. Every circuit also gets the time that its cells take at the link rate.
 
 ## Path length
@@ -44,5 +44,17 @@ The guess that 16 times as many paths would stop the observer was wrong; only sl
 5 paths of 3 links through each of its neighbours, and that uneven count identifies the guard. Networks of over 256 storage peers therefore use 4 links, for
 about 30% more cells (estimate).
 
-With both changes and 400 trials the observer scores 0% when quiet and 0.75% (0.26 to 2.18) at peak. Its true-positive rate at peak is still 32%, from the replies that miss the
-first slot. A first slot of 750 ms gave 3% in 64 trials, so a higher percentile is the next step if that matters more than latency.
+## The first slot's percentile
+
+The replies that miss the first slot still tell paths apart. Simulated at 4,000 peers and peak load, after 100 reads:
+
+| Links and first slot | Trials | Top-1 | True positives at 1% (95% interval) | Median round trip |
+|---|---|---|---|---|
+| TCP stalls, 97th percentile | 400 | 0.75% | 32% (27 to 36) | 636 ms |
+| TCP stalls, 750 ms | 64 | | 3% | |
+| QUIC with repeated cells, 97th | 400 | 0.25% | 8% (5.7 to 11) | 518 ms |
+| The same, and 5% of replies skip the first slot | 100 | 0% | 3% (1 to 8.5) | 599 ms |
+| QUIC with repeated cells, 99th (chosen) | 400 | 0% | 4.5% (2.9 to 7) | 526 ms |
+
+Most of the 32% went with the TCP stalls, which the simulator still modelled after the links had moved to QUIC. On real 16-peer traces the 99th percentile is 20 ms above the 97th
+when quiet, and 33 ms at peak. The simulator repeats every lost cell in the next frame; a real link does that reliably only for short messages.
