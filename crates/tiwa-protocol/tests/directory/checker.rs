@@ -18,7 +18,7 @@ pub enum Violation {
 #[derive(Default)]
 pub struct Checker {
     epoch_hashes: BTreeMap<u64, Digest>,
-    ballots: BTreeMap<(PeerId, u64, u32, VoteKind), Ballot>,
+    pub ballots: BTreeMap<(PeerId, u64, u32, VoteKind), Ballot>,
     pub violations: Vec<Violation>,
 }
 

@@ -6,6 +6,7 @@ mod consensus;
 mod failure_detection;
 mod fixture;
 mod governance;
+mod hidden_lock;
 mod liar;
 mod measurements;
 mod network;

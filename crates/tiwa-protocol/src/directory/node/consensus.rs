@@ -23,7 +23,7 @@ use super::{
     vote_store::VoteStore,
 };
 use crate::{
-    directory::{Ballot, Certificate, Directory, PeerId, VoteKind},
+    directory::{AUTHORITY_COUNT, Ballot, Certificate, Directory, PeerId, VoteKind},
     time::MonotonicTime,
 };
 
@@ -45,6 +45,10 @@ pub(super) struct Consensus {
     blocks: BTreeMap<Digest, (Block, Directory)>,
     proposed_rounds: BTreeSet<u32>,
     own_proposal: Option<Proposal>,
+    /// The latest block that another authority showed with a quorum of prevotes.
+    received_lock: Option<(Block, Certificate)>,
+    /// The authorities whose lock was examined in the current round.
+    lock_senders: BTreeSet<PeerId>,
     /// The current round's pending timeouts, and when each was scheduled.
     pub timeouts: Vec<(Timeout, MonotonicTime)>,
     unsaved_inputs: Vec<ConsensusInput>,
@@ -69,6 +73,8 @@ impl Consensus {
             blocks: BTreeMap::new(),
             proposed_rounds: BTreeSet::new(),
             own_proposal: None,
+            received_lock: None,
+            lock_senders: BTreeSet::new(),
             timeouts: Vec::new(),
             unsaved_inputs: Vec::new(),
             decision: None,
@@ -97,31 +103,54 @@ impl Consensus {
             && !self.proposed_rounds.contains(&self.get_round())
     }
 
-    /// Whether a quorum precommitted nil, so that the current round cannot decide.
+    /// Whether a quorum precommitted nil, so that the current round cannot decide. Once every
+    /// authority has had a round this is false, so that each proposer waits for the others' locks.
     pub fn has_round_failed(&self) -> bool {
-        self.find_certificate(self.get_round(), VoteKind::Precommit, None).is_some()
+        (self.get_round() as usize) < AUTHORITY_COUNT
+            && self.find_certificate(self.get_round(), VoteKind::Precommit, None).is_some()
     }
 
     pub fn propose_block(&mut self, context: &mut Context, block: Block) {
-        let proposal = Proposal { round: self.get_round(), block, prevotes: None };
+        let proposal = self.repeat_latest_lock().unwrap_or(Proposal {
+            round: self.get_round(),
+            block,
+            prevotes: None,
+        });
         self.publish_messages(context, VecDeque::from([ConsensusInput::Proposal(proposal)]));
     }
 
     pub fn handle_proposal(&mut self, context: &mut Context, sender: PeerId, proposal: Proposal) {
-        let directory = &context.directory;
-        let is_prevote_quorum = |prevotes: &Certificate| {
-            let Ballot { epoch, round, kind, epoch_hash } = prevotes.ballot;
-            (epoch, kind) == (directory.epoch() + 1, VoteKind::Prevote)
-                && round < proposal.round
-                && epoch_hash.is_some()
-                && prevotes.verify(directory.network_id(), directory.get_authorities()).is_ok()
+        let is_earlier_quorum = |prevotes: &Certificate| {
+            prevotes.ballot.round < proposal.round
+                && is_prevote_quorum(prevotes, &context.directory)
         };
         if proposal.round <= self.get_round() + 1
             && sender == self.get_proposer(proposal.round)
             && !self.proposed_rounds.contains(&proposal.round)
-            && proposal.prevotes.as_ref().is_none_or(is_prevote_quorum)
+            && proposal.prevotes.as_ref().is_none_or(is_earlier_quorum)
         {
             self.handle_input(context, ConsensusInput::Proposal(proposal));
+        }
+    }
+
+    /// Faulty authorities can show a quorum of prevotes to one honest authority alone, which then
+    /// refuses every other block. Malachite's driver leaves it to its caller to spread that lock.
+    pub fn handle_lock(
+        &mut self,
+        context: &mut Context,
+        sender: PeerId,
+        block: Block,
+        prevotes: Certificate,
+    ) {
+        let Ballot { round, epoch_hash, .. } = prevotes.ballot;
+        if self.lock_senders.insert(sender)
+            && self.received_lock.as_ref().is_none_or(|(_, known)| known.ballot.round < round)
+            && is_prevote_quorum(&prevotes, &context.directory)
+            && let Some(epoch) =
+                block.derive_epoch(&context.directory, &mut context.signature_cache)
+            && epoch_hash == Some(epoch.compute_epoch_hash())
+        {
+            self.received_lock = Some((block, prevotes));
         }
     }
 
@@ -162,6 +191,14 @@ impl Consensus {
     fn publish_messages(&mut self, context: &mut Context, mut inputs: VecDeque<ConsensusInput>) {
         let mut messages = Vec::new();
         while let Some(input) = inputs.pop_front() {
+            if let ConsensusInput::Vote(Vote { ballot, .. }) = input
+                && ballot.kind == VoteKind::Precommit
+                && ballot.round > 0
+                && let Some((block, prevotes)) = self.find_own_lock()
+            {
+                let message = Message::Consensus(ConsensusMessage::Lock(block, prevotes));
+                context.send_to_peers([self.get_proposer(ballot.round + 1)], message);
+            }
             self.apply_input(context, &input, &mut inputs);
             messages.extend(match &input {
                 ConsensusInput::Proposal(proposal) => {
@@ -248,6 +285,7 @@ impl Consensus {
         own_messages: &mut VecDeque<ConsensusInput>,
     ) {
         self.timeouts.clear();
+        self.lock_senders.clear();
         let proposer = self.get_proposer(get_round_number(round));
         self.run_driver(
             context,
@@ -272,17 +310,8 @@ impl Consensus {
                 }
                 // The caller polls `is_block_required`, which also holds after a replay.
                 Output::GetValue(..) | Output::ScheduleTimeout(_) => {}
-                Output::Propose(BftProposal { round, value, pol_round, .. }) => {
-                    let pol_round = get_round_number(pol_round);
-                    own_messages.push_back(ConsensusInput::Proposal(Proposal {
-                        round: get_round_number(round),
-                        block: self.blocks[&value.0].0.clone(),
-                        prevotes: self.find_certificate(
-                            pol_round,
-                            VoteKind::Prevote,
-                            Some(value.0),
-                        ),
-                    }));
+                Output::Propose(_) => {
+                    own_messages.extend(self.repeat_latest_lock().map(ConsensusInput::Proposal));
                 }
                 Output::Vote(vote) => {
                     let voter = *self.driver.address();
@@ -307,6 +336,23 @@ impl Consensus {
         }
     }
 
+    /// Returns Tendermint's valid value, which is at least as recent as its locked value.
+    fn find_own_lock(&self) -> Option<(Block, Certificate)> {
+        let valid = self.driver.valid_value()?;
+        let (round, EpochHash(hash)) = (get_round_number(valid.round), valid.value);
+        let prevotes = self.find_certificate(round, VoteKind::Prevote, Some(hash))?;
+        Some((self.blocks[&hash].0.clone(), prevotes))
+    }
+
+    fn repeat_latest_lock(&self) -> Option<Proposal> {
+        let round = self.get_round();
+        let (block, prevotes) =
+            (self.find_own_lock().into_iter().chain(self.received_lock.clone()))
+                .filter(|(_, prevotes)| prevotes.ballot.round < round)
+                .max_by_key(|(_, prevotes)| prevotes.ballot.round)?;
+        Some(Proposal { round, block, prevotes: Some(prevotes) })
+    }
+
     fn find_certificate(
         &self,
         round: u32,
@@ -316,4 +362,12 @@ impl Consensus {
         let ballot = Ballot { epoch: self.driver.height().0, round, kind, epoch_hash };
         self.votes.find_certificate(ballot, self.quorum)
     }
+}
+
+/// Whether `prevotes` are a quorum for one block of the epoch after `directory`.
+fn is_prevote_quorum(prevotes: &Certificate, directory: &Directory) -> bool {
+    let Ballot { epoch, kind, epoch_hash, .. } = prevotes.ballot;
+    (epoch, kind) == (directory.epoch() + 1, VoteKind::Prevote)
+        && epoch_hash.is_some()
+        && prevotes.verify(directory.network_id(), directory.get_authorities()).is_ok()
 }

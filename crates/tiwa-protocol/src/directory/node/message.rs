@@ -102,6 +102,8 @@ pub enum ConsensusMessage {
     Proposal(Proposal),
     /// The sender's own votes, or relayed ones.
     Votes(Vec<Vote>),
+    /// The sender's latest block that has a quorum of prevotes, for the next round's proposer.
+    Lock(Block, Certificate),
 }
 
 /// A block that is proposed in one round.

@@ -79,6 +79,9 @@ impl Pacemaker {
                 self.consensus.handle_proposal(context, sender, proposal);
             }
             ConsensusMessage::Votes(votes) => self.consensus.handle_votes(context, votes),
+            ConsensusMessage::Lock(block, prevotes) => {
+                self.consensus.handle_lock(context, sender, block, prevotes);
+            }
         }
     }
 
