@@ -23,7 +23,8 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 /// Decodes one value that occupies all of `bytes`.
 ///
 /// Time and memory are linear in `bytes.len()`, which the caller bounds. No message type is
-/// recursive, so nesting depth is fixed by the type.
+/// recursive, so nesting depth is fixed by the type. Large messages also have a
+/// [`crate::memory_limit`].
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     match postcard::take_from_bytes(bytes)? {
         (value, []) => Ok(value),

@@ -205,6 +205,10 @@ impl Envelope {
 
     /// Returns the grant if the envelope is addressed to one of `identities`.
     pub fn open(&self, identities: &[Identity]) -> Option<Grant> {
+        // `age` parses the whole header again after each line, which takes quadratic time.
+        if self.0.len() > MAX_ENVELOPE_BYTES {
+            return None;
+        }
         let decryptor = Decryptor::new_buffered(self.0.as_slice()).ok()?;
         let mut reader = decryptor.decrypt(identities.iter().map(|key| &key.0 as _)).ok()?;
         let mut plaintext = Zeroizing::new(Vec::with_capacity(self.0.len()));
@@ -253,6 +257,15 @@ mod tests {
         }
         for count in [0, 9] {
             assert!(Envelope::seal(&grant, &recipients[..count], &mut rng).is_none());
+        }
+        let recipient: x25519::Recipient = recipients[0].to_string().parse().unwrap();
+        for (stanza_count, expected) in [(1, true), (20, false)] {
+            let encryptor =
+                Encryptor::with_recipients(std::iter::repeat_n(&recipient as _, stanza_count));
+            let mut writer = encryptor.unwrap().wrap_output(Vec::new()).unwrap();
+            writer.write_all(&crate::encoding::encode(&EncodedGrant::V1(&grant))).unwrap();
+            let opened = Envelope(writer.finish().unwrap()).open(&[build_identity(0)]);
+            assert_eq!(opened.is_some(), expected, "only an oversized envelope is refused");
         }
         grant.record_id = RecordId::from_bytes([8; 32]);
         assert_eq!(grant.verify_sender(), None);

@@ -10,6 +10,7 @@ pub mod erasure;
 pub mod hash;
 mod kem;
 pub mod keys;
+pub mod memory_limit;
 pub mod onion;
 pub mod record;
 pub mod reshare;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
     encoding::{decode, encode},
     hash::{Digest, hash_value},
+    memory_limit::deserialize_within_limit,
     signature::VerifyingKey,
 };
 
@@ -35,7 +36,9 @@ pub struct SyncRequest {
 
 /// An unverified answer to a [`SyncRequest`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SyncResponse(Option<Box<Update>>);
+pub struct SyncResponse(
+    #[serde(deserialize_with = "deserialize_within_limit")] Option<Box<Update>>,
+);
 
 /// A sync response is invalid. The directory is unchanged, and another peer should be asked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -106,6 +109,15 @@ pub(super) struct Update {
     shards: BTreeMap<u32, ShardRow>,
     revocations: TableDelta<(GroupId, VerifyingKey)>,
     peer_tables: Option<(TableDelta<ActivationRecord>, TableDelta<PeerInfo>)>,
+}
+
+impl Update {
+    /// Decodes an update that another peer sent.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Received(#[serde(deserialize_with = "deserialize_within_limit")] Update);
+        decode(bytes).ok().map(|Received(update)| update)
+    }
 }
 
 impl Directory {

@@ -9,6 +9,7 @@ use tiwa_crypto::{
     erasure::Piece,
     hash::Digest,
     keys::RecordId,
+    memory_limit::deserialize_within_limit,
     onion::OnionPublicKey,
     signature::{InvalidSignature, Signature, SigningKey},
     vss::{CoefficientCommitments, MemberIndex},
@@ -38,8 +39,10 @@ pub enum Envelope {
         /// The shard's active configuration, in the sender's directory.
         active: ConfigurationId,
         /// The peers that the sender excludes from the target committee.
+        #[serde(deserialize_with = "deserialize_within_limit")]
         skipped: Vec<PeerId>,
         /// The content.
+        #[serde(deserialize_with = "deserialize_within_limit")]
         message: Message,
     },
 }

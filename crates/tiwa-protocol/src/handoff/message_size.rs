@@ -2,15 +2,18 @@
 
 use std::collections::BTreeSet;
 
-use tiwa_crypto::vss::{SHARE_COUNT, THRESHOLD};
+use tiwa_crypto::{
+    memory_limit::MAX_ELEMENT_BYTES,
+    vss::{SHARE_COUNT, THRESHOLD},
+};
 
 use super::{
     MAX_PEER_MESSAGE_BYTES, Seal,
     contribution::{ENCODED_SHARE_BYTES, MAX_DEALT_SHARINGS},
 };
 use crate::{
-    register::MAX_RECORDS_PER_SHARD,
-    release::{MAX_CARRIED_BYTES, MAX_SEALED_BYTES, MAX_SEALED_EVIDENCE},
+    register::{Commit, MAX_RECORDS_PER_SHARD},
+    release::{Evidence, MAX_CARRIED_BYTES, MAX_SEALED_BYTES, MAX_SEALED_EVIDENCE},
 };
 
 const HASH_BYTES: usize = 32;
@@ -43,6 +46,12 @@ const MAX_INVENTORY_BYTES: usize = MAX_RECORDS_PER_SHARD
 
 const _: () = assert!(MAX_PROPOSAL_BYTES <= MAX_PEER_MESSAGE_BYTES);
 const _: () = assert!(MAX_INVENTORY_BYTES <= MAX_PEER_MESSAGE_BYTES);
+// Of a proposal's long lists, only the evidence is larger in memory than its bound above.
+const _: () = assert!(size_of::<Commit>() <= MAX_COMMIT_BYTES);
+const _: () = assert!(
+    MAX_PROPOSAL_BYTES + SHARE_COUNT * MAX_SEALED_EVIDENCE * size_of::<Evidence>()
+        <= MAX_ELEMENT_BYTES
+);
 
 const fn compute_max_seal_bytes(hash_count: usize, sharing_count: usize) -> usize {
     SEAL_OVERHEAD_BYTES + hash_count * HASH_BYTES + sharing_count * SHARING_BYTES

@@ -5,6 +5,7 @@ mod committee;
 mod dealer;
 mod encoding;
 mod member;
+mod memory_limit;
 mod operations;
 mod release;
 mod substitution;

@@ -5,10 +5,7 @@ use std::{
     time::Duration,
 };
 
-use tiwa_crypto::{
-    encoding::{decode, encode},
-    signature::VerifyingKey,
-};
+use tiwa_crypto::{encoding::encode, signature::VerifyingKey};
 
 use super::{Message, UpdateChunk, context::Context, message::MAX_PAYLOAD_BYTES};
 use crate::{
@@ -199,7 +196,7 @@ impl Follower {
             }
             return None;
         }
-        let update = decode::<Update>(&download.prefix.bytes).ok();
+        let update = Update::from_bytes(&download.prefix.bytes);
         let update = update.filter(|update| update.header.number == download.prefix.epoch)?;
         context.directory.apply_update(&update, Scope::Peer).ok()
     }

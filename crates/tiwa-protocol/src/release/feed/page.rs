@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
     envelope::Envelope,
     hash::{Digest, hash_value},
+    memory_limit::deserialize_within_limit,
     signature::Signature,
     vss::{MemberIndex, THRESHOLD},
 };
@@ -42,9 +43,9 @@ pub enum FeedRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FeedReply {
     /// One page for each requested feed, in order.
-    Pages(Vec<FeedPage>),
+    Pages(#[serde(deserialize_with = "deserialize_within_limit")] Vec<FeedPage>),
     /// The requested envelopes that the guard could fetch.
-    Envelopes(Vec<Envelope>),
+    Envelopes(#[serde(deserialize_with = "deserialize_within_limit")] Vec<Envelope>),
 }
 
 /// A feed member's statement of all the hashes that it held at one time.
