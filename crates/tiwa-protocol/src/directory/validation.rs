@@ -353,6 +353,12 @@ impl Directory {
     fn compute_parameters(&self, change: &ParameterChange) -> Result<Parameters, EntryError> {
         let mut parameters = self.get_parameters().clone();
         parameters.decision_count += 1;
+        // Comparing rates divides by `tick_ms`.
+        if let ParameterChange::SetLinkRate(rate) | ParameterChange::SetMaxLinkRate(rate) = *change
+            && let Some(requirement) = find_invalid_parameter(&parameters.groups, rate)
+        {
+            return Err(EntryError::InvalidChange(requirement));
+        }
         match change.clone() {
             ParameterChange::SetGroup(group_id, group) => {
                 let index = usize::from(group_id.0);
@@ -378,9 +384,6 @@ impl Directory {
                 (parameters.requires_tokens, parameters.issuers) = (true, issuers);
             }
             ParameterChange::SetMaxLinkRate(max_rate) => {
-                if let Some(requirement) = find_invalid_parameter(&parameters.groups, max_rate) {
-                    return Err(EntryError::InvalidChange(requirement));
-                }
                 require(
                     max_rate.cells_per_s() >= parameters.min_link_rate.cells_per_s(),
                     EntryError::InvalidChange("the highest link rate is below the lowest"),

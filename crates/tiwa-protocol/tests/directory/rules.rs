@@ -248,3 +248,15 @@ fn group_decisions_require_two_thirds_of_the_groups() {
     let announcement = fixture.sign_announcement(&directory, PeerId(5), None);
     assert_eq!(directory.validate_entry(&announcement), Err(EntryError::UnsupportedVersion(2)));
 }
+
+#[test]
+fn link_rate_with_a_zero_tick_is_refused() {
+    let (genesis, rate) =
+        (Fixture::new(16, 1).genesis, LinkRate { tick_ms: 0, cells_per_frame: 1 });
+    for change in [ParameterChange::SetLinkRate(rate), ParameterChange::SetMaxLinkRate(rate)] {
+        assert!(matches!(
+            genesis.validate_parameter_change(&change),
+            Err(EntryError::InvalidChange(_))
+        ));
+    }
+}
