@@ -118,3 +118,19 @@ pub fn load_summary(
 pub fn write_summary(connection: &Connection, summary: Summary) -> Result<(), StoreError> {
     execute_statement(connection, "UPDATE summary SET value = ?", [summary.to_bytes()])
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// SQLite ignores a pragma that it does not know.
+    #[test]
+    fn durability_settings_are_in_effect() {
+        let parent = tempfile::tempdir().unwrap();
+        let connection = open_database(&LockedDirectory::open(parent.path()).unwrap()).unwrap();
+        assert_eq!(query_value(&connection, "PRAGMA journal_mode", []), Ok(Some("wal".to_owned())));
+        for (name, expected) in [("synchronous", 2), ("fullfsync", 1), ("secure_delete", 1)] {
+            assert_eq!(query_value(&connection, &format!("PRAGMA {name}"), []), Ok(Some(expected)));
+        }
+    }
+}

@@ -20,6 +20,18 @@ pub const SUMMARY_FILE_NAME: &str = "last-commit";
 /// The files that a committed batch depends on.
 const DURABLE_FILE_NAMES: [&str; 3] = [DATABASE_FILE_NAME, "store.sqlite-wal", KEY_FILE_NAME];
 
+/// A process that was killed between a write and its sync leaves bytes that are readable but not
+/// durable. SQLite recovers such a commit from its WAL without syncing it.
+fn sync_files(directory: &Path) -> std::io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.is_file() {
+            File::open(path)?.sync_data()?;
+        }
+    }
+    Ok(())
+}
+
 /// A directory that is exclusively locked until this value is dropped.
 pub struct LockedDirectory {
     path: PathBuf,
@@ -39,7 +51,10 @@ impl LockedDirectory {
         }
         let handle = File::open(&path).map_err(convert_error)?;
         match handle.try_lock() {
-            Ok(()) => Ok(Self { path, handle, inodes: Vec::new() }),
+            Ok(()) => {
+                sync_files(&path).map_err(convert_error)?;
+                Ok(Self { path, handle, inodes: Vec::new() })
+            }
             Err(TryLockError::WouldBlock) => Err(StoreError::Unavailable(format!(
                 "{path:?} is locked by another process; stop that peer or use another directory"
             ))),

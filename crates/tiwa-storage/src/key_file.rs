@@ -32,8 +32,6 @@ pub struct KeyFile {
 impl KeyFile {
     /// Reads the intact slots of `file`.
     pub fn load(mut file: File) -> io::Result<Self> {
-        // The previous process may have been killed between writing a slot and syncing it.
-        file.sync_data()?;
         let mut content = Zeroizing::new(Vec::new());
         file.read_to_end(&mut content)?;
         let mut secrets = BTreeMap::new();

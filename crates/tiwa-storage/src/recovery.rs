@@ -19,7 +19,7 @@ use crate::{
     error::convert_io_error,
 };
 
-/// Marks a store in which a write hit a damaged page. Opening reads only the key indexes.
+/// Marks damage that opening does not find, because it reads only the key indexes.
 pub(crate) const DAMAGE_MARKER_FILE_NAME: &str = "needs-recovery";
 const ROWS_PER_BATCH: usize = 512;
 
@@ -42,9 +42,7 @@ impl DiskStore {
                 Err(error) => (Ok(store), error),
             },
             Err(error @ StoreError::Damaged(_)) => {
-                // Without this file, a database that lost its last commits opens.
-                ignore_absence(fs::remove_file(directory.join(SUMMARY_FILE_NAME)))
-                    .map_err(convert_error)?;
+                accept_lost_commits(directory).map_err(convert_error)?;
                 (Self::open(directory), error)
             }
             Err(error) => return Err(error),
@@ -75,9 +73,17 @@ impl DiskStore {
     }
 }
 
+/// Lets a database that lost its last commits open. The marker comes first, so that the store does
+/// not count as intact if its recovery is interrupted.
+fn accept_lost_commits(directory: &Path) -> io::Result<()> {
+    File::create(directory.join(DAMAGE_MARKER_FILE_NAME))?;
+    File::open(directory)?.sync_all()?;
+    ignore_absence(fs::remove_file(directory.join(SUMMARY_FILE_NAME)))
+}
+
 fn verify_no_marker(directory: &Path) -> Result<(), StoreError> {
     if directory.join(DAMAGE_MARKER_FILE_NAME).exists() {
-        return Err(StoreError::Damaged("a write failed on a damaged page".to_owned()));
+        return Err(StoreError::Damaged("an earlier run found damage".to_owned()));
     }
     Ok(())
 }
@@ -116,4 +122,23 @@ fn finish_replacement(directory: &Path, recovered: &Path, damaged: &Path) -> io:
 fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
     result
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::summary::Summary;
+
+    #[test]
+    fn interrupted_recovery_does_not_hide_lost_commits() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = parent.path().join("store");
+        drop(DiskStore::open(&directory).unwrap());
+        let later_summary = Summary { commit_count: 1, ..Summary::default() };
+        fs::write(directory.join(SUMMARY_FILE_NAME), later_summary.to_bytes()).unwrap();
+        accept_lost_commits(&directory).unwrap();
+        for expected in [true, false] {
+            assert_eq!(DiskStore::open_or_recover(&directory).unwrap().1.is_some(), expected);
+        }
+    }
 }

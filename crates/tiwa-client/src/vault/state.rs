@@ -111,6 +111,10 @@ fn create_private_directory(path: &Path) -> io::Result<()> {
         return Err(io::Error::other("the directory is shared between users; use a subdirectory"));
     }
     fs::set_permissions(path, Permissions::from_mode(0o700))?;
+    // Higher directories may be new too, or else unreadable.
+    for directory in std::path::absolute(path)?.ancestors().skip(2) {
+        let _ = File::open(directory).and_then(|directory| directory.sync_all());
+    }
     File::open(path.join(".."))?.sync_all()
 }
 
