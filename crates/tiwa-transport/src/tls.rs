@@ -178,3 +178,24 @@ impl ResolvesClientCert for OptionalIdentity {
         self.0.is_some()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rustls::NamedGroup;
+    use tiwa_crypto::secret::Secret;
+
+    use super::*;
+
+    #[test]
+    fn key_exchange_is_only_hybrid_and_servers_allow_no_resumption() {
+        let server = build_server_config(build_identity(&SigningKey::from_secret(
+            &Secret::from_bytes([1; 32]),
+        )));
+        let client = build_client_config(None, None);
+        for provider in [server.crypto_provider(), client.crypto_provider()] {
+            let groups: Vec<_> = provider.kx_groups.iter().map(|group| group.name()).collect();
+            assert_eq!(groups, [NamedGroup::X25519MLKEM768]);
+        }
+        assert_eq!((server.send_tls13_tickets, server.max_early_data_size), (0, 0));
+    }
+}

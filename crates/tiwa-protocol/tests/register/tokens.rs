@@ -175,6 +175,23 @@ fn voucher_pays_for_one_record_and_for_a_bounded_number_of_retries() {
 }
 
 #[test]
+fn issuer_sees_neither_the_token_nor_equal_requests_for_one_record() {
+    let (mut issuers, record_id) = (Issuers::new(), build_record_id(1));
+    let [first, second] = [1, 2].map(|quota| {
+        let mut wallet = issuers.create_wallet(quota);
+        issuers.withdraw_batch(&mut wallet);
+        let pending = issuers.build_exchange(&mut wallet, record_id).unwrap();
+        let batch = issuers.send_request(0, &pending.request).unwrap();
+        assert_ne!(
+            pending.unblind_batch(&batch).unwrap().signatures[0].0,
+            batch.blinded_signatures[0].0
+        );
+        pending.request.blinded_messages.clone()
+    });
+    assert_ne!(first, second);
+}
+
+#[test]
 fn standby_accepts_vouchers_and_an_unlisted_issuers_are_refunded() {
     let (mut issuers, record_id) = (Issuers::new(), build_record_id(1));
     let mut wallet = issuers.create_wallet(4);
