@@ -3,11 +3,14 @@
 //! A name determines its record's keys, so each name is one linearizable register. The catalog
 //! lists the names for a device that does not know them. The local index is only a cache.
 
-mod catalog;
+// The hidden modules are public for the fuzzer only.
+#[doc(hidden)]
+pub mod catalog;
 mod catalog_repair;
 mod check_in;
 mod checkpoint;
-mod chunk_ledger;
+#[doc(hidden)]
+pub mod chunk_ledger;
 mod creation;
 mod deadlines;
 mod download;
@@ -15,19 +18,23 @@ mod error;
 mod export;
 mod extraction;
 mod inbox;
-mod index;
+#[doc(hidden)]
+pub mod index;
 mod ledger_file;
-mod listing;
+#[doc(hidden)]
+pub mod listing;
 mod names;
 mod partial_file;
 mod phrase;
 mod release;
 mod remote;
-mod root;
+#[doc(hidden)]
+pub mod root;
 mod settings;
 mod source;
 mod staging;
-mod state;
+#[doc(hidden)]
+pub mod state;
 mod tokens;
 mod transfer;
 mod upload;

@@ -2,7 +2,6 @@
 
 pub mod cluster;
 pub mod contacts;
-pub mod deadline;
 pub mod demo;
 mod destination;
 pub mod device;
@@ -19,3 +18,5 @@ pub mod records;
 pub mod release;
 pub mod session;
 pub mod tokens;
+
+pub use tiwa::deadline;

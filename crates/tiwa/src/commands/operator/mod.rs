@@ -1,7 +1,6 @@
 //! `tiwa peer` for volunteers, and `tiwa group` and `tiwa network` for partner groups.
 
 mod admission;
-mod documents;
 mod founding;
 pub mod group;
 mod group_state;
@@ -15,7 +14,7 @@ mod tokens;
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
-use tiwa::directory_client::DirectoryClient;
+use tiwa::{directory_client::DirectoryClient, documents};
 use tiwa_peer::{compute_cover_bytes_per_s, estimate_monthly_traffic, read_network_file};
 use tiwa_protocol::directory::{Directory, Group, GroupId, LinkRate};
 use tokio::time::Instant;

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tiwa::directory_client::DirectoryClient;
-use tiwa_crypto::hash::{Digest, hash_value};
 use tiwa_protocol::directory::{
     Directory, Entry, Group, GroupDecision, GroupId, GroupProfile, LinkRate, PROTOCOL_VERSION,
     ParameterChange,
@@ -107,42 +106,6 @@ pub struct SubmitArguments {
     signature_paths: Vec<PathBuf>,
     #[command(flatten)]
     network: NetworkLocation,
-}
-
-impl Proposal {
-    fn compute_id(&self) -> Digest {
-        hash_value("tiwa/1/proposal", self)
-    }
-
-    /// Returns the unsigned decision, if it is the next one of `directory`.
-    fn create_decision(&self, directory: &Directory) -> Result<GroupDecision> {
-        ensure!(self.network_id == directory.network_id(), "the proposal is for another network");
-        let decision = GroupDecision::new(directory, self.change.clone());
-        ensure!(
-            self.sequence == decision.sequence,
-            "the proposal is for decision {}, but the network's next decision is {}; run \
-             `tiwa network propose` again",
-            self.sequence,
-            decision.sequence
-        );
-        Ok(decision)
-    }
-
-    fn is_in_effect(&self, directory: &Directory) -> bool {
-        let next_sequence = GroupDecision::new(directory, self.change.clone()).sequence;
-        let has_value = match &self.change {
-            ParameterChange::SetGroup(group_id, group) => {
-                directory.groups().get(usize::from(group_id.0)) == Some(group)
-            }
-            ParameterChange::SetLinkRate(rate) => directory.get_link_rate_range()[0] == *rate,
-            ParameterChange::SetMaxLinkRate(rate) => directory.get_link_rate_range()[1] == *rate,
-            ParameterChange::SetIssuers(issuers) => directory.issuers() == issuers,
-            ParameterChange::SetMinProtocolVersion(version) => {
-                directory.min_protocol_version() == *version
-            }
-        };
-        self.network_id == directory.network_id() && self.sequence < next_sequence && has_value
-    }
 }
 
 fn build_change(command: ChangeCommand, directory: &Directory) -> Result<ParameterChange> {

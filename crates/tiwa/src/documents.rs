@@ -8,14 +8,16 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tiwa_crypto::{
-    hash::Digest,
+    hash::{Digest, hash_value},
     signature::{Signature, VerifyingKey},
 };
 use tiwa_peer::read_text_file;
 use tiwa_protocol::directory::{
-    BootstrapPeer, Credential, Genesis, GroupProfile, IssuerInfo, ParameterChange,
+    BootstrapPeer, Credential, Directory, Genesis, GroupDecision, GroupProfile, IssuerInfo,
+    ParameterChange,
 };
 
+/// A kind of file.
 pub trait Document: Serialize + DeserializeOwned {
     /// The value of the file's `format` key.
     const FORMAT: &str;
@@ -30,8 +32,11 @@ pub type JoinRequest = BootstrapPeer;
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct IssuedCredential {
+    /// The network that it applies to.
     pub network_id: Digest,
+    /// The admitted peer.
     pub identity_key: VerifyingKey,
+    /// The group's permission to join.
     pub credential: Credential,
 }
 
@@ -39,8 +44,11 @@ pub struct IssuedCredential {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Proposal {
+    /// The network that it applies to.
     pub network_id: Digest,
+    /// The number of earlier decisions.
     pub sequence: u64,
+    /// What the groups decide.
     pub change: ParameterChange,
 }
 
@@ -50,8 +58,48 @@ pub struct Proposal {
 pub struct GroupSignature {
     /// The network ID of the draft, or the ID of the proposal.
     pub subject_id: Digest,
+    /// The signer.
     pub group_key: VerifyingKey,
+    /// Over the draft or the proposal.
     pub signature: Signature,
+}
+
+impl Proposal {
+    /// Computes the hash by which signatures name the proposal.
+    pub fn compute_id(&self) -> Digest {
+        hash_value("tiwa/1/proposal", self)
+    }
+
+    /// Returns the unsigned decision, if it is the next one of `directory`.
+    pub fn create_decision(&self, directory: &Directory) -> Result<GroupDecision> {
+        ensure!(self.network_id == directory.network_id(), "the proposal is for another network");
+        let decision = GroupDecision::new(directory, self.change.clone());
+        ensure!(
+            self.sequence == decision.sequence,
+            "the proposal is for decision {}, but the network's next decision is {}; run \
+             `tiwa network propose` again",
+            self.sequence,
+            decision.sequence
+        );
+        Ok(decision)
+    }
+
+    /// Whether `directory` has the change.
+    pub fn is_in_effect(&self, directory: &Directory) -> bool {
+        let next_sequence = GroupDecision::new(directory, self.change.clone()).sequence;
+        let has_value = match &self.change {
+            ParameterChange::SetGroup(group_id, group) => {
+                directory.groups().get(usize::from(group_id.0)) == Some(group)
+            }
+            ParameterChange::SetLinkRate(rate) => directory.get_link_rate_range()[0] == *rate,
+            ParameterChange::SetMaxLinkRate(rate) => directory.get_link_rate_range()[1] == *rate,
+            ParameterChange::SetIssuers(issuers) => directory.issuers() == issuers,
+            ParameterChange::SetMinProtocolVersion(version) => {
+                directory.min_protocol_version() == *version
+            }
+        };
+        self.network_id == directory.network_id() && self.sequence < next_sequence && has_value
+    }
 }
 
 impl Document for JoinRequest {
@@ -112,6 +160,7 @@ pub fn read_format(path: &Path) -> Result<Option<String>> {
     Ok(parse_file::<FormatField>(path)?.format)
 }
 
+/// Reads the file at `path`, which must have the format of `T`.
 pub fn read_document<T: Document>(path: &Path) -> Result<T> {
     let format = read_format(path)?;
     ensure!(

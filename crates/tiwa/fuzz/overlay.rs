@@ -1,0 +1,177 @@
+//! Hellos, access messages, cells, onion layers and frame trailers, along one circuit.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tiwa_crypto::{
+    encoding::{decode, encode},
+    size_class::SizeClass,
+};
+use tiwa_protocol::{
+    directory::PeerId,
+    link::{Hello, LinkId, LinkPurpose, SourceId},
+    overlay::*,
+    register::RequestEvent,
+    time::MonotonicTime,
+};
+
+use crate::{
+    case::{Case, trim_value},
+    fixture::*,
+    recorder::{DistinctCases, Recorder},
+};
+
+const CLIENT_ID: PeerId = PeerId(u32::MAX);
+/// In a create cell, the layer follows the kind, the circuit ID and the hop index.
+const LAYER_OFFSET: usize = 6;
+
+/// Each party names a link after its other end.
+fn get_link_id(neighbor: PeerId) -> LinkId {
+    LinkId(neighbor.0.into())
+}
+
+pub fn build_cases() -> Vec<Case> {
+    let directory = FIXTURE.announce_peers();
+    let entry_relays = select_entry_relays(&directory, directory.get_peer(GUARD_ID).unwrap());
+    let (entry_relay, member, guard_directory) =
+        (entry_relays[0], entry_relays[1], directory.clone());
+    let mut guard = Recorder::new(0, move |_| {
+        let mut guard = Guard::new(guard_directory.clone());
+        guard.add_client_link(get_link_id(CLIENT_ID), SourceId(0));
+        guard.add_entry_link(get_link_id(entry_relay), entry_relay);
+        guard
+    });
+    let mut client = Recorder::new(1, move |rng| {
+        let mut originator = Originator::new(vec![entry_relay]);
+        let requests =
+            vec![((), CoverRequest::imitate_read(member, SizeClass::from_content_bytes(1)))];
+        originator.queue_requests(
+            requests,
+            &directory,
+            &Topology::new(&directory),
+            MonotonicTime::default(),
+            rng,
+        );
+        originator
+    });
+    let mut relays: Vec<_> =
+        iter_peer_ids().map(|id| Recorder::new(id.0.into(), move |_| create_relay(id))).collect();
+    let frames = run_circuit(&mut client, &mut guard, &mut relays);
+    let mut cases = DistinctCases::new();
+    client.collect_cases(false, &mut cases);
+    guard.collect_cases(false, &mut cases);
+    relays.into_iter().for_each(|relay| relay.collect_cases(false, &mut cases));
+    let hello = Hello::new(FIXTURE.genesis.network_id(), LinkPurpose::Ring { ring_index: 1 });
+    cases
+        .into_values()
+        .chain([build_trailer_case(frames), Case::from_value("hello", &hello, Some)])
+        .collect()
+}
+
+fn create_relay(peer_id: PeerId) -> Relay {
+    let mut relay = Relay::new(FIXTURE.genesis.link_rate());
+    relay.set_onion_keys(std::slice::from_ref(FIXTURE.get_onion_key(peer_id)));
+    relay.add_guard_link(get_link_id(GUARD_ID));
+    iter_peer_ids()
+        .skip(1)
+        .for_each(|neighbor| relay.add_ring_link(get_link_id(neighbor), neighbor));
+    relay
+}
+
+/// Runs until the client has its reply, and returns the frames that had a cell.
+fn run_circuit(
+    client: &mut Recorder<Originator<(), CoverRequest>>,
+    guard: &mut Recorder<Guard>,
+    relays: &mut [Recorder<Relay>],
+) -> Vec<Vec<u8>> {
+    let (mut frames, mut now) = (Vec::new(), MonotonicTime::default());
+    let request =
+        client.run_step(move |originator, rng| originator.poll_message(now, rng).unwrap());
+    let subscription = AccessMessage::Subscribe(FIXTURE.genesis.create_sync_request());
+    let mut in_flight = VecDeque::from(
+        [subscription, request].map(|message| (CLIENT_ID, get_link_id(GUARD_ID), encode(&message))),
+    );
+    for _ in 0..100 {
+        now = now + Duration::from_millis(50);
+        let messages = guard.run_step(move |guard, rng| {
+            guard.handle_tick(now, rng);
+            guard.poll_messages()
+        });
+        in_flight.extend(messages.into_iter().map(|(link_id, bytes)| (GUARD_ID, link_id, bytes)));
+        for (sender, relay) in iter_peer_ids().zip(&mut *relays) {
+            let outputs =
+                relay.run_step(move |relay, rng| relay.handle_tick(now, |_| Some(0), rng));
+            for RelayOutput { link_id, bytes, .. } in outputs {
+                in_flight.extend((bytes[0] != 0).then_some((sender, link_id, bytes)));
+            }
+        }
+        while let Some((sender, link_id, bytes)) = in_flight.pop_front() {
+            match PeerId(link_id.0 as u32) {
+                CLIENT_ID => {
+                    let events = client.deliver_bytes(&bytes, move |originator, bytes, rng| {
+                        if let Ok(AccessMessage::Event { circuit_id, event }) = decode(bytes) {
+                            originator.handle_event(circuit_id, event, now, rng);
+                        }
+                        originator.poll_events(now)
+                    });
+                    client.add_case("client-message", &bytes, trim_value::<AccessMessage>);
+                    if let [((), RequestEvent::Reply(_))] = events[..] {
+                        return frames;
+                    }
+                }
+                GUARD_ID => {
+                    guard.deliver_bytes(&bytes, move |guard, bytes, rng| {
+                        guard.handle_message(get_link_id(sender), bytes, now, rng)
+                    });
+                    guard.add_case("guard-message", &bytes, trim_value::<AccessMessage>);
+                }
+                receiver => {
+                    let relay = &mut relays[receiver.0 as usize];
+                    relay.deliver_bytes(&bytes, move |relay, bytes, rng| {
+                        relay.handle_message(get_link_id(sender), bytes, now, rng)
+                    });
+                    relay.add_case("relay-message", &bytes, |bytes| Some(bytes.to_vec()));
+                    if sender != GUARD_ID {
+                        add_layer_case(relay, receiver, bytes.clone());
+                        frames.push(bytes);
+                    }
+                }
+            }
+        }
+    }
+    panic!("the client has no reply after 100 ticks");
+}
+
+/// If `frame` starts with a create cell, adds a case for its plaintext, which a client chooses.
+fn add_layer_case(relay: &mut Recorder<Relay>, peer_id: PeerId, frame: Vec<u8>) {
+    let key = FIXTURE.get_onion_key(peer_id);
+    // Only zeros follow the layer.
+    let last_index = frame[..CELL_BYTES].iter().rposition(|&byte| byte != 0).unwrap();
+    let open_layer = |end| Some((end, key.open_layer(&frame[LAYER_OFFSET..end]).ok()?.0));
+    let Some((end, plaintext)) = (last_index + 1..last_index + 5).find_map(open_layer) else {
+        return;
+    };
+    let plaintext_bytes = plaintext.len();
+    relay.add_case("onion-layer", &plaintext, move |bytes| {
+        let (mut plaintext, mut frame) = (bytes.to_vec(), frame.clone());
+        plaintext.resize(plaintext_bytes, 0);
+        let (layer, _) = key.public_key().start_layer(&mut create_rng(0)).unwrap();
+        frame[LAYER_OFFSET..end].copy_from_slice(&layer.seal_layer(&plaintext));
+        Some(frame)
+    });
+}
+
+/// The input is the trailers of all `frames`, which one link receives.
+fn build_trailer_case(frames: Vec<Vec<u8>>) -> Case {
+    let (mut encoder, mut trailers) = (FrameEncoder::default(), Vec::new());
+    for cells in &frames {
+        let mut frame = cells.clone();
+        encoder.finish_frame(&mut frame, 1);
+        trailers.push(frame.split_off(cells.len()));
+    }
+    Case::from_value("trailers", &trailers, move |trailers| {
+        let mut decoder = FrameDecoder::default();
+        (frames.iter().cycle().zip(trailers)).try_for_each(|(cells, trailer)| {
+            decoder.receive_frame(&[&cells[..], &trailer].concat()).map(drop)
+        })
+    })
+}
