@@ -24,6 +24,8 @@ The second `heavy.json` run also had repeated cells, 1,200 records and no depart
 The estimate for peers was 3 points, and the gain was under 1. Their time is spread over 1,600 frames a second each way: in one profile the kernel had
 25%, quinn 17%, tokio 15% and Tiwa's own code 8%. The target of 5% needs fewer frames. A 50 ms tick on TCP took 8%, at a read p50 of 0.79 s.
 
+mimalloc was then removed. With a departure and 8,000 records it took the largest peer from 53 to 59 MiB to 97 to 100, for no gain that could be shown.
+
 ## Options for X25519
 
 | Option | Outcome |

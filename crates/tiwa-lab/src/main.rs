@@ -21,10 +21,6 @@ use tiwa_lab::{
     simulator::{ChurnScenario, Scenario, run_churn_scenario, run_scenario},
 };
 
-/// The lab's peers use the same allocator as `tiwa peer run`.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Tests Tiwa's promises. Every command exits non-zero on a broken promise.
 #[derive(Parser)]
 #[command(version)]

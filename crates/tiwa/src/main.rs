@@ -38,10 +38,6 @@ Exit codes:
   4 refused or outcome unknown (safe to retry), 5 too late, the release has fired,
   6 the peer had to leave";
 
-/// A relay allocates for every cell, which costs more CPU time with the system allocator.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Saves and reads records anonymously on a network of untrusted peers.
 #[derive(Parser)]
 #[command(version, after_help = AFTER_HELP, args_override_self = true)]
