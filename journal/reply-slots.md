@@ -58,3 +58,9 @@ The replies that miss the first slot still tell paths apart. Simulated at 4,000 
 
 Most of the 32% went with the TCP stalls, which the simulator still modelled after the links had moved to QUIC. On real 16-peer traces the 99th percentile is 20 ms above the 97th
 when quiet, and 33 ms at peak. The simulator repeats every lost cell in the next frame; a real link does that reliably only for short messages.
+
+## Cost at the tail
+
+With the 99th percentile and the departure defences, `reference.json` on 64 peers with one departure had read p99 2.01, 1.31 and 1.43 s, against 1.33, 1.26 and 1.29 s before.
+Small reads reached about the slots' cap, which suggests that a few members busy with handoffs set the percentile. The first slot is now at most 40 ms above the 97th percentile, which
+keeps the measured 20 to 33 ms. Restarts also moved from a 1 s grid to 500 ms. The two changes were not measured separately.

@@ -19,7 +19,7 @@ use crate::{
 
 /// An operation changes its configuration only at multiples of this from its start. A restart on the
 /// arrival of an epoch would show that its shard is one of the few that the epoch activated.
-const RESTART_INTERVAL: Duration = Duration::from_secs(1);
+const RESTART_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct OperationDriver {
     client: Client,

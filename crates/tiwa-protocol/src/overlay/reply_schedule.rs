@@ -9,6 +9,9 @@ use crate::directory::LinkRate;
 
 /// The first slot is this percentile of recent round trips, so nearly all replies take equally long.
 const FIRST_SLOT_PERCENTILE: usize = 99;
+/// It is at most [`MAX_TAIL_EXTENSION`] above this one, or one busy member would delay every reply.
+const BASE_PERCENTILE: usize = 97;
+const MAX_TAIL_EXTENSION: Duration = Duration::from_millis(40);
 /// Bounds the delay that slow or lying peers can impose on other circuits.
 const MAX_FIRST_SLOT: Duration = Duration::from_millis(850);
 /// Later slots are this fraction of the first one apart.
@@ -54,8 +57,10 @@ impl ReplySchedule {
         if self.samples.len().is_multiple_of(SAMPLES_PER_UPDATE) {
             self.samples.drain(..self.samples.len().saturating_sub(MAX_SAMPLE_COUNT));
             let mut samples = Vec::from(self.samples.clone());
-            let index = samples.len() * FIRST_SLOT_PERCENTILE / 100;
-            self.first_slot = MAX_FIRST_SLOT.min(*samples.select_nth_unstable(index).1);
+            let [tail, base] = [FIRST_SLOT_PERCENTILE, BASE_PERCENTILE].map(|percentile| {
+                *samples.select_nth_unstable(self.samples.len() * percentile / 100).1
+            });
+            self.first_slot = tail.min(base + MAX_TAIL_EXTENSION).min(MAX_FIRST_SLOT);
         }
     }
 }
@@ -63,6 +68,21 @@ impl ReplySchedule {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn two_percent_of_late_replies_raise_the_first_slot_by_at_most_40_ms() {
+        for (late_ms, expected_ms) in [(420, 420), (800, 440)] {
+            let mut schedule = ReplySchedule::default();
+            let mut schedule_ms = |round_trip_ms| {
+                schedule
+                    .schedule_reply(Duration::from_millis(round_trip_ms), 0, LinkRate::default())
+                    .as_millis()
+            };
+            (0..2000)
+                .for_each(|index| _ = schedule_ms(if index % 50 == 0 { late_ms } else { 400 }));
+            assert_eq!(schedule_ms(400), expected_ms);
+        }
+    }
 
     #[test]
     fn slots_follow_recent_round_trips_and_hide_their_differences() {
