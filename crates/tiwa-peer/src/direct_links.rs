@@ -23,8 +23,13 @@ use tokio::{
 
 use crate::daemon::PeerContext;
 
-/// A connection closes after one to two times this long without a message.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
+/// A connection closes after this long without a message.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(135);
+/// The timeout while there are more routes than [`MAX_IDLE_ROUTES`]. In a large network nearly every
+/// audit goes to another peer, and the heartbeats of all those connections would add up.
+const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Above the 3 channels to each peer of a network of 64.
+const MAX_IDLE_ROUTES: usize = 200;
 /// After a failed attempt, messages wait this long for the next one.
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// Most messages of one channel that wait for their thread. Links then stop reading.
@@ -196,8 +201,16 @@ impl DirectLinks {
             }
         };
         let wait_until_idle = async {
-            while open.was_used.swap(false, Ordering::Relaxed) {
-                sleep(IDLE_TIMEOUT).await;
+            let mut idle_duration = Duration::ZERO;
+            while idle_duration.is_zero()
+                || (idle_duration < IDLE_TIMEOUT && self.lock_routes().len() <= MAX_IDLE_ROUTES)
+            {
+                open.was_used.store(false, Ordering::Relaxed);
+                sleep(SHORT_IDLE_TIMEOUT).await;
+                idle_duration = match open.was_used.load(Ordering::Relaxed) {
+                    true => Duration::ZERO,
+                    false => idle_duration + SHORT_IDLE_TIMEOUT,
+                };
             }
         };
         tokio::select! {

@@ -133,7 +133,7 @@ pub fn rank_peers<'a>(
     key: &Digest,
 ) -> Vec<(PeerId, &'a PeerInfo)> {
     let mut peers: Vec<_> = directory.iter_peers_with_role(role).collect();
-    peers.sort_by_key(|(_, peer)| compute_score(key.to_u64(), peer.placement_seed.to_u64()));
+    peers.sort_by_cached_key(|(_, peer)| compute_score(key.to_u64(), peer.placement_seed.to_u64()));
     peers
 }
 
@@ -186,7 +186,7 @@ pub(crate) fn can_seat_committee(candidates: impl Iterator<Item = Candidate>) ->
 
 /// The SplitMix64 finalizer. Both inputs are hashes that no peer chooses, so the score only has
 /// to be uniform.
-fn compute_score(key: u64, seed: u64) -> u64 {
+pub(crate) fn compute_score(key: u64, seed: u64) -> u64 {
     let mut score = key ^ seed;
     score = (score ^ (score >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     score = (score ^ (score >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

@@ -10,7 +10,7 @@ use tiwa_crypto::{
 use crate::{
     directory::{Directory, PeerId, PeerInfo, Role},
     link::LinkPurpose,
-    placement::rank_peers,
+    placement::{compute_score, rank_peers},
 };
 
 /// Number of hash rings. A storage peer has a successor and a predecessor on each.
@@ -33,17 +33,18 @@ pub struct Topology {
 impl Topology {
     /// Computes the rings.
     pub fn new(directory: &Directory) -> Self {
-        let mut neighbors = BTreeMap::new();
+        let seeds = list_storage_seeds(directory);
+        let mut rows: Vec<_> = seeds.iter().map(|&(id, _)| (id, [id; LINK_COUNT])).collect();
         for ring_index in 0..usize::from(RING_COUNT) {
-            let ring =
-                rank_peers(directory, Role::Storage, &hash_value("tiwa/1/ring", &ring_index));
-            for (&(peer_id, _), &(successor, _)) in ring.iter().zip(ring.iter().cycle().skip(1)) {
-                neighbors.entry(peer_id).or_insert([peer_id; LINK_COUNT])[2 * ring_index] =
-                    successor;
-                neighbors.entry(successor).or_insert([successor; LINK_COUNT])[2 * ring_index + 1] =
-                    peer_id;
+            let key = hash_value("tiwa/1/ring", &ring_index).to_u64();
+            let mut ring: Vec<_> = iter_scores(&seeds, key).collect();
+            ring.sort_unstable();
+            for (&(_, index), &(_, successor)) in ring.iter().zip(ring.iter().cycle().skip(1)) {
+                rows[index].1[2 * ring_index] = seeds[successor].0;
+                rows[successor].1[2 * ring_index + 1] = seeds[index].0;
             }
         }
+        let neighbors = rows.into_iter().collect();
         let unroutable =
             directory.iter_peers_with_role(Role::Storage).filter(|(_, peer)| !peer.is_routable());
         Self { neighbors, unroutable_peers: unroutable.map(|(peer_id, _)| peer_id).collect() }
@@ -93,13 +94,16 @@ pub fn compute_assigned_links(directory: &Directory, peer_id: PeerId) -> BTreeSe
         let purpose = LinkPurpose::Ring { ring_index: index / 2 };
         links.insert(AssignedLink { remote_id, purpose, is_outgoing: index % 2 == 0 });
     }
+    let seeds = list_storage_seeds(directory);
+    let own_index = seeds.iter().position(|&(other_id, _)| other_id == peer_id);
     for (guard_id, guard) in directory.iter_peers_with_role(Role::Guard) {
         let is_outgoing = guard_id == peer_id;
-        for entry_relay in select_entry_relays(directory, guard) {
-            if is_outgoing || entry_relay == peer_id {
-                let remote_id = if is_outgoing { entry_relay } else { guard_id };
-                links.insert(AssignedLink { remote_id, purpose: LinkPurpose::Entry, is_outgoing });
-            }
+        let create_link =
+            |remote_id| AssignedLink { remote_id, purpose: LinkPurpose::Entry, is_outgoing };
+        if is_outgoing {
+            links.extend(select_entry_relays(directory, guard).into_iter().map(create_link));
+        } else if own_index.is_some_and(|index| is_entry_relay(&seeds, index, guard)) {
+            links.insert(create_link(guard_id));
         }
     }
     links
@@ -107,12 +111,37 @@ pub fn compute_assigned_links(directory: &Directory, peer_id: PeerId) -> BTreeSe
 
 /// Returns the storage peers, at most 64, through which `guard` sends circuits.
 pub fn select_entry_relays(directory: &Directory, guard: &PeerInfo) -> Vec<PeerId> {
-    let ranking = rank_peers(
-        directory,
-        Role::Storage,
-        &hash_value("tiwa/1/entry-relays", &guard.placement_seed),
-    );
-    ranking.into_iter().take(MAX_ENTRY_RELAY_COUNT).map(|(peer_id, _)| peer_id).collect()
+    let seeds = list_storage_seeds(directory);
+    let mut scores: Vec<_> = iter_scores(&seeds, derive_entry_key(guard)).collect();
+    if scores.len() > MAX_ENTRY_RELAY_COUNT {
+        scores.select_nth_unstable(MAX_ENTRY_RELAY_COUNT);
+        scores.truncate(MAX_ENTRY_RELAY_COUNT);
+    }
+    scores.sort_unstable();
+    scores.into_iter().map(|(_, index)| seeds[index].0).collect()
+}
+
+/// Whether [`select_entry_relays`] has the peer at `index`. It stops at the 64th peer that ranks
+/// higher, so on average it scores a tenth of 3,500 peers.
+fn is_entry_relay(seeds: &[(PeerId, u64)], index: usize, guard: &PeerInfo) -> bool {
+    let key = derive_entry_key(guard);
+    let own_score = (compute_score(key, seeds[index].1), index);
+    let mut lower_scores = iter_scores(seeds, key).filter(|&score| score < own_score);
+    lower_scores.nth(MAX_ENTRY_RELAY_COUNT - 1).is_none()
+}
+
+fn derive_entry_key(guard: &PeerInfo) -> u64 {
+    hash_value("tiwa/1/entry-relays", &guard.placement_seed).to_u64()
+}
+
+fn list_storage_seeds(directory: &Directory) -> Vec<(PeerId, u64)> {
+    let peers = directory.iter_peers_with_role(Role::Storage);
+    peers.map(|(peer_id, peer)| (peer_id, peer.placement_seed.to_u64())).collect()
+}
+
+/// Iterates over each peer's score and index in `seeds`. Their order is that of [`rank_peers`].
+fn iter_scores(seeds: &[(PeerId, u64)], key: u64) -> impl Iterator<Item = (u64, usize)> {
+    seeds.iter().enumerate().map(move |(index, &(_, seed))| (compute_score(key, seed), index))
 }
 
 /// Returns the guard of the owner of `seed`, then its standbys, from the same group if possible.
@@ -128,4 +157,36 @@ pub fn select_guards(directory: &Directory, seed: &Secret) -> Vec<PeerId> {
         ranking.swap(GUARDS_PER_CLIENT - 1, same_group_count);
     }
     ranking.into_iter().take(GUARDS_PER_CLIENT).map(|(peer_id, _)| peer_id).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::directory::{LinkRate, generate_local_network};
+
+    #[test]
+    fn links_follow_the_ranking_and_both_ends_agree_with_more_peers_than_entry_relays() {
+        let addresses = ["192.0.2.1:7400".parse().unwrap(); 120];
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        let network = generate_local_network(&addresses, LinkRate::default(), rng);
+        let directory = network.genesis.verify().unwrap();
+        for (_, guard) in directory.iter_peers_with_role(Role::Guard) {
+            let key = hash_value("tiwa/1/entry-relays", &guard.placement_seed);
+            let ranking = rank_peers(&directory, Role::Storage, &key).into_iter().map(|(id, _)| id);
+            assert_eq!(select_entry_relays(&directory, guard), Vec::from_iter(ranking.take(64)));
+        }
+        let mut ends = [BTreeSet::new(), BTreeSet::new()];
+        for (peer_id, _) in directory.iter_peers() {
+            for link in compute_assigned_links(&directory, peer_id) {
+                let (mut pair, index) = ([peer_id, link.remote_id], usize::from(link.is_outgoing));
+                pair.rotate_left(index);
+                ends[index].insert((pair, link.purpose));
+            }
+        }
+        assert_eq!(ends[0].len(), 105 * 8 + 15 * 64);
+        assert_eq!(ends[0], ends[1]);
+    }
 }

@@ -1,10 +1,17 @@
-//! Prints the figures in `docs/directory.md`. Latencies are simulated and exclude CPU time.
+//! Prints the figures in `docs/directory.md` and `docs/scale.md`. Latencies are simulated and exclude
+//! CPU time.
+
+use std::{hint::black_box, sync::Arc};
 
 use rand::RngExt;
 use tiwa_crypto::onion::OnionPublicKey;
 use tiwa_protocol::{
     directory::*,
+    handoff::{DEFAULT_REPAIR_BYTES_PER_S, ShardHost},
+    overlay::{PathSelector, Topology, compute_assigned_links, select_entry_relays},
     placement::{ShardId, compute_target_configuration},
+    register::MemoryStore,
+    time::MonotonicTime,
 };
 
 use crate::{
@@ -85,5 +92,61 @@ fn measure_sizes() {
         let bytes = sync_client(&old, &network.fixture.genesis).to_bytes();
         println!(" client snapshot {} bytes", bytes.len());
         print_duration("load snapshot", || Directory::from_bytes(&bytes).unwrap());
+    }
+}
+
+/// The shortest of many runs excludes the time that other processes take.
+#[expect(clippy::disallowed_methods, reason = "the duration is only printed")]
+fn print_shortest_duration<T>(label: &str, mut operation: impl FnMut() -> T) {
+    let durations = (0..20).map(|_| {
+        let started_at = std::time::Instant::now();
+        black_box(operation());
+        started_at.elapsed()
+    });
+    println!("  {label}: {:.1?}", durations.min().unwrap());
+}
+
+#[test]
+#[ignore = "prints measurements"]
+fn measure_growth_with_peer_count() {
+    for (peer_count, shard_count) in [(64, 1024), (4000, 65_536)] {
+        println!("{peer_count} peers, {shard_count} shards");
+        let fixture = print_duration("generate and verify genesis", || {
+            Fixture::with_shard_count(peer_count, shard_count, 1)
+        });
+        let mut network = Network::start_authorities(fixture);
+        let old = network.get_latest_epoch();
+        include_changes(&mut network, 10, 1);
+        let (directory, peer_id) = (network.get_latest_epoch(), PeerId(peer_count as u32 - 1));
+        let (guard, topology) = (directory.get_peer(PeerId(0)).unwrap(), Topology::new(&directory));
+        print_shortest_duration("assigned links", || compute_assigned_links(&directory, peer_id));
+        print_shortest_duration("topology", || Topology::new(&directory));
+        print_shortest_duration("entry relays", || select_entry_relays(&directory, guard));
+        let compute_target = || compute_target_configuration(&directory, ShardId(7), &[]);
+        print_shortest_duration("target committee", compute_target);
+        print_shortest_duration("scan of all addresses", || {
+            directory.iter_peers().any(|(_, peer)| peer.address.ip().to_canonical().is_multicast())
+        });
+        let serve_update = || directory.serve_sync_request(old.create_sync_request());
+        print_shortest_duration("serve an epoch", serve_update);
+        let response = serve_update();
+        print_shortest_duration("apply an epoch", || old.apply_sync_response(&response).unwrap());
+
+        let identity_key = network.fixture.get_key(peer_id).clone();
+        let rng = &mut network.fixture.rng;
+        let entry_relays = select_entry_relays(&directory, guard);
+        let members = compute_target().seats.map(|seat| seat.peer_id);
+        print_shortest_duration("9 paths", || {
+            PathSelector::new(&topology, &[]).select_paths(&entry_relays, &members, rng)
+        });
+        let mut host = ShardHost::new(identity_key, DEFAULT_REPAIR_BYTES_PER_S);
+        let (mut store, now) = (MemoryStore::default(), MonotonicTime::default());
+        print_shortest_duration("storage epoch", || {
+            host.handle_directory(&mut store, Arc::clone(&directory), Some(1), now, rng)
+        });
+        print_shortest_duration("storage tick", || {
+            host.handle_timeout(&mut store, now, rng);
+            host.get_status()
+        });
     }
 }
