@@ -5,11 +5,12 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use serde::{Deserialize, Serialize};
 use tiwa_crypto::vss::SHARE_COUNT;
 use tiwa_protocol::{directory::PeerId, placement::ConfigurationId};
 
 /// A saved write or delete.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedVersion {
     /// The record.
     pub record_index: usize,
@@ -22,7 +23,7 @@ pub struct SavedVersion {
 }
 
 /// Why a peer's shares do not count.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Outage {
     /// The peer was down or unreachable during this period.
     Unreachable(PeerId, Range<Duration>),
@@ -31,7 +32,7 @@ pub enum Outage {
 }
 
 /// What one peer reported about one configuration.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Holding {
     /// When it first had every share and fragment.
     pub complete_time: Option<Duration>,
@@ -40,7 +41,7 @@ pub struct Holding {
 }
 
 /// The reports and outages of a run. All times count from one origin.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ShareTimeline {
     /// The reports on each configuration.
     pub holdings: BTreeMap<ConfigurationId, BTreeMap<PeerId, Holding>>,

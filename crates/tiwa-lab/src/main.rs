@@ -17,7 +17,7 @@ use tiwa_lab::{
     },
     checker::check_history,
     history::read_history,
-    run::{RunOptions, run_command},
+    run::{HostsCommand, RunOptions, run_command, start_traffic_log},
     simulator::{ChurnScenario, Scenario, run_churn_scenario, run_scenario},
 };
 
@@ -33,6 +33,9 @@ struct Arguments {
 enum Command {
     /// Drives real peers with a workload on an emulated network, and checks every answer.
     Run(RunOptions),
+    /// Runs peers and a workload on several machines, over their real network.
+    #[command(subcommand)]
+    Hosts(HostsCommand),
     /// Measures what observers and curious peers learn from a run. Fails if a control does.
     Adversary(AdversaryOptions),
     /// Measures the same from the traces of earlier runs.
@@ -71,6 +74,7 @@ enum PeerCommand {
 fn main() -> ExitCode {
     let result = match Arguments::parse().command {
         Command::Run(options) => run_command(&options),
+        Command::Hosts(command) => command.execute_command(),
         Command::Adversary(options) => run_adversary_command(&options),
         Command::Score(options) => run_score_command(&options),
         Command::Peer(PeerCommand::Run { config }) => run_child_peer(&config),
@@ -90,6 +94,7 @@ fn run_child_peer(config_path: &Path) -> anyhow::Result<()> {
     // Ends the peer even if the lab is killed before it can stop its cluster.
     #[cfg(target_os = "linux")]
     nix::sys::prctl::set_pdeathsig(nix::sys::signal::Signal::SIGKILL)?;
+    start_traffic_log(config_path);
     Ok(tiwa_peer::run_observed_peer(config_path, open_circuit_log(config_path))?)
 }
 

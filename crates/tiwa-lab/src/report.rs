@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tiwa_protocol::{
     directory::{LinkRate, PeerId, Role},
     register,
@@ -14,7 +14,7 @@ use crate::{
     workload::{FaultKind, Workload},
 };
 
-const MAX_PRINTED_VIOLATIONS: usize = 10;
+pub(crate) const MAX_PRINTED_VIOLATIONS: usize = 10;
 
 /// The content of `REPORT.json`. `None` means that nothing was measured.
 #[derive(Debug, Serialize)]
@@ -118,7 +118,7 @@ pub struct ChurnSummary {
 }
 
 /// A link rate that the directory set.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LinkRateChange {
     /// Offset in the timed part.
     pub at_s: f64,
@@ -128,7 +128,7 @@ pub struct LinkRateChange {
 }
 
 /// A change of one peer in the directory.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DirectoryEvent {
     /// Offset in the timed part.
     pub at_s: f64,
@@ -139,7 +139,7 @@ pub struct DirectoryEvent {
 }
 
 /// How a peer changed. A return from removal is `Joined`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 #[allow(missing_docs, reason = "each variant names the peer's new state")]
 pub enum DirectoryChange {
@@ -153,7 +153,7 @@ pub enum DirectoryChange {
 }
 
 /// A peer that left silently and permanently.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Departure {
     /// Offset in the timed part.
     pub at_s: f64,
@@ -230,7 +230,6 @@ impl fmt::Display for Report {
             formatter,
             "{name:?}: {peers} peers, {users} users, {duration_s} s, scale {scale}, seed {seed}"
         )?;
-        writeln!(formatter, "                  count  refused   p50 ms   p99 ms p99.9 ms")?;
         let churn_rows = self.churn.iter().flat_map(|churn| {
             [
                 ("shard repair", churn.departure_to_repair),
@@ -250,11 +249,7 @@ impl fmt::Display for Report {
         let storm_rows = storm.iter().flat_map(|storm| {
             [("release delay", storm.delay), ("collect delay", storm.collection_delay)]
         });
-        for (label, summary) in rows.into_iter().chain(churn_rows).chain(storm_rows) {
-            let LatencySummary { count, refused, p50_ms, p99_ms, p999_ms, .. } = summary;
-            let [p50, p99, p999] = [p50_ms, p99_ms, p999_ms].map(|value| format_value(value, 0));
-            writeln!(formatter, "{label:14}{count:9}{refused:9}{p50:>9}{p99:>9}{p999:>9}")?;
-        }
+        write_latency_table(formatter, rows.into_iter().chain(churn_rows).chain(storm_rows))?;
         let overhead = usage.peer_sent_bytes.map(|bytes| bytes as f64 / self.useful_bytes as f64);
         writeln!(
             formatter,
@@ -289,6 +284,18 @@ impl fmt::Display for Report {
             self.member_faults.iter().map(|fault| fault.count).sum::<usize>(),
         )
     }
+}
+
+pub(crate) fn write_latency_table(
+    formatter: &mut fmt::Formatter<'_>,
+    rows: impl IntoIterator<Item = (&'static str, LatencySummary)>,
+) -> fmt::Result {
+    writeln!(formatter, "                  count  refused   p50 ms   p99 ms p99.9 ms")?;
+    rows.into_iter().try_for_each(|(label, summary)| {
+        let LatencySummary { count, refused, p50_ms, p99_ms, p999_ms, .. } = summary;
+        let [p50, p99, p999] = [p50_ms, p99_ms, p999_ms].map(|value| format_value(value, 0));
+        writeln!(formatter, "{label:14}{count:9}{refused:9}{p50:>9}{p99:>9}{p999:>9}")
+    })
 }
 
 pub(crate) fn format_value(value: Option<impl fmt::Display>, precision: usize) -> String {

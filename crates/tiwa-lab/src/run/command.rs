@@ -31,7 +31,7 @@ use crate::{
 
 const CORES_PER_EMULATOR_THREAD: usize = 4;
 /// The cluster size that workload files are written for.
-const WORKLOAD_PEER_COUNT: f64 = 64.0;
+pub(super) const WORKLOAD_PEER_COUNT: f64 = 64.0;
 
 /// The arguments of `tiwa-lab run`.
 #[derive(Debug, clap::Args)]
@@ -177,19 +177,25 @@ pub fn execute_run(options: &RunOptions, is_traced: bool) -> Result<RunOutput> {
     let emulator_runtime =
         build_runtime(EMULATOR_THREAD_NAME, core_count.div_ceil(CORES_PER_EMULATOR_THREAD))?;
     let output = build_runtime(CLIENT_THREAD_NAME, core_count)?.block_on(async {
-        let kinds = [SignalKind::interrupt(), SignalKind::terminate()];
-        let mut signals = kinds.into_iter().map(signal).collect::<io::Result<Vec<_>>>()?;
+        let stop_signal = listen_for_stop_signal()?;
         tokio::select! {
             result = run_workload(options, emulator_runtime.handle(), is_traced) => result,
-            _ = select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))) => {
-                bail!("interrupted; no report was written")
-            }
+            () = stop_signal => bail!("interrupted; no report was written"),
         }
     })?;
     for (peer_index, log_line) in &output.report.exited_peers {
         eprintln!("warning: peer {peer_index} exited: {log_line:?}");
     }
     Ok(output)
+}
+
+/// Returns a future that completes at the first SIGINT or SIGTERM after this call.
+pub(super) fn listen_for_stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let kinds = [SignalKind::interrupt(), SignalKind::terminate()];
+    let mut signals = kinds.into_iter().map(signal).collect::<io::Result<Vec<_>>>()?;
+    Ok(async move {
+        select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
+    })
 }
 
 fn build_runtime(thread_name: &str, thread_count: usize) -> Result<Runtime> {

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use serde::{Deserialize, Serialize};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep_until},
@@ -11,7 +12,10 @@ use super::users::Users;
 use crate::schedule::{Arrival, OperationKind};
 
 /// The measurement of one timed operation.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Sample {
+    /// The scheduled arrival, in whole seconds of the timed part.
+    pub offset_s: u32,
     pub kind: OperationKind,
     /// From the scheduled arrival until the operation's task ran.
     pub scheduler_lag: Duration,
@@ -49,6 +53,7 @@ pub async fn run_arrivals(
             let latency = result.is_ok().then(|| arrival_time.elapsed());
             let transferred_bytes = result.ok().flatten();
             Sample {
+                offset_s: offset.as_secs() as u32,
                 kind,
                 scheduler_lag,
                 latency,

@@ -5,6 +5,7 @@ mod capture;
 mod command;
 mod disk_faults;
 mod faults;
+mod hosts;
 mod load;
 mod monitor;
 mod preload;
@@ -27,6 +28,7 @@ pub use command::{RunOptions, run_command};
 pub(crate) use command::{check_output_paths, execute_run, write_report};
 pub use disk_faults::corrupt_files;
 use faults::find_skip_reason;
+pub use hosts::{HostsCommand, start_traffic_log};
 use load::{Sample, run_arrivals};
 use setup::{connect_users, preload_records, start_peers, wait_for_planned_start};
 use storm::{Storm, count_pollers};
@@ -91,8 +93,10 @@ async fn run_workload(
     };
     let origin = Instant::now();
     let new_record_count = tokens::count_new_records(&arrivals, preload_sizes.len());
-    let users = Arc::new(Users::new(network.clone(), workload.users, &record_owners, origin));
-    let storm = Arc::new(Storm::new(users.clone(), releases, &workload));
+    let seed = Secret::generate(&mut rand::rng());
+    let users =
+        Arc::new(Users::new(network.clone(), &seed, workload.users, &record_owners, origin));
+    let storm = Arc::new(Storm::new(users.clone(), releases, &workload, count_pollers(&workload)));
     if is_external {
         tokens::redeem_invitation(options.invite.as_ref(), &users, record_owners.len()).await?;
     }

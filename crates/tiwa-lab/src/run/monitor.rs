@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     live_shares::ShareTimeline,
-    report::{ChurnSummary, DirectoryChange, DirectoryEvent, LinkRateChange},
+    report::{ChurnSummary, DirectoryChange, DirectoryEvent, LatencySummary, LinkRateChange},
 };
 
 /// The interval between samples, which is also the resolution of the measured times.
@@ -34,10 +34,10 @@ pub struct Monitor {
     /// The configurations that each peer has reported and not erased.
     unerased: BTreeMap<PeerId, Vec<ConfigurationId>>,
     /// The sealed members' measurements, by the configuration that was activated.
-    seal_durations: BTreeMap<ConfigurationId, Vec<Duration>>,
+    pub seal_durations: BTreeMap<ConfigurationId, Vec<Duration>>,
     /// Each configuration that a departure left, with the time of the departure.
-    vacated: Vec<(ConfigurationId, Duration)>,
-    summary: ChurnSummary,
+    pub vacated: Vec<(ConfigurationId, Duration)>,
+    pub summary: ChurnSummary,
 }
 
 impl Monitor {
@@ -99,13 +99,9 @@ impl Monitor {
         let repairs = (self.vacated.iter()).map(|&(configuration, time)| {
             self.timeline.compute_repair_duration(configuration, time)
         });
-        let medians = self.seal_durations.into_values().map(|mut durations| {
-            durations.sort_unstable();
-            Some(durations[durations.len() / 2])
-        });
         let summary = ChurnSummary {
             departure_to_repair: repairs.collect(),
-            seal_to_activation: medians.collect(),
+            seal_to_activation: summarize_seal_durations(self.seal_durations),
             handoff_count: count_handoffs(&self.directory) - self.summary.preload_handoff_count,
             ..self.summary
         };
@@ -175,7 +171,18 @@ impl Monitor {
     }
 }
 
-fn count_handoffs(directory: &Directory) -> u64 {
+/// Counts each handoff once, with the median of its members' measurements.
+pub fn summarize_seal_durations(
+    seal_durations: BTreeMap<ConfigurationId, Vec<Duration>>,
+) -> LatencySummary {
+    let medians = seal_durations.into_values().map(|mut durations| {
+        durations.sort_unstable();
+        Some(durations[durations.len() / 2])
+    });
+    medians.collect()
+}
+
+pub fn count_handoffs(directory: &Directory) -> u64 {
     let shards = (0..directory.shard_count()).map(ShardId);
     shards.map(|shard| directory.get_configuration(shard).id.number).sum()
 }

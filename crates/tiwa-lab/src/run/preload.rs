@@ -1,6 +1,7 @@
 //! Preloads the stores of a cluster that has not started, without the overlay.
 //!
-//! The client's and the members' own state machines run every write, on the peers' own stores.
+//! The client's and the members' own state machines run every write, on the peers' own stores. A
+//! member on another host runs on a temporary store, and its own host repeats the write.
 
 use std::{
     collections::BTreeMap,
@@ -10,17 +11,22 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use futures_util::{StreamExt, stream};
-use rand::seq::SliceRandom;
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
 use tiwa::cluster::LocalCluster;
-use tiwa_crypto::{encoding::encode, onion::CircuitBinding, secret::Secret};
+use tiwa_crypto::{
+    encoding::encode, hash::Digest, keys::RecordKeys, onion::CircuitBinding, secret::Secret,
+    vss::MemberIndex,
+};
 use tiwa_peer::PeerConfig;
 use tiwa_protocol::{
     directory::{Directory, PeerId, PeerKeys, Role},
-    placement::{ShardId, get_shard},
+    placement::{Configuration, ConfigurationId, ShardId, get_shard},
     register::{
-        IncomingRequest, MAX_RECORDS_PER_SHARD, Member, Operation, Precondition, RequestEvent,
-        WriteOperation,
+        IncomingRequest, MAX_RECORDS_PER_SHARD, Member, MemoryStore, Operation, Precondition,
+        RecordStore, Reply, RequestEvent, SaveProof, WriteOperation,
     },
+    release::ReleaseDraft,
     time::MonotonicTime,
 };
 use tiwa_storage::DiskStore;
@@ -35,18 +41,64 @@ const WRITE_OVERHEAD_BYTES: usize = 4 << 10;
 /// Threads also wait for syncs and for each other.
 const THREADS_PER_CORE: usize = 2;
 
+/// The records to preload, by index.
+pub trait RecordSource: Send + Sync {
+    fn derive_keys(&self, index: usize) -> RecordKeys;
+
+    /// Returns the generator of the record's content and shares.
+    fn create_rng(&self, index: usize) -> ChaCha8Rng;
+
+    fn create_draft(&self, _index: usize) -> Option<ReleaseDraft> {
+        None
+    }
+
+    /// Returns the record's index in this process's [`Users`], if its owner is one of them.
+    fn find_local_index(&self, index: usize) -> Option<usize>;
+}
+
+/// A saved write that bypassed the clients.
+pub struct PreloadedWrite {
+    pub record_index: usize,
+    pub content_bytes: usize,
+    pub content_hash: Digest,
+    pub proof: SaveProof,
+    pub configuration: Configuration,
+}
+
+impl RecordSource for Users {
+    fn derive_keys(&self, index: usize) -> RecordKeys {
+        self.derive_keys(index)
+    }
+
+    fn create_rng(&self, _index: usize) -> ChaCha8Rng {
+        ChaCha8Rng::from_rng(&mut rand::rng())
+    }
+
+    fn create_draft(&self, index: usize) -> Option<ReleaseDraft> {
+        self.create_draft(index)
+    }
+
+    fn find_local_index(&self, index: usize) -> Option<usize> {
+        Some(index)
+    }
+}
+
 /// Holds the stores open, so it must be dropped before the peers start.
 pub struct Preloader {
     directory: Directory,
     members: BTreeMap<PeerId, Mutex<(Member, DiskStore)>>,
-    users: Arc<Users>,
+    peer_seeds: Vec<Secret>,
+    source: Arc<dyn RecordSource>,
 }
 
-/// Saves each record index and content size in `records`, and adds the writes to the history.
+/// The members on other hosts that one chunk has written to.
+type RemoteMembers = BTreeMap<PeerId, (Member, MemoryStore)>;
+
+/// Saves each record index and content size in `records`. Returns the writes of local users.
 pub async fn preload_stores(
     preloader: &Arc<Preloader>,
     records: Vec<(usize, usize)>,
-) -> Result<()> {
+) -> Result<Vec<PreloadedWrite>> {
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let mut records = preloader.sort_by_shard(records, core_count).into_iter();
     let chunks = std::iter::from_fn(|| {
@@ -64,35 +116,34 @@ pub async fn preload_stores(
             tokio::task::spawn_blocking(move || preloader.write_chunk(&chunk))
         })
         .buffer_unordered(THREADS_PER_CORE * core_count);
+    let mut writes = Vec::new();
     while let Some(result) = tasks.next().await {
-        result??;
+        writes.extend(result??);
     }
-    Ok(())
+    Ok(writes)
 }
 
 impl Preloader {
-    pub fn open(cluster: &LocalCluster, users: Arc<Users>) -> Result<Self> {
+    /// `peer_seeds` is indexed by peer ID. It may be empty if `cluster` has every peer.
+    pub fn open(
+        cluster: &LocalCluster,
+        source: Arc<dyn RecordSource>,
+        peer_seeds: Vec<Secret>,
+    ) -> Result<Self> {
         let (directory, mut members) = (cluster.genesis().verify()?, BTreeMap::new());
-        for (peer_id, _) in directory.iter_peers_with_role(Role::Storage) {
-            let config = PeerConfig::load(&cluster.get_config_path(peer_id.0 as usize))?;
-            let mut member = Member::new(PeerKeys::from_seed(&config.read_seed()?).identity_key);
-            for shard in directory.iter_seated_shards(peer_id) {
-                let configuration = directory.get_configuration(shard);
-                let member_index = configuration.find_member_index(peer_id).expect("it is seated");
-                member.start_serving(
-                    directory.shard_count(),
-                    configuration.id,
-                    member_index,
-                    false,
-                );
-            }
+        for peer in cluster.list_peers()?.iter().filter(|peer| peer.role == Role::Storage) {
+            let config = PeerConfig::load(&cluster.get_config_path(peer.index))?;
+            let identity_key = config.read_identity_key()?;
+            let (peer_id, _) =
+                directory.find_peer(&identity_key.verifying_key()).expect("it is a founding peer");
             let store = DiskStore::open(&config.get_store_path())?;
-            members.insert(peer_id, Mutex::new((member, store)));
+            members.insert(peer_id, Mutex::new((Member::new(identity_key), store)));
         }
-        Ok(Self { directory, members, users })
+        Ok(Self { directory, members, peer_seeds, source })
     }
 
-    /// Orders `records` by shard, so that a chunk writes adjacent rows of a few stores.
+    /// Orders `records` by shard, so that a chunk writes adjacent rows of a few stores. It omits those
+    /// that have neither their owner nor a member here.
     fn sort_by_shard(
         &self,
         records: Vec<(usize, usize)>,
@@ -104,35 +155,44 @@ impl Preloader {
             for chunk in records.chunks_mut(record_count / thread_count + 1) {
                 scope.spawn(move || {
                     for (shard, (index, _)) in chunk {
-                        *shard =
-                            get_shard(&self.directory, &self.users.derive_keys(*index).record_id());
+                        *shard = get_shard(
+                            &self.directory,
+                            &self.source.derive_keys(*index).record_id(),
+                        );
                     }
                 });
             }
+        });
+        records.retain(|&(shard, (index, _))| {
+            let seats = self.directory.get_configuration(shard).seats;
+            seats.iter().any(|seat| self.members.contains_key(&seat.peer_id))
+                || self.source.find_local_index(index).is_some()
         });
         records.sort_unstable();
         records.into_iter().map(|(_, record)| record).collect()
     }
 
     /// `chunk` holds record indexes and content sizes.
-    fn write_chunk(&self, chunk: &[(usize, usize)]) -> Result<()> {
-        let mut content_hashes = Vec::new();
+    fn write_chunk(&self, chunk: &[(usize, usize)]) -> Result<Vec<PreloadedWrite>> {
+        let (mut content_hashes, mut local_writes) = (Vec::new(), Vec::new());
         let start_write = |&(record_index, content_bytes): &(usize, usize)| {
-            let keys = self.users.derive_keys(record_index);
+            let keys = self.source.derive_keys(record_index);
             let shard = get_shard(&self.directory, &keys.record_id());
-            let plaintext = generate_plaintext(record_index, content_bytes);
+            let rng = &mut self.source.create_rng(record_index);
+            let plaintext = generate_plaintext(record_index, content_bytes, rng);
             content_hashes.push(hash_content(&plaintext.content));
             WriteOperation::with_release(
                 keys,
                 self.directory.get_configuration(shard),
-                Some((plaintext, self.users.create_draft(record_index))),
+                Some((plaintext, self.source.create_draft(record_index))),
                 Precondition::NotNewerThan(None),
                 MonotonicTime::default(),
-                &mut rand::rng(),
+                rng,
             )
         };
         let mut writes = chunk.iter().map(start_write).collect::<Result<Vec<_>, _>>()?;
-        while self.deliver_requests(&mut writes)? {}
+        let mut remote_members = RemoteMembers::new();
+        while self.deliver_requests(&mut writes, &mut remote_members)? {}
         for ((write, &(record_index, content_bytes)), content_hash) in
             writes.into_iter().zip(chunk).zip(content_hashes)
         {
@@ -144,19 +204,19 @@ impl Preloader {
                 )
             })?;
             let configuration = write.configuration().clone();
-            self.users.add_preloaded_write(
-                record_index,
-                content_bytes,
-                content_hash,
-                proof,
-                configuration,
-            );
+            local_writes.extend(self.source.find_local_index(record_index).map(|record_index| {
+                PreloadedWrite { record_index, content_bytes, content_hash, proof, configuration }
+            }));
         }
-        Ok(())
+        Ok(local_writes)
     }
 
     /// Answers the pending requests of `writes`. Returns whether there were any.
-    fn deliver_requests(&self, writes: &mut [WriteOperation]) -> Result<bool> {
+    fn deliver_requests(
+        &self,
+        writes: &mut [WriteOperation],
+        remote_members: &mut RemoteMembers,
+    ) -> Result<bool> {
         let (now, mut batches) = (MonotonicTime::default(), BTreeMap::<_, (Vec<_>, Vec<_>)>::new());
         for (write_index, write) in writes.iter_mut().enumerate() {
             for request in write.poll_requests(now) {
@@ -171,17 +231,38 @@ impl Preloader {
         let mut batches: Vec<_> = batches.into_iter().collect();
         batches.shuffle(&mut rand::rng());
         for (peer_id, (senders, requests)) in &batches {
-            let replies = {
-                let (member, store) = &mut *self.members[peer_id].lock().expect("no member panics");
-                let replies = member.handle_requests(store, requests, now);
-                (member.poll_store_error().map_or(Ok(replies), Err))
-                    .with_context(|| format!("cannot preload the store of peer {peer_id}"))?
-            };
+            let configurations = senders.iter().map(|&(index, _)| writes[index].configuration());
+            let seats = configurations.map(|configuration| {
+                (configuration.id, configuration.find_member_index(*peer_id).expect("it is seated"))
+            });
+            let replies = if let Some(member) = self.members.get(peer_id) {
+                self.answer_requests(&mut member.lock().expect("no member panics"), seats, requests)
+            } else {
+                let member = remote_members.entry(*peer_id).or_insert_with(|| {
+                    let keys = PeerKeys::from_seed(&self.peer_seeds[peer_id.0 as usize]);
+                    (Member::new(keys.identity_key), MemoryStore::default())
+                });
+                self.answer_requests(member, seats, requests)
+            }
+            .with_context(|| format!("cannot preload the store of peer {peer_id}"))?;
             for (&(write_index, request_id), reply) in senders.iter().zip(replies) {
                 let event = RequestEvent::Reply(encode(&reply));
                 writes[write_index].handle_event(request_id, event, now, &mut rand::rng());
             }
         }
         Ok(!batches.is_empty())
+    }
+
+    fn answer_requests(
+        &self,
+        (member, store): &mut (Member, impl RecordStore),
+        seats: impl Iterator<Item = (ConfigurationId, MemberIndex)>,
+        requests: &[IncomingRequest],
+    ) -> Result<Vec<Reply>> {
+        for (configuration, member_index) in seats {
+            member.start_serving(self.directory.shard_count(), configuration, member_index, false);
+        }
+        let replies = member.handle_requests(store, requests, MonotonicTime::default());
+        Ok(member.poll_store_error().map_or(Ok(replies), Err)?)
     }
 }

@@ -30,7 +30,8 @@ pub async fn preload_records(
     storm: &Storm,
     storm_setup_s: Option<u16>,
 ) -> Result<Option<u64>> {
-    let preloader = testbed.map(|testbed| Preloader::open(&testbed.cluster, users.clone()));
+    let preloader =
+        testbed.map(|testbed| Preloader::open(&testbed.cluster, users.clone(), Vec::new()));
     let preloader = preloader.transpose()?.map(Arc::new);
     let records: Vec<_> = sizes.into_iter().enumerate().chain(storm.plan_releases(None)).collect();
     let (record_count, start) = (records.len(), Instant::now());
@@ -52,13 +53,15 @@ pub async fn preload_records(
 }
 
 /// `records` holds record indexes and content sizes.
-async fn write_records(
+pub async fn write_records(
     preloader: Option<&Arc<Preloader>>,
     users: &Arc<Users>,
     records: Vec<(usize, usize)>,
 ) -> Result<()> {
     if let Some(preloader) = preloader {
-        return preload_stores(preloader, records).await;
+        let writes = preload_stores(preloader, records).await?;
+        writes.into_iter().for_each(|write| users.add_preloaded_write(write));
+        return Ok(());
     }
     let write_record = |users: Arc<Users>, item: BatchItem| async move {
         users.write_record(item.index, Some(item.content_bytes)).await

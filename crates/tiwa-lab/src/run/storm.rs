@@ -65,12 +65,16 @@ pub async fn sleep_until_unix_time(time_ms: u64) {
 }
 
 impl Storm {
-    pub fn new(users: Arc<Users>, releases: Vec<ScheduledRelease>, workload: &Workload) -> Self {
+    pub fn new(
+        users: Arc<Users>,
+        releases: Vec<ScheduledRelease>,
+        workload: &Workload,
+        poller_count: usize,
+    ) -> Self {
         let identities = (0..count_recipients(workload))
             .map(|_| Identity::derive(&Secret::generate(&mut rand::rng())))
             .collect();
-        let (poller_count, is_stopped) = (count_pollers(workload), AtomicBool::new(false));
-        Self { users, releases, identities, poller_count, is_stopped }
+        Self { users, releases, identities, poller_count, is_stopped: AtomicBool::new(false) }
     }
 
     /// Fixes the storm's deadlines for a timed part that starts at `start_ms`, or for `None` those
@@ -230,8 +234,9 @@ impl Storm {
         })
     }
 
-    /// Adds the counts and delays to `summary`, after the final collections.
-    pub fn count_outcomes(&self, summary: &mut ReleaseSummary) {
+    /// Adds the counts and delays to `summary`, after the final collections. Returns the delay of
+    /// each due release.
+    pub fn count_outcomes(&self, summary: &mut ReleaseSummary) -> Vec<Option<Duration>> {
         let mut delays = Vec::new();
         for scheduled in self.iter_storm_releases() {
             self.read_release(scheduled.record_index, |release| {
@@ -247,10 +252,11 @@ impl Storm {
             });
         }
         summary.due = delays.len();
-        summary.delay = delays.into_iter().collect();
+        summary.delay = delays.iter().copied().collect();
         let sample = summary.collection_delay;
         let sample_max_ms = if sample.count == 0 { Some(0.0) } else { sample.max_ms };
         summary.max_delay_s =
             summary.delay.max_ms.zip(sample_max_ms).map(|(all, sampled)| all.max(sampled) / 1000.0);
+        delays
     }
 }

@@ -92,8 +92,12 @@ impl UsageMeter {
                 ticks.saturating_sub(*self.initial_cpu_ticks.get(task).unwrap_or(&0))
             })
             .reduce(u64::saturating_add)?;
-        Some(total_ticks as f64 / sysconf(SysconfVar::CLK_TCK).ok()?? as f64)
+        convert_ticks_to_seconds(total_ticks)
     }
+}
+
+pub fn convert_ticks_to_seconds(cpu_ticks: u64) -> Option<f64> {
+    Some(cpu_ticks as f64 / sysconf(SysconfVar::CLK_TCK).ok()?? as f64)
 }
 
 fn list_tasks(peers: &[ClusterPeer]) -> Vec<Task> {
@@ -110,7 +114,7 @@ fn list_tasks(peers: &[ClusterPeer]) -> Vec<Task> {
 }
 
 /// Returns `utime` plus `stime`, the 12th and 13th fields after the command name.
-fn read_cpu_ticks(task_path: &Path) -> Option<u64> {
+pub fn read_cpu_ticks(task_path: &Path) -> Option<u64> {
     let stat = fs::read_to_string(task_path.join("stat")).ok()?;
     let fields = stat.rsplit_once(')')?.1.split_whitespace();
     fields.skip(11).take(2).map(|field| field.parse::<u64>().ok()).sum()

@@ -11,11 +11,11 @@ use tiwa_client::{
     Client, ClientError, CompletedRead, MemberFault, MemoryWalletStore, NetworkView, Plaintext,
     Precondition, ReadHint, ReadValue, RecordKeys, SaveProof, Secret, Version,
 };
-use tiwa_crypto::{hash::Digest, keys::RecordId, size_class::SizeClass};
+use tiwa_crypto::{keys::RecordId, size_class::SizeClass};
 use tiwa_protocol::{directory::PeerId, placement::Configuration, register::FaultKind};
 use tokio::{task::JoinSet, time::Instant};
 
-use super::user_releases::Release;
+use super::{preload::PreloadedWrite, user_releases::Release};
 use crate::{
     history::{Action, HistoryEntry, ReadResult, WriteResult, hash_content},
     live_shares::SavedVersion,
@@ -74,9 +74,10 @@ impl Record {
 }
 
 impl Users {
-    /// Creates users with fresh seeds, so that runs on one network never share a record.
+    /// Runs on one network must differ in `seed`, or they would share records.
     pub fn new(
         network: Arc<NetworkView>,
+        seed: &Secret,
         user_count: usize,
         record_owners: &[usize],
         origin: Instant,
@@ -84,7 +85,7 @@ impl Users {
         // The issuer cannot tell whose wallet a voucher is from, and one takes fewer withdrawals.
         let wallet_store = Arc::new(MemoryWalletStore::default());
         let users = (0..user_count)
-            .map(|_| Secret::generate(&mut rand::rng()))
+            .map(|user_index| derive_user_seed(seed, user_index))
             .map(|seed| User {
                 client: Client::new(network.clone(), &seed).with_wallet_store(wallet_store.clone()),
                 seed,
@@ -154,7 +155,8 @@ impl Users {
         content_bytes: Option<usize>,
     ) -> Result<(), ClientError> {
         let (record, client, keys) = self.open_record(record_index);
-        let plaintext = content_bytes.map(|bytes| generate_plaintext(record_index, bytes));
+        let plaintext =
+            content_bytes.map(|bytes| generate_plaintext(record_index, bytes, &mut rand::rng()));
         let content_hash = plaintext.as_ref().map(|plaintext| hash_content(&plaintext.content));
         let precondition = Precondition::Overwrite(record.lock_cache().version);
         let content = plaintext.map(|plaintext| (plaintext, self.create_draft(record_index)));
@@ -193,14 +195,9 @@ impl Users {
     }
 
     /// Records a write that bypassed the clients, and that started after the origin.
-    pub fn add_preloaded_write(
-        &self,
-        record_index: usize,
-        content_bytes: usize,
-        content_hash: Digest,
-        proof: SaveProof,
-        configuration: Configuration,
-    ) {
+    pub fn add_preloaded_write(&self, write: PreloadedWrite) {
+        let PreloadedWrite { record_index, content_bytes, content_hash, proof, configuration } =
+            write;
         let ((record, _, keys), save_time) =
             (self.open_record(record_index), self.origin.elapsed());
         record.update_cache(Some(proof.commit.proposal.version()), Some(content_bytes));
@@ -268,9 +265,17 @@ pub fn build_entry(
     HistoryEntry { client_id, record_id, start_us, end_us, action }
 }
 
-pub fn generate_plaintext(record_index: usize, content_bytes: usize) -> Plaintext {
+pub fn derive_user_seed(seed: &Secret, user_index: usize) -> Secret {
+    seed.derive_secret("tiwa-lab/user", &user_index)
+}
+
+pub fn generate_plaintext(
+    record_index: usize,
+    content_bytes: usize,
+    rng: &mut impl Rng,
+) -> Plaintext {
     let mut content = vec![0; content_bytes];
-    rand::rng().fill_bytes(&mut content);
+    rng.fill_bytes(&mut content);
     Plaintext { name: format!("record-{record_index}"), content }
 }
 

@@ -7,6 +7,7 @@ mod command_line;
 mod emulator;
 mod history_builder;
 mod history_file;
+mod hosts;
 mod planted_faults;
 mod release_checker;
 mod report;

@@ -36,7 +36,7 @@ impl LocalCluster {
         let identity_key = PeerKeys::from_seed(&seed).identity_key.verifying_key();
         let (_, group_key) = (self.roster.iter_group_keys().nth(group.0.into()))
             .with_context(|| format!("the cluster has no group {}", group.0))?;
-        let network_id = self.genesis.verify()?.network_id();
+        let network_id = self.genesis.genesis.compute_network_id();
         let credential = Credential::sign(network_id, group, &identity_key, &group_key);
         let index = self.update_roster(|cluster| {
             let index = cluster.roster.peers.len();

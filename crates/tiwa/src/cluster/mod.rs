@@ -10,6 +10,7 @@ mod roster;
 
 use std::{
     collections::BTreeMap,
+    net::SocketAddr,
     ops::RangeInclusive,
     path::{Path, PathBuf},
     process::Child,
@@ -18,13 +19,15 @@ use std::{
 pub use addresses::{PeerAddress, allocate_loopback_addresses};
 use anyhow::{Result, ensure};
 pub use nix::sys::signal::Signal;
-pub use processes::is_cluster_settled;
+pub use processes::{is_cluster_settled, is_directory_settled};
+use rand::CryptoRng;
 use roster::{Roster, RosterEntry};
 use serde::Serialize;
+use tiwa_crypto::signature::SigningKey;
 use tiwa_peer::{PeerStatus, read_network_file, read_status};
 use tiwa_protocol::directory::{
-    GroupId, LinkRate, LocalNetwork, MIN_LOCAL_PEER_COUNT, PeerId, Role, SignedGenesis,
-    generate_local_network,
+    GenesisPeer, GroupId, LinkRate, LocalNetwork, MIN_LOCAL_PEER_COUNT, PeerId, Role,
+    SignedGenesis, generate_local_network,
 };
 
 /// The sizes that a new local cluster can have.
@@ -50,7 +53,7 @@ pub enum PeerState {
 /// One row of the cluster's status.
 #[derive(Clone, Debug, Serialize)]
 pub struct ClusterPeer {
-    /// The peer's index, which is never reused. A genesis peer's index is also its peer ID.
+    /// The peer's index, which is never reused. Except in a subset, a founder's is its peer ID.
     pub index: usize,
     /// The peer's ID, while the directory lists its process.
     pub peer_id: Option<PeerId>,
@@ -79,6 +82,20 @@ pub struct LocalCluster {
     roster: Roster,
     executable: PathBuf,
     children: BTreeMap<usize, Child>,
+}
+
+/// Generates a network with `shard_count` shards, or else 16 a peer.
+pub fn generate_network(
+    addresses: &[SocketAddr],
+    link_rate: LinkRate,
+    shard_count: Option<u32>,
+    rng: &mut impl CryptoRng,
+) -> LocalNetwork {
+    let network = generate_local_network(addresses, link_rate, rng);
+    let group_keys: Vec<_> = network.group_seeds.iter().map(SigningKey::from_secret).collect();
+    let mut genesis = network.genesis.genesis;
+    genesis.shard_count = shard_count.unwrap_or(genesis.shard_count);
+    LocalNetwork { genesis: genesis.sign(&group_keys), ..network }
 }
 
 impl LocalCluster {
@@ -111,23 +128,29 @@ impl LocalCluster {
             PEER_COUNT_RANGE.contains(&peer_count),
             "a cluster has {min} to {max} peers, not {peer_count}"
         );
-        ensure!(!Self::exists(directory), "{directory:?} already holds a cluster");
         let advertised: Vec<_> = addresses.iter().map(|address| address.advertised).collect();
-        let LocalNetwork { genesis: SignedGenesis { mut genesis, .. }, peer_seeds, group_seeds } =
-            generate_local_network(&advertised, link_rate, &mut rand::rng());
-        let peers = genesis.peers.iter().zip(addresses).map(|(peer, &address)| RosterEntry {
-            identity_key: peer.identity_key,
-            group: peer.group,
-            address,
-            role: peer.role,
-            is_removed: false,
+        let network = generate_network(&advertised, link_rate, shard_count, &mut rand::rng());
+        let peers: Vec<_> = addresses.iter().copied().enumerate().collect();
+        Self::create_subset(directory, executable, network, &peers)
+    }
+
+    /// Creates only some founding peers of `network`, without starting them. `peers` has their
+    /// positions in the genesis epoch and their addresses. The others run on other machines.
+    pub fn create_subset(
+        directory: &Path,
+        executable: &Path,
+        LocalNetwork { genesis, peer_seeds, group_seeds }: LocalNetwork,
+        peers: &[(usize, PeerAddress)],
+    ) -> Result<Self> {
+        ensure!(!Self::exists(directory), "{directory:?} already holds a cluster");
+        let entries = peers.iter().map(|&(position, address)| {
+            let GenesisPeer { identity_key, group, role, .. } = genesis.genesis.peers[position];
+            RosterEntry { identity_key, group, address, role, is_removed: false }
         });
-        let roster = Roster { group_seeds, peers: peers.collect() };
-        let group_keys: Vec<_> = roster.iter_group_keys().map(|(_, key)| key).collect();
-        genesis.shard_count = shard_count.unwrap_or(genesis.shard_count);
-        let mut cluster = Self::new(directory, executable, genesis.sign(&group_keys), roster)?;
-        for (index, (&address, seed)) in addresses.iter().zip(&peer_seeds).enumerate() {
-            cluster.create_peer_files(index, address, seed, None)?;
+        let roster = Roster { group_seeds, peers: entries.collect() };
+        let mut cluster = Self::new(directory, executable, genesis, roster)?;
+        for (index, &(position, address)) in peers.iter().enumerate() {
+            cluster.create_peer_files(index, address, &peer_seeds[position], None)?;
         }
         cluster.save_files()?;
         Ok(cluster)

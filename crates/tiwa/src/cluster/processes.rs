@@ -31,14 +31,19 @@ pub fn is_cluster_settled(peers: &[ClusterPeer], directory: &Directory) -> bool 
                 && complete_count == directory.get_seat_count(peer_id) as usize
         })
     };
+    peers.iter().all(is_complete)
+        && directory.iter_peers().count() == peers.len()
+        && is_directory_settled(directory)
+}
+
+/// Whether every listed peer is reachable and stays, and every shard has its target committee.
+pub fn is_directory_settled(directory: &Directory) -> bool {
     let has_target = |shard| {
         let skipped = directory.get_activation(shard).map_or(&[][..], |record| &record.skipped);
         compute_target_configuration(directory, shard, skipped).seats
             == directory.get_configuration(shard).seats
     };
-    peers.iter().all(is_complete)
-        && directory.iter_peers().count() == peers.len()
-        && directory.iter_peers().all(|(_, peer)| peer.is_reachable() && peer.drain.is_none())
+    directory.iter_peers().all(|(_, peer)| peer.is_reachable() && peer.drain.is_none())
         && (0..directory.shard_count()).map(ShardId).all(has_target)
 }
 
