@@ -118,7 +118,7 @@ pub struct ChurnSummary {
 }
 
 /// A link rate that the directory set.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub struct LinkRateChange {
     /// Offset in the timed part.
     pub at_s: f64,

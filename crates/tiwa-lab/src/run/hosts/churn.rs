@@ -85,7 +85,9 @@ pub fn merge_churn(
             .min(),
         seal_to_activation: summarize_seal_durations(seal_durations),
         handoff_count: observer.handoff_count,
-        link_rates: observer.link_rates.clone(),
+        link_rates: (observer.link_rates.iter())
+            .map(|&(at_s, link_rate)| LinkRateChange { at_s, link_rate })
+            .collect(),
         directory_event_counts,
         directory_events: events.clone(),
     }

@@ -59,7 +59,7 @@ pub fn enable_traffic_log(config_path: &Path) -> std::io::Result<()> {
 }
 
 fn get_marker_path(config_path: &Path) -> PathBuf {
-    config_path.with_file_name("..").join("log-traffic")
+    config_path.parent().unwrap_or(config_path).with_file_name("log-traffic")
 }
 
 /// Publishes the byte count of this process beside `config_path`, if its cluster asks for that.

@@ -14,12 +14,15 @@ use tiwa_crypto::{
     encoding::{decode, encode},
     hash::{Digest, hash_value},
 };
-use tiwa_protocol::{directory::PeerId, placement::ConfigurationId};
+use tiwa_protocol::{
+    directory::{LinkRate, PeerId},
+    placement::ConfigurationId,
+};
 
 use super::{peer_usage::PeerUsage, plan::Plan};
 use crate::{
     live_shares::{SavedVersion, ShareTimeline},
-    report::{Departure, DirectoryEvent, LinkRateChange},
+    report::{Departure, DirectoryEvent},
     run::{load::Sample, user_releases::get_unix_time_ms},
 };
 
@@ -40,7 +43,8 @@ pub struct PeerResults {
     pub vacated: Vec<(ConfigurationId, Duration)>,
     pub departures: Vec<Departure>,
     pub directory_events: Vec<DirectoryEvent>,
-    pub link_rates: Vec<LinkRateChange>,
+    /// Each with its offset in the timed part, in seconds.
+    pub link_rates: Vec<(f64, LinkRate)>,
     pub handoff_count: u64,
     /// By process ID.
     pub usage: BTreeMap<u32, PeerUsage>,

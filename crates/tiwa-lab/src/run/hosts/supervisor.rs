@@ -149,7 +149,8 @@ impl Supervisor<'_> {
         results.seal_durations.clone_from(&monitor.seal_durations);
         results.vacated.clone_from(&monitor.vacated);
         results.directory_events.clone_from(&monitor.summary.directory_events);
-        results.link_rates.clone_from(&monitor.summary.link_rates);
+        let link_rates = monitor.summary.link_rates.iter();
+        results.link_rates = link_rates.map(|change| (change.at_s, change.link_rate)).collect();
         results.handoff_count = count_handoffs(monitor.get_directory());
         self.context.writer.write_results(results)
     }
