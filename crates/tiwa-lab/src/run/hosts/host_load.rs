@@ -67,11 +67,11 @@ pub async fn run_users(
     let storm =
         Arc::new(Storm::new(users.clone(), releases, &workload, count_recipients(&workload)));
     let mut load = HostLoad { context, users, storm, results };
-    tokio::select! {
-        result = load.run_operations(arrivals, directory) => result?,
-        () = stop_signal => {}
-    }
-    load.check_results()
+    let result = tokio::select! {
+        result = load.run_operations(arrivals, directory) => result,
+        () = stop_signal => Ok(()),
+    };
+    load.check_results().and(result)
 }
 
 /// Returns the first directory for which `is_expected` holds.
