@@ -1,7 +1,6 @@
 //! A SOCKS5 proxy to a test cluster, which counts, throttles and drops connections.
 
 use std::{
-    collections::BTreeMap,
     io::{self, Read, Write},
     net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream},
     sync::{Arc, Mutex, MutexGuard},
@@ -25,8 +24,6 @@ pub struct ProxyState {
     pub connection_count: usize,
     /// From the clients, and to them.
     pub byte_counts: [usize; 2],
-    /// To the clients, by the port of the peer that sent them.
-    pub received_bytes_by_port: BTreeMap<u16, usize>,
     idle_times: [Option<Instant>; 2],
     client_streams: Vec<TcpStream>,
 }
@@ -89,7 +86,6 @@ fn forward_bytes(
     state: &Mutex<ProxyState>,
 ) -> io::Result<()> {
     let mut buffer = [0; 4096];
-    let source_port = source.peer_addr()?.port();
     destination.set_nodelay(true)?;
     while let byte_count @ 1.. = source.read(&mut buffer)? {
         let (mut state, now) = (state.lock().unwrap(), Instant::now());
@@ -99,9 +95,6 @@ fn forward_bytes(
             state.idle_times[direction_index].unwrap_or(now).max(now - BURST_DURATION) + duration;
         state.idle_times[direction_index] = Some(idle_at);
         state.byte_counts[direction_index] += byte_count;
-        if direction_index == 1 {
-            *state.received_bytes_by_port.entry(source_port).or_default() += byte_count;
-        }
         drop(state);
         thread::sleep(idle_at - now);
         destination.write_all(&buffer[..byte_count])?;
