@@ -28,6 +28,19 @@ its newest when another address has fewer.
 In the overlay's test network (16 peers, 50 ms ticks), 8 connections offer 3 times what the links carry.
 Another client's 9 full-sized requests are all answered within 32 ticks, whether or not it shares their
 address. The first version of that test expected no overdue request, and failed: the flood's window still
-queues at the relays. The same flood was not run without the window, or on real processes.
+queues at the relays. The same flood was not run without the window.
+
+On 16 real peers with 2 cells every 50 ms, 4 connections kept 128 reads of 64 KiB open through one guard
+(`cargo test --workspace --test end_to_end -- --ignored --nocapture flood_neither`; dev profile, 2 loaded cores).
+Another client of that guard and address was refused nothing, in 6 saves and reads of 4 KiB for each row:
+
+| Guard | Flood (Mbit/s) | Save (s) | Read (s) |
+|---|---|---|---|
+| No cap | 6.1 to 6.6 | 0.9 to 1.4 | 0.45 to 0.55 |
+| Lowest permitted cap, 11 Mbit/s | 5.2 to 5.7 | 1.3 to 4.2 | 0.7 to 1.9 |
+
+The first version of this test was wrong twice. Its honest client shared a thread with the flood, and its reads
+of up to 17.5 s were blamed on the guard. And the flood stayed below the cap anyway, so that check could not
+fail. The test now also sends invalid messages, which a guard read at 52 Mbit/s without the cap and 5.8 with it.
 
 A guard cannot see destinations, so a flood on one member's links is not limited fairly.

@@ -56,6 +56,8 @@ Skipping a missing chunk was not enough, for two reasons that reading the code s
 
 The intact files never go to the requested path, where a script or `inbox` would take them for the whole directory.
 
+Run once with the outage timeout lowered to 45 s: after 3 storage peers and the directory's quorum were killed during a download, `get` saved 5 of 8 files intact and named the other 3.
+
 ## Wrong guesses
 
 - A retry was assumed to cost one chunk. Measured: a retried chunk was still sending after 26 s, and a 1 MB upload with 2 outages and 2 check-ins had not finished after 100 s. By reading, the retry has the same version counter as its staged predecessor and is preempted half of the time. Retries now use a higher counter. The gain is not measured.

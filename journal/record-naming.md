@@ -45,6 +45,8 @@ Storage tokens raised the 5 round trips to 7, and a `put` took 5.5 s on the refe
 | Stage the content together with the catalog entry | 1 | The two committees see simultaneous requests. Only up to 64 KiB: at 384 kbit/s, 2 MiB would delay the entry by 87 s, and it stalls after 20 s |
 | Commit both together | 1 | Rejected, as above |
 
+Measured with the dev profile, on a local 16-peer cluster with tokens and 400 ms added to the client's round trip, in 3 alternating runs: a `put` of 4 KiB took 6.5 to 6.9 s before both changes and 4.2 to 4.5 s after them. A `get`, with the same start-up and 1 round trip, took 2.0 s. The two changes were not timed separately.
+
 ## Unknown outcomes
 
 `rm` once exited with code 4 in a fault run. By reading, a write retried a conflict, but not a commit with under 7 receipts, which a concurrent writer or a failing disk causes. It now reads again and repeats the write, but only if the record is unchanged or already has that content. Otherwise one command could take effect twice, before and after another writer.
