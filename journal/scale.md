@@ -6,3 +6,68 @@ One machine has no real delay or loss, and holds too few peers for paths of 4 li
 storage peers. Do the directory, the overlay and repair hold at 4,000 real processes, with real delay and
 loss, the target's load, and failures of whole machines? The steps are 32 cores, then a few hundred peers on
 separate machines, then 4,000 only if that works.
+
+The answer is no: steady churn holds, and a failure of three machines does not. The figures are in [the manual](../docs/scale.md).
+
+## What grows with the peer count
+
+`cargo test --test directory measure_growth -- --ignored --nocapture` times the real functions. These are from before any
+change, at opt-level 2 on one EPYC core. The timing was not repeated afterwards.
+
+| Function | 64 peers | 4,000 peers | Decision |
+|---|---|---|---|
+| A peer's links, at each change of any peer | 65 µs | 199 ms | Count the peers that rank higher and stop at 64, instead of sorting all for each guard |
+| Rings, at peers and clients | 35 µs | 7.0 ms | Sort precomputed scores |
+| A guard's entry relays | 3 µs | 354 µs | Select, then sort 64 |
+| Storage thread, each epoch | 0.4 ms | 2.7 ms | Unchanged: under 1% of a core |
+| Storage thread, each tick | 54 µs | 84 µs | A wrong guess |
+| The listener's scan of addresses | 0.06 µs | 4.7 µs | A wrong guess |
+| Serving / applying a client's update | 2 / 355 µs | 106 / 545 µs | Unchanged |
+| Choosing 9 paths | 52 µs | 512 µs | Unchanged |
+| Generating, parsing and verifying genesis | 8 ms | 0.96 s | Unchanged: once a process |
+
+By calculation, audits would keep about 900 idle connections open at each peer. Above 200 routes they now close after 15 s,
+and storage peers had 264 open files. No first handoffs are needed, because genesis seats incarnation 1.
+
+## The tool
+
+A coordinator would need a control channel that survives the faults, so hosts share only a plan and a start time. Merging
+histories would need comparable clocks and, by estimate, gigabytes. Each record has one owner, so each host checks its own.
+For the preload, each host repeats a record's whole write with temporary stores for the other members. That is up to ten times
+the work, but only product code. Envelopes are randomized, so releases go through the network.
+
+## Runs
+
+They took 484 core-hours, about 400 of them for the last.
+
+| Run | Result |
+|---|---|
+| 128 peers on 32 cores, `reference`, no delay | Passed, with 16% idle |
+| 192 peers on 32 cores | Links fell to 25 of 33 Mbit/s, and the set-up was 16 s late. Stopped |
+| 320 peers on 20 hosts, `reference` sizes, 200 cells a second | Read p50 0.99 s and p99 2.9 s with 20% idle. Collapsed after a power loss and a partition. Stopped |
+| The same with 4 to 64 KiB, 100 cells a second and only the partition | p50 1.15 s and p99 2.6 s before it. Kept every promise, after about 4,900 handoffs for a 20 s partition |
+| 320 peers on 44 hosts, 300 cells a second | p50 0.77 s and p99 1.48 s. Cores and link rate changed together, so their shares of the gain are unknown |
+| 64 peers: `reference`, 3x, `heavy` and `scale` | Passed. QUIC carries 101 Mbit/s a peer when it has the CPU time |
+| 1,000 peers on 64 hosts, 40 ms ticks, churn only | Passed with 30% idle, so 4,000 fit the 2,048 available cores |
+| 4,000 peers on 256 hosts | Held for 110 s, then the directory slowed down. Stopped at about 260 s |
+
+Running the 1,000 peers without machine faults was a mistake. It might have shown the collapse at a quarter of the cost, and
+in time for a fix and a second run. The first 320-peer run already had a hint, 86 epochs in 200 s, which was blamed on its CPUs.
+
+A race in the lab discarded 37 of the 201 histories when the last run was stopped. A host now checks its history in that case too.
+
+## Unresolved: the authorities' fan-in
+
+Three machines held about 6,900 seats (computed). Two returned, so many shards needed a second handoff. Observed at one authority: 4,341 open
+files, 472 sockets with 5 MB unread, and a directory thread that mostly decoded maps and used under a fifth of a core. Its host received
+45 MB/s against 13 at another host, and its tunnel process took a whole core. Peers on several authorities' hosts were found slow.
+The peers of the two returning hosts were declared silent again. The skewed clock was not tested separately.
+
+Changes to try, none of them built:
+
+- Back off the retries of entries, and repeat a report only when it changes or is about to expire.
+- Give messages between authorities their own inbox.
+- Stop sending `Status` to every sender that is one epoch behind, since it then fetches from an authority.
+- Limit the concurrent handoffs into a returning peer.
+
+Durability needs a shorter detection time too: 15.4 s alone gives 0.4 records a year, against a goal of 0.1.
