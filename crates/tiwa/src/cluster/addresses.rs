@@ -8,8 +8,9 @@ use std::{
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-/// Below the ephemeral range, so that no outgoing connection takes the port of a stopped peer.
-const PORT_RANGE: RangeInclusive<u16> = 10_000..=32_000;
+/// Below the ephemeral range, so that no outgoing connection takes the port of a stopped peer. On some
+/// systems that range starts at 16,384.
+const PORT_RANGE: RangeInclusive<u16> = 10_000..=16_383;
 
 /// Where a peer listens, and where others reach it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
