@@ -12,7 +12,7 @@ use super::{
     shard::Shard,
 };
 use crate::{
-    directory::{PeerId, PeerStatus},
+    directory::{PeerId, PeerStatus, Role},
     placement::QUORUM,
 };
 
@@ -43,10 +43,13 @@ impl Retirement {
 
 impl Shard {
     pub fn advance_retirement(&mut self, context: &mut Context) -> StepResult {
-        // No manifest that a former peer signed can still be activated. Before an announcement, the
-        // directory may be older than the store.
+        // No manifest that a former peer or a guard signed can still be activated. Before an
+        // announcement, the directory may be older than the store.
         if context.incarnation != UNANNOUNCED_INCARNATION
-            && context.directory.get_peer(context.peer_id).is_none()
+            && context
+                .directory
+                .get_peer(context.peer_id)
+                .is_none_or(|peer| peer.role == Role::Guard)
         {
             while let Some(&number) = self.held.range(self.active.id.number..).next() {
                 self.erase_configuration(context, number)?;

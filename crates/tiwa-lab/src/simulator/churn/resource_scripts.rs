@@ -68,7 +68,34 @@ pub(super) fn fill_stores(cluster: &mut Cluster) {
 
 #[cfg(test)]
 mod tests {
+    use tiwa_crypto::keys::RecordId;
+    use tiwa_protocol::{
+        directory::Role,
+        placement::ConfigurationId,
+        register::{RecordKey, RecordStore},
+    };
+
     use super::*;
+
+    /// A newcomer has such rows if it was promoted before its handoff activated.
+    #[test]
+    fn guard_erases_its_rows_of_the_active_and_the_next_configuration() {
+        let mut cluster = Cluster::start(1, 1, 1);
+        let (guard_id, _) = cluster.directory.iter_peers_with_role(Role::Guard).next().unwrap();
+        let guard = cluster.get_peer(guard_id);
+        for number in [0, 1] {
+            let configuration = ConfigurationId { shard: ShardId(0), number };
+            guard.store.put_record(
+                &RecordKey { configuration, record_id: RecordId::from_bytes([1; 32]) },
+                b"row",
+            );
+        }
+        guard.store.sync().unwrap();
+        guard.restart_process();
+        assert_eq!(guard.store.list_configurations().len(), 2);
+        cluster.run_for(Duration::from_secs(5));
+        assert!(cluster.get_peer(guard_id).store.list_configurations().is_empty());
+    }
 
     #[test]
     fn coordinators_do_not_seal_together_after_a_departure() {
