@@ -36,9 +36,9 @@ queueing the original arrives first.
 
 ## Beyond the highest link rate
 
-A guard's window followed only the link rate. Past capacity, or when peers lacked CPU time, nearly every operation still made a little progress, so few were refused and the backlog grew.
+A guard's window follows only the link rate. Past capacity, or when peers lacked CPU time, nearly every operation still made a little progress, so few were refused and the backlog grew.
 
-The window now shrinks while the median round trip is 700 ms above its base, and a crowded guard refuses new large operations at once. Each row is one 30 s run of `reference.json`
+In an experiment, the window shrank while the median round trip was 700 ms above its base, and a crowded guard refused new large operations at once. Each row is one 30 s run of `reference.json`
 on 12 peers at scale 4, which is 21 times the peak load a peer, with Zipf exponent 0.3 and no churn.
 
 | Variant | Reads refused | Small reads refused | Check-ins refused | Read p50 (s) | Backlog after the load (s) |
@@ -48,8 +48,10 @@ on 12 peers at scale 4, which is 21 times the peak load a peer, with Zipf expone
 | It ends only large operations, and the window may fall to 64 | 8% | 1.1% | 0.8% | 2.0 | Not recorded |
 
 The second row was worse for check-ins, because a connection with a large operation under way had no allowance left for them. The third **failed the lab's P1 check**: one
-final read was refused four times, although the network was only busy. Eight waiting connections had counted as a crowd, however briefly they waited. They must now have waited 1 s.
-[Performance](../docs/performance.md) has the result.
+final read was refused four times, although the network was only busy. Eight waiting connections had counted as a crowd, however briefly they waited. Requiring a wait of 1 s (commit `cb79f65`) refused 6% of reads, with p50 2.4 s, and a tenth of those refusals still took over 20 s.
+
+**It was reverted.** It had been tested only beyond capacity and on the reference load. With it, `load-step.json` had read p99 10.9 s instead of 2.0, and `slow-relays.json` and `heavy.json` refused 7% and 13% of reads
+instead of none. The probable cause is that reply slots and a low link rate also lengthen round trips, so the window shrank when that could not help, and then grew slowly. Quick refusal beyond capacity remains unsolved.
 
 A fixed threshold for the round trip was rejected, because a network of distant peers would always exceed it. The first runs, at Zipf exponent 0.8, timed out with and without the change. The probable cause is that the busiest
 record got more writes than the 1.7 a second that one client saves in order.

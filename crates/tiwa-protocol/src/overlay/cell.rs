@@ -103,8 +103,6 @@ pub enum FailureReason {
     Overloaded = 2,
     /// No reply arrived within the circuit's lifetime.
     Expired = 3,
-    /// The guard admits no further large operation.
-    Congested = 4,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,14 +1,8 @@
 //! Divides a guard's window of circuits equally among source addresses, and then among the
 //! connections of one address. Requests wait only while the window is full.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque};
 
-use tiwa_crypto::vss::SHARE_COUNT;
-
-use super::cell::FailureReason;
 use crate::{
     link::{LinkId, SourceId},
     time::MonotonicTime,
@@ -16,12 +10,6 @@ use crate::{
 
 /// Most waiting requests of all clients together.
 const MAX_QUEUED_REQUESTS: usize = 2048;
-/// The queue is crowded for a connection while this many other sources, or other connections of its
-/// own source, have requests that have waited for [`CROWDED_DELAY`].
-const CROWDED_COUNT: usize = 8;
-const CROWDED_DELAY: Duration = Duration::from_secs(1);
-/// What a connection may have open or waiting until it is admitted: two small operations.
-const MAX_UNADMITTED_REQUESTS: usize = 2 * SHARE_COUNT;
 
 /// Names a client's connection. Its circuits still count against the source after it has closed.
 pub(super) type ClientKey = (SourceId, LinkId);
@@ -43,8 +31,6 @@ struct Client<Request> {
     /// With the time of arrival.
     queue: VecDeque<(MonotonicTime, Request)>,
     open_count: usize,
-    /// Whether a request has found the queue uncrowded since the connection was last idle.
-    is_admitted: bool,
 }
 
 impl<Request> FairQueue<Request> {
@@ -52,27 +38,20 @@ impl<Request> FairQueue<Request> {
         Self { sources: BTreeMap::new(), open_count: 0, queued_count: 0 }
     }
 
-    /// Returns a request to refuse. A crowded queue refuses new large operations, so that those under
-    /// way can finish. An overflow drops the newest request of the source that has the most waiting.
+    /// If the queue overflows, returns the newest request of the source that has the most waiting.
     pub fn push_request(
         &mut self,
         (source_id, link_id): ClientKey,
         request: Request,
         now: MonotonicTime,
-    ) -> Option<(Request, FailureReason)> {
-        let is_admitted = self.is_admitted((source_id, link_id), now);
+    ) -> Option<Request> {
         let source = self.sources.entry(source_id).or_insert_with(|| Source {
             clients: BTreeMap::new(),
             open_count: 0,
             queued_count: 0,
         });
         let client = source.clients.entry(link_id);
-        let client =
-            client.or_insert_with(|| Client { queue: VecDeque::new(), open_count: 0, is_admitted });
-        client.is_admitted = is_admitted;
-        if !is_admitted && client.open_count + client.queue.len() >= MAX_UNADMITTED_REQUESTS {
-            return Some((request, FailureReason::Congested));
-        }
+        let client = client.or_insert_with(|| Client { queue: VecDeque::new(), open_count: 0 });
         client.queue.push_back((now, request));
         source.queued_count += 1;
         self.queued_count += 1;
@@ -82,29 +61,7 @@ impl<Request> FairQueue<Request> {
         let (&source_id, source) =
             self.sources.iter().max_by_key(|(_, other)| other.queued_count)?;
         let (&link_id, _) = source.clients.iter().max_by_key(|(_, client)| client.queue.len())?;
-        self.update_client((source_id, link_id), |client| {
-            Some((client.queue.pop_back()?.1, FailureReason::Overloaded))
-        })
-    }
-
-    /// Number of circuits in the window.
-    pub fn open_count(&self) -> usize {
-        self.open_count
-    }
-
-    fn is_admitted(&self, (source_id, link_id): ClientKey, now: MonotonicTime) -> bool {
-        let is_delayed = |client: &Client<Request>| {
-            client.queue.front().is_some_and(|&(arrived_at, _)| arrived_at + CROWDED_DELAY <= now)
-        };
-        let clients = self.sources.get(&source_id).map(|source| &source.clients);
-        let waiting_sources = self
-            .sources
-            .iter()
-            .filter(|&(&id, source)| id != source_id && source.clients.values().any(is_delayed));
-        let waiting_clients = (clients.into_iter().flatten())
-            .filter(|&(&id, client)| id != link_id && is_delayed(client));
-        clients.and_then(|clients| clients.get(&link_id)).is_some_and(|client| client.is_admitted)
-            || waiting_sources.count() + waiting_clients.count() < CROWDED_COUNT
+        self.update_client((source_id, link_id), |client| Some(client.queue.pop_back()?.1))
     }
 
     /// Returns the next request that may open a circuit, and counts that circuit as open.
@@ -177,27 +134,5 @@ impl<Request> FairQueue<Request> {
             self.sources.remove(&source_id);
         }
         output
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn large_operation_is_refused_only_if_many_sources_have_waited_long() {
-        for (source_count, delay_ms, expected_count) in [(1, 1000, 0), (8, 999, 0), (8, 1000, 27)] {
-            let (mut queue, start) = (FairQueue::new(), MonotonicTime::default());
-            for index in 1..=8 {
-                queue.push_request((SourceId(1 + index % source_count), LinkId(index)), (), start);
-            }
-            let now = start + Duration::from_millis(delay_ms);
-            let refusals =
-                (0..45).filter_map(|_| queue.push_request((SourceId(0), LinkId(0)), (), now));
-            assert_eq!(
-                Vec::from_iter(refusals),
-                vec![((), FailureReason::Congested); expected_count]
-            );
-        }
     }
 }

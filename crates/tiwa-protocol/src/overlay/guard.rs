@@ -8,7 +8,6 @@ use tiwa_crypto::encoding::{decode, encode};
 use super::{
     access::{AccessEvent, AccessMessage, MAX_ACCESS_MESSAGE_BYTES},
     cell::{CellBody, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE, MIN_HOP_COUNT},
-    congestion_window::CongestionWindow,
     cover::CoverSource,
     fair_queue::{ClientKey, FairQueue},
     relay::CIRCUIT_LIFETIME,
@@ -37,6 +36,8 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 /// An unanswered circuit leaves the window after this long, or a paused relay would fill it. A shorter
 /// time would let a flood replace circuits that still wait in queues.
 const MAX_WINDOW_OCCUPANCY: Duration = Duration::from_secs(2);
+/// One large operation fits the window at any link rate.
+const MIN_WINDOW_SIZE: usize = 256;
 
 /// The state machine of a guard. It sees clients and entry relays, but no member and no record.
 pub struct Guard {
@@ -49,7 +50,6 @@ pub struct Guard {
     circuits: BTreeMap<(LinkId, CircuitId), Circuit>,
     /// Counts the clients' circuits for up to [`MAX_WINDOW_OCCUPANCY`].
     window: FairQueue<WaitingRequest>,
-    congestion_window: CongestionWindow,
     messages: Vec<(LinkId, Vec<u8>)>,
     /// Built when it is first needed after a change of the peers or the entry links.
     cover: Option<CoverSource>,
@@ -91,7 +91,6 @@ impl Guard {
             entry_links: BTreeMap::new(),
             circuits: BTreeMap::new(),
             window: FairQueue::new(),
-            congestion_window: CongestionWindow::default(),
             messages: Vec::new(),
             cover: None,
             cover_events: Vec::new(),
@@ -165,12 +164,6 @@ impl Guard {
                 self.handle_request(link_id, circuit_id, entry_relay, bodies, now)
             }
             Ok(AccessMessage::Event { circuit_id, event }) => {
-                if let (AccessEvent::Reply(_), Some(circuit)) =
-                    (&event, self.circuits.get(&(link_id, circuit_id)))
-                {
-                    let round_trip = now.duration_since(circuit.opened_at);
-                    self.congestion_window.handle_reply(round_trip, self.window.open_count(), now);
-                }
                 self.forward_event((link_id, circuit_id), event)
             }
             Ok(AccessMessage::DirectoryUpdate(_) | AccessMessage::Acknowledgement) | Err(_) => {}
@@ -287,18 +280,17 @@ impl Guard {
         }
         client.token_bucket.consume_bytes(MAX_ACCESS_MESSAGE_BYTES, CLIENT_RATE_LIMIT, now);
         let request = WaitingRequest { origin, entry_relay, bodies };
-        if let Some((refused, reason)) = self.window.push_request(client_key, request, now) {
-            self.send_event(refused.origin, AccessEvent::Failed(reason));
+        if let Some(dropped) = self.window.push_request(client_key, request, now) {
+            self.send_event(dropped.origin, AccessEvent::Failed(FailureReason::Overloaded));
         }
     }
 
-    /// Returns at most the full circuits that the entry relays' links carry in half a second.
+    /// Returns the number of full circuits that the entry relays' links carry in half a second.
     /// More would wait in the relays' queues, where no client can be told from another.
     fn compute_window_size(&self) -> usize {
         let link_count = self.entry_links.len() * 2 * usize::from(RING_COUNT);
         let cells_per_s = link_count * self.directory.link_rate().cells_per_s() as usize;
-        self.congestion_window
-            .get_size(cells_per_s / 2 / (MIN_HOP_COUNT - 1) / MAX_CELLS_PER_MESSAGE)
+        (cells_per_s / 2 / (MIN_HOP_COUNT - 1) / MAX_CELLS_PER_MESSAGE).max(MIN_WINDOW_SIZE)
     }
 
     fn open_waiting_circuits(&mut self, now: MonotonicTime, rng: &mut impl CryptoRng) {

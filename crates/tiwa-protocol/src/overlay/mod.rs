@@ -12,7 +12,6 @@ mod backoff;
 mod cell;
 mod cell_queue;
 mod client_circuit;
-mod congestion_window;
 mod cover;
 mod fair_queue;
 mod frame_codec;

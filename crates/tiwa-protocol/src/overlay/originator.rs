@@ -224,7 +224,6 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
             }
             AccessEvent::Failed(FailureReason::Expired) => Some(RequestEvent::Failed),
             AccessEvent::Failed(FailureReason::Overloaded) => None,
-            AccessEvent::Failed(FailureReason::Congested) => Some(RequestEvent::Congested),
             AccessEvent::Reply(bodies) => match open.circuit.open_reply(bodies) {
                 Ok(message) => {
                     self.backoff.record_reply();

@@ -80,8 +80,6 @@ pub enum RequestEvent {
     Failed,
     /// As `Failed`, but a guard or a relay had no capacity, so a retry adds to an overload.
     Overloaded,
-    /// The guard admits no further large operation.
-    Congested,
 }
 
 impl fmt::Debug for RequestEvent {
@@ -89,7 +87,6 @@ impl fmt::Debug for RequestEvent {
         match self {
             Self::Reply(message) => write!(formatter, "Reply({} bytes)", message.len()),
             Self::Overdue => formatter.write_str("Overdue"),
-            Self::Congested => formatter.write_str("Congested"),
             Self::Overloaded => formatter.write_str("Overloaded"),
             Self::Failed => formatter.write_str("Failed"),
         }

@@ -253,17 +253,12 @@ impl RequestTracker {
         if event != RequestEvent::Overdue {
             state.open_requests.remove(&request_id);
         }
-        let budget = &mut self.overload_budgets[task.member_index.to_usize()];
-        match event {
-            RequestEvent::Overloaded => *budget = budget.saturating_sub(1),
-            // A small operation retries, and is admitted once the connection has few circuits.
-            RequestEvent::Congested if task.stripe_index > Some(0) => *budget = i32::MIN,
-            _ => {}
-        }
+        self.overload_budgets[task.member_index.to_usize()] -=
+            i32::from(event == RequestEvent::Overloaded);
         let failure_count = &mut self.failure_counts[task.member_index.to_usize()];
         let reply = match &event {
             RequestEvent::Reply(message) => Some(decode::<Reply>(message)),
-            _ => None,
+            RequestEvent::Overdue | RequestEvent::Failed | RequestEvent::Overloaded => None,
         };
         let is_handing_off = match &reply {
             Some(Ok(Reply::Refused(refusal))) => *refusal == Refusal::NotServing,
