@@ -48,3 +48,8 @@ The `peak-faults` and `full-shards` figures precede the fixes for omitted seals 
 ## Independent promise check
 
 A model that had not read the source drove the command line with 16 clients through kills, pauses, damaged disks, membership changes and a restart of every peer, and checked the record with its own checker. Two runs, of 2,277 and 2,180 commands, had no stale read, wrong content, false not-found, lost record or plaintext at a peer. Each run failed its availability rule once: two devices wrote one name at the same time, and one got an unknown outcome. That follows from the rule that two such writers are never both told that they saved.
+
+## A guard that never served
+
+The test that replaces every peer failed once: a new guard still listed one shard after 3 minutes. By reading, it had stored rows as a newcomer, and was promoted before that handoff activated.
+Only a later handoff erased such rows, and a guard refuses clients while it has any. A guard now erases them at once, since no activation can seat it. The test then passed 9 times of 9.

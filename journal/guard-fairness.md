@@ -39,6 +39,8 @@ Another client of that guard and address was refused nothing, in 6 saves and rea
 | No cap | 6.1 to 6.6 | 0.9 to 1.4 | 0.45 to 0.55 |
 | Lowest permitted cap, 11 Mbit/s | 5.2 to 5.7 | 1.3 to 4.2 | 0.7 to 1.9 |
 
+That build had an [adaptive window](overload.md), since reverted. Without it, on 32 cores, nothing was refused either: reads took 0.4 to 0.6 s, and 0.9 to 2.8 s at the cap.
+
 The first version of this test was wrong twice. Its honest client shared a thread with the flood, and its reads
 of up to 17.5 s were blamed on the guard. And the flood stayed below the cap anyway, so that check could not
 fail. The test now also sends invalid messages, which a guard read at 52 Mbit/s without the cap and 5.8 with it.

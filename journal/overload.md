@@ -51,7 +51,7 @@ The second row was worse for check-ins, because a connection with a large operat
 final read was refused four times, although the network was only busy. Eight waiting connections had counted as a crowd, however briefly they waited. Requiring a wait of 1 s (commit `cb79f65`) refused 6% of reads, with p50 2.4 s, and a tenth of those refusals still took over 20 s.
 
 **It was reverted.** It had been tested only beyond capacity and on the reference load. With it, `load-step.json` had read p99 10.9 s instead of 2.0, and `slow-relays.json` and `heavy.json` refused 7% and 13% of reads
-instead of none. The probable cause is that reply slots and a low link rate also lengthen round trips, so the window shrank when that could not help, and then grew slowly. Quick refusal beyond capacity remains unsolved.
+instead of none. The probable cause is that reply slots and a low link rate also lengthen round trips, so the window shrank when that could not help, and then grew slowly. After the revert the first two had read p99 2.1 s and no refusal. Quick refusal beyond capacity remains unsolved.
 
 A fixed threshold for the round trip was rejected, because a network of distant peers would always exceed it. The first runs, at Zipf exponent 0.8, timed out with and without the change. The probable cause is that the busiest
 record got more writes than the 1.7 a second that one client saves in order.

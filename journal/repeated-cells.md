@@ -33,4 +33,4 @@ gains under half as much, because a busy link has none.
   [named the guard](reply-slots.md#path-length) in 93% of trials. A gain that only small test clusters have would also make them a worse stand-in.
 - A parity cell for each frame was not built. A frame's cells are lost together.
 
-The first slot was later raised from the 97th to the 99th percentile, which spends part of this gain on unlinkability.
+The first slot was later raised from the 97th to the 99th percentile, and an idle client now fetches directory changes before it starts. With a departure, read p50 is back at 0.67 to 0.70 s, so this gain paid for those defences.
