@@ -63,7 +63,11 @@ impl FeedSet {
         store: &mut dyn RecordStore,
         configuration: ConfigurationId,
     ) -> Result<Self, StoreError> {
-        Ok(Self::new(configuration, Row::Index.load(store, configuration)?.unwrap_or_default()))
+        let index: StoredIndex = Row::Index.load(store, configuration)?.unwrap_or_default();
+        if index.carried_count > index.entries.len() {
+            return Err(StoreError::Damaged("a feed index lacks carried entries".to_owned()));
+        }
+        Ok(Self::new(configuration, index))
     }
 
     /// Writes a manifest's entries. The manifest replaces their proofs.
@@ -239,5 +243,20 @@ impl Row {
     ) -> Result<Option<T>, StoreError> {
         let value = store.get_record(&self.get_key(configuration))?.map(|bytes| decode(&bytes));
         value.transpose().map_err(|error| StoreError::Damaged(format!("feed state: {error}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{placement::ShardId, register::MemoryStore};
+
+    #[test]
+    fn index_with_fewer_entries_than_carried_count_is_damaged() {
+        let mut store = MemoryStore::default();
+        let configuration = ConfigurationId { shard: ShardId(0), number: 0 };
+        let index = StoredIndex { entries: Vec::new(), carried_count: 1 };
+        store.put_record(&Row::Index.get_key(configuration), &encode(&index));
+        assert!(matches!(FeedSet::load(&mut store, configuration), Err(StoreError::Damaged(_))));
     }
 }
