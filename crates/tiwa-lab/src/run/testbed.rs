@@ -17,7 +17,7 @@ use super::{RunOptions, disk_faults::copy_files};
 use crate::{emulator::Emulator, workload::Workload};
 
 /// The untimed cells a second on a link, for each core a peer. More would only take CPU time.
-const UNTIMED_CELL_RATE_PER_CORE: usize = 1600;
+const UNTIMED_CELL_RATE_PER_CORE: usize = 800;
 /// The cells a second at which the directory settles, for each content byte a second and peer.
 const CELL_RATE_PER_BYTE_RATE: f64 = 8.3e-4;
 
@@ -81,7 +81,13 @@ impl Testbed {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let cells_per_s = UNTIMED_CELL_RATE_PER_CORE * core_count / self.cluster.peer_count();
         let initial_rate = self.cluster.genesis().genesis.link_rate;
-        let link_rate = LinkRate::select_step(initial_rate.cells_per_s().max(cells_per_s as u32));
+        // CPU time mostly follows the number of frames, so the tick stays.
+        let cell_count = (cells_per_s * usize::from(initial_rate.tick_ms) / 1000)
+            .min(LinkRate::MAX_CELLS_PER_FRAME.into());
+        let link_rate = LinkRate {
+            cells_per_frame: initial_rate.cells_per_frame.max(cell_count as u16),
+            ..initial_rate
+        };
         self.emulator.suspend_delay(true);
         self.cluster.set_link_rate(link_rate).await
     }
