@@ -55,3 +55,8 @@ instead of none. The probable cause is that reply slots and a low link rate also
 
 A fixed threshold for the round trip was rejected, because a network of distant peers would always exceed it. The first runs, at Zipf exponent 0.8, timed out with and without the change. The probable cause is that the busiest
 record got more writes than the 1.7 a second that one client saves in order.
+
+## The lab's final reads
+
+On 2 cores, one test run stalled 274 of its 491 final reads, and failed P1 with a refused one. The lab had moved 16 peers to a 10 ms tick, which by the measured CPU cost needs more than 2 cores. It now keeps the tick, uses half the cell rate and fixes that rate.
+A model review found the checks as strict as before. This removes the probable trigger only: peers that lack CPU time still degrade badly.

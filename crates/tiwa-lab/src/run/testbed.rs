@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use tempfile::TempDir;
 use tiwa::cluster::{ClusterPeer, LocalCluster, PeerState, Signal};
-use tiwa_protocol::directory::{GroupId, LinkRate};
+use tiwa_protocol::directory::{GroupId, LinkRate, ParameterChange};
 
 use super::{RunOptions, disk_faults::copy_files};
 use crate::{emulator::Emulator, workload::Workload};
@@ -89,7 +89,9 @@ impl Testbed {
             ..initial_rate
         };
         self.emulator.suspend_delay(true);
-        self.cluster.set_link_rate(link_rate).await
+        self.cluster.set_link_rate(link_rate).await?;
+        // The final reads saturate the links, which would otherwise raise the rate.
+        self.cluster.decide_change(ParameterChange::SetMaxLinkRate(link_rate)).await
     }
 
     /// Starts a new peer of `group` at a new address.
