@@ -36,31 +36,33 @@ pub async fn run_overlay(
     let mut maintenance_at = clock.now();
     loop {
         tokio::select! {
-                   biased;
-                   () = ticker.wait_for_tick(!guard.has_entry_link()) => {
-                       let get_repeat_count = |link_id| links.get_repeat_count(link_id);
-        for output in relay.handle_tick(clock.now(), get_repeat_count, &mut rand::rng()) { links.send_relay_output(output); }
-                       guard.handle_tick(clock.now(), &mut rand::rng());
-                       guard.send_cover_circuits(clock.now(), &mut rand::rng());
-                       // Lets the writers send the frames before more input is processed.
-                       tokio::task::yield_now().await;
-                   }
-                   Ok(()) = view.changed() => {
-                       let view = view.borrow_and_update().clone();
-                       if view.directory.link_rate() != link_rate {
-                           link_rate = view.directory.link_rate();
-                           relay.set_link_rate(link_rate);
-                           ticker = Ticker::start(link_rate);
-                       }
-                       relay.set_onion_keys(&view.onion_keys);
-                       guard.handle_directory(view.directory);
-                       maintenance_at = clock.now();
-                   }
-                   Some((handle, message)) = replies.recv() => relay.send_reply(handle, &message),
-                   (link_id, event) = links.receive_event() => {
-                       handle_link_event(&mut relay, &mut guard, link_id, event, clock.now());
-                   }
-               }
+            biased;
+            () = ticker.wait_for_tick(!guard.has_entry_link()) => {
+                let get_repeat_count = |link_id| links.get_repeat_count(link_id);
+                for output in relay.handle_tick(clock.now(), get_repeat_count, &mut rand::rng()) {
+                    links.send_relay_output(output);
+                }
+                guard.handle_tick(clock.now(), &mut rand::rng());
+                guard.send_cover_circuits(clock.now(), &mut rand::rng());
+                // Lets the writers send the frames before more input is processed.
+                tokio::task::yield_now().await;
+            }
+            Ok(()) = view.changed() => {
+                let view = view.borrow_and_update().clone();
+                if view.directory.link_rate() != link_rate {
+                    link_rate = view.directory.link_rate();
+                    relay.set_link_rate(link_rate);
+                    ticker = Ticker::start(link_rate);
+                }
+                relay.set_onion_keys(&view.onion_keys);
+                guard.handle_directory(view.directory);
+                maintenance_at = clock.now();
+            }
+            Some((handle, message)) = replies.recv() => relay.send_reply(handle, &message),
+            (link_id, event) = links.receive_event() => {
+                handle_link_event(&mut relay, &mut guard, link_id, event, clock.now());
+            }
+        }
         for (link_id, message) in guard.poll_messages() {
             links.send_message(link_id, message);
         }
