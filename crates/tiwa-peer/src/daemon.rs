@@ -152,6 +152,7 @@ async fn run_threads(
         context: context.clone(),
         links: direct_links.clone(),
         messages: inboxes.directory,
+        authority_messages: inboxes.authority,
         commands,
         view: view_sender,
         seal_demands: seal_demand_sender,

@@ -57,6 +57,8 @@ type RouteKey = (VerifyingKey, DirectChannel);
 /// The received messages of each channel.
 pub struct Inboxes {
     pub directory: mpsc::Receiver<DirectMessage>,
+    /// The authorities' directory messages, so that consensus waits behind no other peer's link.
+    pub authority: mpsc::Receiver<DirectMessage>,
     pub handoff: mpsc::Receiver<DirectMessage>,
     pub repair: mpsc::Receiver<DirectMessage>,
 }
@@ -67,6 +69,7 @@ pub struct DirectLinks {
     routes: Mutex<HashMap<RouteKey, Route>>,
     /// Indexed by channel.
     inboxes: [mpsc::Sender<DirectMessage>; 3],
+    authority_inbox: mpsc::Sender<DirectMessage>,
 }
 
 #[derive(Default)]
@@ -87,10 +90,25 @@ struct OpenConnection {
 
 impl DirectLinks {
     pub fn new(context: Arc<PeerContext>) -> (Arc<Self>, Inboxes) {
-        let [directory, handoff, repair] = [(); 3].map(|()| mpsc::channel(MAX_INBOX_MESSAGES));
+        let [directory, handoff, repair, authority] =
+            [(); 4].map(|()| mpsc::channel(MAX_INBOX_MESSAGES));
         let inboxes = [directory.0, handoff.0, repair.0];
-        let links = Self { context, runtime: Handle::current(), routes: Mutex::default(), inboxes };
-        (Arc::new(links), Inboxes { directory: directory.1, handoff: handoff.1, repair: repair.1 })
+        let links = Self {
+            context,
+            runtime: Handle::current(),
+            routes: Mutex::default(),
+            inboxes,
+            authority_inbox: authority.0,
+        };
+        (
+            Arc::new(links),
+            Inboxes {
+                directory: directory.1,
+                authority: authority.1,
+                handoff: handoff.1,
+                repair: repair.1,
+            },
+        )
     }
 
     /// Queues `message` for the holder of `remote_key`, from any thread.
@@ -167,7 +185,7 @@ impl DirectLinks {
     async fn run_connection(
         &self,
         connection: Connection,
-        key @ (remote_key, channel): RouteKey,
+        key @ (remote_key, _): RouteKey,
         options: LinkOptions,
         is_outgoing: bool,
     ) {
@@ -192,7 +210,7 @@ impl DirectLinks {
         });
         let forward_messages = async {
             while let Ok(message) = link.receive_message().await
-                && self.inboxes[channel as usize].send((remote_key, message)).await.is_ok()
+                && self.select_inbox(key).send((remote_key, message)).await.is_ok()
             {
                 open.was_used.store(true, Ordering::Relaxed);
                 if is_former_peer {
@@ -222,6 +240,15 @@ impl DirectLinks {
         self.update_route(key, |route| {
             route.connections[slot].take_if(|current| Arc::ptr_eq(current, &open))
         });
+    }
+
+    fn select_inbox(&self, (remote_key, channel): RouteKey) -> &mpsc::Sender<DirectMessage> {
+        let view = self.context.view.borrow();
+        let mut authority_keys = view.directory.get_authorities().members.values();
+        match channel == DirectChannel::Directory && authority_keys.any(|&key| key == remote_key) {
+            true => &self.authority_inbox,
+            false => &self.inboxes[channel as usize],
+        }
     }
 
     /// Applies `update`, and forgets the route if it is then unused.

@@ -42,6 +42,7 @@ pub struct DirectoryChannels {
     pub context: Arc<PeerContext>,
     pub links: Arc<DirectLinks>,
     pub messages: mpsc::Receiver<DirectMessage>,
+    pub authority_messages: mpsc::Receiver<DirectMessage>,
     pub commands: mpsc::Receiver<DirectoryCommand>,
     pub view: watch::Sender<PeerView>,
     pub seal_demands: mpsc::Sender<ConfigurationId>,
@@ -115,18 +116,18 @@ pub async fn run_directory(mut channels: DirectoryChannels) -> Result<(), PeerEr
 impl DirectoryChannels {
     async fn wait_for_input(&mut self, node: &mut DirectoryNode) {
         let clock = self.context.clock;
-        let mut messages = Vec::new();
+        let (mut messages, mut authority_messages) = (Vec::new(), Vec::new());
         tokio::select! {
             () = clock.sleep_until(Some(node.poll_timeout())) => {
                 node.set_wall_time(get_wall_time_ms(), clock.now());
                 node.handle_timeout(clock.now());
             }
             Some(command) = self.commands.recv() => handle_command(node, command, clock.now()),
-            1.. = self.messages.recv_many(&mut messages, MAX_BATCH_MESSAGES) => {
-                for (sender, bytes) in messages {
-                    node.handle_message(sender, &bytes, clock.now());
-                }
-            }
+            1.. = self.messages.recv_many(&mut messages, MAX_BATCH_MESSAGES) => {}
+            1.. = self.authority_messages.recv_many(&mut authority_messages, MAX_BATCH_MESSAGES) => {}
+        }
+        for (sender, bytes) in authority_messages.into_iter().chain(messages) {
+            node.handle_message(sender, &bytes, clock.now());
         }
     }
 

@@ -16,6 +16,9 @@ pub const QUORUM: usize = 7;
 pub const MAX_SEATS_PER_GROUP: usize = 2;
 /// Most peers that an activation may exclude from the target committee.
 pub const MAX_SKIPPED_PEERS: usize = 2;
+/// With up to this many storage peers, repair waits for a silent peer's removal, because each pause
+/// would cost every other peer 6 or more handoffs.
+const MAX_PEERS_FOR_LATE_REPAIR: usize = 256;
 
 /// A set of records that share a committee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -77,8 +80,9 @@ pub fn compute_shard(shard_count: u32, record_id: &RecordId) -> ShardId {
 /// peers by rendezvous hash, at most 2 from one group, without the peers in `skipped`. A handoff
 /// is due when its seats differ from those of [`Directory::get_configuration`].
 ///
-/// Members that stay keep their index. A silent member stays while the other 8 are active. If too
-/// few peers are eligible, current members keep the remaining seats, whatever their status.
+/// Members that stay keep their index. In a mass silence or a small network, a silent member stays
+/// while the other 8 are active. If too few peers are eligible, current members keep the remaining
+/// seats, whatever their status.
 ///
 /// # Panics
 ///
@@ -91,9 +95,11 @@ pub fn compute_target_configuration(
     let active = directory.get_configuration(shard);
     let members = active.seats.map(|seat| (seat.peer_id, directory.get_listed_peer(seat.peer_id)));
     let active_count = members.iter().filter(|(_, peer)| peer.status == PeerStatus::Active).count();
+    let is_small_network = directory.get_candidates().len() <= MAX_PEERS_FOR_LATE_REPAIR;
     let deferred_member = members
         .iter()
         .find(|(_, peer)| peer.status == PeerStatus::Silent && peer.drain.is_none())
+        .filter(|(_, peer)| is_small_network || peer.is_removal_deferred)
         .filter(|_| active_count == SHARE_COUNT - 1)
         .map(|&(peer_id, peer)| Candidate::new(peer_id, peer));
     let candidates = directory.get_candidates().iter().copied().chain(deferred_member);

@@ -141,6 +141,7 @@ fn list_alternatives(message: Message, sender: PeerId) -> Vec<Message> {
             finding,
             Attestation::sign(genesis, finding, FIXTURE.get_key(sender)),
         )]),
+        Message::Suspects([(PeerId(5), [GroupId(0)].into())].into()),
         Message::SealDemand(genesis.get_configuration(ShardId(0)).id),
         message,
     ]

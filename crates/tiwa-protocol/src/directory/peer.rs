@@ -80,7 +80,7 @@ pub struct PeerInfo {
     /// The log time of the last announcement or change of `status`.
     pub(super) status_changed_ms: u64,
     /// Whether the peer's current silence was part of a mass silence.
-    pub(super) is_removal_deferred: bool,
+    pub(crate) is_removal_deferred: bool,
     /// The epoch that included the peer's last statement.
     pub(super) statement_epoch: u64,
 }

@@ -209,10 +209,10 @@ impl Attempt {
             if (non_signers.is_empty() || now >= deadline)
                 && ballot.submit_timer.start_attempt(RETRY_STEP, now)
             {
-                context
-                    .shared
-                    .actions
-                    .push_back(HostAction::SubmitActivation(Box::new(ballot.activation.clone())));
+                // Signatures beyond the quorum would only take space in the epoch.
+                let mut activation = Box::new(ballot.activation.clone());
+                activation.signatures = activation.signatures.into_iter().take(QUORUM).collect();
+                context.shared.actions.push_back(HostAction::SubmitActivation(activation));
             }
         }
         if ballot.propose_timer.start_attempt(ballot.propose_step, now) {

@@ -58,7 +58,7 @@ impl Shard {
             self.coordinator = None;
             return;
         };
-        if self.depends_on_silent_members(context) {
+        if self.depends_on_silent_members(context) || self.is_queued(now) {
             (self.coordinator, self.progressed_at) = (None, now);
             return;
         }
@@ -139,7 +139,7 @@ impl Shard {
 
     /// Whether no manifest can have enough seals until a silent member resumes or is removed. An
     /// attempt would only hold slots, and seal a shard that can serve again when its members resume.
-    fn depends_on_silent_members(&self, context: &Context) -> bool {
+    pub fn depends_on_silent_members(&self, context: &Context) -> bool {
         let statuses = self.active.seats.iter().map(|seat| context.get_peer_status(seat.peer_id));
         statuses.filter(|&status| status != PeerStatus::Silent).count() < QUORUM
     }

@@ -12,6 +12,7 @@ use tiwa_crypto::{encoding::decode, signature::SigningKey};
 use super::{
     Envelope, MAX_PEER_MESSAGE_BYTES, Message,
     context::{Context, SharedState, StepResult, UNANNOUNCED_INCARNATION, ignore_unless},
+    pacing::schedule_handoffs,
     shard::Shard,
 };
 use crate::{
@@ -338,6 +339,7 @@ fn advance_shards(shards: &mut Shards, context: &mut Context) {
         shards.values().filter(|shard| shard.due_since.is_some()).count();
     context.shared.requested_repair_bytes =
         shards.values().map(|shard| shard.repair.count_requested_bytes(context.now)).sum();
+    schedule_handoffs(shards.values_mut(), context);
     let mut ordered: Vec<_> = shards.values_mut().collect();
     ordered.sort_by_cached_key(|shard| {
         let rank = shard.due_since.and_then(|_| shard.find_coordinator_rank(context));

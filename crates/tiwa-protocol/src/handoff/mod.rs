@@ -16,6 +16,7 @@ mod host_releases;
 mod manifest;
 mod message;
 mod message_size;
+mod pacing;
 mod repair;
 mod retirement;
 mod seal_demand;

@@ -22,6 +22,7 @@ use super::{
     durable::{Row, StoredManifest, Tenure, load_ledger},
     manifest::ManifestEntry,
     message::FragmentId,
+    pacing::QueuePosition,
     repair::RepairQueue,
     retirement::Retirement,
     seal_demand::SealDemands,
@@ -80,6 +81,7 @@ pub(super) struct Shard {
     pub is_handoff_requested: bool,
     requesters: BTreeSet<PeerId>,
     pub due_since: Option<MonotonicTime>,
+    pub queue_position: Option<QueuePosition>,
     pub sealed_at: Option<MonotonicTime>,
     /// When the handoff last advanced. Coordinators take over at fixed delays after it.
     pub progressed_at: MonotonicTime,
@@ -120,6 +122,7 @@ impl Shard {
             is_handoff_requested: false,
             requesters: BTreeSet::new(),
             due_since: None,
+            queue_position: None,
             sealed_at: None,
             progressed_at: context.now,
             seen_steps: BTreeSet::new(),
@@ -311,6 +314,15 @@ impl Shard {
             || now >= self.created_at + self.serving_period
     }
 
+    /// Whether a handoff has a cause, and is allowed.
+    pub fn needs_handoff(&self, now: MonotonicTime) -> bool {
+        let has_cause = self.has_gap
+            || self.sealed_at.is_some()
+            || self.is_handoff_requested
+            || self.target.seats != self.active.seats;
+        has_cause && self.is_handoff_allowed(now)
+    }
+
     pub fn load_stored_manifest(&self, context: &mut Context) -> Option<StoredManifest> {
         let Some(hash) = self.manifest_hash else {
             return Some(StoredManifest {
@@ -420,9 +432,7 @@ impl Shard {
     fn update_due_time(&mut self, context: &mut Context) {
         let now = context.now;
         let has_local_reason = self.has_gap || self.sealed_at.is_some();
-        let has_reason =
-            has_local_reason || self.is_handoff_requested || self.target.seats != self.active.seats;
-        if !has_reason || !self.is_handoff_allowed(now) {
+        if !self.needs_handoff(now) {
             self.due_since = None;
             return;
         }

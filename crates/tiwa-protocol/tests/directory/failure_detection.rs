@@ -11,7 +11,7 @@ use tiwa_protocol::{
 use crate::network::Network;
 
 #[track_caller]
-fn assert_status_histories(network: &Network, indexes: &[usize], expected: &[PeerStatus]) {
+pub fn assert_status_histories(network: &Network, indexes: &[usize], expected: &[PeerStatus]) {
     for index in 0..network.hosts.len() {
         let expected = if indexes.contains(&index) { expected } else { &[Active] };
         assert_eq!(network.get_status_history(index), expected, "host {index}");

@@ -10,4 +10,5 @@ mod hidden_lock;
 mod liar;
 mod measurements;
 mod network;
+mod relaying;
 mod rules;

@@ -1,6 +1,10 @@
 //! A seeded in-memory network of directory nodes, with an 80 ms round trip and 20 ms of jitter.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use rand::RngExt;
 use tiwa_crypto::{onion::OnionPublicKey, signature::VerifyingKey};
@@ -32,6 +36,8 @@ pub struct Host {
     /// The messages that arrived during a pause.
     paused_inbox: Option<Vec<(VerifyingKey, Vec<u8>)>>,
     pub seal_demands: Vec<ConfigurationId>,
+    /// The receivers of the host's entries and reports.
+    pub contacts: BTreeSet<VerifyingKey>,
 }
 
 pub struct Network {
@@ -46,6 +52,7 @@ pub struct Network {
     /// The first copy of each epoch.
     pub epochs: BTreeMap<u64, Arc<Directory>>,
     pub sent_bytes: usize,
+    pub attestation_count: usize,
     /// By arrival time and sequence number: the sender, the receiver's index and the bytes.
     in_flight: BTreeMap<(MonotonicTime, u64), (VerifyingKey, usize, Vec<u8>)>,
     message_count: u64,
@@ -64,6 +71,7 @@ impl Network {
             message_filter: |_, _| true,
             checker: Checker::default(),
             sent_bytes: 0,
+            attestation_count: 0,
             in_flight: BTreeMap::new(),
             message_count: 0,
         };
@@ -135,6 +143,7 @@ impl Network {
             remaining_actions: None,
             paused_inbox: None,
             seal_demands: Vec::new(),
+            contacts: BTreeSet::new(),
         });
         self.hosts.len() - 1
     }
@@ -346,8 +355,15 @@ impl Network {
     }
 
     fn transmit_message(&mut self, index: usize, receiver_key: VerifyingKey, bytes: &[u8]) {
-        let sender = &self.hosts[index];
         let mut envelope = Envelope::from_bytes(bytes).expect("the message is within the bound");
+        match &envelope.message {
+            Message::Submit(_) | Message::Report(_) => {
+                self.hosts[index].contacts.insert(receiver_key);
+            }
+            Message::Attest(attestations) => self.attestation_count += attestations.len(),
+            _ => {}
+        }
+        let sender = &self.hosts[index];
         if sender.is_liar {
             let key = self.fixture.get_key(sender.peer_id).clone();
             let directory = sender.node.as_ref().unwrap().get_directory();

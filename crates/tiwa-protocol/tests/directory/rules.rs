@@ -177,6 +177,21 @@ fn mass_silence_defers_removal_and_the_repair_of_shards_with_8_members() {
 }
 
 #[test]
+fn repair_starts_at_silence_only_in_a_large_network_without_a_mass_silence() {
+    for (peer_count, silent_count, is_replaced) in [(64, 1, false), (300, 6, true), (400, 9, false)]
+    {
+        let mut fixture = Fixture::new(peer_count, 11);
+        let directory = fixture.announce_founders();
+        let active = directory.get_configuration(SHARD);
+        // The peers with the lowest IDs are guards, which hold no seat.
+        let peer_ids = (1..silent_count).chain([active.seats[0].peer_id.0]);
+        let directory = silence_peers(&fixture, &directory, peer_ids);
+        let target = compute_target_configuration(&directory, SHARD, &[]);
+        assert_eq!(target.seats != active.seats, is_replaced, "{peer_count} peers");
+    }
+}
+
+#[test]
 fn outage_of_the_directory_does_not_count_towards_removal() {
     let mut fixture = Fixture::new(16, 7);
     let directory = fixture.announce_founders();

@@ -19,7 +19,7 @@ type Outages = BTreeMap<PeerId, Vec<Range<Duration>>>;
 pub struct MergedChurn {
     /// For each departure in the period, the time until routing avoided the peer.
     pub departure_to_silence: LatencySummary,
-    /// The same until its removal, which starts the repair.
+    /// The same until its removal.
     pub departure_to_removal: LatencySummary,
     /// For each of its shards, the time until that had 9 complete live members again.
     pub departure_to_repair: LatencySummary,

@@ -5,9 +5,13 @@ use std::{
     time::Duration,
 };
 
-use super::{Message, context::Context};
+use super::{
+    Message,
+    context::Context,
+    suspects::{RelayedSuspects, relay_suspects},
+};
 use crate::{
-    directory::{Attestation, Directory, Finding, PeerId, PeerStatus, Verdict},
+    directory::{Attestation, Directory, Finding, GroupId, PeerId, PeerStatus, Verdict},
     placement::{Configuration, ConfigurationId, compute_target_configuration},
     time::MonotonicTime,
 };
@@ -16,7 +20,7 @@ pub(super) const MAX_FINDINGS_PER_REPORT: usize = 192;
 
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// More than the 2 groups that may collude.
-const MIN_REPORTING_GROUPS: usize = 3;
+pub(super) const MIN_REPORTING_GROUPS: usize = 3;
 /// The authorities demand a seal that this many members of one committee lack.
 pub const SEAL_DEMAND_REPORTER_COUNT: usize = 3;
 /// A demand times out only while this many members, and so an honest one, lack the seal.
@@ -26,7 +30,8 @@ const SILENCE_PROBE_COUNT: u32 = 6;
 const SEAL_DEMAND_COUNT: u32 = 20;
 /// A member gets one further tick for this many simultaneous demands.
 const SEAL_DEMANDS_PER_TICK: u32 = 2;
-const MAX_ATTESTATIONS_PER_MESSAGE: usize = 1024;
+/// The verdicts of about two epochs. Verifying more at once would only delay consensus.
+const MAX_ATTESTATIONS_PER_MESSAGE: usize = 384;
 const UTILIZATION_SAMPLE_SIZE: usize = 64;
 /// The log time that founding peers have for their first announcement.
 const GENESIS_GRACE_PERIOD_MS: u64 = 20_000;
@@ -47,6 +52,7 @@ struct Investigation {
 pub(super) struct FailureDetector {
     /// Each peer's latest report, and when it arrived.
     reports: BTreeMap<PeerId, (MonotonicTime, Vec<Finding>)>,
+    pub relayed_suspects: RelayedSuspects,
     investigations: BTreeMap<Finding, Investigation>,
     tick_count: u64,
 }
@@ -72,6 +78,13 @@ pub fn count_seal_reporters(
         .max(count_members(compute_target_configuration(directory, configuration.shard, &[])))
 }
 
+/// Returns up to [`MIN_REPORTING_GROUPS`] of the groups of `reporters`.
+fn list_reporting_groups(directory: &Directory, reporters: &BTreeSet<PeerId>) -> BTreeSet<GroupId> {
+    let peers = reporters.iter().filter_map(|&peer_id| directory.get_peer(peer_id));
+    let groups: BTreeSet<_> = peers.map(|peer| peer.group).collect();
+    groups.into_iter().take(MIN_REPORTING_GROUPS).collect()
+}
+
 fn has_enough_reports(
     directory: &Directory,
     finding: Finding,
@@ -79,8 +92,7 @@ fn has_enough_reports(
 ) -> bool {
     match finding {
         Finding::Silent(_) | Finding::Slow(_) => {
-            let peers = reporters.iter().filter_map(|&peer_id| directory.get_peer(peer_id));
-            peers.map(|peer| peer.group).collect::<BTreeSet<_>>().len() >= MIN_REPORTING_GROUPS
+            list_reporting_groups(directory, reporters).len() == MIN_REPORTING_GROUPS
         }
         Finding::SealWithheld(accused, configuration) => {
             reporters.len() >= SEAL_DEMAND_REPORTER_COUNT
@@ -175,8 +187,8 @@ impl FailureDetector {
         }
     }
 
-    fn update_investigations(&mut self, context: &Context) {
-        let directory = &context.directory;
+    fn update_investigations(&mut self, context: &mut Context) {
+        let directory = &context.directory.clone();
         self.reports.retain(|_, (received_at, _)| context.now <= *received_at + REPORT_LIFETIME);
         let mut suspicions = BTreeMap::<Finding, BTreeSet<PeerId>>::new();
         for (&reporter, (_, findings)) in &self.reports {
@@ -184,10 +196,18 @@ impl FailureDetector {
                 suspicions.entry(finding).or_default().insert(reporter);
             }
         }
-        suspicions.retain(|&finding, reporters| {
-            has_enough_reports(directory, finding, reporters)
-                && context.next_epoch.evaluate_finding(finding).is_some()
+        let suspects = suspicions.iter().filter_map(|(&finding, reporters)| match finding {
+            Finding::Silent(peer_id) if directory.get_peer(peer_id)?.is_reachable() => {
+                Some((peer_id, list_reporting_groups(directory, reporters)))
+            }
+            _ => None,
         });
+        relay_suspects(context, suspects);
+        suspicions.retain(|&finding, reporters| has_enough_reports(directory, finding, reporters));
+        for peer_id in self.relayed_suspects.list_reported_peers(context) {
+            suspicions.entry(Finding::Silent(peer_id)).or_default();
+        }
+        suspicions.retain(|&finding, _| context.next_epoch.evaluate_finding(finding).is_some());
         // Unannounced and slow peers may have no neighbour, so they are probed without a report.
         for (peer_id, peer) in directory.iter_peers() {
             let finding = Finding::Silent(peer_id);

@@ -17,7 +17,9 @@ use crate::{
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// An idle network makes an epoch sooner than this.
-const EPOCH_TIMEOUT: Duration = Duration::from_secs(4);
+pub(super) const EPOCH_TIMEOUT: Duration = Duration::from_secs(4);
+/// Each request after that opens a connection, and all peers make them when the log stalls.
+const EPOCH_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 /// Covers the bytes that a sender sends and those that it fetches.
 const SENDER_LIMIT: RateLimit = RateLimit { bytes_per_s: 1 << 20, burst: Duration::from_secs(16) };
 const MIN_MESSAGE_COST_BYTES: usize = 512;
@@ -62,8 +64,10 @@ impl DirectoryNode {
                 self.reporter.handle_seal_demand(context, sender_id, configuration);
             }
             (_, message) => {
-                // A late vote is normal. Any other stale message shows that its sender is stuck.
+                // A late vote is normal. Any other stale message shows that an authority is stuck.
+                // A follower would answer with a fetch, although the flood is about to reach it.
                 if envelope.epoch < context.directory.epoch()
+                    && sender_id.is_some_and(|id| context.directory.get_authorities().contains(id))
                     && !matches!(message, Message::Consensus(super::ConsensusMessage::Votes(_)))
                 {
                     context.send_message([sender], Message::Status);
@@ -90,7 +94,8 @@ impl DirectoryNode {
         if let Some(voter) = &mut self.voter {
             voter.handle_tick(&mut self.context);
         }
-        if !self.submitter.was_announced() || now >= self.last_epoch_at + EPOCH_TIMEOUT {
+        if !self.submitter.was_announced() || now >= self.next_epoch_request_at {
+            self.next_epoch_request_at = now + EPOCH_REQUEST_INTERVAL;
             self.request_missed_epochs();
         }
     }
@@ -137,7 +142,7 @@ impl DirectoryNode {
     }
 
     fn install_directory(&mut self, directory: Directory) {
-        self.last_epoch_at = self.context.now;
+        self.next_epoch_request_at = self.context.now + EPOCH_TIMEOUT;
 
         let context = &mut self.context;
         let update = directory

@@ -1,5 +1,7 @@
 //! The wire format between directory nodes.
 
+use std::collections::VecDeque;
+
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
     encoding::{decode, encode},
@@ -7,7 +9,7 @@ use tiwa_crypto::{
     signature::Signature,
 };
 
-use super::Block;
+use super::{Block, suspects::SuspectList};
 use crate::{
     directory::{Attestation, Ballot, Certificate, ClockReading, Entry, Finding, PeerId},
     placement::ConfigurationId,
@@ -75,6 +77,8 @@ pub enum Message {
     CatchUpReply(Digest, Vec<Vote>),
     /// About the epoch after the sender's latest.
     Consensus(ConsensusMessage),
+    /// Tells an authority which peers were reported silent to another, and by which groups.
+    Suspects(SuspectList),
 }
 
 /// A part of an encoded update.
@@ -126,6 +130,12 @@ pub struct Vote {
     pub ballot: Ballot,
     /// From [`Ballot::sign`].
     pub signature: Signature,
+}
+
+/// Removes as many of the first `entries` as fit in one message.
+pub(super) fn take_payload(entries: &mut VecDeque<Entry>) -> Vec<Entry> {
+    let mut budget = PayloadBudget::default();
+    std::iter::from_fn(|| entries.pop_front_if(|entry| budget.add_entry(entry))).collect()
 }
 
 /// Counts the bytes of the entries in one message.

@@ -3,6 +3,7 @@
 mod block;
 mod catch_up;
 mod consensus;
+mod contacts;
 mod context;
 mod detector;
 mod dispatch;
@@ -14,6 +15,7 @@ mod pool;
 mod reporter;
 mod storage;
 mod submitter;
+mod suspects;
 mod vote_store;
 mod voter;
 
@@ -75,7 +77,7 @@ pub struct DirectoryNode {
     voter: Option<Voter>,
     sender_buckets: BTreeMap<BucketKey, TokenBucket>,
     next_tick_at: MonotonicTime,
-    last_epoch_at: MonotonicTime,
+    next_epoch_request_at: MonotonicTime,
 }
 
 impl DirectoryNode {
@@ -97,7 +99,7 @@ impl DirectoryNode {
             voter: None,
             sender_buckets: BTreeMap::new(),
             next_tick_at: now + dispatch::TICK_INTERVAL,
-            last_epoch_at: now,
+            next_epoch_request_at: now + dispatch::EPOCH_TIMEOUT,
             bootstrap_keys: config.bootstrap_keys,
             context: Context {
                 identity_key: config.identity_key,
@@ -221,6 +223,9 @@ impl DirectoryNode {
     /// Returns the next action.
     pub fn poll_action(&mut self) -> Option<DirectoryAction> {
         self.submitter.flush_entries(&mut self.context);
+        if let Some(voter) = &mut self.voter {
+            voter.pool.relay_entries(&mut self.context);
+        }
         while let Some(envelope) = self.context.loopback.pop_front() {
             self.dispatch_message(self.context.identity_key.verifying_key(), envelope);
             self.advance_voter();

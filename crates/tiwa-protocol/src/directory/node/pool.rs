@@ -1,10 +1,18 @@
 //! The valid entries that an authority holds for the next epochs.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
 
 use tiwa_crypto::signature::VerifyingKey;
 
-use super::{Block, ClockReading, Message, context::Context, message::PayloadBudget};
+use super::{
+    Block, ClockReading, Message,
+    context::Context,
+    message::{PayloadBudget, take_payload},
+};
 use crate::{
     directory::{Entry, EntryError, Finding, GroupId, PeerId},
     placement::ShardId,
@@ -28,11 +36,27 @@ enum Subject {
     Shard(ShardId),
 }
 
+/// Who sent an entry to this authority.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum EntrySource {
+    /// It has sent the entry to every other authority too.
+    Authority,
+    Submitter,
+}
+
+struct PooledEntry {
+    entry: Entry,
+    received_at: MonotonicTime,
+    /// Whether the entry's submitter is connected to this authority.
+    has_submitter: bool,
+}
+
 #[derive(Default)]
 pub(super) struct EntryPool {
-    entries: BTreeMap<Subject, (MonotonicTime, Entry)>,
+    entries: BTreeMap<Subject, PooledEntry>,
+    unrelayed_entries: VecDeque<Entry>,
     /// Entries from submitters that are an epoch ahead. They are validated once more.
-    premature_entries: Vec<Entry>,
+    premature_entries: Vec<(Entry, EntrySource)>,
     premature_budget: PayloadBudget,
     statement_buckets: BTreeMap<VerifyingKey, TokenBucket>,
 }
@@ -42,7 +66,11 @@ impl EntryPool {
         self.entries.is_empty()
     }
 
-    pub fn insert_entry(&mut self, context: &mut Context, entry: Entry) {
+    pub fn has_verdict(&self, finding: Finding) -> bool {
+        self.entries.contains_key(&Subject::Finding(finding))
+    }
+
+    pub fn insert_entry(&mut self, context: &mut Context, entry: Entry, source: EntrySource) {
         let subject = match &entry {
             Entry::Statement(statement) => Subject::Peer(statement.identity_key),
             Entry::Activation(activation) => {
@@ -52,10 +80,15 @@ impl EntryPool {
             Entry::GroupDecision(_) => Subject::Parameters,
             Entry::Revocation(revocation) => Subject::Revocation(revocation.group),
         };
+        let has_submitter = source == EntrySource::Submitter;
+        if let Some(pooled) = self.entries.get_mut(&subject) {
+            pooled.has_submitter |= has_submitter;
+            return;
+        }
         // Activations may fill only half the pool, so a mass repair blocks no announcement.
         let capacity =
             MAX_POOLED_ENTRIES / if matches!(subject, Subject::Shard(_)) { 2 } else { 1 };
-        if self.entries.len() >= capacity || self.entries.contains_key(&subject) {
+        if self.entries.len() >= capacity {
             return;
         }
         if let Subject::Peer(key) = subject
@@ -65,29 +98,43 @@ impl EntryPool {
             return;
         }
         match context.validate_entry(&entry) {
-            Ok(()) => drop(self.entries.insert(subject, (context.now, entry))),
+            Ok(()) => {
+                if has_submitter && context.is_relaying_required() {
+                    self.unrelayed_entries.push_back(entry.clone());
+                }
+                let pooled = PooledEntry { entry, received_at: context.now, has_submitter };
+                self.entries.insert(subject, pooled);
+            }
             Err(EntryError::Premature) if self.premature_budget.add_entry(&entry) => {
-                self.premature_entries.push(entry);
+                self.premature_entries.push((entry, source));
             }
             Err(_) => {}
+        }
+    }
+
+    /// Sends the other authorities one message of the entries that submitters sent to this one.
+    pub fn relay_entries(&mut self, context: &mut Context) {
+        let entries = take_payload(&mut self.unrelayed_entries);
+        if !entries.is_empty() {
+            context.send_to_authorities(Message::Submit(entries));
         }
     }
 
     /// Drops the entries that the new epoch included or invalidated.
     pub fn handle_epoch(&mut self, context: &mut Context) {
         self.statement_buckets.retain(|_, bucket| !bucket.is_full(context.now));
-        self.entries.retain(|subject, (_, entry)| {
+        self.entries.retain(|subject, PooledEntry { entry, has_submitter, .. }| {
             let is_valid = context.validate_entry(entry).is_ok();
             if let (false, &Subject::Peer(key)) = (is_valid, subject) {
                 let bucket = self.statement_buckets.entry(key).or_default();
                 bucket.consume_bytes(STATEMENT_COST, STATEMENT_LIMIT, context.now);
                 // A joining or returning peer has no link on which the flood could reach it.
-                context.send_message([key], Message::Status);
+                context.send_message(has_submitter.then_some(key), Message::Status);
             }
             is_valid
         });
-        for entry in mem::take(&mut self.premature_entries) {
-            self.insert_entry(context, entry);
+        for (entry, source) in mem::take(&mut self.premature_entries) {
+            self.insert_entry(context, entry, source);
         }
         self.premature_entries.clear();
         self.premature_budget = PayloadBudget::default();
@@ -102,11 +149,12 @@ impl EntryPool {
         let mut block = Block { clock_readings, entries: Vec::new() };
         let mut next_epoch = context.directory.begin_epoch(block.compute_median_time_ms());
         let mut entries: Vec<_> = self.entries.values().collect();
-        entries.sort_by_key(|(received_at, entry)| {
+        entries.sort_by_key(|PooledEntry { entry, received_at, .. }| {
             (matches!(entry, Entry::Activation(_)), received_at)
         });
         let mut budget = PayloadBudget::default();
-        for (_, entry) in entries.into_iter().take_while(|(_, entry)| budget.add_entry(entry)) {
+        let entries = entries.into_iter().map(|pooled| &pooled.entry);
+        for entry in entries.take_while(|entry| budget.add_entry(entry)) {
             if next_epoch.apply_entry(entry, &mut context.signature_cache).is_ok() {
                 block.entries.push(entry.clone());
             }

@@ -23,6 +23,8 @@ const MAX_UNANSWERED_PROBES: u32 = 4;
 /// The driver cannot answer a demand before its peer is announced, or while its queue is full.
 const SEAL_DEMAND_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const MISSING_SEAL_LIFETIME: Duration = Duration::from_secs(2);
+/// A verdict takes fewer reports than this. Each later pair of contacts gets twice as many.
+const REPORTS_TO_FIRST_CONTACTS: u32 = 12;
 
 struct Neighbour {
     last_received_at: MonotonicTime,
@@ -44,6 +46,8 @@ pub(super) struct Reporter {
     pub utilization: Option<Finding>,
     /// At most one for each seat of this peer.
     seal_demands: BTreeMap<ConfigurationId, SealDemand>,
+    /// The number of reports since the last tick without a finding.
+    report_count: u32,
 }
 
 impl Reporter {
@@ -98,7 +102,18 @@ impl Reporter {
             findings.extend(missing_seals.iter().copied().filter(has_effect));
         }
         findings.truncate(MAX_FINDINGS_PER_REPORT);
-        if !findings.is_empty() {
+        self.send_report(context, findings);
+    }
+
+    /// Only silence is relayed, because an authority can confirm no other finding by itself.
+    fn send_report(&mut self, context: &mut Context, findings: Vec<Finding>) {
+        if findings.is_empty() {
+            self.report_count = 0;
+        } else if findings.iter().all(|finding| matches!(finding, Finding::Silent(_))) {
+            let attempt_index = (self.report_count / REPORTS_TO_FIRST_CONTACTS + 1).ilog2();
+            self.report_count = self.report_count.saturating_add(1);
+            context.send_to_contacts(attempt_index, Message::Report(findings));
+        } else {
             context.send_to_authorities(Message::Report(findings));
         }
     }

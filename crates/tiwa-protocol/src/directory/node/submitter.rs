@@ -4,7 +4,11 @@ use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 
 use tiwa_crypto::onion::OnionPublicKey;
 
-use super::{Message, NodeConfig, context::Context, message::PayloadBudget};
+use super::{
+    Message, NodeConfig,
+    context::Context,
+    message::{PayloadBudget, take_payload},
+};
 use crate::{
     directory::{
         Credential, DrainReason, Entry, EntryError, PeerId, PeerStatus, Statement, StatementKind,
@@ -14,6 +18,9 @@ use crate::{
 
 const MAX_PENDING_ENTRIES: usize = 4096;
 const RETRY_INTERVAL: Duration = Duration::from_millis(700);
+/// Longer than an inclusion takes in a large network, where each retry opens two connections.
+const RELAYED_RETRY_STEP: Duration = Duration::from_secs(3);
+const MAX_RELAYED_RETRY_INTERVAL: Duration = Duration::from_secs(12);
 const MAX_TRACKED_ONION_KEYS: usize = 64;
 
 /// This process's standing in its latest directory.
@@ -36,6 +43,13 @@ pub enum Membership {
     Departed,
 }
 
+/// The next transmission of an entry.
+#[derive(Clone, Copy, Default)]
+struct Retry {
+    due_at: MonotonicTime,
+    attempt_index: u32,
+}
+
 pub(super) struct Submitter {
     address: SocketAddr,
     credential: Option<Credential>,
@@ -45,9 +59,10 @@ pub(super) struct Submitter {
     pub membership: Membership,
     was_announced: bool,
     statement: Option<Statement>,
+    statement_retry: Retry,
     unsent_entries: VecDeque<Entry>,
     /// In order of their last transmission.
-    sent_entries: VecDeque<(MonotonicTime, Entry)>,
+    sent_entries: Vec<(Retry, Entry)>,
 }
 
 impl Submitter {
@@ -60,8 +75,9 @@ impl Submitter {
             membership: Membership::Announcing,
             was_announced: false,
             statement: None,
+            statement_retry: Retry::default(),
             unsent_entries: VecDeque::new(),
-            sent_entries: VecDeque::new(),
+            sent_entries: Vec::new(),
         }
     }
 
@@ -91,21 +107,27 @@ impl Submitter {
 
     /// Sends one message of new entries.
     pub fn flush_entries(&mut self, context: &mut Context) {
-        let mut budget = PayloadBudget::default();
-        let count = self.unsent_entries.iter().take_while(|entry| budget.add_entry(entry)).count();
-        let entries = self.unsent_entries.drain(..count).collect();
-        self.send_entries(context, entries);
+        let entries = take_payload(&mut self.unsent_entries);
+        if !entries.is_empty() {
+            let retry = send_entries(context, entries.clone(), 0);
+            self.sent_entries.extend(entries.into_iter().map(|entry| (retry, entry)));
+        }
     }
 
     /// Repeats the statement, and at most one message of entries.
     pub fn handle_tick(&mut self, context: &mut Context) {
-        self.send_statement(context);
+        if !context.is_relaying_required() || context.now >= self.statement_retry.due_at {
+            self.send_statement(context, self.statement_retry.attempt_index);
+        }
         let mut budget = PayloadBudget::default();
-        let due = self.sent_entries.iter().take_while(|(sent_at, entry)| {
-            *sent_at + RETRY_INTERVAL <= context.now && budget.add_entry(entry)
-        });
-        let entries = self.sent_entries.drain(..due.count()).map(|(_, entry)| entry).collect();
-        self.send_entries(context, entries);
+        let is_due = |(retry, entry): &mut (Retry, Entry)| {
+            context.now >= retry.due_at && budget.add_entry(entry)
+        };
+        let (retries, entries): (Vec<_>, Vec<_>) = self.sent_entries.extract_if(.., is_due).unzip();
+        if let Some(attempt_index) = retries.iter().map(|retry| retry.attempt_index).max() {
+            let retry = send_entries(context, entries.clone(), attempt_index);
+            self.sent_entries.extend(entries.into_iter().map(|entry| (retry, entry)));
+        }
     }
 
     pub fn handle_epoch(&mut self, context: &mut Context) {
@@ -126,7 +148,7 @@ impl Submitter {
                 Ok(()) => self.statement = Some(statement),
                 Err(error) => self.membership = Membership::Refused(error),
             }
-            self.send_statement(context);
+            self.send_statement(context, 0);
         }
     }
 
@@ -162,16 +184,20 @@ impl Submitter {
         (self.membership == Membership::Announcing).then_some(announcement)
     }
 
-    fn send_statement(&self, context: &mut Context) {
+    fn send_statement(&mut self, context: &mut Context, attempt_index: u32) {
         if let Some(statement) = self.statement.clone() {
-            context.send_to_authorities(Message::Submit(vec![Entry::Statement(statement)]));
+            let entries = vec![Entry::Statement(statement)];
+            self.statement_retry = send_entries(context, entries, attempt_index);
         }
     }
+}
 
-    fn send_entries(&mut self, context: &mut Context, entries: Vec<Entry>) {
-        if !entries.is_empty() {
-            self.sent_entries.extend(entries.iter().map(|entry| (context.now, entry.clone())));
-            context.send_to_authorities(Message::Submit(entries));
-        }
-    }
+fn send_entries(context: &mut Context, entries: Vec<Entry>, attempt_index: u32) -> Retry {
+    context.send_to_contacts(attempt_index, Message::Submit(entries));
+    let attempt_index = attempt_index.saturating_add(1);
+    let interval = match context.is_relaying_required() {
+        true => (RELAYED_RETRY_STEP * attempt_index).min(MAX_RELAYED_RETRY_INTERVAL),
+        false => RETRY_INTERVAL,
+    };
+    Retry { due_at: context.now + interval, attempt_index }
 }

@@ -6,8 +6,13 @@ use std::{
 };
 
 use super::{
-    ConsensusMessage, Envelope, Message, Vote, catch_up::CatchUp, consensus::ConsensusInput,
-    context::Context, detector::FailureDetector, pacemaker::Pacemaker, pool::EntryPool,
+    ConsensusMessage, Envelope, Message, Vote,
+    catch_up::CatchUp,
+    consensus::ConsensusInput,
+    context::Context,
+    detector::FailureDetector,
+    pacemaker::Pacemaker,
+    pool::{EntryPool, EntrySource},
     vote_store::MAX_VOTES_PER_MESSAGE,
 };
 use crate::{
@@ -21,7 +26,7 @@ pub(super) struct Voter {
     pub peer_id: PeerId,
     catch_up: CatchUp,
     pacemaker: Pacemaker,
-    pool: EntryPool,
+    pub pool: EntryPool,
     pub detector: FailureDetector,
     /// Messages that arrived before this authority reached their sender's epoch or caught up.
     deferred_messages: BTreeMap<PeerId, VecDeque<(u64, ConsensusMessage)>>,
@@ -61,16 +66,26 @@ impl Voter {
             (_, Message::Submit(entries)) => {
                 // An unlisted sender has only its own announcement to submit.
                 let max_count = if sender.is_some() { entries.len() } else { 1 };
+                let source =
+                    if is_authority { EntrySource::Authority } else { EntrySource::Submitter };
                 for entry in entries.into_iter().take(max_count) {
-                    self.pool.insert_entry(context, entry);
+                    self.pool.insert_entry(context, entry, source);
                 }
             }
             (Some(sender), Message::Report(findings)) => {
                 self.detector.handle_report(context, sender, findings);
             }
-            (Some(sender), Message::Attest(attestations)) if is_authority => {
+            (Some(sender), Message::Suspects(list)) if is_authority => {
+                self.detector.relayed_suspects.insert_list(sender, list, context.now);
+            }
+            (Some(sender), Message::Attest(mut attestations)) if is_authority => {
+                attestations.retain(|&(finding, _)| !self.pool.has_verdict(finding));
                 for verdict in self.detector.handle_attestations(context, sender, attestations) {
-                    self.pool.insert_entry(context, Entry::Verdict(verdict));
+                    self.pool.insert_entry(
+                        context,
+                        Entry::Verdict(verdict),
+                        EntrySource::Authority,
+                    );
                 }
             }
             // The sender has just started, so it missed any earlier request.

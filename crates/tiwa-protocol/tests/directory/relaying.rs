@@ -1,0 +1,63 @@
+//! Entries and reports in a network whose peers send only to their contacts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tiwa_protocol::directory::{
+    PeerStatus::{Active, Silent},
+    *,
+};
+
+use crate::{failure_detection::assert_status_histories, network::Network};
+
+const PEER_COUNT: usize = 96;
+
+#[test]
+fn cut_off_fifth_is_detected_and_resumes_through_two_authorities_a_peer() {
+    let mut network = Network::start_peers(PEER_COUNT, 1);
+    let minority: Vec<_> = (1..PEER_COUNT).step_by(5).collect();
+    minority.iter().for_each(|&index| network.hosts[index].partition = 1);
+    network.wait_until(9_000, |network| {
+        minority.iter().all(|&index| network.get_status_history(index).len() == 2)
+    });
+    let followers = network.hosts[AUTHORITY_COUNT..].iter().filter(|host| host.partition == 0);
+    let contact_counts: BTreeSet<_> = followers.map(|host| host.contacts.len()).collect();
+    assert_eq!(contact_counts, [2].into());
+
+    network.hosts.iter_mut().for_each(|host| host.partition = 0);
+    network.wait_until(10_000, Network::is_healthy);
+    assert_status_histories(&network, &minority, &[Active, Silent, Active]);
+}
+
+#[test]
+fn four_authorities_that_relay_nothing_block_no_entry_or_verdict() {
+    let mut network = Network::start_peers(PEER_COUNT, 2);
+    let faulty_keys = network.hosts[..4].iter().map(|host| host.key).collect();
+    let index = network.hosts.iter().rposition(|host| host.contacts.is_subset(&faulty_keys));
+    network.message_filter = |receiver, message| {
+        receiver >= 4 || !matches!(message, Message::Submit(_) | Message::Report(_))
+    };
+    let inclusion_ms = network.measure_inclusion_ms(index.unwrap());
+    assert!((3_000..11_000).contains(&inclusion_ms), "inclusion_ms is {inclusion_ms}");
+
+    network.kill_host(AUTHORITY_COUNT);
+    network.wait_until(15_000, |network| network.get_status_history(AUTHORITY_COUNT).len() == 2);
+}
+
+#[test]
+fn forged_suspects_start_probes_with_5_authorities_but_not_with_4() {
+    const VICTIM: usize = 50;
+    let mut network = Network::start_peers(PEER_COUNT, 3);
+    // The victim's own probes keep its neighbours from reporting it.
+    network.message_filter =
+        |receiver, message| receiver != VICTIM || !matches!(message, Message::Probe);
+    let list = BTreeMap::from([(PeerId(VICTIM as u32), [0, 1, 2].map(GroupId).into())]);
+    for liar_count in [4, 5] {
+        for _ in 0..6 {
+            for liar in 0..liar_count {
+                network.inject_message(liar, Message::Suspects(list.clone()));
+            }
+            network.run_for_ms(1_000);
+        }
+        assert_eq!(network.attestation_count > 0, liar_count == 5);
+    }
+}
