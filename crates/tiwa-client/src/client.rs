@@ -233,8 +233,12 @@ impl Client {
             self.clock.now(),
             &mut rand::rng(),
         )?
+        .with_abandoned_version(activity.get_last_staged_version())
         .defer_commit();
         driver.run_until(&mut operation, WriteOperation::is_staged).await;
+        if operation.is_staged() {
+            activity.set_last_staged_version(operation.version());
+        }
         commit_barrier.await;
         let _commit_guard = activity.commit_lock.lock().await;
         if let Some(commit) = operation.allow_commit() {

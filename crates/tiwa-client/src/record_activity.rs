@@ -6,7 +6,10 @@ use std::{
 };
 
 use tiwa_crypto::keys::RecordId;
-use tiwa_protocol::{register::Commit, token::StorageToken};
+use tiwa_protocol::{
+    register::{Commit, Version},
+    token::StorageToken,
+};
 use tokio::sync::watch;
 
 use crate::{CompletedRead, TokenError};
@@ -28,6 +31,8 @@ pub struct RecordActivity {
 
 #[derive(Default)]
 struct SharedState {
+    /// The latest version that 7 members staged, which may have no commit.
+    last_staged_version: Option<Version>,
     last_commit: Option<Commit>,
     /// The result of a large read that started after `last_commit`.
     download: Option<watch::Receiver<Option<CompletedRead>>>,
@@ -59,7 +64,16 @@ impl RecordActivity {
     }
 
     pub fn set_last_commit(&self, commit: Commit) {
-        *self.lock_state() = SharedState { last_commit: Some(commit), download: None };
+        let mut state = self.lock_state();
+        (state.last_commit, state.download) = (Some(commit), None);
+    }
+
+    pub fn get_last_staged_version(&self) -> Option<Version> {
+        self.lock_state().last_staged_version
+    }
+
+    pub fn set_last_staged_version(&self, version: Version) {
+        self.lock_state().last_staged_version = Some(version);
     }
 
     pub fn join_download(&self) -> Download {

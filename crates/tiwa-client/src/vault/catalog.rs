@@ -17,7 +17,7 @@ use super::{
     index::{CachedRecord, CachedValue, Index, derive_record_index},
     remote::MAX_CONCURRENT_READS,
 };
-use crate::{OperationError, Plaintext, Version};
+use crate::{Plaintext, Version};
 
 /// Stops processes on one device from preempting each other's claims. Correctness does not depend
 /// on it, so a process continues without it after [`CLAIM_LOCK_TIMEOUT`].
@@ -87,12 +87,10 @@ impl Vault {
                 }
                 return Ok(());
             };
-            match error.as_operation_error() {
-                Some(OperationError::Conflict(_) | OperationError::OutcomeUnknown(_)) => {
-                    index = self.scan_new_entries().await?;
-                }
-                _ => return Err(error),
+            if !error.may_be_contention() {
+                return Err(error);
             }
+            index = self.scan_new_entries().await?;
         }
         Err(VaultError::Contention)
     }
@@ -110,26 +108,13 @@ impl Vault {
                 && listed_name == name
                 && *base_version < Some(deletion_version)
             {
-                self.erase_catalog_entry(record_index, record.version).await?;
+                let result = self.write_record(record_index, None, Some(record.version)).await;
+                // A conflict means that the entry is already replaced.
+                let error = result.err().filter(|error| error.get_conflicting_version().is_none());
+                error.map_or(Ok(()), Err)?;
             }
         }
         Ok(())
-    }
-
-    /// A conflict means that `version` is already replaced, possibly by an earlier attempt.
-    async fn erase_catalog_entry(
-        &self,
-        record_index: u64,
-        version: Version,
-    ) -> Result<(), VaultError> {
-        for _ in 0..MAX_WRITE_ATTEMPTS {
-            match self.write_record(record_index, None, Some(version)).await {
-                Err(error) if error.is_outcome_unknown() => {}
-                Err(error) if error.get_conflicting_version().is_none() => return Err(error),
-                _ => return Ok(()),
-            }
-        }
-        Err(VaultError::Contention)
     }
 
     /// Returns an index that has an entry for every record that existed before the call.

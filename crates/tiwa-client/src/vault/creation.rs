@@ -8,6 +8,7 @@
 use std::{convert::Infallible, pin::pin, time::Duration};
 
 use futures_util::future::join_all;
+use tiwa_protocol::register::CONTENTION_TIMEOUT;
 use tokio::{sync::Notify, time::timeout};
 
 use super::{
@@ -19,9 +20,9 @@ use crate::{Plaintext, Version};
 /// Larger content is staged after the catalog entry is saved. On a slow link, the entry's requests
 /// would otherwise queue behind it until they time out.
 const MAX_OVERLAPPED_BYTES: usize = 64 << 10;
-/// Half of the time after which a waiting write counts as stalled. The content is staged again if
-/// the catalog entry takes longer.
-const MAX_COMMIT_DELAY: Duration = Duration::from_secs(10);
+/// The content is staged again if the catalog entry takes longer, because its commit must reach the
+/// members before a concurrent writer stops waiting for it.
+const MAX_COMMIT_DELAY: Duration = CONTENTION_TIMEOUT.saturating_sub(Duration::from_secs(3));
 
 impl Vault {
     /// Fetches the tokens that `name` needs unless `index` knows it, and keeps them for the next
@@ -49,6 +50,9 @@ impl Vault {
     ) -> Result<CachedRecord, VaultError> {
         let name = plaintext.name.clone();
         let record_index = derive_record_index(&self.seed, &name);
+        // Remembers the first staged version, so that a second write does not wait for its commit.
+        let record_id = self.derive_keys(record_index).record_id();
+        let _activity = self.client.active_records.open_record(record_id);
         let mut entry_write = pin!(self.add_catalog_entry(&name, base_version));
         if plaintext.content.len() <= MAX_OVERLAPPED_BYTES {
             let (barrier, content) = (Notify::new(), Some((plaintext.clone(), None)));

@@ -215,8 +215,12 @@ impl VaultError {
         }
     }
 
-    pub(super) fn is_outcome_unknown(&self) -> bool {
-        matches!(self.as_operation_error(), Some(OperationError::OutcomeUnknown(_)))
+    /// Whether a concurrent write may have caused this result of a write.
+    pub(super) fn may_be_contention(&self) -> bool {
+        matches!(
+            self.as_operation_error(),
+            Some(OperationError::Conflict(_) | OperationError::OutcomeUnknown(_))
+        )
     }
 
     pub(super) fn get_conflicting_version(&self) -> Option<Version> {

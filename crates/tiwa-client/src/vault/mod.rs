@@ -28,6 +28,7 @@ mod partial_file;
 mod phrase;
 mod release;
 mod remote;
+mod retry;
 #[doc(hidden)]
 pub mod root;
 mod settings;

@@ -1,6 +1,6 @@
 //! Setting and cancelling the release of a named record.
 
-use std::time::Duration;
+use std::{future::ready, time::Duration};
 
 use tiwa_crypto::{envelope::MAX_RECIPIENTS, signature::SigningKey};
 use tiwa_protocol::release::draw_extension_ms;
@@ -12,8 +12,8 @@ use super::{
     root::{Root, StructuredContent},
 };
 use crate::{
-    Fingerprint, Plaintext, Precondition, ReadHint, Recipient, RecordKeys, ReleaseDraft,
-    ReleaseNote, ReleaseStatus, Secret, stopwatch::Stopwatch,
+    Fingerprint, Plaintext, ReadHint, Recipient, RecordKeys, ReleaseDraft, ReleaseNote,
+    ReleaseStatus, Secret, stopwatch::Stopwatch,
 };
 
 const MAX_INTERVAL_MS: u64 = 3653 * 24 * 3_600_000;
@@ -172,9 +172,7 @@ impl Vault {
         let plaintext =
             Plaintext { name: String::new(), content: StructuredContent::RehearsalV1.to_bytes() };
         let content = Some((plaintext, Some(draft)));
-        let result =
-            self.client.write_with_release(&keys, content, Precondition::NotNewerThan(None)).await;
-        self.collect_faults(result, |saved| &saved.faults)?;
+        self.save_version(&keys, content, None, ready(())).await?;
         Ok(id)
     }
 

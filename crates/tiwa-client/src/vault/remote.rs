@@ -15,8 +15,8 @@ use super::{
     root::Root,
 };
 use crate::{
-    ClientError, CompletedRead, MemberFault, OperationError, Plaintext, Precondition, ReadHint,
-    ReadValue, RecordKeys, ReleaseDraft, Version,
+    ClientError, CompletedRead, MemberFault, OperationError, Plaintext, ReadHint, ReadValue,
+    RecordKeys, ReleaseDraft, Version,
 };
 
 /// Most reads in flight during a listing or a catalog scan.
@@ -183,11 +183,8 @@ impl Vault {
             firing: Firing::NotSeen,
         });
         let value = self.summarize_plaintext(record_index, plaintext, release)?;
-        let (keys, precondition) =
-            (self.derive_keys(record_index), Precondition::NotNewerThan(base_version));
-        let result =
-            self.client.run_write(&keys, content, precondition, false, commit_barrier).await;
-        let saved = self.collect_faults(result, |saved| &saved.faults)?;
+        let keys = self.derive_keys(record_index);
+        let saved = self.save_version(&keys, content, base_version, commit_barrier).await?;
         let version = saved.version();
         let proof = StoredProof { save_proof: saved.proof, configuration: saved.configuration };
         let mut record = CachedRecord { version, value, proof: Some(proof) };

@@ -16,6 +16,7 @@ use super::{
     index::{derive_record_index, hash_content, normalize_name},
     ledger_file::LedgerFile,
     listing::{encode_listing, sum_file_sizes},
+    retry::UnknownOutcomes,
     root::{
         CHUNK_BYTES, ChunkSecret, MAX_TOTAL_BYTES, Root, STRUCTURED_PREFIX, locate_listing_copy,
     },
@@ -159,10 +160,16 @@ impl Vault {
             let latest = self.check_upload(&name, mode).await?;
             let root = self.upload_chunks(chunker, &latest, &mut file, on_progress).await?;
             let (mut file, mut outage) = (Some(file), Outage::default());
+            let mut unknown = UnknownOutcomes::default();
             loop {
                 match self.apply_change(&name, Change::Chunked(&root), mode, &mut file).await {
                     Ok(record) => break record,
-                    Err(error) => tokio::time::sleep(outage.record_failure(error)?).await,
+                    Err(error) => {
+                        unknown.record_error(&error);
+                        let delay = outage.record_failure(error);
+                        tokio::time::sleep(delay.map_err(|error| unknown.select_error(error))?)
+                            .await
+                    }
                 }
             }
         };

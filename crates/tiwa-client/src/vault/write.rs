@@ -1,7 +1,5 @@
 //! Conditional writes of a named record, which never discard content that the owner has not seen.
 
-use std::time::Duration;
-
 use super::{
     MAX_WRITE_ATTEMPTS, PutMode, Vault, VaultError, check_name,
     chunk_ledger::LatestVersion,
@@ -13,10 +11,6 @@ use super::{
     root::Root,
 };
 use crate::{Plaintext, ReadHint};
-
-/// After an unknown outcome, a write waits a random time up to this, so that two devices do not
-/// preempt each other again.
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The next version of a named record.
 #[derive(Clone, Copy)]
@@ -74,9 +68,6 @@ impl Vault {
 
     /// Reads the record, checks that the write is allowed, and writes over exactly that version. It
     /// locks `ledger_file` if chunks are involved and the caller has not.
-    ///
-    /// A retry writes again even if the earlier write is visible: only receipts prove that no
-    /// concurrent write will replace it.
     pub(super) async fn apply_change<'a>(
         &'a self,
         name: &str,
@@ -84,45 +75,31 @@ impl Vault {
         mode: PutMode,
         ledger_file: &mut Option<LedgerFile<'a>>,
     ) -> Result<CachedRecord, VaultError> {
-        let (index, mut unknown_outcome) = (self.state.load_index()?, None);
-        let result = tokio::select! {
+        let index = self.state.load_index()?;
+        tokio::select! {
             biased;
             never = self.prefetch_tokens(name, index), if !matches!(change, Change::Deletion) => match never {},
-            result = self.run_attempts(name, change, mode, ledger_file, &mut unknown_outcome) => result,
-        };
-        // The error of a later attempt would claim that nothing was changed.
-        result.map_err(|error| {
-            unknown_outcome.filter(|_| !matches!(error, VaultError::Fired)).unwrap_or(error)
-        })
+            result = self.run_attempts(name, change, mode, ledger_file) => result,
+        }
     }
 
-    /// Sets `unknown_outcome` to the error of an attempt that may have taken effect.
+    /// Starts again after each conflict, since the change may be allowed over the newer version too.
     async fn run_attempts<'a>(
         &'a self,
         name: &str,
         change: Change<'_>,
         mode: PutMode,
         ledger_file: &mut Option<LedgerFile<'a>>,
-        unknown_outcome: &mut Option<VaultError>,
     ) -> Result<CachedRecord, VaultError> {
         let record_index = derive_record_index(&self.seed, name);
         let intent = change.to_intent(record_index);
         let (has_content, mut conflicting_version) = (intent.content_digest.is_some(), None);
-        let mut previous_base_version = None;
         for _ in 0..MAX_WRITE_ATTEMPTS {
             let (index, is_confirmed) = self.read_write_base(name, mode, has_content).await?;
             let latest = index.records.get(&record_index);
             let existing = latest.and_then(CachedRecord::as_content);
             check_intent(intent, mode, existing, &index.intents)?;
             let base_version = latest.map(|record| record.version);
-            // Writing over other content could make this change visible a second time.
-            let is_visible = existing.map(|summary| summary.digest) == intent.content_digest;
-            if unknown_outcome.is_some()
-                && !(is_confirmed && (is_visible || base_version == previous_base_version))
-            {
-                break;
-            }
-            previous_base_version = base_version;
             if ledger_file.is_none()
                 && (latest.is_some_and(CachedRecord::is_chunked)
                     || !self.state.load_ledger(record_index)?.chunks.is_empty())
@@ -151,11 +128,6 @@ impl Vault {
             };
             let record = match result {
                 Ok(record) => record,
-                Err(error) if error.is_outcome_unknown() => {
-                    *unknown_outcome = Some(error);
-                    tokio::time::sleep(MAX_RETRY_DELAY.mul_f64(rand::random())).await;
-                    continue;
-                }
                 Err(error) => {
                     conflicting_version = Some(error.get_conflicting_version().ok_or(error)?);
                     continue;

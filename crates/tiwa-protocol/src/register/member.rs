@@ -307,8 +307,8 @@ impl Member {
             }
             _ => {}
         }
-        if let Some(higher) = record.state.find_competing_proposal(proposal.version()) {
-            return Ok(ReplyBody::Preempted(higher));
+        if let Some(competitor) = record.state.find_competing_proposal(proposal.version()) {
+            return Ok(ReplyBody::Preempted(competitor));
         }
         if record.state.is_staging_full() && record.state.find_version(proposal.version()).is_none()
         {

@@ -135,7 +135,7 @@ pub enum ReplyBody {
     Staged,
     /// The member has this commit, which the request's version may not replace.
     Conflict(Commit),
-    /// The member has staged this higher version.
+    /// The member has staged this version, which is higher or has the same counter.
     Preempted(SignedProposal),
     /// The commit is on disk. There is no receipt if the member has staged a higher version that
     /// does not replace this one.

@@ -43,4 +43,4 @@ pub use replication::EncodedVersion;
 pub(crate) use request_tracker::{RequestTracker, Task, TaskKind};
 pub use store::{MemoryStore, PieceKey, RecordKey, RecordStore, StoreError};
 pub use substitution::Substitution;
-pub use write::{Precondition, WriteOperation, WriteOutcome};
+pub use write::{CONTENTION_TIMEOUT, Precondition, WriteOperation, WriteOutcome};

@@ -263,8 +263,15 @@ impl RecordState {
     }
 
     /// Returns the highest competitor of `version` for which the member accepted a `Store`.
+    ///
+    /// A lower version with the same counter competes too once it is completely staged, so at most
+    /// one of the writers that start from the same commit reaches 7 members with that counter.
     pub fn find_competing_proposal(&self, version: Version) -> Option<SignedProposal> {
-        self.iter_competing_versions(version).find_map(|held| {
+        let lower_versions = Version { random: 0, ..version }..version;
+        let lower = self.versions[self.iter_staged_indexes()]
+            .iter()
+            .filter(|held| held.is_complete() && lower_versions.contains(&held.proposal.version()));
+        self.iter_competing_versions(version).chain(lower).find_map(|held| {
             Some(SignedProposal {
                 proposal: held.proposal.clone(),
                 signature: held.proposal_signature?,

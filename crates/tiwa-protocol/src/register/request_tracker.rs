@@ -228,6 +228,13 @@ impl RequestTracker {
         self.outgoing.push(OutgoingRequest { request_id, peer_id, template, substitute: None });
     }
 
+    /// Makes `task` ready again at `retry_at`, if it is completed.
+    pub fn repeat_task(&mut self, task: &Task, retry_at: MonotonicTime) {
+        if let Some(state) = self.tasks.get_mut(task).filter(|state| state.is_completed) {
+            *state = TaskState { retry_at, ..TaskState::default() };
+        }
+    }
+
     /// Whether a request has been sent in this configuration.
     pub fn has_tasks(&self) -> bool {
         !self.tasks.is_empty()

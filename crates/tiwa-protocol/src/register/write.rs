@@ -29,6 +29,11 @@ use crate::{
 const MAX_ATTEMPT_COUNT: u32 = 8;
 /// The random delay before an attempt is up to this much for each earlier restart.
 const RESTART_DELAY_STEP: Duration = Duration::from_millis(500);
+/// How long a conditional write waits for the commit of another writer's staged version, before it
+/// assumes that the writer has crashed. A commit that arrives later has an unknown outcome.
+pub const CONTENTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// The delay between a member's rejection and the next request during that wait.
+const CONTENTION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a saved write keeps trying to reach the remaining members.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -36,6 +41,7 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Precondition {
     /// Fail with a conflict if the record has a newer version. `None` requires a new record.
+    /// It waits up to [`CONTENTION_TIMEOUT`] for a concurrent write, instead of preempting it.
     NotNewerThan(Option<Version>),
     /// Replace any version. The last known version saves a round trip if it is still the newest.
     Overwrite(Option<Version>),
@@ -59,6 +65,8 @@ pub struct WriteOperation {
     tracker: RequestTracker,
     attempt: Attempt,
     attempt_count: u32,
+    /// The version of [`Self::with_abandoned_version`].
+    abandoned_version: Option<Version>,
     /// The commit for the current configuration.
     commit: Option<Commit>,
     /// Whether a commit was signed in any configuration, which fixes the version.
@@ -75,10 +83,12 @@ struct Attempt {
     encoded: EncodedVersion,
     signed: SignedProposal,
     staged_members: BTreeSet<MemberIndex>,
-    /// Members that answered with an owner-signed version that this one cannot follow.
-    rejecting_members: BTreeSet<MemberIndex>,
+    /// Each member's answer with an owner-signed version that this one cannot follow.
+    rejections: BTreeMap<MemberIndex, Version>,
     /// The highest of those versions and this one.
     highest_version: Version,
+    /// The end of the wait for another writer's commit.
+    contention_deadline: Option<MonotonicTime>,
     /// Members that answered with a newer commit of an earlier configuration.
     carried_conflicts: BTreeMap<MemberIndex, Version>,
     /// Members that hold this version through a handoff.
@@ -103,12 +113,11 @@ impl Attempt {
     fn new(
         keys: &RecordKeys,
         content: Option<&Content>,
-        above: Option<Version>,
+        counter: u64,
         replaces: Option<Version>,
         configuration: &Configuration,
         rng: &mut impl CryptoRng,
     ) -> Result<Self, SizeError> {
-        let counter = above.map_or(0, |version| version.counter).saturating_add(1);
         let version = Version { counter, random: rng.random() };
         let content = content.map(|(plaintext, release)| (plaintext, release.as_ref()));
         let encoded = EncodedVersion::deal_with_release(
@@ -124,15 +133,16 @@ impl Attempt {
             encoded,
             signed,
             staged_members: BTreeSet::new(),
-            rejecting_members: BTreeSet::new(),
+            rejections: BTreeMap::new(),
             highest_version: version,
+            contention_deadline: None,
             carried_conflicts: BTreeMap::new(),
             carrying_members: BTreeSet::new(),
         })
     }
 
     fn record_rejection(&mut self, member_index: MemberIndex, version: Version) {
-        self.rejecting_members.insert(member_index);
+        self.rejections.insert(member_index, version);
         self.highest_version = self.highest_version.max(version);
     }
 }
@@ -166,7 +176,7 @@ impl WriteOperation {
             attempt: Attempt::new(
                 &keys,
                 content.as_ref(),
-                replaces,
+                replaces.map_or(0, |version| version.counter).saturating_add(1),
                 replaces,
                 &configuration,
                 rng,
@@ -176,6 +186,7 @@ impl WriteOperation {
             content,
             precondition,
             attempt_count: 1,
+            abandoned_version: None,
             commit: None,
             has_committed: false,
             is_commit_deferred: false,
@@ -189,6 +200,12 @@ impl WriteOperation {
     /// that it replaces is still collecting receipts.
     pub fn defer_commit(mut self) -> Self {
         self.is_commit_deferred = true;
+        self
+    }
+
+    /// Names a staged version of the caller's own ended write, so that this one does not wait for it.
+    pub fn with_abandoned_version(mut self, version: Option<Version>) -> Self {
+        self.abandoned_version = version;
         self
     }
 
@@ -227,7 +244,8 @@ impl WriteOperation {
         Some(SaveProof { commit, receipts: self.receipts.values().copied().collect() })
     }
 
-    fn version(&self) -> Version {
+    /// The version of the current attempt.
+    pub fn version(&self) -> Version {
         self.attempt.signed.proposal.version()
     }
 
@@ -279,14 +297,15 @@ impl WriteOperation {
                     }
                 }
             }
-            (TaskKind::Store, ReplyBody::Preempted(higher)) => {
-                higher
+            (TaskKind::Store, ReplyBody::Preempted(competitor)) => {
+                competitor
                     .verify(&self.tracker.record_id, proposal.configuration)
                     .map_err(|_| FaultKind::InvalidVersion)?;
-                if higher.proposal.version() <= self.version() {
+                let version = competitor.proposal.version();
+                if version.counter < self.version().counter || version == self.version() {
                     return Err(FaultKind::MalformedReply);
                 }
-                self.attempt.record_rejection(task.member_index, higher.proposal.version());
+                self.attempt.record_rejection(task.member_index, version);
             }
             (TaskKind::Store, ReplyBody::Carried(receipt)) if self.has_committed => {
                 self.attempt.carrying_members.insert(task.member_index);
@@ -319,8 +338,9 @@ impl WriteOperation {
     /// Starts the next attempt once 7 members have answered and under 7 have staged. If the first
     /// rejection were enough, one fast liar could use up the attempts by replaying old versions.
     fn restart_if_rejected(&mut self, now: MonotonicTime, rng: &mut impl CryptoRng) {
+        let Attempt { staged_members, rejections, .. } = &self.attempt;
         let answer_count =
-            self.attempt.staged_members.union(&self.attempt.rejecting_members).count();
+            BTreeSet::from_iter(staged_members.iter().chain(rejections.keys())).len();
         if self.phase != Phase::Saving
             || self.has_committed
             || self.is_staged()
@@ -328,19 +348,31 @@ impl WriteOperation {
         {
             return;
         }
+        let highest = self.attempt.highest_version;
+        let next_counter = highest.counter.saturating_add(1);
+        let (counter, replaces) = match self.precondition {
+            // Also covers staged versions, whose commits a liar could reveal one at a time.
+            Precondition::Overwrite(_) => (next_counter, Some(highest)),
+            // An attempt with the same counter does not preempt that version's commit.
+            Precondition::NotNewerThan(expected) if highest.counter > self.version().counter => {
+                (highest.counter, expected)
+            }
+            Precondition::NotNewerThan(expected) => {
+                let deadline =
+                    *self.attempt.contention_deadline.get_or_insert(now + CONTENTION_TIMEOUT);
+                if now < deadline && self.may_competitor_commit() {
+                    return self.repeat_rejected_requests(now + CONTENTION_POLL_INTERVAL);
+                }
+                (next_counter, expected)
+            }
+        };
         if self.attempt_count == MAX_ATTEMPT_COUNT {
             return self.end_with_error(OperationError::Refused);
         }
-        let above = Some(self.attempt.highest_version);
-        let replaces = match self.precondition {
-            Precondition::NotNewerThan(expected) => expected,
-            // Also covers staged versions, whose commits a liar could reveal one at a time.
-            Precondition::Overwrite(_) => above,
-        };
         self.attempt = Attempt::new(
             &self.keys,
             self.content.as_ref(),
-            above,
+            counter,
             replaces,
             &self.tracker.configuration,
             rng,
@@ -349,6 +381,22 @@ impl WriteOperation {
         let delay = (RESTART_DELAY_STEP * (self.attempt_count - 1)).mul_f64(rng.random());
         self.phase = Phase::Delayed { until: now + delay };
         self.attempt_count += 1;
+    }
+
+    /// Whether 7 members may have staged another writer's version with this attempt's counter.
+    fn may_competitor_commit(&self) -> bool {
+        let Attempt { staged_members, rejections, .. } = &self.attempt;
+        let abandoned = rejections.values().filter(|&&held| Some(held) == self.abandoned_version);
+        staged_members.len() + abandoned.count() <= MemberIndex::ALL.len() - QUORUM
+    }
+
+    /// Sends the first stripe again, which a member answers with a conflict once it has a commit.
+    fn repeat_rejected_requests(&mut self, retry_at: MonotonicTime) {
+        let version = Some(self.version());
+        for &member_index in self.attempt.rejections.keys() {
+            let task = Task { member_index, kind: TaskKind::Store, version, stripe_index: Some(0) };
+            self.tracker.repeat_task(&task, retry_at);
+        }
     }
 
     fn end_with_error(&mut self, error: OperationError) {
@@ -366,7 +414,7 @@ impl WriteOperation {
             let (is_faulty, _) = self.tracker.get_suspicion_rank(member_index);
             let may_stage = !is_faulty || self.attempt.staged_members.contains(&member_index);
             let is_rejected = self.has_committed
-                && self.attempt.rejecting_members.contains(&member_index)
+                && self.attempt.rejections.contains_key(&member_index)
                 && !self.attempt.staged_members.contains(&member_index);
             may_stage
                 && !is_rejected
@@ -442,7 +490,8 @@ impl Operation for WriteOperation {
         attempt.encoded.redeal(self.tracker.configuration.id, rng);
         attempt.signed = attempt.encoded.proposal.clone().sign_proposal(&self.keys.owner_key);
         attempt.staged_members.clear();
-        attempt.rejecting_members.clear();
+        attempt.rejections.clear();
+        attempt.contention_deadline = None;
         attempt.carried_conflicts.clear();
         attempt.carrying_members.clear();
         self.commit = None;

@@ -41,7 +41,7 @@ pub struct ReleaseNote {
     pub is_anonymous: bool,
 }
 
-/// A release before it is written. Each write needs a new one.
+/// A release before it is written. Only the retries of one write may share it.
 #[derive(Clone, Debug)]
 pub struct ReleaseDraft {
     /// Goes into the header.

@@ -2,6 +2,7 @@
 
 mod admission;
 mod committee;
+mod contention;
 mod dealer;
 mod encoding;
 mod member;

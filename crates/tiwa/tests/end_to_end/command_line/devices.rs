@@ -4,18 +4,18 @@ use std::{fs, thread};
 
 use tiwa_client::{
     Client, ReadHint, ReadValue, RecordKeys, Vault,
-    vault::{VaultError, parse_recovery_phrase},
+    vault::{PutMode, VaultError, parse_recovery_phrase},
 };
 
 use super::support::{CommandAssertions, Device, TestNetwork};
 
-/// Runs one `put` for each `(device, name, content)` at once, and returns the exit codes. Each
-/// repeats after exit code 4, which concurrent writers of one record can get.
+/// Runs one `put` for each `(device, name, content)` at once, and returns the exit codes.
 fn put_concurrently<const N: usize>(puts: [(&Device, &str, &str); N]) -> [i32; N] {
     thread::scope(|scope| {
         let threads = puts.map(|(device, name, content)| {
-            let run_put = move |_| device.build_put(name, content).output().unwrap().status.code();
-            scope.spawn(move || (0..5).filter_map(run_put).find(|&code| code != 4).unwrap())
+            scope.spawn(move || {
+                device.build_put(name, content).output().unwrap().status.code().unwrap()
+            })
         });
         threads.map(|thread| thread.join().unwrap())
     })
@@ -77,16 +77,28 @@ fn concurrent_devices_keep_distinct_names_and_agree_on_a_shared_one() {
         assert_eq!(device.list_names(), ["a", "b", "c"]);
         assert_eq!(device.get_content("c"), expected.as_bytes());
     }
-    remove_concurrently([&laptop, &desktop], ["a", "b", "c"]);
+    overwrite_and_remove_concurrently([&laptop, &desktop], ["a", "b", "c"]);
     assert!(laptop.list_names().is_empty());
 }
 
-/// A removal that the other device preempts after its commit must retry, and not report an unknown
-/// outcome. Unlike two processes, the two vaults send their requests at the same time.
+/// Each result must be definite. Unlike two processes, the two vaults send their requests at the
+/// same time.
 #[tokio::main(flavor = "current_thread")]
-async fn remove_concurrently(devices: [&Device; 2], names: [&str; 3]) {
+async fn overwrite_and_remove_concurrently(devices: [&Device; 2], names: [&str; 3]) {
     let vaults =
         devices.map(|device| Vault::open(&device.get_path("home"), "test passphrase").unwrap());
+    tokio::try_join!(vaults[0].recover_records(), vaults[1].recover_records()).unwrap();
+    let overwrite_record = async |name| {
+        let put_index =
+            |index: usize| vaults[index].put(name, vec![index as u8], PutMode::Overwrite);
+        let (saved, loser) = match tokio::join!(put_index(0), put_index(1)) {
+            (Ok(saved), Err(VaultError::UnseenVersion)) => (saved, &vaults[1]),
+            (Err(VaultError::UnseenVersion), Ok(saved)) => (saved, &vaults[0]),
+            results => panic!("expected one success and one conflict, but got {results:?}"),
+        };
+        assert!(loser.list_cached().unwrap().iter().any(|record| record.version == saved.version));
+    };
+    futures_util::future::join_all(names.map(overwrite_record)).await;
     tokio::try_join!(vaults[0].recover_records(), vaults[1].recover_records()).unwrap();
     let removals = names.iter().flat_map(|name| vaults.iter().map(|vault| vault.remove(name)));
     for result in futures_util::future::join_all(removals).await {
