@@ -214,9 +214,7 @@ impl Session {
             AccessMessage::Event { circuit_id, event } => {
                 originator.handle_event(circuit_id, event, self.clock.now(), &mut rand::rng())
             }
-            AccessMessage::DirectoryUpdate(response) if response.is_empty() => {
-                connection.is_outdated = true
-            }
+            AccessMessage::DirectoryOutdated => connection.is_outdated = true,
             AccessMessage::DirectoryUpdate(response) => {
                 connection.is_outdated = false;
                 let previous = self.finder.get_network();

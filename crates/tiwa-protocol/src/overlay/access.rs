@@ -30,11 +30,12 @@ pub enum AccessMessage {
     /// A client's epoch. It is the first message, and precedes every batch of circuits.
     Subscribe(SyncRequest),
     /// An encoded [`crate::directory::SyncResponse`]. The guard sends one for the first `Subscribe`,
-    /// and then whenever a client that subscribes or has open circuits is behind. An empty one tells
-    /// an idle client that it has fallen behind.
+    /// and then whenever a client that subscribes or has open circuits is behind.
     DirectoryUpdate(#[serde(with = "serde_bytes")] Vec<u8>),
     /// The immediate answer to each later `Subscribe`, which shows that the guard still runs.
     Acknowledgement,
+    /// Tells an idle client, once, that its directory has fallen behind.
+    DirectoryOutdated,
 }
 
 /// What happened to a circuit.

@@ -112,8 +112,7 @@ impl Guard {
                 if client.circuit_count > 0 {
                     active_links.push(link_id);
                 } else if client.epoch.is_some_and(|epoch| outdated_epochs.contains(&epoch)) {
-                    self.messages
-                        .push((link_id, encode(&AccessMessage::DirectoryUpdate(Vec::new()))));
+                    self.messages.push((link_id, encode(&AccessMessage::DirectoryOutdated)));
                 }
             }
             active_links.into_iter().for_each(|link_id| self.update_client(link_id));
@@ -166,7 +165,12 @@ impl Guard {
             Ok(AccessMessage::Event { circuit_id, event }) => {
                 self.forward_event((link_id, circuit_id), event)
             }
-            Ok(AccessMessage::DirectoryUpdate(_) | AccessMessage::Acknowledgement) | Err(_) => {}
+            Ok(
+                AccessMessage::DirectoryUpdate(_)
+                | AccessMessage::DirectoryOutdated
+                | AccessMessage::Acknowledgement,
+            )
+            | Err(_) => {}
         }
         self.open_waiting_circuits(now, rng);
     }

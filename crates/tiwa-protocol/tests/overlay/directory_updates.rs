@@ -39,8 +39,10 @@ fn idle_client_gets_one_notice_each_time_that_it_falls_behind() {
             directory.apply_entries(&[Entry::Statement(statement)], time_ms).unwrap().into();
         guard.handle_directory(directory.clone());
         for (_, message) in guard.poll_messages() {
-            if let AccessMessage::DirectoryUpdate(response) = decode(&message).unwrap() {
-                are_notices.push(response.is_empty());
+            match decode(&message).unwrap() {
+                AccessMessage::DirectoryUpdate(_) => are_notices.push(false),
+                AccessMessage::DirectoryOutdated => are_notices.push(true),
+                _ => {}
             }
         }
     }

@@ -211,6 +211,7 @@ impl TestNetwork {
             match decode(&bytes).unwrap() {
                 AccessMessage::Subscribe(_)
                 | AccessMessage::Acknowledgement
+                | AccessMessage::DirectoryOutdated
                 | AccessMessage::DirectoryUpdate(_) => {
                     panic!("the client has not subscribed")
                 }
