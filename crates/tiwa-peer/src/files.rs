@@ -1,7 +1,7 @@
 //! Bounded reads and durable writes of the small files beside a peer's configuration.
 
 use std::{
-    fs::{self, File, OpenOptions},
+    fs::{File, OpenOptions},
     io::{Read, Write},
     os::unix::fs::OpenOptionsExt,
     path::Path,
@@ -36,28 +36,11 @@ pub fn create_private_file(path: &Path, content: &[u8]) -> Result<(), PeerError>
         .mode(0o600)
         .open(path)
         .and_then(|mut file| file.write_all(content).and_then(|()| file.sync_all()))
-        .and_then(|()| sync_ancestors(path))
+        .and_then(|()| tiwa_fs::sync_ancestors(path))
         .map_err(PeerError::for_file(path))
 }
 
 /// Creates or atomically replaces a file that holds no secret.
 pub(crate) fn replace_file(path: &Path, text: &str) -> Result<(), PeerError> {
-    let temporary_path = path.with_added_extension("tmp");
-    fs::write(&temporary_path, text)
-        .and_then(|()| File::open(&temporary_path)?.sync_all())
-        .and_then(|()| fs::rename(&temporary_path, path))
-        .and_then(|()| sync_ancestors(path))
-        .map_err(PeerError::for_file(path))
-}
-
-/// Makes the name `path` durable, which syncing the file does not. Its directories may also be new.
-fn sync_ancestors(path: &Path) -> std::io::Result<()> {
-    for (depth, directory) in std::path::absolute(path)?.ancestors().skip(1).enumerate() {
-        let result = File::open(directory).and_then(|directory| directory.sync_all());
-        // A higher directory may be unreadable, or on a file system without `fsync`.
-        if depth == 0 {
-            result?;
-        }
-    }
-    Ok(())
+    tiwa_fs::write_public_file(path, text.as_bytes()).map_err(PeerError::for_file(path))
 }

@@ -1,8 +1,8 @@
 //! The store's directory: its lock, and the creation and identity of its files.
 
 use std::{
-    fs::{self, DirBuilder, File, TryLockError},
-    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
+    fs::{self, File, TryLockError},
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{self, Path, PathBuf},
 };
 
@@ -44,11 +44,7 @@ impl LockedDirectory {
     pub fn open(path: &Path) -> Result<Self, StoreError> {
         let convert_error = |error| convert_io_error("open the store directory", path, error);
         let path = path::absolute(path).map_err(convert_error)?;
-        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-        DirBuilder::new().recursive(true).mode(0o700).create(&path).map_err(convert_error)?;
-        for parent in path.ancestors().skip(1).take(missing_count) {
-            File::open(parent).and_then(|parent| parent.sync_all()).map_err(convert_error)?;
-        }
+        tiwa_fs::create_private_directory(&path).map_err(convert_error)?;
         let handle = File::open(&path).map_err(convert_error)?;
         match handle.try_lock() {
             Ok(()) => {

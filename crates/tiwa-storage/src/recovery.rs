@@ -77,7 +77,7 @@ impl DiskStore {
 /// not count as intact if its recovery is interrupted.
 fn accept_lost_commits(directory: &Path) -> io::Result<()> {
     File::create(directory.join(DAMAGE_MARKER_FILE_NAME))?;
-    File::open(directory)?.sync_all()?;
+    tiwa_fs::sync_path(directory)?;
     ignore_absence(fs::remove_file(directory.join(SUMMARY_FILE_NAME)))
 }
 
@@ -113,8 +113,7 @@ fn copy_readable_rows(source: &mut DiskStore, copy: &mut DiskStore) -> Result<()
 /// Completes or undoes a replacement, wherever a crash interrupted it.
 fn finish_replacement(directory: &Path, recovered: &Path, damaged: &Path) -> io::Result<()> {
     if damaged.exists() && recovered.exists() {
-        fs::rename(recovered, directory)?;
-        File::open(directory.join(".."))?.sync_all()?;
+        tiwa_fs::rename_durably(recovered, directory)?;
     }
     [recovered, damaged].into_iter().try_for_each(DiskStore::erase_store)
 }

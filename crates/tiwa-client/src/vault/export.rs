@@ -1,19 +1,18 @@
 //! Writes records and releases to disk. A sender controls only sanitized names below one directory.
 
 use std::{
-    fs::{self, DirBuilder, File},
+    fs::{self, File},
     io::{self, ErrorKind},
-    os::unix::fs::{DirBuilderExt, MetadataExt},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering},
 };
 
 use nix::sys::statvfs::statvfs;
 use tiwa_crypto::hash::Digest;
+use tiwa_fs::{create_private_directory, rename_durably};
 
-use super::{
-    Content, ProgressCallback, Vault, VaultError, download::Body, staging::rename_durably,
-};
+use super::{Content, ProgressCallback, Vault, VaultError, download::Body};
 use crate::OpenedEnvelope;
 
 const MIN_FREE_BYTES: u128 = 1 << 30;
@@ -154,7 +153,7 @@ fn check_destination(path: &Path, is_directory: bool) -> io::Result<PathBuf> {
 
 /// Returns the absolute form of `path`.
 fn create_output_directory(path: &Path) -> Result<PathBuf, VaultError> {
-    let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    let result = create_private_directory(path);
     result.and_then(|()| std::path::absolute(path)).map_err(VaultError::for_path(path))
 }
 
@@ -169,8 +168,7 @@ fn move_to_unused_path(source: &Path, directory: &Path, file_name: &str) -> io::
         let reservation =
             if source.is_dir() { fs::create_dir(&path) } else { File::create_new(&path).map(drop) };
         if !reservation.as_ref().is_err_and(|error| error.kind() == ErrorKind::AlreadyExists) {
-            reservation.and_then(|()| fs::rename(source, &path))?;
-            return File::open(directory)?.sync_all().map(|()| path);
+            return reservation.and_then(|()| rename_durably(source, &path)).map(|()| path);
         }
     }
     Err(ErrorKind::AlreadyExists.into())

@@ -9,15 +9,11 @@ use std::{
 };
 
 use tiwa_crypto::hash::hash_value;
+use tiwa_fs::{rename_durably, sync_path, write_private_file};
 
 use super::{
-    Content, DirectoryEntry, ProgressCallback, Vault, VaultError,
-    download::Body,
-    partial_file::PartialFile,
-    root::Root,
-    source::run_blocking,
-    staging::{StagingDirectory, rename_durably},
-    write_private_file,
+    Content, DirectoryEntry, ProgressCallback, Vault, VaultError, download::Body,
+    partial_file::PartialFile, root::Root, source::run_blocking, staging::StagingDirectory,
 };
 
 /// Is beside an incomplete directory. No name that a sender chooses is converted to it.
@@ -66,7 +62,7 @@ impl Vault {
                     None => extract_file(&mut file, &(0..size_bytes), &path)?,
                 }
                 for entry in walkdir::WalkDir::new(&staging.path) {
-                    File::open(entry?.path())?.sync_all()?;
+                    sync_path(entry?.path())?;
                 }
                 Ok((staging, path, file))
             });

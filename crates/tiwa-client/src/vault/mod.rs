@@ -63,8 +63,8 @@ pub use phrase::{
 pub use release::{Deadline, ReleasePlan};
 use serde::{Deserialize, Serialize};
 pub use source::stream_reader;
-pub use state::write_private_file;
 use state::{Identity, StateDirectory};
+pub use tiwa_fs::write_private_file;
 pub use tiwa_protocol::directory::SignedGenesis;
 use tiwa_protocol::{directory::PeerId, placement::Configuration};
 pub use transfer::{Progress, ProgressCallback, TransferState};

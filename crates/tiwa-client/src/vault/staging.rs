@@ -5,14 +5,15 @@
 
 use std::{
     fs::{self, File, Permissions},
-    io::{self, ErrorKind},
+    io,
     os::unix::fs::{MetadataExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
 };
 
+use tiwa_fs::{TEMPORARY_PREFIX, sync_path};
 use walkdir::WalkDir;
 
-use super::{state::TEMPORARY_PREFIX, wipe::erase_file};
+use super::wipe::erase_file;
 
 /// Dropping it erases the directory, unless that has been renamed.
 pub struct StagingDirectory {
@@ -41,7 +42,7 @@ impl StagingDirectory {
         let link_path = state_directory.join(directory.path().file_name().unwrap_or_default());
         symlink(&directory, &link_path)?;
         let staging = Self { path: directory.keep(), link_path, _lock_file: lock_file };
-        File::open(state_directory)?.sync_all()?;
+        sync_path(state_directory)?;
         Ok(staging)
     }
 }
@@ -77,11 +78,6 @@ pub fn erase_staging_directory(link_path: &Path) -> io::Result<()> {
         fs::remove_dir_all(erased_path)?;
     }
     fs::remove_file(link_path)
-}
-
-pub fn rename_durably(source: &Path, destination: &Path) -> io::Result<()> {
-    fs::rename(source, destination)?;
-    File::open(destination.parent().ok_or(ErrorKind::InvalidInput)?)?.sync_all()
 }
 
 #[cfg(test)]

@@ -6,20 +6,20 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, DirBuilder, File, Permissions},
-    io::{self, ErrorKind, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
+    fs::{self, File, Permissions},
+    io::{self, ErrorKind},
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
 use argon2::{Algorithm, Argon2, Block, Params};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tempfile::NamedTempFile;
 use tiwa_crypto::{
     aead::AeadKey,
     encoding::{decode, encode},
 };
+use tiwa_fs::{create_private_directory, sync_ancestors, sync_path, write_private_file};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
@@ -34,7 +34,6 @@ use crate::Secret;
 pub const IDENTITY_FILE_NAME: &str = "identity";
 pub const INDEX_FILE_NAME: &str = "index";
 pub const INDEX_LOCK_FILE_NAME: &str = "index.lock";
-pub const TEMPORARY_PREFIX: &str = ".tiwa-temporary-";
 /// RFC 9106's second recommended option: 64 MiB, 3 passes, 4 lanes.
 const ARGON2_MEMORY_KIB: u32 = 64 << 10;
 const ARGON2_PASS_COUNT: u32 = 3;
@@ -70,17 +69,6 @@ pub struct StateDirectory {
     memory: Option<Mutex<BTreeMap<String, Vec<u8>>>>,
 }
 
-/// Replaces the file at `path` with `content`, atomically and durably, with mode 0600.
-pub fn write_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let directory = path.parent().ok_or(ErrorKind::IsADirectory)?;
-    let mut file = NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, directory)?;
-    file.write_all(content)?;
-    file.as_file().sync_all()?;
-    file.persist(&path)?;
-    File::open(directory)?.sync_all()
-}
-
 fn derive_passphrase_key(passphrase: &str, salt: &[u8; 16]) -> Result<AeadKey, VaultError> {
     let passphrase = passphrase.trim();
     if passphrase.is_empty() {
@@ -104,18 +92,15 @@ fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>, VaultError> {
     }
 }
 
-fn create_private_directory(path: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+fn prepare_state_directory(path: &Path) -> io::Result<()> {
+    create_private_directory(path)?;
     const STICKY_BIT: u32 = 0o1000;
     if fs::metadata(path)?.permissions().mode() & STICKY_BIT != 0 {
         return Err(io::Error::other("the directory is shared between users; use a subdirectory"));
     }
     fs::set_permissions(path, Permissions::from_mode(0o700))?;
-    // Higher directories may be new too, or else unreadable.
-    for directory in std::path::absolute(path)?.ancestors().skip(2) {
-        let _ = File::open(directory).and_then(|directory| directory.sync_all());
-    }
-    File::open(path.join(".."))?.sync_all()
+    // The user may have created the directory just now.
+    sync_ancestors(&path.canonicalize()?)
 }
 
 impl StateDirectory {
@@ -127,7 +112,7 @@ impl StateDirectory {
         let salt = rand::random();
         let key = derive_passphrase_key(passphrase, &salt)?;
         let ciphertext = key.seal_message(&[], &Zeroizing::new(encode(identity)), &mut rand::rng());
-        create_private_directory(path).map_err(VaultError::for_path(path))?;
+        prepare_state_directory(path).map_err(VaultError::for_path(path))?;
         let state = Self::new(path, &identity.seed);
         let _lock = state.lock_index()?;
         if Self::exists(path) || path.join(INDEX_FILE_NAME).exists() {
@@ -205,7 +190,7 @@ impl StateDirectory {
     /// Removes a file durably, if it exists. The caller holds a lock file.
     pub fn remove_file(&self, file_name: &str) -> Result<(), VaultError> {
         let path = self.path.join(file_name);
-        match fs::remove_file(&path).and_then(|()| File::open(&self.path)?.sync_all()) {
+        match fs::remove_file(&path).and_then(|()| sync_path(&self.path)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             result => result.map_err(VaultError::for_path(&path)),
         }

@@ -6,12 +6,14 @@ use std::{
     path::Path,
 };
 
+use tiwa_fs::{TEMPORARY_PREFIX, sync_path};
+
 use super::{
     Vault, VaultError,
     ledger_file::parse_ledger_file_name,
     partial_file::is_partial_file,
     staging::{erase_staging_directory, find_staging_directory},
-    state::{IDENTITY_FILE_NAME, INDEX_LOCK_FILE_NAME, TEMPORARY_PREFIX},
+    state::{IDENTITY_FILE_NAME, INDEX_LOCK_FILE_NAME},
 };
 
 /// With or without `.lock`.
@@ -65,7 +67,7 @@ impl Vault {
             };
             result.map_err(VaultError::for_path(&path))?;
         }
-        let result = File::open(directory).and_then(|handle| handle.sync_all());
+        let result = sync_path(directory);
         let _ = fs::remove_dir(directory);
         result.map_err(VaultError::for_path(directory))
     }
