@@ -23,6 +23,7 @@ command: correct, with stale reads, and with ignored check-ins.
 [Earlier runs](churn-on-real-processes.md#independent-promise-check) failed the availability rule when two devices wrote one name. Exempting such
 writes could hide other refusals, so the rule is unchanged, and the verdict says how many failures overlap another
 device's write. The client's retry cannot remove them all: if the other write won, the loser may have been read first.
+The register now [lets only one of them commit](concurrent-writers.md).
 
 ## Failed runs
 

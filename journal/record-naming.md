@@ -49,7 +49,7 @@ Measured with the dev profile, on a local 16-peer cluster with tokens and 400 ms
 
 ## Unknown outcomes
 
-`rm` once exited with code 4 in a fault run. By reading, a write retried a conflict, but not a commit with under 7 receipts, which a concurrent writer or a failing disk causes. It now reads again and repeats the write, but only if the record is unchanged or already has that content. Otherwise one command could take effect twice, before and after another writer.
+`rm` once exited with code 4 in a fault run. By reading, a write retried a conflict, but not a commit with under 7 receipts, which a concurrent writer or a failing disk causes. It now reads again and repeats the write, but only if the record is unchanged or holds that write ([one function](concurrent-writers.md) for all writes). Otherwise one command could take effect twice, before and after another writer.
 
 ## Costs
 

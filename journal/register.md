@@ -4,7 +4,7 @@ A record must be linearizable with up to 4 of 9 members lying, and make progress
 
 ## Decisions
 
-**One commit for each write.** A write that gets under 7 receipts could retry with a higher version. But a reader may already have returned the first commit, so the content would be visible twice, with another writer's in between. A write therefore retries only while staging, and reports an unknown outcome after its commit. The cost: contention, even with a crashed writer's staged version, can give an unknown outcome.
+**One commit for each write.** A write that gets under 7 receipts could retry with a higher version. But a reader may already have returned the first commit, so the content would be visible twice, with another writer's in between. A write therefore retries only while staging, and reports an unknown outcome after its commit. The cost: contention, even with a crashed writer's staged version, can give an unknown outcome. [One version for each counter](concurrent-writers.md) later removed the usual case.
 
 **A commit under a higher staged version is installed without a receipt.** With a receipt, two writers that replace the same version could both be told that they saved. Refusing the commit would block a reader's write-back for good if the higher writer has crashed. Installing without signing avoids both.
 
