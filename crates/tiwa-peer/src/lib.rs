@@ -40,3 +40,6 @@ pub use traffic_estimate::{
     compute_cover_bytes_per_s, compute_min_bandwidth_cap, compute_min_traffic_cap,
     estimate_monthly_traffic,
 };
+// Public for the fuzzer only.
+#[doc(hidden)]
+pub use traffic_ledger::TrafficLedger;

@@ -17,6 +17,7 @@ const LEDGER_EXTENSION: &str = "traffic";
 /// file therefore shows no single request either.
 pub const CHARGE_UNIT_BYTES: u64 = 250_000_000;
 
+/// A peer's traffic on each recent day.
 pub struct TrafficLedger {
     path: PathBuf,
     /// By the number of days since the Unix epoch.
@@ -30,6 +31,7 @@ pub fn get_current_day() -> u64 {
 }
 
 impl TrafficLedger {
+    /// Reads the ledger beside `config_path`. A missing file is an empty ledger.
     pub fn load(config_path: &Path) -> Result<Self, PeerError> {
         let path = config_path.with_extension(LEDGER_EXTENSION);
         let mut daily_bytes = BTreeMap::new();

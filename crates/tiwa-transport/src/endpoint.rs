@@ -245,7 +245,9 @@ impl Acceptor {
         .await
     }
 
-    async fn read_hello(
+    /// Public for the fuzzer only.
+    #[doc(hidden)]
+    pub async fn read_hello(
         &self,
         stream: &mut (impl AsyncRead + Unpin),
         is_quic: bool,

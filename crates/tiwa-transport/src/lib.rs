@@ -18,6 +18,9 @@ pub use clock::Clock;
 pub use endpoint::{Acceptor, Connection, Connector, TransportError};
 pub use link::{LinkOptions, LinkSender, LinkWriter};
 pub use quic::{QuicAttempt, QuicListener};
+// Public for the fuzzer only.
+#[doc(hidden)]
+pub use receiver::Decoder;
 pub use receiver::Link;
 pub use throttle::{Throttle, limit_process_bandwidth};
 pub use traffic::get_transferred_bytes;

@@ -76,7 +76,6 @@ struct QueueState {
 impl Connection {
     /// Starts exchanging messages.
     pub fn into_link(self, options: LinkOptions) -> (Link, LinkSender, LinkWriter) {
-        let meter = LinkMeter::new(self.purpose);
         let (input, output) = match self.transport {
             Transport::Tcp(stream) => {
                 let (reader, writer) = tokio::io::split(*stream);
@@ -98,7 +97,8 @@ impl Connection {
             max_message_bytes,
             silence_timeout,
         } = options;
-        let decoder = Decoder { max_message_bytes, meter: meter.clone() };
+        let decoder = Decoder::new(max_message_bytes, self.purpose);
+        let meter = decoder.meter.clone();
         (
             Link { input, decoder, silence_timeout },
             LinkSender { messages: message_sender, queue: queue.clone(), max_queued_bytes },

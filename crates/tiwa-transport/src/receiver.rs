@@ -6,6 +6,7 @@ use futures_util::{
     StreamExt,
     stream::{self, BoxStream, SelectAll},
 };
+use tiwa_protocol::link::LinkPurpose;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, ReadHalf},
     net::TcpStream,
@@ -32,10 +33,11 @@ pub(crate) enum Input {
     Quic(quinn::Connection, SelectAll<BoxStream<'static, MessageResult>>),
 }
 
+/// Splits a byte stream into messages.
 #[derive(Clone)]
-pub(crate) struct Decoder {
-    pub max_message_bytes: usize,
-    pub meter: LinkMeter,
+pub struct Decoder {
+    max_message_bytes: usize,
+    pub(crate) meter: LinkMeter,
 }
 
 impl Link {
@@ -64,6 +66,11 @@ impl Link {
 }
 
 impl Decoder {
+    /// Creates the decoder of a link that has `purpose`.
+    pub fn new(max_message_bytes: usize, purpose: LinkPurpose) -> Self {
+        Self { max_message_bytes, meter: LinkMeter::new(purpose) }
+    }
+
     async fn read_any_stream(
         &self,
         connection: &quinn::Connection,
@@ -83,7 +90,8 @@ impl Decoder {
         }
     }
 
-    async fn read_message(
+    /// Reads one message, which is empty for a heartbeat.
+    pub async fn read_message(
         &self,
         reader: &mut (impl AsyncRead + Unpin),
         silence_timeout: Option<Duration>,

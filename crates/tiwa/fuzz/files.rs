@@ -52,6 +52,7 @@ pub fn build_file_cases<T>(
     read_directory: impl Fn(&Path) -> Option<T> + 'static,
 ) -> Vec<Case> {
     let entries = fs::read_dir(source).unwrap().map(Result::unwrap);
+    let entries = entries.filter(|entry| entry.path().is_file());
     let files: Vec<_> =
         entries.map(|entry| (entry.file_name(), fs::read(entry.path()).unwrap())).collect();
     let run = Rc::new(move |replaced_name: &str, replacement: &[u8]| {

@@ -29,6 +29,10 @@ pub fn create_rng(seed: u64) -> ChaCha8Rng {
     ChaCha8Rng::seed_from_u64(seed)
 }
 
+pub fn create_runtime() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap()
+}
+
 pub fn create_secret() -> Secret {
     Secret::from_bytes([7; 32])
 }

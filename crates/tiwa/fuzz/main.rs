@@ -9,27 +9,47 @@ mod crypto;
 mod directory;
 mod files;
 mod fixture;
+mod lab;
+mod links;
 mod mutation;
 mod overlay;
+mod page;
 mod peer_input;
 mod recorder;
 mod shards;
+mod state;
 mod text;
 mod tokens;
 mod vault;
 
 use case::Case;
 
-const TARGETS: [&str; 8] =
-    ["crypto", "directory", "files", "overlay", "shards", "text", "tokens", "vault"];
+const TARGETS: [&str; 12] = [
+    "crypto",
+    "directory",
+    "files",
+    "lab",
+    "links",
+    "overlay",
+    "page",
+    "shards",
+    "state",
+    "text",
+    "tokens",
+    "vault",
+];
 
 fn build_cases(target: &str) -> Vec<Case> {
     match target {
         "crypto" => crypto::build_cases(),
         "directory" => directory::build_cases(),
         "files" => files::build_cases(),
+        "lab" => lab::build_cases(),
+        "links" => links::build_cases(),
         "overlay" => overlay::build_cases(),
+        "page" => page::build_cases(),
         "shards" => shards::build_cases(),
+        "state" => state::build_cases(),
         "text" => text::build_cases(),
         "tokens" => tokens::build_cases(),
         "vault" => vault::build_cases(),

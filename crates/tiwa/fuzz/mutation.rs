@@ -35,7 +35,12 @@ pub fn mutate_input(input: &mut Vec<u8>, rng: &mut ChaCha8Rng) {
     let offset = rng.random_range(0..=last_index);
     let indexes = [offset, offset % STRUCTURED_BYTES, last_index - offset % STRUCTURED_BYTES];
     let index = *indexes.choose(rng).unwrap();
+    let digit_count = input[index..].iter().take_while(|byte| byte.is_ascii_digit()).count();
     match rng.random_range(0..20) {
+        5..=14 if digit_count > 0 && input.is_ascii() => {
+            let number = BOUNDARY_VALUES.choose(rng).unwrap().to_string();
+            drop(input.splice(index..index + digit_count, number.into_bytes()))
+        }
         0 => input.truncate(index),
         1 => drop(input.remove(index)),
         2 => input.insert(index, input[offset]),

@@ -2,7 +2,12 @@
 
 use std::path::Path;
 
+use clap::Parser;
 use tiwa::{
+    commands::{
+        contacts::Contact,
+        operator::{group::GroupArguments, network::NetworkCommand, peer::PeerArguments},
+    },
     deadline::{format_duration, format_time, parse_duration, parse_time},
     documents::{
         Document, GroupSignature, IssuedCredential, Proposal, read_document, write_document,
@@ -20,8 +25,17 @@ use tiwa_protocol::directory::{
 use crate::{case::Case, files::build_file_cases, fixture::*};
 
 /// The key is 32 bytes of 0x42.
-const IDENTITY_FILE: &str =
+pub const IDENTITY_FILE: &str =
     "# comment\nAGE-SECRET-KEY-1GFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPQ4EGAEX\n";
+
+/// The commands that have their own value parsers. They are only parsed.
+#[derive(Parser)]
+enum OperatorCommand {
+    Peer(PeerArguments),
+    Group(GroupArguments),
+    #[command(subcommand)]
+    Network(NetworkCommand),
+}
 
 pub fn build_cases() -> Vec<Case> {
     let address = Identity::derive(&create_secret()).to_recipient().to_string();
@@ -34,6 +48,10 @@ pub fn build_cases() -> Vec<Case> {
         }),
         Case::from_text("address", &address, |text| text.parse::<Recipient>().ok()),
         Case::from_text("identities", IDENTITY_FILE, |text| parse_identities(text).ok()),
+        Case::from_text("contact", &format!("A  b\u{e9}={}", "0a1B-".repeat(8)), |text| {
+            let (name, fingerprint) = text.split_once('=')?;
+            Contact::parse(name, None, Some(fingerprint)).ok()
+        }),
         Case::from_text("proxy", "socks5://localhost:9050/", |text| parse_proxy(text).ok()),
         Case::from_text("network-file", &FIXTURE.network_file.to_toml(), |text| {
             SignedGenesis::from_toml(text).ok()?.verify().ok()
@@ -41,6 +59,16 @@ pub fn build_cases() -> Vec<Case> {
     ];
     for time in ["2031-03-14 18:00 UTC", "2031-03-14T18:00+01:00", "2031-03-14T18:00+00:00[UTC]"] {
         cases.push(Case::from_text("time", time, |text| parse_time(text).ok().map(format_time)));
+    }
+    for arguments in [
+        "group init name",
+        &format!("group revoke {}", "0a".repeat(32)),
+        "network draft a --planned-peers 12 --link-rate 9.5 --output b",
+        "peer init --founding --advertise [::1]:1 --max-monthly-traffic 9TB",
+    ] {
+        cases.push(Case::from_text("arguments", arguments, |text| {
+            OperatorCommand::try_parse_from(["tiwa"].into_iter().chain(text.split(' '))).ok()
+        }));
     }
     cases.extend(build_document_cases());
     cases

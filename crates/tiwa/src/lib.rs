@@ -2,7 +2,12 @@
 //! text formats of the command line.
 
 pub mod cluster;
+// The hidden modules are public for the executable and the fuzzer only.
+#[doc(hidden)]
+pub mod commands;
 pub mod deadline;
 pub mod directory_client;
 pub mod documents;
 mod reachability;
+#[doc(hidden)]
+pub mod ui;

@@ -1,31 +1,31 @@
 //! The `tiwa` command line.
 
-mod commands;
-mod ui;
-
 use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
-use commands::{
-    cluster::{self, ClusterCommand},
-    contacts::{self, ContactCommand},
-    demo,
-    device::{self, PhraseCommand},
-    failure::UsageError,
-    inbox::{self, InboxArguments},
-    init::{self, InitArguments},
-    manual,
-    operator::{
-        group::{self, GroupArguments},
-        network::{self, NetworkCommand},
-        peer::{self, PeerArguments},
+use tiwa::{
+    commands::{
+        cluster::{self, ClusterCommand},
+        contacts::{self, ContactCommand},
+        demo,
+        device::{self, PhraseCommand},
+        failure::UsageError,
+        inbox::{self, InboxArguments},
+        init::{self, InitArguments},
+        manual,
+        operator::{
+            group::{self, GroupArguments},
+            network::{self, NetworkCommand},
+            peer::{self, PeerArguments},
+        },
+        output::{Report, print_outcome},
+        records::{self, GetArguments, ListArguments, PutArguments, RemoveArguments},
+        release::{self, CheckInArguments, ReleaseCommand},
+        session::Session,
+        tokens::{self, TokensArguments},
     },
-    output::{Report, print_outcome},
-    records::{self, GetArguments, ListArguments, PutArguments, RemoveArguments},
-    release::{self, CheckInArguments, ReleaseCommand},
-    session::Session,
-    tokens::{self, TokensArguments},
+    ui,
 };
 
 const AFTER_HELP: &str = "\

@@ -22,12 +22,12 @@ pub struct Inbox {
 }
 
 /// The inbox file, a cache with one entry for each sorted set of addresses that was scanned for.
-type InboxFile = BTreeMap<Vec<Recipient>, Mailbox>;
+pub type InboxFile = BTreeMap<Vec<Recipient>, Mailbox>;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Mailbox {
-    cursor: FeedCursor,
-    envelopes: Vec<OpenedEnvelope>,
+pub struct Mailbox {
+    pub cursor: FeedCursor,
+    pub envelopes: Vec<OpenedEnvelope>,
 }
 
 /// A text is not an `age` identity file. No variant holds a part of it.

@@ -17,14 +17,16 @@ mod download;
 mod error;
 mod export;
 mod extraction;
-mod inbox;
+#[doc(hidden)]
+pub mod inbox;
 #[doc(hidden)]
 pub mod index;
 mod ledger_file;
 #[doc(hidden)]
 pub mod listing;
 mod names;
-mod partial_file;
+#[doc(hidden)]
+pub mod partial_file;
 mod phrase;
 mod release;
 mod remote;

@@ -49,6 +49,30 @@ pub fn is_partial_file(file_name: &str) -> bool {
 }
 
 impl PartialFile {
+    /// A slot that is torn, or that holds a chunk of another root, counts as empty.
+    pub fn scan_slots(
+        path: PathBuf,
+        file: File,
+        lock_file: File,
+        seed: Secret,
+        root: Root,
+    ) -> Self {
+        let stored_indexes = BTreeSet::new();
+        let mut partial_file = Self {
+            path,
+            file,
+            seed,
+            root,
+            stored_indexes,
+            cached_chunk: None,
+            _lock_file: lock_file,
+        };
+        partial_file.stored_indexes = (0..partial_file.root.chunks.len())
+            .filter(|&chunk_index| partial_file.read_chunk(chunk_index).is_ok())
+            .collect();
+        partial_file
+    }
+
     pub fn has_range(&self, range: &Range<u64>) -> bool {
         get_chunk_indexes(range).all(|chunk_index| self.stored_indexes.contains(&chunk_index))
     }
@@ -75,7 +99,7 @@ impl PartialFile {
         self.derive_key(chunk_index).open_message(&[], &slot).map_err(io::Error::other)
     }
 
-    fn write_chunk(&mut self, chunk_index: usize, mut chunk: Vec<u8>) -> io::Result<()> {
+    pub fn write_chunk(&mut self, chunk_index: usize, mut chunk: Vec<u8>) -> io::Result<()> {
         chunk.resize(CHUNK_BYTES, 0);
         let slot = self.derive_key(chunk_index).seal_message(&[], &chunk, &mut rand::rng());
         self.file.write_all_at(&slot, chunk_index as u64 * SLOT_BYTES as u64)?;
@@ -95,8 +119,7 @@ impl Vault {
         self.state.path.join(self.derive_partial_file_name(destination))
     }
 
-    /// Opens or creates the partial file for `destination`. A slot that is torn, or that holds a
-    /// chunk of another root, counts as empty.
+    /// Opens or creates the partial file for `destination`.
     pub(super) async fn open_partial_file(
         &self,
         root: &Root,
@@ -110,22 +133,9 @@ impl Vault {
         let path = self.get_partial_path(destination);
         // The lock file's descriptor only appends.
         let file = File::options().read(true).write(true).open(&path);
-        let mut partial_file = PartialFile {
-            file: file.map_err(VaultError::for_path(&path))?,
-            path,
-            seed: self.seed.clone(),
-            root: root.clone(),
-            stored_indexes: BTreeSet::new(),
-            cached_chunk: None,
-            _lock_file: lock_file,
-        };
-        let scan = run_blocking(move || {
-            partial_file.stored_indexes = (0..partial_file.root.chunks.len())
-                .filter(|&chunk_index| partial_file.read_chunk(chunk_index).is_ok())
-                .collect();
-            partial_file
-        });
-        Ok(scan.await)
+        let file = file.map_err(VaultError::for_path(&path))?;
+        let (seed, root) = (self.seed.clone(), root.clone());
+        Ok(run_blocking(move || PartialFile::scan_slots(path, file, lock_file, seed, root)).await)
     }
 
     /// Adds the chunks of `range` to `file`. If some are lost or stay unavailable, it adds the

@@ -9,9 +9,6 @@ use std::{
 use anyhow::{Result, anyhow, ensure};
 use clap::builder::RangedU64ValueParser;
 use serde_json::json;
-use tiwa::cluster::{
-    LOCAL_LINK_RATE, LocalCluster, PEER_COUNT_RANGE, PeerState, allocate_loopback_addresses,
-};
 use tiwa_protocol::directory::PeerStatus;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -19,6 +16,9 @@ use super::{
     input::ask_confirmation,
     output::{Report, print_progress},
     session::Session,
+};
+use crate::cluster::{
+    LOCAL_LINK_RATE, LocalCluster, PEER_COUNT_RANGE, PeerState, allocate_loopback_addresses,
 };
 
 pub const DEFAULT_PEER_COUNT: usize = 16;

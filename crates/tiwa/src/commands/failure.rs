@@ -1,8 +1,9 @@
 //! The exit code and the next step for each error.
 
-use tiwa::directory_client::NetworkUnavailable;
 use tiwa_client::{ClientError, TokenError, vault::VaultError};
 use tiwa_peer::PeerError;
+
+use crate::directory_client::NetworkUnavailable;
 
 const EXIT_ERROR: u8 = 1;
 const EXIT_USAGE: u8 = 2;

@@ -19,4 +19,4 @@ pub mod release;
 pub mod session;
 pub mod tokens;
 
-pub use tiwa::deadline;
+pub use crate::deadline;

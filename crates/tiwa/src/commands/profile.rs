@@ -32,7 +32,7 @@ pub struct ReceivedRelease {
     pub summary: ReleaseSummary,
 }
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct ReleaseSummary {
     pub id: String,
     pub name: String,

@@ -63,7 +63,7 @@ fn find_client_user_id(client: SocketAddr, server: SocketAddr) -> Option<u32> {
 }
 
 /// Returns the owner of the established socket from `local` to `remote` in a kernel socket table.
-fn find_socket_user_id(table: &str, local: SocketAddr, remote: SocketAddr) -> Option<u32> {
+pub fn find_socket_user_id(table: &str, local: SocketAddr, remote: SocketAddr) -> Option<u32> {
     table.lines().find_map(|row| match row.split_whitespace().collect::<Vec<_>>()[..] {
         [_, row_local, row_remote, ESTABLISHED_STATE, _, _, _, user_id, ..]
             if parse_address(row_local)? == local && parse_address(row_remote)? == remote =>

@@ -16,7 +16,11 @@ use std::{net::Ipv4Addr, path::PathBuf, sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use serde_json::json;
 
-use self::{access::AccessPolicy, device::Device, listener::SameUserListener};
+use self::listener::SameUserListener;
+pub use self::{
+    access::AccessPolicy, device::Device, listener::find_socket_user_id, routes::build_router,
+    transfers::UploadBody,
+};
 use crate::commands::{
     cluster::listen_for_termination,
     output::{Report, print_progress},
@@ -61,7 +65,7 @@ pub async fn serve_page(arguments: UiArguments, session: &Session) -> Result<Rep
         print_progress(&format!("warning: {error:#}"));
     }
 
-    let router = routes::build_router(device.clone(), policy);
+    let router = build_router(device.clone(), policy);
     tokio::select! {
         result = axum::serve(listener, router).into_future() => result?,
         () = termination => {}

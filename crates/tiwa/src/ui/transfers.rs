@@ -43,7 +43,7 @@ pub struct DownloadRequest {
 }
 
 #[derive(Deserialize)]
-struct UploadHeader {
+pub struct UploadHeader {
     transfer_id: String,
     name: String,
     overwrite: bool,
@@ -71,7 +71,7 @@ impl UploadBody {
     }
 
     /// Also returns the start of the content.
-    async fn read_header(&mut self) -> Result<(UploadHeader, Vec<u8>)> {
+    pub async fn read_header(&mut self) -> Result<(UploadHeader, Vec<u8>)> {
         let mut line = Vec::new();
         loop {
             let bytes = self.0.try_next().await?.context("the upload has no header")?;

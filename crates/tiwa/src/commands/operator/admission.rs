@@ -5,7 +5,6 @@ use std::{net::SocketAddr, path::Path};
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde_json::json;
-use tiwa::directory_client::DirectoryClient;
 use tiwa_crypto::signature::VerifyingKey;
 use tiwa_protocol::directory::{
     Credential, Directory, DrainReason, Entry, GroupId, PeerId, PeerStatus, Revocation, Role,
@@ -21,6 +20,7 @@ use crate::commands::{
     output::{Report, print_progress},
     session::Session,
 };
+use crate::directory_client::DirectoryClient;
 
 /// A peer that the directory lists in the group, or that the group has admitted.
 #[derive(Serialize)]

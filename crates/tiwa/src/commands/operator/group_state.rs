@@ -30,7 +30,7 @@ const ADMITTED_DIRECTORY_NAME: &str = "admitted";
 pub struct GroupLocation {
     /// The directory that holds the group's private key
     #[arg(long = "dir", value_name = "DIR", default_value = "group", global = true)]
-    group_directory: PathBuf,
+    pub group_directory: PathBuf,
 }
 
 pub struct GroupState {

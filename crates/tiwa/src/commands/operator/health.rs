@@ -4,7 +4,6 @@ use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use tiwa::directory_client::{DirectoryClient, NetworkUnavailable};
 use tiwa_crypto::{hash::Digest, vss::SHARE_COUNT};
 use tiwa_protocol::{
     directory::{Directory, GroupId, LinkRate, PeerId},
@@ -14,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{NetworkLocation, compute_deadline, describe_link_rate, find_group, format_table};
 use crate::commands::output::Report;
+use crate::directory_client::{DirectoryClient, NetworkUnavailable};
 
 /// An idle directory makes an epoch every 3 s.
 const EPOCH_TIMEOUT_S: u32 = 8;

@@ -14,13 +14,14 @@ mod tokens;
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
-use tiwa::{directory_client::DirectoryClient, documents};
+pub use group_state::GroupLocation;
 use tiwa_peer::{compute_cover_bytes_per_s, estimate_monthly_traffic, read_network_file};
 use tiwa_protocol::directory::{Directory, Group, GroupId, LinkRate};
 use tokio::time::Instant;
 use unicode_normalization::UnicodeNormalization;
 
 use super::output::escape_controls;
+use crate::{directory_client::DirectoryClient, documents};
 
 #[derive(clap::Args)]
 pub struct NetworkLocation {

@@ -12,7 +12,6 @@ use nix::{
     unistd::Pid,
 };
 use serde_json::json;
-use tiwa::directory_client::{DirectoryClient, NetworkUnavailable};
 use tiwa_peer::{
     PeerConfig, PeerStatus, ResourceUsage, count_stored_configurations, read_network_file,
     read_status,
@@ -33,6 +32,7 @@ use crate::commands::{
     output::{Report, print_progress},
     session::Session,
 };
+use crate::directory_client::{DirectoryClient, NetworkUnavailable};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 

@@ -11,7 +11,6 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use serde_json::{Value, json};
-use tiwa::directory_client::DirectoryClient;
 use tiwa_crypto::{onion::OnionSecretKey, secret::Secret};
 use tiwa_peer::{
     PeerConfig, compute_min_bandwidth_cap, compute_min_traffic_cap, estimate_monthly_traffic,
@@ -31,6 +30,7 @@ use crate::commands::{
     output::{Report, print_progress},
     session::Session,
 };
+use crate::directory_client::DirectoryClient;
 
 #[derive(clap::Args)]
 pub struct InitArguments {

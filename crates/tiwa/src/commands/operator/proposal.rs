@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tiwa::directory_client::DirectoryClient;
 use tiwa_protocol::directory::{
     Directory, Entry, Group, GroupDecision, GroupId, GroupProfile, LinkRate, PROTOCOL_VERSION,
     ParameterChange,
@@ -23,6 +22,7 @@ use crate::commands::{
     output::{Report, print_progress},
     session::Session,
 };
+use crate::directory_client::DirectoryClient;
 
 #[derive(clap::Args)]
 pub struct ProposeArguments {
