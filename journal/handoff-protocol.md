@@ -37,7 +37,9 @@ Seeds 1 and 2, with a directory that decides every 500 ms. CPU time is not count
 | `random-churn`, up to 5% loss | 2.1 s |
 | `withheld-parts` | 5.8 s |
 | `withheld-seals` | 7.6 s |
-| `mass-partition`, 3 or 4 members cut off | 55 s, until the partition heals |
+| `mass-partition` | 0.65 s |
+
+`mass-partition` first took 55 s, because a shard with 3 or 4 members cut off stayed sealed until the partition healed. Such a shard is no longer sealed, and that row was measured again.
 
 ## Planted faults
 
