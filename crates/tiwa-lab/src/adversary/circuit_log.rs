@@ -105,7 +105,7 @@ pub fn read_circuit_logs(
             postcard::take_from_bytes::<(i64, _, _)>(unread)
         {
             unread = remainder;
-            let (key, time_us) = ((peer, circuit_id), unix_time_us - origin_us);
+            let (key, time_us) = ((peer, circuit_id), unix_time_us.saturating_sub(origin_us));
             let hop = hops.entry(key).or_default();
             match event {
                 LoggedEvent::Opened { is_entry, cell_count, next_hop } => {
@@ -128,7 +128,8 @@ fn join_hops(
     request_cell_count: usize,
 ) -> Option<(Option<RecordId>, Circuit)> {
     let (returned_us, mut hops) = (logged_hops[&key].returned_us?, Vec::new());
-    loop {
+    // Reused IDs or a damaged log can form a cycle.
+    while hops.len() < logged_hops.len() {
         let hop = logged_hops.get(&key)?;
         let (answered_us, reply_cell_count) =
             hop.answer.filter(|answer| answer.0 <= returned_us)?;
@@ -138,5 +139,25 @@ fn join_hops(
             return Some((hop.record_id, circuit));
         };
         key = next_key;
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn log_with_a_cycle_and_extreme_times_has_no_circuit() {
+        let directory = tempfile::tempdir().unwrap();
+        let config_path = directory.path().join("peer/peer.toml");
+        let events = [
+            LoggedEvent::Opened { is_entry: true, cell_count: 1, next_hop: Some((0, [0; 4])) },
+            LoggedEvent::Answered { cell_count: 1 },
+            LoggedEvent::Returned,
+        ];
+        let bytes = encode(&events.map(|event| (i64::MIN, [0u8; 4], event)));
+        fs::write(get_log_path(&config_path), bytes).unwrap();
+        assert!(read_circuit_logs(&[config_path], 1).unwrap().is_empty());
     }
 }
