@@ -1,8 +1,14 @@
 //! The seeded fuzzer, which uses no coverage.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::{
+    ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
+};
 
-use rand::{RngExt, seq::IndexedRandom};
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, IteratorRandom},
+};
 use rand_chacha::ChaCha8Rng;
 use tiwa_crypto::encoding::encode;
 
@@ -35,11 +41,9 @@ pub fn mutate_input(input: &mut Vec<u8>, rng: &mut ChaCha8Rng) {
     let offset = rng.random_range(0..=last_index);
     let indexes = [offset, offset % STRUCTURED_BYTES, last_index - offset % STRUCTURED_BYTES];
     let index = *indexes.choose(rng).unwrap();
-    let digit_count = input[index..].iter().take_while(|byte| byte.is_ascii_digit()).count();
     match rng.random_range(0..20) {
-        5..=14 if digit_count > 0 && input.is_ascii() => {
-            let number = BOUNDARY_VALUES.choose(rng).unwrap().to_string();
-            drop(input.splice(index..index + digit_count, number.into_bytes()))
+        5..=14 if let Some(range) = choose_number(input, rng) => {
+            drop(input.splice(range, BOUNDARY_VALUES.choose(rng).unwrap().to_string().into_bytes()))
         }
         0 => input.truncate(index),
         1 => drop(input.remove(index)),
@@ -48,4 +52,13 @@ pub fn mutate_input(input: &mut Vec<u8>, rng: &mut ChaCha8Rng) {
         5..=9 => drop(input.splice(index..=index, encode(BOUNDARY_VALUES.choose(rng).unwrap()))),
         _ => input[index] ^= 1 << rng.random_range(0..8),
     }
+}
+
+/// Returns the range of one decimal number, if `input` is text.
+fn choose_number(input: &[u8], rng: &mut ChaCha8Rng) -> Option<Range<usize>> {
+    input.is_ascii().then_some(())?;
+    let is_numeric = |index: usize| matches!(input.get(index), Some(b'0'..=b'9' | b'.'));
+    let is_start = |&index: &usize| is_numeric(index) && (index == 0 || !is_numeric(index - 1));
+    let start = (0..input.len()).filter(is_start).choose(rng)?;
+    Some(start..(start..=input.len()).find(|&index| !is_numeric(index))?)
 }
