@@ -39,7 +39,7 @@ is unchanged, holds one of its own versions, or is deleted as intended.
 ## Tests
 
 `one_concurrent_writer_saves_and_the_others_get_a_conflict` runs 240 seeded message orders, with 2 or 3 writers, 0 to 2 silent members
-and 1 or 2 stripes. In each, one writer saves and all others get a conflict.
+and 1 or 2 stripes. In each, one writer saves and all others get a conflict. With the members' new rule disabled, seed 0 fails with an unknown outcome.
 
 ## Costs and remaining cases
 
