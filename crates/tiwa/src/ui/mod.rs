@@ -18,8 +18,11 @@ use serde_json::json;
 
 use self::listener::SameUserListener;
 pub use self::{
-    access::AccessPolicy, device::Device, listener::find_socket_user_id, routes::build_router,
-    transfers::UploadBody,
+    access::AccessPolicy,
+    device::Device,
+    listener::find_socket_user_id,
+    routes::build_router,
+    transfers::{UploadBody, UploadHeader},
 };
 use crate::commands::{
     cluster::listen_for_termination,
