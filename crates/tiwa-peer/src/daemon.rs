@@ -15,7 +15,7 @@ use tiwa_protocol::{
 };
 use tiwa_transport::{Clock, Connector};
 use tokio::{
-    runtime::{Builder, Runtime},
+    runtime::{Builder, Handle, Runtime},
     signal::unix::{SignalKind, signal},
     sync::{mpsc, oneshot, watch},
 };
@@ -142,7 +142,15 @@ async fn run_threads(
 
     let (issuer, issuer_queue) = IssuerDriver::new(context.clone(), reply_sender.clone());
     let monitor = Monitor::new(context.clone(), config_path)?;
-    let (direct_links, inboxes) = DirectLinks::new(context.clone());
+    let (runtime_sender, link_runtime) = oneshot::channel();
+    let link_thread = tokio::spawn(run_thread("direct-links", || async {
+        let _ = runtime_sender.send(Handle::current());
+        std::future::pending().await
+    }));
+    let Ok(link_runtime) = link_runtime.await else {
+        return link_thread.await.map_err(|_| PeerError::ThreadStopped)?;
+    };
+    let (direct_links, inboxes) = DirectLinks::new(context.clone(), link_runtime);
     let (overlay_links, overlay_acceptor) = OverlayLinks::new(context.clone());
     let (feed_server, feed_queries) = FeedServer::new();
     let listener =

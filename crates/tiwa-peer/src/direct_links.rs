@@ -65,7 +65,8 @@ pub struct Inboxes {
 
 pub struct DirectLinks {
     context: Arc<PeerContext>,
-    runtime: Handle,
+    /// Runs on a thread of its own, so that a burst of handshakes delays no overlay frame.
+    pub runtime: Handle,
     routes: Mutex<HashMap<RouteKey, Route>>,
     /// Indexed by channel.
     inboxes: [mpsc::Sender<DirectMessage>; 3],
@@ -89,13 +90,13 @@ struct OpenConnection {
 }
 
 impl DirectLinks {
-    pub fn new(context: Arc<PeerContext>) -> (Arc<Self>, Inboxes) {
+    pub fn new(context: Arc<PeerContext>, runtime: Handle) -> (Arc<Self>, Inboxes) {
         let [directory, handoff, repair, authority] =
             [(); 4].map(|()| mpsc::channel(MAX_INBOX_MESSAGES));
         let inboxes = [directory.0, handoff.0, repair.0];
         let links = Self {
             context,
-            runtime: Handle::current(),
+            runtime,
             routes: Mutex::default(),
             inboxes,
             authority_inbox: authority.0,

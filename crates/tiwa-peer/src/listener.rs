@@ -16,7 +16,7 @@ use tiwa_protocol::{
 };
 use tiwa_transport::{Acceptor, Connection, LinkOptions, QuicListener};
 use tokio::{
-    net::{TcpListener, TcpSocket},
+    net::{TcpListener, TcpSocket, TcpStream},
     time::{Instant, sleep_until},
 };
 
@@ -103,7 +103,13 @@ impl Listener {
                 continue;
             };
             let acceptor = self.acceptor.clone();
-            self.start_handshake(source, async move { acceptor.accept(stream).await.ok() });
+            let Ok(stream) = stream.into_std() else { continue };
+            // Nearly all TCP connections are direct links at a storage peer, and clients at a guard.
+            let _runtime_guard = (!self.context.accepts_clients.load(Ordering::Relaxed))
+                .then(|| self.direct_links.runtime.enter());
+            self.start_handshake(source, async move {
+                acceptor.accept(TcpStream::from_std(stream).ok()?).await.ok()
+            });
         }
     }
 

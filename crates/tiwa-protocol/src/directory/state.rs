@@ -200,8 +200,17 @@ impl Directory {
 
     /// Scans the shard table for the seats that any incarnation of `peer_id` holds.
     pub fn iter_seated_shards(&self, peer_id: PeerId) -> impl Iterator<Item = ShardId> {
+        self.iter_new_seats(peer_id, 0)
+    }
+
+    /// Like [`Self::iter_seated_shards`], for the shards that changed in `first_epoch` or later.
+    pub(crate) fn iter_new_seats(
+        &self,
+        peer_id: PeerId,
+        first_epoch: u64,
+    ) -> impl Iterator<Item = ShardId> {
         self.shards
-            .iter()
+            .iter_modified(first_epoch)
             .filter(move |(_, row)| row.seats.iter().any(|&(member, _)| member == peer_id))
             .map(|(key, _)| ShardId(key))
     }

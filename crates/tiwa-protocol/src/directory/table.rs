@@ -24,6 +24,8 @@ pub(super) struct Table<V: Clone + Serialize> {
 struct Chunk<V> {
     /// Sorted by key, and never empty.
     rows: Vec<Row<V>>,
+    /// No row has a later `modified_epoch`.
+    modified_epoch: u64,
     hash: OnceLock<Digest>,
 }
 
@@ -75,8 +77,17 @@ impl<V: Clone + Serialize> Table<V> {
         self.iter_rows().map(|row| (row.key, &row.value))
     }
 
+    /// Iterates over the rows that this replica learned in `first_epoch` or later.
+    pub fn iter_modified(&self, first_epoch: u64) -> impl Iterator<Item = (u32, &V)> {
+        (self.chunks.values().filter(move |chunk| chunk.modified_epoch >= first_epoch))
+            .flat_map(|chunk| &chunk.rows)
+            .filter(move |row| row.modified_epoch >= first_epoch)
+            .map(|row| (row.key, &row.value))
+    }
+
     pub fn insert(&mut self, key: u32, value: V, epoch: u64) {
-        let rows = self.modify_chunk(key);
+        let Chunk { rows, modified_epoch, .. } = self.modify_chunk(key);
+        *modified_epoch = epoch.max(*modified_epoch);
         let row = Row { key, modified_epoch: epoch, value };
         match rows.binary_search_by_key(&key, |row| row.key) {
             Ok(index) => rows[index] = row,
@@ -88,7 +99,7 @@ impl<V: Clone + Serialize> Table<V> {
         if self.get(key).is_none() {
             return;
         }
-        let rows = self.modify_chunk(key);
+        let rows = &mut self.modify_chunk(key).rows;
         rows.retain(|row| row.key != key);
         if rows.is_empty() {
             Arc::make_mut(&mut self.chunks).remove(&(key / KEYS_PER_CHUNK));
@@ -130,8 +141,8 @@ impl<V: Clone + Serialize> Table<V> {
             }
             Deletions::Complement(ranges)
         };
-        let rows = self.iter_rows().filter(|row| row.modified_epoch > base_epoch);
-        TableDelta { rows: rows.map(|row| (row.key, row.value.clone())).collect(), deletions }
+        let rows = self.iter_modified(base_epoch.saturating_add(1));
+        TableDelta { rows: rows.map(|(key, value)| (key, value.clone())).collect(), deletions }
     }
 
     /// Advances the table from `old_epoch` to `new_epoch`.
@@ -162,14 +173,15 @@ impl<V: Clone + Serialize> Table<V> {
         self.chunks.values().flat_map(|chunk| &chunk.rows)
     }
 
-    fn modify_chunk(&mut self, key: u32) -> &mut Vec<Row<V>> {
+    fn modify_chunk(&mut self, key: u32) -> &mut Chunk<V> {
         self.hash.take();
-        let chunk = Arc::make_mut(&mut self.chunks)
-            .entry(key / KEYS_PER_CHUNK)
-            .or_insert_with(|| Arc::new(Chunk { rows: Vec::new(), hash: OnceLock::new() }));
+        let chunk =
+            Arc::make_mut(&mut self.chunks).entry(key / KEYS_PER_CHUNK).or_insert_with(|| {
+                Arc::new(Chunk { rows: Vec::new(), modified_epoch: 0, hash: OnceLock::new() })
+            });
         let chunk = Arc::make_mut(chunk);
         chunk.hash.take();
-        &mut chunk.rows
+        chunk
     }
 }
 

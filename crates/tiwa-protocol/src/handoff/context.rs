@@ -27,6 +27,9 @@ const DIRECTORY_STALL_TIMEOUT: Duration = Duration::from_secs(8);
 const REQUESTER_RATE_LIMIT: RateLimit =
     RateLimit { bytes_per_s: 2 * DEFAULT_REPAIR_BYTES_PER_S, burst: Duration::from_secs(1) };
 
+/// A shorter reply delays no other message, so it is not worth a second connection.
+const MIN_BULK_BYTES: usize = 16 << 10;
+
 /// The incarnation of a former peer's process that the directory has never accepted. No seat has it.
 pub(super) const UNANNOUNCED_INCARNATION: u32 = 0;
 
@@ -125,7 +128,7 @@ impl Context<'_> {
         skipped: &[PeerId],
         message: Message,
     ) {
-        let is_bulk = matches!(message, Message::Fragments(_) | Message::Inventory { .. });
+        let may_be_bulk = matches!(message, Message::Fragments(_) | Message::Inventory { .. });
         // A former peer needs the members' statuses to erase its shares.
         let is_status = matches!(message, Message::Status(_));
         let envelope = Envelope::V1 { active, skipped: skipped.to_vec(), message };
@@ -133,6 +136,7 @@ impl Context<'_> {
             self.shared.loopback.push_back(envelope);
         } else if is_status || self.directory.get_peer(to).is_some() {
             let message = encode(&envelope);
+            let is_bulk = may_be_bulk && message.len() >= MIN_BULK_BYTES;
             if message.len() <= MAX_PEER_MESSAGE_BYTES {
                 self.shared.actions.push_back(HostAction::Send { to, message, is_bulk });
             }

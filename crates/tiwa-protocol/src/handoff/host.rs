@@ -162,7 +162,7 @@ impl ShardHost {
         self.run_step(store, now, rng, |shards, context| {
             let mut tracked: BTreeMap<_, BTreeSet<_>> = context
                 .directory
-                .iter_seated_shards(peer_id)
+                .iter_new_seats(peer_id, previous_epoch.map_or(0, |epoch| epoch + 1))
                 .map(|shard| (shard, BTreeSet::new()))
                 .collect();
             if previous.is_none() {
