@@ -9,9 +9,12 @@ use super::{
     analysis::{Label, visit_analyses},
     statistics::Estimate,
     tally::{Accuracy, Tally},
-    trace::Trace,
+    trace::{Operation, Trace},
 };
 use crate::report::LatencySummary;
+
+/// Clients receive one epoch within about this time of each other.
+const EPOCH_SKEW_US: i64 = 300_000;
 
 /// Accumulates the trials of several traces.
 #[derive(Default)]
@@ -35,6 +38,9 @@ struct TraceSummary {
     duration_s: f64,
     operation_count: usize,
     cover_circuit_count: usize,
+    handoff_count: usize,
+    /// The operations that sent circuits both before and after an activation of their shard.
+    interrupted_operation_count: usize,
     read_p50_ms: Option<f64>,
     read_p99_ms: Option<f64>,
     /// Of the operations' circuits, until the entry relay had the reply.
@@ -66,6 +72,10 @@ impl Evaluation {
             duration_s: trace.duration_us as f64 / 1e6,
             operation_count: trace.operations.len(),
             cover_circuit_count: trace.cover_circuits.len(),
+            handoff_count: trace.epochs.iter().map(|epoch| epoch.activated_shards.len()).sum(),
+            interrupted_operation_count: (trace.operations.iter())
+                .filter(|operation| spans_activation(trace, operation))
+                .count(),
             read_p50_ms: trace.read_latency_ms[0],
             read_p99_ms: trace.read_latency_ms[1],
             circuit_answer: entries
@@ -100,6 +110,14 @@ impl Evaluation {
         let failed_controls = failed.map(|analysis| analysis.label.name).collect();
         AdversaryReport { traces: self.traces, analyses, failed_controls }
     }
+}
+
+fn spans_activation(trace: &Trace, operation: &Operation) -> bool {
+    let Some(last_circuit) = operation.client_circuits.last() else { return false };
+    let epochs = trace.get_epochs_until(last_circuit.sent_us + EPOCH_SKEW_US).iter().rev();
+    epochs
+        .take_while(|epoch| epoch.time_us >= operation.start_us - EPOCH_SKEW_US)
+        .any(|epoch| epoch.activated_shards.contains(&operation.shard))
 }
 
 impl AnalysisResult {

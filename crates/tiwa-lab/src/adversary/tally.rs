@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use rand::{
     RngExt, SeedableRng,
-    seq::{IndexedRandom, SliceRandom},
+    seq::{IndexedRandom, SliceRandom, index},
 };
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
@@ -22,13 +22,14 @@ const OPERATION_COUNTS: [usize; 3] = [1, 10, MAX_OPERATION_COUNT];
 /// More operations of a popular record would not be independent samples.
 const MAX_POOLED_PER_RECORD: usize = 3;
 /// With [`MAX_POOLED_CANDIDATES`], bounds the memory of one trace's pool.
-const MAX_POOL_LENGTH: usize = 8000;
+const MAX_POOL_LENGTH: usize = 32_000;
 const MAX_POOLED_CANDIDATES: usize = 8192;
 /// A bootstrap of fewer operations gives intervals that are too narrow.
 const MIN_POOL_LENGTH: usize = 30;
 /// The range of this many bootstrap replicates is a 95% interval.
 const REPLICATE_COUNT: usize = 39;
-const TRIALS_PER_REPLICATE: usize = 1000;
+/// A large pool gets more trials, so that they use each operation about once.
+const MIN_TRIALS_PER_REPLICATE: usize = 1000;
 
 /// The trials of one analysis on one or more traces.
 #[derive(Default)]
@@ -37,8 +38,7 @@ pub struct Tally {
     /// For each of [`OPERATION_COUNTS`], one trial for each record with that many operations.
     trials: [Vec<Trial>; 3],
     /// The scores of single operations, rotated so that the true candidate is first.
-    /// Each has its [`Analysis::evidence_probability`].
-    pool: Vec<(Vec<f32>, f64)>,
+    pool: Vec<Vec<f32>>,
     /// Records of which the adversary saw nothing.
     unobserved_count: usize,
 }
@@ -77,15 +77,19 @@ impl Tally {
         let mut rng = ChaCha8Rng::seed_from_u64(operations[0].record as u64);
         let mut tally = Self { candidate_count, unobserved_count: 1, ..Self::default() };
         let mut total = vec![0.0; candidate_count];
+        // A record's first operations would overrepresent the start of the run, and its departure.
+        let scored_count = operations.len().min(MAX_OPERATION_COUNT);
+        let pooled_indexes =
+            index::sample(&mut rng, scored_count, scored_count.min(MAX_POOLED_PER_RECORD))
+                .into_vec();
         for (count, operation) in (1..=MAX_OPERATION_COUNT).zip(operations) {
             if let Some(mut scores) = (analysis.score_operation)(operation) {
                 tally.unobserved_count = 0;
-                if rng.random_bool(analysis.evidence_probability) {
-                    add_scores(&mut total, &scores);
-                }
-                if count <= MAX_POOLED_PER_RECORD && candidate_count <= MAX_POOLED_CANDIDATES {
+                add_scores(&mut total, &scores);
+                if pooled_indexes.contains(&(count - 1)) && candidate_count <= MAX_POOLED_CANDIDATES
+                {
                     scores.rotate_left(true_index);
-                    tally.pool.push((scores, analysis.evidence_probability));
+                    tally.pool.push(scores);
                 }
             }
             if let Ok(index) = OPERATION_COUNTS.binary_search(&count) {
@@ -145,10 +149,11 @@ impl Tally {
         let unobserved_count = draws.filter(|&index| index < self.unobserved_count).count();
         let guess = Trial::new(&vec![0.0; self.candidate_count], 0, &mut rng);
         let sample: Vec<_> = self.pool.iter().filter_map(|_| self.pool.choose(&mut rng)).collect();
-        let sums_of_10 = draw_sums(&sample, &mut rng);
-        let sums_of_100 = draw_sums(&sums_of_10.iter().collect::<Vec<_>>(), &mut rng);
+        let trial_count = MIN_TRIALS_PER_REPLICATE.max(sample.len() / 10);
+        let sums_of_10 = draw_sums(&sample, trial_count, &mut rng);
+        let sums_of_100 = draw_sums(&sums_of_10.iter().collect::<Vec<_>>(), trial_count, &mut rng);
         [sums_of_10, sums_of_100].map(|sums| {
-            let run_trial = |(scores, _): &(Vec<f32>, f64)| {
+            let run_trial = |scores: &Vec<f32>| {
                 let is_observed = rng.random_range(..record_count) >= unobserved_count;
                 if is_observed { Trial::new(scores, 0, &mut rng) } else { guess.clone() }
             };
@@ -157,13 +162,12 @@ impl Tally {
     }
 }
 
-/// Returns sums of 10 random `terms`, each of which counts with its probability.
-fn draw_sums(terms: &[&(Vec<f32>, f64)], rng: &mut ChaCha8Rng) -> Vec<(Vec<f32>, f64)> {
-    let mut sums = vec![(vec![0.0; terms[0].0.len()], 1.0); TRIALS_PER_REPLICATE];
-    for (sum, _) in &mut sums {
+/// Returns sums of 10 random `terms`.
+fn draw_sums(terms: &[&Vec<f32>], sum_count: usize, rng: &mut ChaCha8Rng) -> Vec<Vec<f32>> {
+    let mut sums = vec![vec![0.0; terms[0].len()]; sum_count];
+    for sum in &mut sums {
         for _ in 0..10 {
-            let term = terms.choose(rng).filter(|term| rng.random_bool(term.1));
-            term.into_iter().for_each(|(scores, _)| add_scores(sum, scores));
+            add_scores(sum, terms.choose(rng).expect("the pool is not empty"));
         }
     }
     sums

@@ -1,11 +1,14 @@
 //! Members match the times and sizes of their requests with another event of the same user.
 
+use std::time::Duration;
+
 use rand::{
-    SeedableRng,
+    RngExt, SeedableRng,
     seq::{IndexedRandom, SliceRandom, index},
 };
 use rand_chacha::ChaCha8Rng;
 use tiwa_crypto::vss::SHARE_COUNT;
+use tiwa_protocol::overlay::draw_interval;
 
 use super::{
     Analysis, SIBLING_CANDIDATE_COUNT, Target,
@@ -105,6 +108,36 @@ pub fn find_sibling<'a>(
             if let Some(index) = shards.iter().position(|&candidate| candidate == shard) {
                 let density = (-offset_us.abs() as f32 / scale_us as f32).exp();
                 likelihoods[index] += density / (2.0 * scale_us as f32 * rates[shard]);
+            }
+        }
+        Some(likelihoods.into_iter().map(f32::ln).collect())
+    })
+}
+
+/// Like [`find_sibling`], for requests at independent, uniform times within `spread`. That is longer
+/// than a trace, so the other users' requests are a Poisson process with the trace's mean rate.
+pub fn find_spread_sibling(
+    trace: &Trace,
+    spread: Duration,
+    kind: OperationKind,
+    is_control: bool,
+) -> Analysis<'_> {
+    let similar_count = trace.operations.iter().filter(|operation| operation.kind == kind).count();
+    let shard_count = trace.get_committees(0).len() as u32;
+    let mean_interval =
+        Duration::from_micros(trace.duration_us as u64) * shard_count / similar_count.max(1) as u32;
+    let requests_per_spread = spread.div_duration_f32(mean_interval);
+    // `offset` is in units of `spread`. The difference of two uniform times has a triangular density.
+    let compute_ratio = move |offset: f32| (1.0 - offset.abs()) / requests_per_spread;
+    Analysis::new(Target::Sibling, move |operation| {
+        let mut rng = ChaCha8Rng::seed_from_u64(operation.start_us as u64);
+        let mut likelihoods = vec![MISS_PROBABILITY; SIBLING_CANDIDATE_COUNT];
+        likelihoods[0] += compute_ratio(rng.random::<f32>() - rng.random::<f32>());
+        for likelihood in likelihoods.iter_mut().filter(|_| !is_control) {
+            let mut time = draw_interval(mean_interval, &mut rng);
+            while time < 2 * spread {
+                *likelihood += compute_ratio(time.div_duration_f32(spread) - 1.0);
+                time += draw_interval(mean_interval, &mut rng);
             }
         }
         Some(likelihoods.into_iter().map(f32::ln).collect())

@@ -11,6 +11,8 @@ mod origin;
 mod round_trip;
 mod volume;
 
+use std::time::Duration;
+
 use anyhow::Result;
 use coincidence::Coalition;
 use handoff::Evidence;
@@ -27,8 +29,6 @@ type BuildAnalysis = for<'a> fn(&'a Trace, bool) -> Analysis<'a>;
 pub struct Analysis<'a> {
     pub target: Target,
     pub score_operation: ScoreOperation<'a>,
-    /// The share of operations that the trace stands for. The others give no evidence.
-    pub evidence_probability: f64,
 }
 
 /// What an analysis tries to name.
@@ -54,11 +54,14 @@ pub struct Label {
 }
 
 const SIBLING_CANDIDATE_COUNT: usize = 100;
+/// Equals `GRADUAL_REFRESH_MS` in the web page's `refresh.js`.
+const WEB_PAGE_SPREAD: Duration = Duration::from_secs(600);
+const CHECK_IN_SPREAD: Duration = Duration::from_secs(3600);
 const OWN_GUARD: Option<&str> = Some("a guard has one user and one entry relay");
 const ALONE: Option<&str> = Some("no other user is active");
 
 /// The score, the name, the control and the constructor of each analysis.
-const ANALYSES: [(u8, &str, Option<&str>, BuildAnalysis); 20] = [
+const ANALYSES: [(u8, &str, Option<&str>, BuildAnalysis); 21] = [
     (1, "observer: timing and volume", Some("no padding and no cover"), volume::build_analysis),
     (1, "observer: round trips", Some("one link, replies at once"), round_trip::build_analysis),
     (1, "observer: handoffs", Some("every read waits for a handoff"), |trace, control| {
@@ -72,10 +75,6 @@ const ANALYSES: [(u8, &str, Option<&str>, BuildAnalysis); 20] = [
     }),
     (1, "observer: handoffs, by restarts alone", None, |trace, _| {
         handoff::build_analysis(trace, &[Evidence::Restarts], false)
-    }),
-    (1, "observer: handoffs, at the planned churn", None, |trace, _| Analysis {
-        evidence_probability: trace.planned_churn_fraction,
-        ..handoff::build_analysis(trace, &Evidence::ALL, false)
     }),
     (2, "guard", Some("replies show each member's own latency"), guard::build_analysis),
     (2, "entry relay", OWN_GUARD, |trace, control| origin::find_user(trace, Some(0), control)),
@@ -124,6 +123,12 @@ const ANALYSES: [(u8, &str, Option<&str>, BuildAnalysis); 20] = [
             control,
         )
     }),
+    (5, "member: same owner, by check-in --spread 1h", ALONE, |trace, control| {
+        coincidence::find_spread_sibling(trace, CHECK_IN_SPREAD, OperationKind::CheckIn, control)
+    }),
+    (5, "member: same owner, by opening the web page", ALONE, |trace, control| {
+        coincidence::find_spread_sibling(trace, WEB_PAGE_SPREAD, OperationKind::Read, control)
+    }),
 ];
 
 /// Calls `visit_analysis` with each analysis and control whose name contains `name_filter`.
@@ -152,7 +157,7 @@ pub fn add_scores(total: &mut [f32], scores: &[f32]) {
 
 impl<'a> Analysis<'a> {
     fn new(target: Target, score: impl Fn(&Operation) -> Option<Vec<f32>> + Sync + 'a) -> Self {
-        Self { target, score_operation: Box::new(score), evidence_probability: 1.0 }
+        Self { target, score_operation: Box::new(score) }
     }
 }
 
