@@ -1,6 +1,9 @@
 //! Lists or postpones all of an owner's releases. A failure of one record never stops the others.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use futures_util::{StreamExt, future::join_all, stream};
 use rand::seq::SliceRandom;
@@ -8,8 +11,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{
     Vault, VaultError,
-    deadlines::{draw_check_in_delay, schedule_check_ins},
-    index::{CachedRecord, Firing, Index, Intent, derive_record_index},
+    deadlines::{draw_check_in_delay, limit_spread, schedule_check_ins},
+    index::{CachedRecord, Firing, Index, Intent, derive_record_index, normalize_name},
     remote::{MAX_CONCURRENT_READS, delay_read},
 };
 use crate::{Policy, ReadHint, ReleaseNote, Version};
@@ -80,6 +83,8 @@ struct Visit {
     /// The latest version, if it was read.
     version: Option<Version>,
     check_in_ms: Option<u64>,
+    /// When this call saved a check-in.
+    saved_at: Option<Instant>,
     /// `None` if a quorum confirmed that there is no release.
     state: Option<Result<ReleaseState, VaultError>>,
 }
@@ -101,6 +106,40 @@ impl Vault {
         self.visit_releases(false, Duration::ZERO).await
     }
 
+    /// Lists the releases as this device last saw them, and reads only those that seem overdue.
+    /// Another device may since have set one, or brought a deadline forward.
+    pub async fn list_cached_releases(&self) -> Result<ReleaseReport, VaultError> {
+        let index = self.state.load_index()?;
+        let records = index.records.values().filter(|record| record.as_release().is_some());
+        let mut names: BTreeSet<_> =
+            records.filter_map(|record| Some(record.get_name()?.to_owned())).collect();
+        let mut visits = Vec::new();
+        for due in self.list_cached_deadlines(&index) {
+            let (name, deadline_ms, remaining_ms) = (due.name, due.deadline_ms, due.remaining_ms);
+            if remaining_ms > 0 && names.remove(&name) {
+                let record_index = derive_record_index(&self.seed, &name);
+                let version = index.records.get(&record_index).map(|record| record.version);
+                let state = Some(Ok(ReleaseState::Pending { deadline_ms, remaining_ms }));
+                visits.push(Visit { name, record_index, version, state, ..Visit::default() });
+            }
+        }
+        visits.extend(self.visit_unscheduled(&index, names, false, 0, Duration::ZERO).await);
+        Ok(self.build_report(&index, visits, false).await)
+    }
+
+    /// Brings one record up to date in the cache, and lists its release, if any. It first waits up to
+    /// 1 s, because a browser aligns the timers of a hidden page to seconds.
+    pub async fn refresh_record(&self, name: &str) -> Result<ReleaseReport, VaultError> {
+        let index = self.state.load_index()?;
+        let visit =
+            self.visit_name(&Batch::new(&index, false, 2), normalize_name(name)?, None).await;
+        if visit.version > index.records.get(&visit.record_index).map(|record| record.version) {
+            // A failed download must not hide the deadline that was read.
+            let _ = self.refresh_records(vec![visit.record_index]).await;
+        }
+        Ok(self.build_report(&self.state.load_index()?, vec![visit], false).await)
+    }
+
     /// Postpones every pending release, those of other devices included, to its interval from now.
     /// All are postponed only if no state is an error and there is no `catalog_error`.
     ///
@@ -110,8 +149,8 @@ impl Vault {
     }
 
     /// Like [`Self::check_in`], at random times within `spread`, or within 1% of the time until the
-    /// earliest cached deadline if that is less. A deadline that another device has since brought
-    /// forward may pass meanwhile.
+    /// earliest cached deadline if that is less. It spreads the reads of the records without a release
+    /// too. A deadline that another device has since set or brought forward may pass meanwhile.
     pub async fn check_in_over(&self, spread: Duration) -> Result<ReleaseReport, VaultError> {
         let vault = self.fork_connection();
         let report = tokio::select! {
@@ -132,23 +171,16 @@ impl Vault {
         spread: Duration,
     ) -> Result<ReleaseReport, VaultError> {
         let index = self.state.load_index()?;
-        let schedule =
-            schedule_check_ins(&self.list_cached_deadlines(&index), spread, &mut rand::rng());
+        let deadlines = self.list_cached_deadlines(&index);
+        let schedule = schedule_check_ins(&deadlines, spread, &mut rand::rng());
+        let spread = limit_spread(&deadlines, spread);
         let visit_known = async {
             let batch = Batch::new(&index, is_check_in, schedule.len());
             let mut visits = Vec::new();
             for (name, delay) in &schedule {
                 visits.push(self.visit_name(&batch, name.clone(), is_check_in.then_some(*delay)));
             }
-            let mut visits = join_all(visits).await;
-            let last_delay = schedule.last().filter(|_| is_check_in).map(|&(_, delay)| delay);
-            for (visit, (_, delay)) in visits.iter_mut().zip(&schedule) {
-                if let Some(Ok(ReleaseState::Pending { remaining_ms, .. })) = &mut visit.state {
-                    let age = last_delay.unwrap_or_default().saturating_sub(*delay);
-                    *remaining_ms = remaining_ms.saturating_sub(age.as_millis() as u64);
-                }
-            }
-            visits
+            join_all(visits).await
         };
         let visit_others = async {
             let catalog_error = self.refresh_catalog().await.err();
@@ -156,7 +188,7 @@ impl Vault {
             let known_names = schedule.iter().map(|(name, _)| name.clone()).collect();
             let listed_names = index.list_names();
             let visit_names =
-                |names| self.visit_unscheduled(&index, names, is_check_in, schedule.len());
+                |names| self.visit_unscheduled(&index, names, is_check_in, schedule.len(), spread);
             // One unavailable entry must not hide the releases of the entries after it.
             let visit_unlisted = async {
                 match catalog_error {
@@ -174,12 +206,21 @@ impl Vault {
         let (mut visits, others) = tokio::join!(visit_known, visit_others);
         let (other_visits, catalog_error, index) = others?;
         visits.extend(other_visits);
+        Ok(ReleaseReport { catalog_error, ..self.build_report(&index, visits, is_check_in).await })
+    }
+
+    async fn build_report(
+        &self,
+        index: &Index,
+        visits: Vec<Visit>,
+        is_check_in: bool,
+    ) -> ReleaseReport {
         let check_in_times: Vec<_> = visits
             .iter()
             .filter_map(|visit| Some((visit.record_index, visit.check_in_ms?)))
             .collect();
         let descriptions =
-            stream::iter(visits).map(|visit| self.describe_visit(&index, visit, is_check_in));
+            stream::iter(visits).map(|visit| self.describe_visit(index, visit, is_check_in));
         let mut releases: Vec<_> = descriptions
             .buffer_unordered(MAX_CONCURRENT_READS)
             .flat_map(stream::iter)
@@ -187,7 +228,7 @@ impl Vault {
             .await;
         releases.sort_by(|left, right| left.name.cmp(&right.name));
         let _ = self.cache_check_in_times(&check_in_times);
-        Ok(ReleaseReport { releases, catalog_error, has_lost_entries: index.has_lost_entries() })
+        ReleaseReport { releases, catalog_error: None, has_lost_entries: index.has_lost_entries() }
     }
 
     /// Visits `names` in random order, beside `scheduled_count` releases with a cached deadline.
@@ -197,11 +238,18 @@ impl Vault {
         names: BTreeSet<String>,
         is_check_in: bool,
         scheduled_count: usize,
+        spread: Duration,
     ) -> Vec<Visit> {
         let mut names = Vec::from_iter(names);
         names.shuffle(&mut rand::rng());
-        let batch = Batch::new(index, is_check_in, scheduled_count + names.len());
-        join_all(names.into_iter().map(|name| self.visit_name(&batch, name, None))).await
+        let batch = &Batch::new(index, is_check_in, scheduled_count + names.len());
+        let visit_after_delay = |name: String| async move {
+            if !spread.is_zero() && had_no_release(index, derive_record_index(&self.seed, &name)) {
+                tokio::time::sleep(spread.mul_f64(rand::random())).await;
+            }
+            self.visit_name(batch, name, None).await
+        };
+        join_all(names.into_iter().map(visit_after_delay)).await
     }
 
     /// With a `scheduled_delay`, every request waits for it. Otherwise the deadline is read first.
@@ -288,7 +336,7 @@ impl Vault {
         visit: Visit,
         is_check_in: bool,
     ) -> Option<ReleaseInfo> {
-        let Visit { name, record_index, version, mut state, .. } = visit;
+        let Visit { name, record_index, version, saved_at, mut state, .. } = visit;
         let cached = index.records.get(&record_index);
         if state.is_none() {
             cached?.as_release()?;
@@ -306,6 +354,10 @@ impl Vault {
             let firing = if is_check_in { Firing::ReportedByCheckIn } else { Firing::Seen };
             record.iter_mut().for_each(|record| record.record_firing(firing));
         }
+        if let Some(Ok(ReleaseState::Pending { remaining_ms, .. })) = &mut state {
+            let age_ms = saved_at.map_or(0, |time| time.elapsed().as_millis() as u64);
+            *remaining_ms = remaining_ms.saturating_sub(age_ms);
+        }
         // The index is only a cache, and a full disk must not hide the outcome.
         let _ = self.cache_records(record.map(|record| (record_index, record)).as_slice());
         let terms = release.map(|release| (release.policy, release.note));
@@ -322,6 +374,39 @@ impl Vault {
         let result = self.client.check_in_at(&keys, interval_ms, min_time_ms).await;
         let saved = self.collect_faults(result, |completed| &completed.faults)?.saved;
         visit.check_in_ms = visit.check_in_ms.max(Some(saved.check_in.time_ms));
+        visit.saved_at = Some(Instant::now());
         Ok(())
+    }
+}
+
+/// Whether this device has seen the record without a release, and has not tried to set one since.
+fn had_no_release(index: &Index, record_index: u64) -> bool {
+    let cached = index.records.get(&record_index);
+    cached.is_some_and(|record| record.as_content().is_some() && record.as_release().is_none())
+        && !index.intents.contains(&Intent::for_release(record_index))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{
+        super::index::{CachedValue, ContentSummary},
+        *,
+    };
+
+    #[test]
+    fn unknown_record_and_unresolved_release_are_not_delayed() {
+        let (name, digest) = (String::new(), Default::default());
+        let content =
+            CachedValue::Content(ContentSummary { name, size_bytes: 0, digest, is_seen: true });
+        let version = Version { counter: 1, random: 0 };
+        let records = [content.clone(), content, CachedValue::Deleted].map(|value| CachedRecord {
+            version,
+            value,
+            proof: None,
+        });
+        let index =
+            Index { records: (0..).zip(records).collect(), intents: vec![Intent::for_release(1)] };
+        let is_delayed = [0, 1, 2, 3].map(|record_index| had_no_release(&index, record_index));
+        assert_eq!(is_delayed, [true, false, false, false]);
     }
 }

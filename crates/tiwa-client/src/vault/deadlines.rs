@@ -42,11 +42,15 @@ pub fn draw_check_in_delay(
     Duration::from_millis(max_delay_ms).mul_f64(rng.random())
 }
 
+/// Limits `requested_spread` to 1% of the time until the earliest deadline, because the caller learns
+/// of a failure only after the last check-in.
+pub fn limit_spread(deadlines: &[ApproachingDeadline], requested_spread: Duration) -> Duration {
+    let min_remaining_ms = deadlines.iter().map(|deadline| deadline.remaining_ms).min();
+    requested_spread.min(Duration::from_millis(min_remaining_ms.unwrap_or(0) / 100))
+}
+
 /// Returns a delay for each name, in the order of the deadlines. Sorting the delays keeps each
 /// within its limit, because the limits are sorted too.
-///
-/// `requested_spread` is limited to 1% of the time until the earliest deadline, because the caller
-/// learns of a failure only after the last check-in.
 pub fn schedule_check_ins(
     deadlines: &[ApproachingDeadline],
     requested_spread: Duration,
@@ -54,8 +58,7 @@ pub fn schedule_check_ins(
 ) -> Vec<(String, Duration)> {
     let mut deadlines = deadlines.to_vec();
     deadlines.sort_by_key(|deadline| deadline.deadline_ms);
-    let min_remaining_ms = deadlines.first().map_or(0, |deadline| deadline.remaining_ms);
-    let spread = requested_spread.min(Duration::from_millis(min_remaining_ms / 100));
+    let spread = limit_spread(&deadlines, requested_spread);
     let mut delays: Vec<_> = (deadlines.iter())
         .map(|deadline| {
             draw_check_in_delay(deadlines.len(), deadline.remaining_ms, rng)

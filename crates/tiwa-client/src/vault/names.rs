@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use super::{
-    Vault, VaultError,
+    RecordInfo, Vault, VaultError,
     index::{CachedValue, Index, derive_record_index},
     list_records,
 };
@@ -21,9 +21,19 @@ impl Vault {
             .map(|(record_index, _)| record_index)
             .collect();
         tokio::try_join!(self.refresh_records(own_entries), self.refresh_catalog())?;
+        Ok(self.read_uncertain_records().await?.into_iter().map(|record| record.name).collect())
+    }
+
+    /// Like [`Self::list_cached`], with the records that other devices have created. It does not
+    /// show their other changes; [`Self::refresh_record`] does.
+    pub async fn list_cached_and_new(&self) -> Result<Vec<RecordInfo>, VaultError> {
+        self.refresh_catalog().await?;
+        self.read_uncertain_records().await
+    }
+
+    async fn read_uncertain_records(&self) -> Result<Vec<RecordInfo>, VaultError> {
         let uncertain_records = list_uncertain_records(&self.state.load_index()?, &self.seed);
-        let index = self.refresh_records(uncertain_records).await?;
-        Ok(list_records(&index).into_iter().map(|record| record.name).collect())
+        Ok(list_records(&self.refresh_records(uncertain_records).await?))
     }
 }
 

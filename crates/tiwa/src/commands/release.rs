@@ -78,8 +78,8 @@ pub struct CheckInArguments {
     /// The network file, for use with the recovery phrase [default: network.toml]
     #[arg(long, value_name = "FILE", requires = "ephemeral")]
     network: Option<PathBuf>,
-    /// Keep running for up to this long, such as 1h, so that peers cannot relate your releases by time;
-    /// do not use it after another device has brought a deadline forward
+    /// Keep running for up to this long, such as 1h, so that peers need more check-ins to relate your records;
+    /// do not use it after another device has set a deadline or brought one forward
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, conflicts_with = "network")]
     spread: Option<Duration>,
 }
@@ -90,9 +90,7 @@ pub async fn run_command(command: ReleaseCommand, session: &mut Session) -> Resu
         ReleaseCommand::Rehearse(arguments) => rehearse_release(arguments, session).await,
         ReleaseCommand::List => {
             let report = session.open_vault()?.list_releases().await?;
-            let outcome = describe_releases(report, false);
-            session.shows_deadlines = outcome.error.is_none();
-            outcome.into_result(session)
+            report_releases(report, false, session)
         }
         ReleaseCommand::Cancel { name } => {
             let result = session.open_vault()?.cancel_release(&name).await;
@@ -122,7 +120,18 @@ pub async fn check_in(arguments: CheckInArguments, session: &mut Session) -> Res
         );
     }
     let report = vault.check_in_over(arguments.spread.unwrap_or_default()).await;
-    let outcome = describe_releases(report.context(FAILURE)?, true);
+    report_releases(report.context(FAILURE)?, true, session)
+}
+
+fn report_releases(
+    report: ReleaseReport,
+    is_check_in: bool,
+    session: &mut Session,
+) -> Result<Report> {
+    if report.releases.is_empty() && is_report_complete(&report) {
+        print_progress("No record has a release.");
+    }
+    let outcome = describe_releases(report, is_check_in);
     session.shows_deadlines = outcome.error.is_none();
     outcome.into_result(session)
 }
@@ -240,11 +249,15 @@ pub fn list_addresses(recipients: &[Recipient]) -> Vec<String> {
     recipients.iter().map(Recipient::to_string).collect()
 }
 
+fn is_report_complete(report: &ReleaseReport) -> bool {
+    report.catalog_error.is_none() && !report.has_lost_entries
+}
+
 pub fn describe_releases(report: ReleaseReport, is_check_in: bool) -> PartialReport {
+    let is_complete = is_report_complete(&report);
     let ReleaseReport { releases, catalog_error, has_lost_entries } = report;
     let (text, rows): (String, Vec<_>) =
         releases.iter().map(|release| describe_release(release, is_check_in)).unzip();
-    let is_complete = catalog_error.is_none() && !has_lost_entries;
     let loss_error = has_lost_entries.then(|| {
         anyhow::anyhow!(
             "the list of names lost entries, so a release that this device never saw may be \
@@ -252,9 +265,6 @@ pub fn describe_releases(report: ReleaseReport, is_check_in: bool) -> PartialRep
              `tiwa ls --acknowledge-loss` ends this error"
         )
     });
-    if releases.is_empty() && is_complete {
-        print_progress("No record has a release.");
-    }
     let json = json!({ "releases": rows, "complete": is_complete });
     PartialReport {
         report: Report { text, json },

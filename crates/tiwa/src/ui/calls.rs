@@ -36,6 +36,8 @@ pub enum VaultCall {
     CancelTransfer { transfer_id: String },
     OpenOutputDirectory,
     ListReleases,
+    ListCachedReleases,
+    RefreshRecord { name: String },
     CheckIn,
     PlanRelease(PlanRequest),
     SetRelease { plan_id: u32 },
@@ -56,6 +58,7 @@ pub enum VaultCall {
 #[serde(rename_all = "snake_case")]
 pub enum Listing {
     Cached,
+    CachedAndNew,
     Confirmed,
     Surviving,
 }
@@ -108,6 +111,12 @@ pub async fn run_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Value
             open_with_default_application(&unlocked.output_directory)?
         }
         VaultCall::ListReleases => return Ok(describe_report(vault.list_releases().await?, false)),
+        VaultCall::ListCachedReleases => {
+            return Ok(describe_report(vault.list_cached_releases().await?, false));
+        }
+        VaultCall::RefreshRecord { name } => {
+            return Ok(describe_report(vault.refresh_record(&name).await?, false));
+        }
         VaultCall::CheckIn => {
             let report = vault.check_in().await.context("the check-in is NOT saved")?;
             return Ok(describe_report(report, true));
@@ -152,6 +161,9 @@ pub async fn run_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Value
 async fn list_records(vault: &Vault, listing: Listing) -> Result<Value> {
     Ok(match listing {
         Listing::Cached => vault.list_cached()?.iter().map(describe_record).collect(),
+        Listing::CachedAndNew => {
+            vault.list_cached_and_new().await?.iter().map(describe_record).collect()
+        }
         Listing::Confirmed => vault.list().await?.iter().map(describe_record).collect(),
         Listing::Surviving => (vault.list_surviving().await?.iter())
             .map(|(record, is_unconfirmed)| {

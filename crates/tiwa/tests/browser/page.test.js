@@ -295,7 +295,22 @@ defineStep("locking discards the names, and unlocking needs the passphrase", asy
   await owner.waitForText("The passphrase is wrong");
   await owner.checkLayout("locked");
   await owner.fillFields({ Passphrase: PASSPHRASE });
+});
+
+defineStep("unlocking reads each record separately, and then confirms the deadline", async () => {
+  /** @type {string[]} */
+  const calls = [];
+  owner.page.on("request", (request) => {
+    if (!request.url().endsWith("/api/vault")) return;
+    const { method, listing, name } = request.postDataJSON();
+    calls.push(name ?? listing ?? method);
+  });
+  // This removes the random delays.
+  await owner.page.evaluate("Math.random = () => 0");
   await owner.clickButtons("Unlock", "Settings");
+  await owner.waitForText("Next deadline");
+  const listings = ["cached", "cached_and_new", "list_cached_releases"];
+  assert.deepEqual(new Set(calls), new Set([...listings, DIRECTORY_NAME, PAGE_NAME, "will.txt"]));
 });
 
 defineStep("after a wipe, the phrase recovers the records and the release", async () => {
@@ -306,7 +321,7 @@ defineStep("after a wipe, the phrase recovers the records and the release", asyn
   await submitSetup(owner);
   await owner.waitForText(/Check in within [67] days/);
   await owner.clickButtons("Releases", "Cancel release: will.txt", "Cancel the release");
-  await owner.waitForText("No release is pending");
+  await owner.waitForText(/No release is pending|knows of no pending release/);
   await owner.clickButtons("Records", "Delete: will.txt", "Delete");
   await owner.findButton("Choose files").waitFor();
   const names = runCommand(owner, "ls").records.map(

@@ -9,9 +9,12 @@ import { profile, releases } from "./store.js";
 /** @import { Severity } from "./dom.js" */
 /** @import { ReleaseReport } from "./types.js" */
 
+const CACHE_NOTE =
+  "Changes from other devices appear within 10 minutes, or with Refresh in Releases.";
+
 /** @returns {[Severity, string, string]} The severity, the headline and the detail. */
 function describeNextDeadline() {
-  const { items, failure, isLoading, checkedUnixMs } = releases.value;
+  const { items, failure, isLoading, isCached, checkedUnixMs } = releases.value;
   const pending = items.filter((release) => release.state !== "fired");
   const [next] = pending.toSorted((left, right) => getRemainingMs(left) - getRemainingMs(right));
   if (pending.some(hasUnknownDeadline)) {
@@ -19,8 +22,9 @@ function describeNextDeadline() {
   }
   if (next?.deadline_unix_ms) {
     const remainingMs = getRemainingMs(next);
-    const label = failure ? "Last known deadline" : "Next deadline";
-    const detail = `${label}: ${formatTime(next.deadline_unix_ms)}`;
+    const label = failure || isCached ? "Last known deadline" : "Next deadline";
+    const note = isCached ? `. ${CACHE_NOTE}` : "";
+    const detail = `${label}: ${formatTime(next.deadline_unix_ms)}${note}`;
     if (remainingMs <= 0) return ["danger", "A deadline has passed", detail];
     const isUrgent = failure || profile.value.approaching_names.length > 0;
     const headline = `Check in within ${formatDuration(remainingMs)}`;
@@ -30,6 +34,7 @@ function describeNextDeadline() {
     return ["warning", "Your deadlines could not be read", "A release may be pending."];
   }
   if (isLoading) return ["neutral", "Looking for your deadlines…", "You can check in already."];
+  if (isCached) return ["neutral", "This device knows of no pending release", CACHE_NOTE];
   return ["neutral", "No release is pending", `Last checked: ${formatTime(checkedUnixMs)}`];
 }
 

@@ -39,7 +39,7 @@ function removeRecord({ name, has_release }) {
     ],
     submitLabel: "Delete",
     isDestructive: true,
-    onSubmit: () => callVault("remove_record", { name }).finally(refreshAfterChange),
+    onSubmit: () => callVault("remove_record", { name }).finally(() => refreshAfterChange(name)),
   });
 }
 

@@ -94,7 +94,10 @@ function reviewPlan(plan) {
     ],
     submitLabel: "Set the release",
     cancelLabel: "Back",
-    onSubmit: () => callVault("set_release", { plan_id: plan.plan_id }).finally(refreshAfterChange),
+    onSubmit: () =>
+      callVault("set_release", { plan_id: plan.plan_id }).finally(() =>
+        refreshAfterChange(plan.record.name),
+      ),
   });
 }
 

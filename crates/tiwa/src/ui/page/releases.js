@@ -35,7 +35,7 @@ function cancelRelease(name) {
     submitLabel: "Cancel the release",
     cancelLabel: "Keep the release",
     isDestructive: true,
-    onSubmit: () => callVault("cancel_release", { name }).finally(refreshAfterChange),
+    onSubmit: () => callVault("cancel_release", { name }).finally(() => refreshAfterChange(name)),
   });
 }
 
@@ -91,10 +91,11 @@ export function createReleasesView() {
       countdowns[index].textContent = formatCountdown(getRemainingMs(release));
     });
   const content = createDynamicContent([releases, profile], () => {
-    const { items, failure, isLoading } = releases.value;
+    const { items, failure, isLoading, isCached } = releases.value;
     countdowns = items.map(() => createElement("p", { className: "countdown", role: "timer" }));
     updateCountdowns();
-    const emptyText = isLoading ? "Looking for your releases…" : "You have set no release.";
+    const absentText = isCached ? "This device knows of no release." : "You have set no release.";
+    const emptyText = isLoading ? "Looking for your releases…" : absentText;
     const rows = items.map((release, index) => createReleaseRow(release, countdowns[index]));
     return [
       failure && createNotice("warning", formatFailure(failure)),

@@ -17,7 +17,7 @@ import { createInboxView } from "./inbox.js";
 import { createUnreadCounter, startNotifications } from "./notifications.js";
 import { confirmPhrase } from "./phrase.js";
 import { createRecordsView } from "./records.js";
-import { refreshRecords, refreshReleases, startReleaseRefresh } from "./refresh.js";
+import { startRefresh } from "./refresh.js";
 import { createReleasesView } from "./releases.js";
 import { createSettingsView } from "./settings.js";
 import { activeTaskCount, profile } from "./store.js";
@@ -82,9 +82,7 @@ export function createShell() {
 
   selectView("Inbox");
   acceptDroppedFiles(() => selectView("Records"));
-  refreshReleases();
-  refreshRecords("cached").then(() => refreshRecords());
-  startReleaseRefresh();
+  startRefresh();
   startNotifications();
 
   const sidebar = createElement(

@@ -54,6 +54,8 @@ export const releases = new Store({
   items: /** @type {(Release & {requestTimeMs: number})[]} */ ([]),
   failure: /** @type {Failure | null} */ (null),
   isLoading: true,
+  /** Whether some records have not been read yet, so another device's change may be missing. */
+  isCached: false,
   checkedUnixMs: 0,
 });
 

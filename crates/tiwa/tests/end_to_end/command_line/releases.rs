@@ -9,7 +9,10 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use tiwa_client::Identity;
+use tiwa_client::{
+    Identity, Vault,
+    vault::{ReleaseReport, ReleaseState},
+};
 
 use super::support::{CommandAssertions, Device, TestNetwork, generate_content};
 
@@ -110,6 +113,24 @@ fn change_from_two_devices(network: &TestNetwork, recipient: &Device) {
     laptop.build_command("release cancel notes").expect_exit(0);
     desktop.build_put("notes --overwrite", "third").expect_error(0, "no longer has a release");
     assert_eq!(laptop.build_command("release list").expect_json(0)["releases"], json!([]));
+
+    laptop.get_content("notes");
+    let third = set(format!("--to {kept} --after 4h")).expect_json(0);
+    find_release_of_other_device(&desktop, third["deadline_unix_ms"].as_u64().unwrap());
+}
+
+#[tokio::main]
+async fn find_release_of_other_device(device: &Device, expected_ms: u64) {
+    let vault = Vault::open(&device.get_path("home"), "test passphrase").unwrap();
+    let list_deadlines = |report: ReleaseReport| {
+        Vec::from_iter(report.releases.into_iter().map(|release| match release.state {
+            Ok(ReleaseState::Pending { deadline_ms, .. }) => deadline_ms,
+            state => panic!("the release is {state:?}"),
+        }))
+    };
+    assert!(vault.list_cached_releases().await.unwrap().releases.is_empty());
+    assert_eq!(list_deadlines(vault.refresh_record("notes").await.unwrap()), [expected_ms]);
+    assert_eq!(list_deadlines(vault.list_cached_releases().await.unwrap()), [expected_ms]);
 }
 
 #[test]
