@@ -2,7 +2,7 @@
 //!
 //! The observer knows when every frame left and arrived. For a request that reaches an entry relay,
 //! that gives the tick at which the reply would return on each path. The observed tick is then more
-//! likely for some members than for others.
+//! likely for some members than for others, and so is the reply's phase, its time before that tick.
 
 use std::ops::RangeInclusive;
 
@@ -24,6 +24,22 @@ pub const LONG_PATH_WEIGHT: f32 = 0.12;
 const MAX_PROCESSING_US: i64 = 8000;
 const PROCESSING_STEP_US: usize = 500;
 const FITTED_OPERATION_COUNT: usize = 500;
+/// A reply's phase is compared with the predicted arrival in these bins, which cover the slowest tick
+/// and [`MAX_PROCESSING_US`].
+const PHASE_BIN_US: i64 = 1000;
+const PHASE_BIN_COUNT: usize = 32;
+/// The class of phases in a table whose other classes are circuits' lengths.
+const PHASE_CLASS: usize = usize::MAX;
+
+/// What the observer sees of one circuit.
+struct RoundTrip {
+    entry_relay: usize,
+    /// The entry relay's first ticks after the request and after the reply.
+    start_us: i64,
+    end_us: i64,
+    bin: i64,
+    phase_bin: i64,
+}
 
 struct Observer<'a> {
     trace: &'a Trace,
@@ -36,11 +52,12 @@ struct Observer<'a> {
 /// The state of a depth-first search of all paths from one entry relay.
 struct PathSearch<'a> {
     links: &'a RingLinks,
-    entry_relay: usize,
-    start_us: i64,
+    round_trip: RoundTrip,
     reply_delay_us: i64,
     /// The likelihood ratio of the observed round trip, for each predicted one.
     ratios: Vec<f32>,
+    /// The same of the observed phase, for each result of [`RoundTrip::compute_arrival_bin`].
+    phase_ratios: Vec<f32>,
     path: Vec<&'a RingLink>,
     /// A positive weight marks the peers that have a shorter path.
     evidence: Vec<MemberEvidence>,
@@ -73,6 +90,14 @@ pub fn build_analysis(trace: &Trace, is_control: bool) -> Analysis<'_> {
 fn compute_bin(links: &RingLinks, peer: usize, start_us: i64, time_us: i64) -> Option<usize> {
     let duration_us = links.find_next_tick(peer, time_us)? - start_us;
     Some((((duration_us + BIN_US / 2) / BIN_US) as usize).min(BIN_COUNT - 1))
+}
+
+impl RoundTrip {
+    /// Returns the bin of the time from a predicted reply until the tick after the observed one.
+    fn compute_arrival_bin(&self, reply_us: i64) -> usize {
+        let bin = (self.end_us + MAX_PROCESSING_US - reply_us) / PHASE_BIN_US;
+        bin.clamp(0, PHASE_BIN_COUNT as i64 - 1) as usize
+    }
 }
 
 impl Observer<'_> {
@@ -110,17 +135,24 @@ impl Observer<'_> {
         }
     }
 
-    /// Returns the entry relay, its first tick after the request, and the round trip's bin.
-    fn measure_round_trip(&self, circuit: &Circuit) -> Option<(usize, i64, i64)> {
+    fn measure_round_trip(&self, circuit: &Circuit) -> Option<RoundTrip> {
         let (hops, returned_us) = self.observe_circuit(circuit);
         let start_us = self.links.find_next_tick(hops[0].peer, hops[0].opened_us)?;
         let bin = compute_bin(&self.links, hops[0].peer, start_us, returned_us)?;
-        Some((hops[0].peer, start_us, bin as i64))
+        let end_us = self.links.find_next_tick(hops[0].peer, returned_us)?;
+        Some(RoundTrip {
+            entry_relay: hops[0].peer,
+            start_us,
+            end_us,
+            bin: bin as i64,
+            phase_bin: if bin < BIN_COUNT - 1 { (end_us - returned_us) / PHASE_BIN_US } else { -1 },
+        })
     }
 
     /// Counts the round trip of `circuit` under the one that its true path predicts.
     fn add_sample(&self, table: &mut RatioTable, circuit: &Circuit) -> Option<()> {
-        let (entry_relay, start_us, observed_bin) = self.measure_round_trip(circuit)?;
+        let round_trip = self.measure_round_trip(circuit)?;
+        let RoundTrip { entry_relay, start_us, bin, phase_bin, .. } = round_trip;
         let hops = self.observe_circuit(circuit).0;
         let path: Option<Vec<_>> =
             hops.windows(2).map(|pair| Some(self.find_used_link(pair)?.1)).collect();
@@ -130,7 +162,8 @@ impl Observer<'_> {
             .try_fold(request_us, |time_us, link| link.outbound.find_delivery_time(time_us))?;
         let reply_us = predict_reply_time(&path, delivered_us + reply_delay_us)?;
         let predicted_bin = compute_bin(&self.links, entry_relay, start_us, reply_us)?;
-        table.add_sample(circuit.get_length_class(), predicted_bin, observed_bin);
+        table.add_sample(circuit.get_length_class(), predicted_bin, bin);
+        table.add_sample(PHASE_CLASS, round_trip.compute_arrival_bin(reply_us), phase_bin);
         Some(())
     }
 
@@ -152,15 +185,16 @@ impl Observer<'_> {
     }
 
     fn test_paths(&self, table: &RatioTable, circuit: &Circuit) -> Option<Vec<MemberEvidence>> {
-        let (entry_relay, start_us, observed_bin) = self.measure_round_trip(circuit)?;
+        let round_trip = self.measure_round_trip(circuit)?;
+        let RoundTrip { entry_relay, bin, phase_bin, .. } = round_trip;
         let peer_count = self.links.0.len();
         let (request_us, reply_delay_us) = self.locate_last_cells(circuit);
         let mut search = PathSearch {
             links: &self.links,
-            entry_relay,
-            start_us,
+            round_trip,
             reply_delay_us,
-            ratios: table.compute_ratios(circuit.get_length_class(), observed_bin, BIN_COUNT),
+            ratios: table.compute_ratios(circuit.get_length_class(), bin, BIN_COUNT),
+            phase_ratios: table.compute_ratios(PHASE_CLASS, phase_bin, PHASE_BIN_COUNT),
             path: Vec::new(),
             evidence: vec![MemberEvidence::default(); peer_count],
             totals: Vec::new(),
@@ -191,10 +225,11 @@ fn predict_reply_time(path: &[&RingLink], mut time_us: i64) -> Option<i64> {
 impl PathSearch<'_> {
     /// Adds every path with `link_count` more links from `peer`, which has the request at `time_us`.
     fn extend_path(&mut self, peer: usize, time_us: i64, link_count: usize) {
+        let RoundTrip { entry_relay, start_us, .. } = self.round_trip;
         for link in &self.links.0[peer] {
             let next = link.neighbor;
             if (link_count > 1 || self.evidence[next].weight == 0.0)
-                && next != self.entry_relay
+                && next != entry_relay
                 && self.path.iter().all(|earlier| earlier.neighbor != next)
                 && let Some(time_us) = link.outbound.find_delivery_time(time_us)
             {
@@ -203,11 +238,13 @@ impl PathSearch<'_> {
                     self.extend_path(next, time_us, link_count - 1);
                 } else if let Some(reply_us) =
                     predict_reply_time(&self.path, time_us + self.reply_delay_us)
-                    && let Some(bin) =
-                        compute_bin(self.links, self.entry_relay, self.start_us, reply_us)
+                    && let Some(bin) = compute_bin(self.links, entry_relay, start_us, reply_us)
                 {
+                    let phase_ratio =
+                        self.phase_ratios[self.round_trip.compute_arrival_bin(reply_us)];
                     let (path_count, sum) = &mut self.totals[next];
-                    (*path_count, *sum) = (*path_count + 1.0, *sum + self.ratios[bin]);
+                    (*path_count, *sum) =
+                        (*path_count + 1.0, *sum + self.ratios[bin] * phase_ratio);
                 }
                 self.path.pop();
             }
