@@ -218,14 +218,10 @@ impl Workload {
         [RatePhase { start_s: 0.0, multiplier: 1.0 }].into_iter().chain(phases).zip(end_times)
     }
 
-    /// Returns the mean number of departures among `peer_count` peers at the churn rate.
-    pub fn compute_mean_departures(&self, peer_count: usize) -> f64 {
-        self.churn_percent_per_hour / 100.0 * peer_count as f64 * self.duration_s / 3600.0
-    }
-
     /// Returns the number of departures among `peer_count` peers. A positive rate gives at least one.
     pub fn count_departures(&self, peer_count: usize) -> usize {
-        let count = self.compute_mean_departures(peer_count);
+        let count =
+            self.churn_percent_per_hour / 100.0 * peer_count as f64 * self.duration_s / 3600.0;
         (count.round() as usize).max(usize::from(count > 0.0))
     }
 

@@ -49,10 +49,7 @@ impl Recording {
             let guard = user_connections.get(&user)?.peers[1]?;
             self.network.guards.iter().position(|&peer| peer == guard)
         };
-        let peer_count = self.network.neighbors.len();
-        let planned_count = report.workload.compute_mean_departures(peer_count);
         let mut trace = Trace {
-            planned_churn_fraction: (planned_count / report.departures.len() as f64).min(1.0),
             workload_name: report.workload.name.clone(),
             duration_us,
             read_latency_ms: [report.read.p50_ms, report.read.p99_ms],

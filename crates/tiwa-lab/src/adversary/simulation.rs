@@ -72,7 +72,6 @@ pub fn simulate_trace(
         workload_name: workload.name,
         duration_us: (workload.duration_s * 1e6) as i64,
         read_latency_ms: [None; 2],
-        planned_churn_fraction: 1.0,
         user_guards: (0..workload.users)
             .map(|_| rng.random_range(..network.guards.len()))
             .collect(),

@@ -20,7 +20,7 @@ use super::frames::FrameModel;
 use crate::{emulator::TappedConnection, schedule::OperationKind};
 
 /// Starts a trace file, and names its format version.
-const FILE_HEADER: [u8; 12] = *b"tiwa-trace-2";
+const FILE_HEADER: [u8; 12] = *b"tiwa-trace-3";
 
 pub type Committee = [u16; SHARE_COUNT];
 
@@ -30,8 +30,6 @@ pub struct Trace {
     pub duration_us: i64,
     /// The median and the 99th percentile, if they were measured.
     pub read_latency_ms: [Option<f64>; 2],
-    /// The departures that the workload's churn rate gives in this time, divided by the run's.
-    pub planned_churn_fraction: f64,
     pub network: Network,
     /// The index in `network.guards` of each user's guard.
     pub user_guards: Vec<usize>,
