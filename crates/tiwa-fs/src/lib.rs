@@ -27,11 +27,10 @@ pub fn sync_ancestors(path: &Path) -> io::Result<()> {
 
 /// Durably creates the directory `path` and its missing ancestors with mode 0700, unless it exists.
 pub fn create_private_directory(path: &Path) -> io::Result<()> {
-    if path.is_dir() {
-        return Ok(());
-    }
-    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    sync_ancestors(path)
+    let path = path::absolute(path)?;
+    let missing_count = path.ancestors().take_while(|directory| !directory.is_dir()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    path.ancestors().skip(1).take(missing_count).try_for_each(sync_path)
 }
 
 /// Renames `source`, and makes the name `destination` durable.

@@ -56,7 +56,7 @@ impl ShardHost {
         }
         for configuration in self.releases.iter_stalled_configurations() {
             if let Some(shard) = self.shards.get_mut(&configuration.shard) {
-                shard.has_gap = true;
+                (shard.has_gap, shard.has_stalled_release) = (true, true);
             }
         }
         for (to, batch) in self.releases.take_batches(peer_id) {

@@ -18,6 +18,8 @@ const REPAIRS_PER_S: u32 = 150;
 const REBALANCES_PER_S: u32 = 50;
 /// The handoffs of this period start at once. It covers the repairs after one departure.
 const BURST_DURATION: Duration = Duration::from_secs(2);
+/// Faulty members can inflate the backlog by requesting handoffs.
+const MAX_DELAY: Duration = Duration::from_secs(300);
 
 /// Lower values start first. Each variant has the number of members that can serve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,7 +36,7 @@ pub(super) struct QueuePosition {
     /// From 0 to 1, among the shards of that priority. It is the same at every member.
     fraction: f64,
     queued_at: MonotonicTime,
-    /// Never decreases. Otherwise each completed handoff would start the remaining ones sooner.
+    /// Only a new priority lowers it, or each completed handoff would start the others sooner.
     start_at: MonotonicTime,
 }
 
@@ -56,7 +58,7 @@ impl Backlog {
             };
             earlier_count * peer_count as f64 / SHARE_COUNT as f64 / f64::from(rate_per_s)
         });
-        Duration::from_secs_f64(durations_s.sum()).saturating_sub(BURST_DURATION)
+        Duration::from_secs_f64(durations_s.sum()).saturating_sub(BURST_DURATION).min(MAX_DELAY)
     }
 }
 
@@ -82,6 +84,7 @@ impl Shard {
     /// Whether the handoff has not started, and waits for those of other shards.
     pub fn is_queued(&self, now: MonotonicTime) -> bool {
         self.sealed_at.is_none()
+            && !self.has_stalled_release
             && self.coordinator.is_none()
             && self.queue_position.is_some_and(|position| now < position.start_at)
     }
@@ -101,12 +104,16 @@ impl Shard {
             }
             count => Priority::Repair(count),
         };
-        self.queue_position.take_if(|position| position.priority != priority);
-        Some(self.queue_position.get_or_insert_with(|| {
+        let position = self.queue_position.get_or_insert_with(|| {
             let hash = hash_value("tiwa/1/handoff-order", &self.active.id).to_u64();
             let fraction = hash as f64 / u64::MAX as f64;
             QueuePosition { priority, fraction, queued_at: context.now, start_at: context.now }
-        }))
+        });
+        // `queued_at` stays, or a member could restart the wait by alternating its status.
+        if position.priority != priority {
+            (position.priority, position.start_at) = (priority, position.queued_at);
+        }
+        Some(position)
     }
 }
 
@@ -124,5 +131,6 @@ mod tests {
         let delays_s = [0.0, 0.5, 1.0].map(|fraction| compute_delay_s(Repair(8), fraction));
         assert_eq!(delays_s, [0, 10, 20]);
         assert_eq!([0.0, 1.0].map(|fraction| compute_delay_s(Rebalance(9), fraction)), [22, 34]);
+        assert_eq!(backlog.compute_delay(Rebalance(9), 1.0, 27_000), MAX_DELAY);
     }
 }

@@ -78,6 +78,8 @@ pub(super) struct Shard {
     pub has_served: bool,
     /// Whether this member lacks a share or a commit, or cannot stage a write.
     pub has_gap: bool,
+    /// Whether a vote or a feed needs the handoff, so that a release waits for it.
+    pub has_stalled_release: bool,
     pub is_handoff_requested: bool,
     requesters: BTreeSet<PeerId>,
     pub due_since: Option<MonotonicTime>,
@@ -119,6 +121,7 @@ impl Shard {
             base: None,
             has_served: false,
             has_gap: false,
+            has_stalled_release: false,
             is_handoff_requested: false,
             requesters: BTreeSet::new(),
             due_since: None,

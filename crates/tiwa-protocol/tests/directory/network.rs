@@ -17,6 +17,8 @@ use crate::{
 };
 
 const NEIGHBOUR_OFFSETS: [usize; 8] = [1, 2, 5, 11, 23, 47, 97, 197];
+/// Stand for a storage peer's links to about 9 guards, in a network of over 64 peers.
+const GUARD_OFFSETS: [usize; 5] = [3, 8, 15, 19, 28];
 
 /// A host. Two hosts with one peer ID are twins, which equivocate without modified code.
 pub struct Host {
@@ -389,13 +391,14 @@ impl Network {
     }
 }
 
-/// Returns up to 16 neighbours on a ring of the reachable peers.
+/// Returns up to 26 neighbours on a ring of the reachable peers.
 fn find_neighbours(directory: &Directory, peer_id: PeerId) -> Vec<PeerId> {
     let mut ring: Vec<_> = directory.iter_peers().filter(|(_, peer)| peer.is_reachable()).collect();
     ring.sort_by_key(|(_, peer)| peer.placement_seed);
     let Some(position) = ring.iter().position(|&(id, _)| id == peer_id) else { return Vec::new() };
-    let offsets = NEIGHBOUR_OFFSETS.map(|offset| [offset, ring.len() - offset % ring.len()]);
-    let neighbours =
-        offsets.into_iter().flatten().map(|offset| ring[(position + offset) % ring.len()].0);
+    let guard_offsets = GUARD_OFFSETS.into_iter().filter(|_| ring.len() > 64);
+    let offsets = (NEIGHBOUR_OFFSETS.into_iter().chain(guard_offsets))
+        .flat_map(|offset| [offset, ring.len() - offset % ring.len()]);
+    let neighbours = offsets.map(|offset| ring[(position + offset) % ring.len()].0);
     neighbours.filter(|&id| id != peer_id).collect()
 }

@@ -20,8 +20,10 @@ fn cut_off_fifth_is_detected_and_resumes_through_two_authorities_a_peer() {
         minority.iter().all(|&index| network.get_status_history(index).len() == 2)
     });
     let followers = network.hosts[AUTHORITY_COUNT..].iter().filter(|host| host.partition == 0);
-    let contact_counts: BTreeSet<_> = followers.map(|host| host.contacts.len()).collect();
-    assert_eq!(contact_counts, [2].into());
+    // Another authority replaces a contact that is listed as silent.
+    let silent_keys: BTreeSet<_> = minority.iter().map(|&index| network.hosts[index].key).collect();
+    let contact_counts = followers.map(|host| host.contacts.difference(&silent_keys).count());
+    assert_eq!(contact_counts.max(), Some(2));
 
     network.hosts.iter_mut().for_each(|host| host.partition = 0);
     network.wait_until(10_000, Network::is_healthy);
@@ -47,14 +49,23 @@ fn four_authorities_that_relay_nothing_block_no_entry_or_verdict() {
 fn forged_suspects_start_probes_with_5_authorities_but_not_with_4() {
     const VICTIM: usize = 50;
     let mut network = Network::start_peers(PEER_COUNT, 3);
-    // The victim's own probes keep its neighbours from reporting it.
-    network.message_filter =
-        |receiver, message| receiver != VICTIM || !matches!(message, Message::Probe);
+    // The victim's own probes keep its neighbours from reporting it. The liars' nodes get no report,
+    // because their true lists would replace the forged ones.
+    network.message_filter = |receiver, message| match message {
+        Message::Probe => receiver != VICTIM,
+        Message::Report(_) => receiver >= 5,
+        _ => true,
+    };
     let list = BTreeMap::from([(PeerId(VICTIM as u32), [0, 1, 2].map(GroupId).into())]);
     for liar_count in [4, 5] {
         for _ in 0..6 {
             for liar in 0..liar_count {
                 network.inject_message(liar, Message::Suspects(list.clone()));
+            }
+            // Every honest authority relays these reports of two groups.
+            for reporter in [20, 21] {
+                let findings = vec![Finding::Silent(PeerId(VICTIM as u32))];
+                network.inject_message(reporter, Message::Report(findings));
             }
             network.run_for_ms(1_000);
         }

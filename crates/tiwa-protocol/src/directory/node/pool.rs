@@ -81,7 +81,12 @@ impl EntryPool {
             Entry::Revocation(revocation) => Subject::Revocation(revocation.group),
         };
         let has_submitter = source == EntrySource::Submitter;
+        let must_relay = has_submitter && context.is_relaying_required();
         if let Some(pooled) = self.entries.get_mut(&subject) {
+            // A faulty contact may have relayed it to this authority alone.
+            if must_relay && !pooled.has_submitter {
+                self.unrelayed_entries.push_back(pooled.entry.clone());
+            }
             pooled.has_submitter |= has_submitter;
             return;
         }
@@ -99,7 +104,7 @@ impl EntryPool {
         }
         match context.validate_entry(&entry) {
             Ok(()) => {
-                if has_submitter && context.is_relaying_required() {
+                if must_relay {
                     self.unrelayed_entries.push_back(entry.clone());
                 }
                 let pooled = PooledEntry { entry, received_at: context.now, has_submitter };

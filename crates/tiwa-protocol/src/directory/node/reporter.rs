@@ -23,7 +23,7 @@ const MAX_UNANSWERED_PROBES: u32 = 4;
 /// The driver cannot answer a demand before its peer is announced, or while its queue is full.
 const SEAL_DEMAND_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const MISSING_SEAL_LIFETIME: Duration = Duration::from_secs(2);
-/// A verdict takes fewer reports than this. Each later pair of contacts gets twice as many.
+/// A verdict takes fewer reports than this. Later contacts get 4 times as many.
 const REPORTS_TO_FIRST_CONTACTS: u32 = 12;
 
 struct Neighbour {
@@ -110,7 +110,8 @@ impl Reporter {
         if findings.is_empty() {
             self.report_count = 0;
         } else if findings.iter().all(|finding| matches!(finding, Finding::Silent(_))) {
-            let attempt_index = (self.report_count / REPORTS_TO_FIRST_CONTACTS + 1).ilog2();
+            let period_count = self.report_count / REPORTS_TO_FIRST_CONTACTS;
+            let attempt_index = period_count.div_ceil(4);
             self.report_count = self.report_count.saturating_add(1);
             context.send_to_contacts(attempt_index, Message::Report(findings));
         } else {

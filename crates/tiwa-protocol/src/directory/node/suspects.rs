@@ -41,20 +41,29 @@ impl RelayedSuspects {
         }
     }
 
-    /// Lists the peers that enough groups report. Reports are unsigned, so a peer also has to be on
-    /// the list of an honest authority.
+    /// Lists the peers that 3 groups report, whichever authorities are faulty.
     pub fn list_reported_peers(&mut self, context: &Context) -> Vec<PeerId> {
         self.0.retain(|_, (received_at, _)| context.now <= *received_at + LIST_LIFETIME);
-        let mut tallies = BTreeMap::<PeerId, (usize, BTreeSet<GroupId>)>::new();
+        let mut claims = BTreeMap::<PeerId, Vec<&BTreeSet<GroupId>>>::new();
         for (&peer_id, groups) in self.0.values().flat_map(|(_, list)| list) {
-            let (authority_count, all_groups) = tallies.entry(peer_id).or_default();
-            *authority_count += 1;
-            all_groups.extend(groups);
+            claims.entry(peer_id).or_default().push(groups);
         }
         let honest_threshold = context.directory.get_authorities().get_honest_threshold();
-        tallies.retain(|_, (authority_count, groups)| {
-            *authority_count >= honest_threshold && groups.len() >= MIN_REPORTING_GROUPS
-        });
-        tallies.into_keys().collect()
+        claims.retain(|_, claims| has_three_groups(claims, honest_threshold));
+        claims.into_keys().collect()
     }
+}
+
+/// Reports are unsigned, so a faulty authority can claim any groups. For each two groups that may
+/// collude, `honest_threshold` of the authorities' `claims` must therefore name a third.
+fn has_three_groups(claims: &[&BTreeSet<GroupId>], honest_threshold: usize) -> bool {
+    let groups: BTreeSet<_> = claims.iter().copied().flatten().copied().collect();
+    let has_third_group = |pair: [GroupId; 2]| {
+        let others = claims.iter().filter(|claim| claim.iter().any(|group| !pair.contains(group)));
+        others.count() >= honest_threshold
+    };
+    !groups.is_empty()
+        && groups
+            .iter()
+            .all(|&first| groups.range(first..).all(|&second| has_third_group([first, second])))
 }
