@@ -46,6 +46,19 @@ Three more controls failed later.
 
 The guess that the round-trip control only lacked data was at best incomplete: it also needs an emulator that lags by under a tick. With 48 operations its interval is 0 to 100%.
 
+More data was not enough: 684 operations on idle cores gave 50.4%, against a threshold of 50.2. The belief that peers read their input once a tick was wrong too. A peer
+wakes about 4 ms before its tick and then reads continuously, so about a quarter of replies have their exact arrival time. The signal-to-noise ratio of the true member, in one trace of 1,314 circuits:
+
+| Evidence | Ratio |
+|---|---|
+| The tick, with the fitted processing time | 15.3 |
+| The tick, with a stronger prior, two processing times, or predictions for a missed frame | Within 5% of the tick alone |
+| One table of exact round trips, in bins of 10, 5 or 2.5 ms | 10.5, 17.7, 20.3 |
+| The tick, times a second table for the reply's time before it (chosen) | 25.2 |
+
+The second table keeps the first intact, so it adds little noise where replies wait for slots. On the same traces the control rose from 50 to 99.9% (16 quiet peers), and from 9 to 82%
+(16 peers at peak, on a busy machine). The scores with the defence stayed at chance.
+
 ## What the analyses found
 
 | Leak | Top-1 accuracy | Change |
@@ -67,7 +80,7 @@ The guess was wrong, and so was the 18%: traces held only answered circuits, and
 
 A guard updated only clients with open circuits. An idle client therefore sent its first batch to the old configuration, got the update 80 ms later, and restarted exactly if its own shard had changed.
 
-Top-1 accuracy after 100 operations, in percent; chance is 0.4. Each row is one run of 150 s with one departure and one join, which is 15 times the planned churn. The last three columns of evidence use one kind each.
+Top-1 accuracy after 100 operations, in percent; chance is 0.4. Each row is one run of 150 s with one departure and one join, which is 15 times the planned churn; the first column is reweighted. The last three columns of evidence use one kind each.
 
 | Client | At the planned churn | All evidence (95% interval) | Restarts | Listed members | Unlisted members |
 |---|---|---|---|---|---|
@@ -86,10 +99,39 @@ learns the restart's offset, so the gain of its restart schedule is not establis
 | Send every update to idle clients | By estimate over 10 Mbit/s a guard at 4,000 peers |
 | Announce the first missed update (chosen) | The round trip is paid only after a change. At 4,000 peers that is nearly every operation of an idle client |
 | Cover circuits for a listed member (chosen) | First rejected, because a read may not know its reply's length. Such a read now asks that member for no piece. A large read then tolerates one slow member, not two |
-| Decoy restarts | Not built: by calculation half of all operations would have to restart during a repair to reach 3% |
+| Decoy restarts | Not built; see [below](#decoy-restarts) |
 | Sealed members hold requests until the activation | Not built: nine late replies show as much as a restart |
 
-What remains follows from refusing requests while a shard is sealed, and shrinks only with that time.
+### At the planned churn
+
+Reweighting kept each operation's evidence with the ratio of the two churn rates as its probability. It is removed, and runs with and without a departure are pooled instead. Top-1 after 100 operations at peak:
+
+| Method | 16 peers | 64 peers |
+|---|---|---|
+| Reweighted | 1.2 (0.3 to 2.7) | 1.2 (0.1 to 2.7) |
+| Direct; each record's first 3 operations, 8,000 a trace, 1,000 trials | 1.2 (0.3 to 3.2) | |
+| Direct; 3 random operations, 32,000 a trace, a trial for every 10 (chosen) | 1.6 (0.5 to 2.7) | 1.7 (0.7 to 3.0) |
+| Direct; only records that had 100 operations (56 and 52) | 0.5 (0 to 7.4) | 0.1 (0 to 7.0) |
+
+The first 64-peer run, of 562 s beside a quiet cluster, scored 1.4 and was discarded. Its emulator lagged by up to 1.8 s, read p99 was 16 s, and its trace lacks 23% of the operations and a third of the handoffs.
+Scoring other traces on the same cores explains the last 40 s; the link rate had already risen at 431 s, for an unknown reason. Two runs of 281 s, one after the other, lost no operation.
+
+### Decoy restarts
+
+These figures are from a model, not measured. An optimal observer sees 100 operations on one of 1,024 shards. 7% of them overlap a repair, and each of those has 15 candidate shards, which gives the measured 0.1% of restarts.
+Decoys are assumed to be indistinguishable. It has no evidence from absent members. 20,000 trials a row:
+
+| Change | Top-1 | Operations that restart |
+|---|---|---|
+| None | 1.2% | 0.1% |
+| 8 candidates, as if the sealed time were 0 | 0.9% | 0.05% |
+| 22 candidates, as if it were doubled | 1.6% | 0.15% |
+| 2% of the operations during a repair are decoys | 1.2% | 0.2% |
+| 10% | 0.9% | 0.8% |
+| 25% | 0.6% | 1.8% |
+
+A real restart follows short refusals instead of content, so a decoy after the result has arrived is distinguishable. A convincing one must delay the result by about a second, and
+enough of those to halve the leak would set read p99. At 4,000 peers some repair is always running, so a quarter of all operations would wait. None was built.
 
 ## An owner's records
 
@@ -100,4 +142,17 @@ What remains follows from refusing requests while a shard is sealed, and shrinks
 | Skip reads while the owner has one device | A restored backup would list stale records without any sign |
 | `ls` reads every catalog entry and shows no sizes (chosen) | No request reaches a known record: 100% after 10 uses became chance. Members can relate the catalog entries instead, and an entry to its record once, at its creation |
 | Spread check-ins over hours by default | Another device may have brought a deadline forward, and reading the record to find out is the leak itself |
-| `check-in --spread` (chosen) | The user vouches for that. Its gain is not measured, because no trace is long enough |
+| `check-in --spread` (chosen) | The user vouches for that. At first it still read all records without a release within a second; it now spreads those too |
+| A longer default for `check-in` | The user waits for it, and even an hour is linked within 10 uses on a quiet network |
+| The web page starts from its cache, and spreads its reads over 10 minutes (chosen) | It had read every record together at each unlock, return to the tab and change of a release. Another device's change can now appear 10 minutes late, which the page says |
+| Mark releases in the catalog, so that `check-in` skips other records | Not built: setting a release would need a storage token, and a lost mark would let it fire despite check-ins |
+| Omit the members that two records share | Not built: it fits at most 2 members a record, fails against colluding ones, and would leave check-ins with 7 holders |
+
+Top-1 after 1 / 10 / 100 uses on 64 peers. The spread rows are modelled at the traces' request rates.
+
+| | Quiet | Peak |
+|---|---|---|
+| A listing within 1 s, as the page made before | 98 / 100 / 100 | 26 / 100 / 100 |
+| Within 10 minutes | 5.3 / 92 / 100 | 1.2 / 1.5 / 9 |
+| Check-ins within 5 s | 100 / 100 / 100 | 87 / 100 / 100 |
+| Within an hour | 19 / 100 / 100 | 1.9 / 8.6 / 74 |
