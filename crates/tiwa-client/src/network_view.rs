@@ -1,14 +1,25 @@
 //! What a client knows about a network.
 
-use std::{net::SocketAddr, sync::Arc, time::Instant};
+use std::{
+    collections::VecDeque,
+    net::SocketAddr,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Instant,
+};
 
-use tiwa_crypto::{encoding::decode, keys::RecordId};
+use tiwa_crypto::{encoding::decode, hash::Digest, keys::RecordId};
 use tiwa_protocol::{
-    directory::{Directory, GenesisError, SignedGenesis},
+    directory::{Directory, GenesisError, SignedGenesis, SyncResponse},
     overlay::Topology,
     placement::{Configuration, get_shard},
 };
 use tiwa_transport::Connector;
+
+/// More than the guards of one network are apart.
+const MAX_SHARED_EPOCHS: usize = 32;
+
+/// Verified epochs with their hashes, newest first.
+type SharedEpochs = VecDeque<(Digest, Directory, Arc<Topology>)>;
 
 /// A verified epoch and the links that follow from it. It holds nothing about a user's records.
 #[derive(Clone, Debug)]
@@ -16,6 +27,7 @@ pub struct NetworkView {
     directory: Directory,
     created_at: Instant,
     proxy: Option<SocketAddr>,
+    shared_epochs: Option<Arc<Mutex<SharedEpochs>>>,
     pub(crate) topology: Arc<Topology>,
     pub(crate) bootstrap_addresses: Arc<[SocketAddr]>,
 }
@@ -32,6 +44,7 @@ impl NetworkView {
             topology: Arc::new(Topology::new(&checkpoint)),
             directory: checkpoint,
             proxy: None,
+            shared_epochs: None,
             created_at: Instant::now(),
             bootstrap_addresses: network.bootstrap_peers.iter().map(|peer| peer.address).collect(),
         }
@@ -40,6 +53,13 @@ impl NetworkView {
     /// With a `proxy`, clients of this view connect only through that SOCKS5 server.
     pub fn with_proxy(&self, proxy: Option<SocketAddr>) -> Self {
         Self { proxy, ..self.clone() }
+    }
+
+    /// Makes the clients of the returned view apply each epoch once between them. Each still downloads
+    /// its own updates. It is off by default because a device has one client, and is for a load
+    /// generator with hundreds, which otherwise runs out of CPU time. See `journal/scale.md`.
+    pub fn with_shared_epochs(self) -> Self {
+        Self { shared_epochs: Some(Arc::default()), ..self }
     }
 
     /// The SOCKS5 server, or `None` if clients connect directly.
@@ -69,8 +89,11 @@ impl NetworkView {
 
     /// Verifies an encoded sync response. Returns `None` unless it holds a later epoch.
     pub(crate) fn apply_update(&self, response: &[u8]) -> Result<Option<Self>, String> {
-        let response =
+        let response: SyncResponse =
             decode(response).map_err(|error| format!("invalid directory update: {error}"))?;
+        if let Some(view) = self.find_shared_epoch(&response) {
+            return Ok(Some(view));
+        }
         let directory =
             self.directory.apply_sync_response(&response).map_err(|error| error.to_string())?;
         Ok(directory.map(|directory| {
@@ -80,13 +103,30 @@ impl NetworkView {
             } else {
                 Arc::new(Topology::new(&directory))
             };
-            Self {
-                directory,
-                created_at: Instant::now(),
-                topology,
-                proxy: self.proxy,
-                bootstrap_addresses: self.bootstrap_addresses.clone(),
+            if let Some(mut epochs) = self.lock_shared_epochs() {
+                epochs.push_front((
+                    directory.compute_epoch_hash(),
+                    directory.clone(),
+                    topology.clone(),
+                ));
+                epochs.truncate(MAX_SHARED_EPOCHS);
             }
+            self.with_epoch(directory, topology)
         }))
+    }
+
+    fn find_shared_epoch(&self, response: &SyncResponse) -> Option<Self> {
+        let (epochs, epoch_hash) = (self.lock_shared_epochs()?, response.compute_epoch_hash()?);
+        let (_, directory, topology) = epochs.iter().find(|(hash, ..)| *hash == epoch_hash)?;
+        (directory.epoch() > self.directory.epoch())
+            .then(|| self.with_epoch(directory.clone(), topology.clone()))
+    }
+
+    fn with_epoch(&self, directory: Directory, topology: Arc<Topology>) -> Self {
+        Self { directory, topology, created_at: Instant::now(), ..self.clone() }
+    }
+
+    fn lock_shared_epochs(&self) -> Option<MutexGuard<'_, SharedEpochs>> {
+        Some(self.shared_epochs.as_ref()?.lock().expect("no holder of the lock panics"))
     }
 }

@@ -40,6 +40,13 @@ pub struct SyncResponse(
     #[serde(deserialize_with = "deserialize_within_limit")] Option<Box<Update>>,
 );
 
+impl SyncResponse {
+    /// Returns the unverified [`Directory::compute_epoch_hash`] of the epoch that it leads to.
+    pub fn compute_epoch_hash(&self) -> Option<Digest> {
+        self.0.as_ref().map(|update| update.header.compute_hash())
+    }
+}
+
 /// A sync response is invalid. The directory is unchanged, and another peer should be asked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum SyncError {

@@ -20,6 +20,7 @@ fn cut_off_fifth_is_detected_and_resumes_through_two_authorities_a_peer() {
         minority.iter().all(|&index| network.get_status_history(index).len() == 2)
     });
     let followers = network.hosts[AUTHORITY_COUNT..].iter().filter(|host| host.partition == 0);
+    assert!(followers.clone().all(|host| host.contacts.len() >= 2));
     // Another authority replaces a contact that is listed as silent.
     let silent_keys: BTreeSet<_> = minority.iter().map(|&index| network.hosts[index].key).collect();
     let contact_counts = followers.map(|host| host.contacts.difference(&silent_keys).count());

@@ -110,7 +110,7 @@ async fn wait_for_network(
         let entry = Entry::GroupDecision(decision);
         DirectoryClient::default().submit_entry(directory.clone(), &entry).await?;
     }
-    Ok(NetworkView::from_checkpoint(&network.genesis, directory))
+    Ok(NetworkView::from_checkpoint(&network.genesis, directory).with_shared_epochs())
 }
 
 impl HostLoad<'_> {
