@@ -7,7 +7,7 @@ storage peers. Do the directory, the overlay and repair hold at 4,000 real proce
 loss, the target's load, and failures of whole machines? The steps are 32 cores, then a few hundred peers on
 separate machines, then 4,000 only if that works.
 
-The answer is no: steady churn holds, and a failure of three machines does not. The figures are in [the manual](../docs/scale.md).
+At first they did not. After [changes](mass-failures.md) the directory and repair do, and latency misses its target. The figures are in [the manual](../docs/scale.md).
 
 ## What grows with the peer count
 
@@ -38,7 +38,7 @@ the work, but only product code. Envelopes are randomized, so releases go throug
 
 ## Runs
 
-They took 484 core-hours, about 400 of them for the last.
+These took 484 core-hours, about 400 of them for the last. The later runs brought the total to about 1,340.
 
 | Run | Result |
 |---|---|
@@ -56,18 +56,17 @@ in time for a fix and a second run. The first 320-peer run already had a hint, 8
 
 A race in the lab discarded 37 of the 201 histories when the last run was stopped. A host now checks its history in that case too.
 
-## Unresolved: the authorities' fan-in
+## The second 4,000-peer run
 
-Three machines held about 6,900 seats (computed). Two returned, so many shards needed a second handoff. Observed at one authority: 4,341 open
-files, 472 sockets with 5 MB unread, and a directory thread that mostly decoded maps and used under a fifth of a core. Its host received
-45 MB/s against 13 at another host, and its tunnel process took a whole core. Peers on several authorities' hosts were found slow.
-The peers of the two returning hosts were declared silent again. The skewed clock was not tested separately.
+It followed the [changes for mass failures](mass-failures.md), and had 150 cells a second instead of 100, which at 1,000 peers had cut read p99 from 2.99 s to 2.15 s.
+It kept every promise, but 32% of its reads were refused, from the start of the peak and so before any fault. The refusals depend on the user's host:
 
-Changes to try, none of them built:
+| Hosts, by the time of their preload (s) | 12 to 16 | 16 to 17 | 17 to 18 | 18 to 19 | 19 to 26 |
+|---|---|---|---|---|---|
+| Reads refused at peak | 7% | 14% | 20% | 35% | 58% |
 
-- Back off the retries of entries, and repeat a report only when it changes or is about to expire.
-- Give messages between authorities their own inbox.
-- Stop sending `Status` to every sender that is one epoch behind, since it then fetches from an authority.
-- Limit the concurrent handoffs into a returning peer.
+57 of the 201 hosts had under 0.5% refused over the whole run, and the load generator's scheduler ran up to 2.6 s late. The probable cause is that each of a host's 1,500 clients
+applied every epoch while it had an operation open. Slow operations keep more clients active, so a host that fell behind stayed behind. At 1,000 peers, the
+busiest users of the slowest hosts had already stalled for 30 s. Dismissing that as an effect of the test machines, without fixing it, was a mistake.
 
-Durability needs a shorter detection time too: 15.4 s alone gives 0.4 records a year, against a goal of 0.1.
+A host's clients now share the epochs that they verify. A third run at 4,000 peers was to confirm the cause, but its machines did not start, and the attempt took the budget that it needed.
