@@ -38,7 +38,7 @@ the work, but only product code. Envelopes are randomized, so releases go throug
 
 ## Runs
 
-These took 484 core-hours, about 400 of them for the last. The later runs brought the total to about 1,340.
+These took 484 core-hours, about 400 of them for the last. The later runs brought the total to about 1,320.
 
 | Run | Result |
 |---|---|
@@ -70,3 +70,9 @@ applied every epoch while it had an operation open. Slow operations keep more cl
 busiest users of the slowest hosts had already stalled for 30 s. Dismissing that as an effect of the test machines, without fixing it, was a mistake.
 
 A host's clients now share the epochs that they verify. A third run at 4,000 peers was to confirm the cause, but its machines did not start, and the attempt took the budget that it needed.
+One run each of 1,000 peers at peak, with 40% churn an hour to match that size's epochs, gave the following. Neither had a refusal, so they do not confirm the cause.
+
+| Clients | Load generator's CPU | Its MiB | Scheduler lag p99 | Read p50 / p99 (s) | `effective_repair_s` |
+|---|---|---|---|---|---|
+| Each applies its updates | 91% of a core | 1,523 | 52 ms | 1.13 / 2.98 | 10.4 |
+| They share epochs | 47% | 774 | 10 ms | 1.11 / 2.01 | 10.3 |

@@ -7,7 +7,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 /// A relay processes its input this long before it sends, so that the work does not delay the tick.
 const PROCESSING_LEAD: Duration = Duration::from_millis(3);
-/// Bounds the delay that batching adds to the direct links, which share the thread.
+/// Bounds the delay that batching adds to new connections, which this thread accepts.
 const MAX_SUSPENSION: Duration = Duration::from_millis(20);
 
 thread_local! {
