@@ -18,7 +18,7 @@ use crate::{
 
 pub(super) const MAX_FINDINGS_PER_REPORT: usize = 192;
 
-const REPORT_LIFETIME: Duration = Duration::from_secs(2);
+pub(super) const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// More than the 2 groups that may collude.
 pub(super) const MIN_REPORTING_GROUPS: usize = 3;
 /// The authorities demand a seal that this many members of one committee lack.

@@ -109,8 +109,7 @@ impl Submitter {
     pub fn flush_entries(&mut self, context: &mut Context) {
         let entries = take_payload(&mut self.unsent_entries);
         if !entries.is_empty() {
-            let retry = send_entries(context, entries.clone(), 0);
-            self.sent_entries.extend(entries.into_iter().map(|entry| (retry, entry)));
+            self.send_entries(context, entries, 0);
         }
     }
 
@@ -125,8 +124,7 @@ impl Submitter {
         };
         let (retries, entries): (Vec<_>, Vec<_>) = self.sent_entries.extract_if(.., is_due).unzip();
         if let Some(attempt_index) = retries.iter().map(|retry| retry.attempt_index).max() {
-            let retry = send_entries(context, entries.clone(), attempt_index);
-            self.sent_entries.extend(entries.into_iter().map(|entry| (retry, entry)));
+            self.send_entries(context, entries, attempt_index);
         }
     }
 
@@ -187,12 +185,17 @@ impl Submitter {
     fn send_statement(&mut self, context: &mut Context, attempt_index: u32) {
         if let Some(statement) = self.statement.clone() {
             let entries = vec![Entry::Statement(statement)];
-            self.statement_retry = send_entries(context, entries, attempt_index);
+            self.statement_retry = send_submission(context, entries, attempt_index);
         }
+    }
+
+    fn send_entries(&mut self, context: &mut Context, entries: Vec<Entry>, attempt_index: u32) {
+        let retry = send_submission(context, entries.clone(), attempt_index);
+        self.sent_entries.extend(entries.into_iter().map(|entry| (retry, entry)));
     }
 }
 
-fn send_entries(context: &mut Context, entries: Vec<Entry>, attempt_index: u32) -> Retry {
+fn send_submission(context: &mut Context, entries: Vec<Entry>, attempt_index: u32) -> Retry {
     context.send_to_contacts(attempt_index, Message::Submit(entries));
     let attempt_index = attempt_index.saturating_add(1);
     let interval = match context.is_relaying_required() {

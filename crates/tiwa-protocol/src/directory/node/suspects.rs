@@ -1,11 +1,12 @@
 //! Combines the reports of silence that different authorities received as contacts.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Message, context::Context, detector::MIN_REPORTING_GROUPS};
+use super::{
+    Message,
+    context::Context,
+    detector::{MIN_REPORTING_GROUPS, REPORT_LIFETIME},
+};
 use crate::{
     directory::{GroupId, PeerId},
     time::MonotonicTime,
@@ -13,7 +14,6 @@ use crate::{
 
 /// Keeps a list within one message.
 const MAX_SUSPECTS_PER_MESSAGE: usize = 8192;
-const LIST_LIFETIME: Duration = Duration::from_secs(2);
 
 /// Peers that were reported silent, each with up to 3 groups of its reporters.
 pub(super) type SuspectList = BTreeMap<PeerId, BTreeSet<GroupId>>;
@@ -43,7 +43,7 @@ impl RelayedSuspects {
 
     /// Lists the peers that 3 groups report, whichever authorities are faulty.
     pub fn list_reported_peers(&mut self, context: &Context) -> Vec<PeerId> {
-        self.0.retain(|_, (received_at, _)| context.now <= *received_at + LIST_LIFETIME);
+        self.0.retain(|_, (received_at, _)| context.now <= *received_at + REPORT_LIFETIME);
         let mut claims = BTreeMap::<PeerId, Vec<&BTreeSet<GroupId>>>::new();
         for (&peer_id, groups) in self.0.values().flat_map(|(_, list)| list) {
             claims.entry(peer_id).or_default().push(groups);
