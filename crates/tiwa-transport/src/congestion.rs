@@ -16,7 +16,8 @@ use quinn_proto::RttEstimator;
 /// Also the initial window. The link rate and the guard's window bound what a link offers.
 const MAX_WINDOW_BYTES: u64 = 1 << 20;
 const PACKET_BYTES: u64 = 1452;
-const MIN_WINDOW_BYTES: u64 = 4 * PACKET_BYTES;
+/// In packets of the path's MTU. quinn sends nothing unless the window exceeds one such packet.
+const MIN_WINDOW_PACKETS: u64 = 4;
 const DECREASE_PERCENT: u64 = 70;
 /// A round trip that is this much above the minimum shows a queue, which slows the growth. It does not
 /// make a loss count, because a busy CPU also lengthens the round trip.
@@ -32,6 +33,7 @@ const MAX_EXCESS_LOSS_BYTES: u64 = 10 * PACKET_BYTES;
 #[derive(Clone)]
 pub struct LossTolerantController {
     window_bytes: u64,
+    min_window_bytes: u64,
     in_flight_bytes: u64,
     has_queue: bool,
     /// Of the current period and the previous one.
@@ -45,6 +47,7 @@ impl LossTolerantController {
     pub fn new() -> Self {
         Self {
             window_bytes: MAX_WINDOW_BYTES,
+            min_window_bytes: MIN_WINDOW_PACKETS * PACKET_BYTES,
             in_flight_bytes: 0,
             has_queue: false,
             min_round_trips: [Duration::MAX; 2],
@@ -98,12 +101,15 @@ impl Controller for LossTolerantController {
         let is_congested = self.has_frequent_loss() || is_persistent || lost_bytes == 0;
         if is_congested && self.decreased_at < Some(sent_at) {
             let used_bytes = self.window_bytes.min(self.in_flight_bytes + lost_bytes);
-            self.window_bytes = (used_bytes * DECREASE_PERCENT / 100).max(MIN_WINDOW_BYTES);
+            self.window_bytes = (used_bytes * DECREASE_PERCENT / 100).max(self.min_window_bytes);
             self.decreased_at = Some(now);
         }
     }
 
-    fn on_mtu_update(&mut self, _: u16) {}
+    fn on_mtu_update(&mut self, mtu_bytes: u16) {
+        self.min_window_bytes = MIN_WINDOW_PACKETS * PACKET_BYTES.max(mtu_bytes.into());
+        self.window_bytes = self.window_bytes.max(self.min_window_bytes);
+    }
 
     fn window(&self) -> u64 {
         self.window_bytes
@@ -123,8 +129,10 @@ impl Controller for LossTolerantController {
 }
 
 impl ControllerFactory for LossTolerantController {
-    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
-        self.clone_box()
+    fn build(self: Arc<Self>, _: Instant, mtu_bytes: u16) -> Box<dyn Controller> {
+        let mut controller = self.clone_box();
+        controller.on_mtu_update(mtu_bytes);
+        controller
     }
 }
 
@@ -171,5 +179,19 @@ mod tests {
                 if is_congested { 0..=25_000 } else { MAX_WINDOW_BYTES..=MAX_WINDOW_BYTES };
             assert!(expected.contains(&controller.window()), "{}", controller.window());
         }
+    }
+
+    #[test]
+    fn minimum_window_follows_the_mtu() {
+        let start = Instant::now();
+        let mut controller = Arc::new(LossTolerantController::new()).build(start, 8952);
+        controller.on_congestion_event(start, start, true, 1);
+        assert_eq!(controller.window(), 4 * 8952);
+        controller.on_mtu_update(1200);
+        let later = start + Duration::from_secs(1);
+        controller.on_congestion_event(later, later, true, 1);
+        assert_eq!(controller.window(), 4 * PACKET_BYTES);
+        controller.on_mtu_update(8952);
+        assert_eq!(controller.window(), 4 * 8952);
     }
 }
