@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
 use tiwa::{
     commands::{
@@ -147,7 +147,17 @@ async fn run_client_command(command: ClientCommand, session: &mut Session) -> Re
     }
 }
 
+/// A core dump would write seeds, shares and plaintext to the disk.
+fn disable_core_dumps() -> nix::Result<()> {
+    // Linux ignores `RLIMIT_CORE` if it pipes dumps to a program.
+    #[cfg(target_os = "linux")]
+    return nix::sys::prctl::set_dumpable(false);
+    #[cfg(not(target_os = "linux"))]
+    nix::sys::resource::setrlimit(nix::sys::resource::Resource::RLIMIT_CORE, 0, 0)
+}
+
 fn run_command(command: Command, session: &mut Session) -> Result<Report> {
+    disable_core_dumps().context("cannot disable core dumps")?;
     match command {
         Command::Peer(_) | Command::Client(ClientCommand::Group(_) | ClientCommand::Network(_))
             if session.proxy.flatten().is_some() =>

@@ -91,7 +91,12 @@ impl PeerUsage {
             cpu_ticks: read_cpu_ticks(&process_path)?,
             transferred_bytes: u64::from_le_bytes(*traffic.first_chunk()?),
             peak_rss_bytes: read_peak_rss_bytes(&process_path)?,
-            open_file_count: fs::read_dir(process_path.join("fd")).ok()?.count(),
+            // Only root can list the descriptors of an undumpable process. Since Linux 6.2, the
+            // directory's size is their count.
+            open_file_count: match fs::read_dir(process_path.join("fd")) {
+                Ok(entries) => entries.count(),
+                Err(_) => process_path.join("fd").metadata().ok()?.len() as usize,
+            },
         });
         Some(())
     }

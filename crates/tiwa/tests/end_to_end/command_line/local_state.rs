@@ -1,10 +1,20 @@
 //! Commands that end before they use the network.
 
-use std::fs::{self, File};
+use std::{
+    fs::{self, File},
+    io::{BufRead, BufReader},
+    os::unix::process::ExitStatusExt,
+    process::{Command, Stdio},
+};
+
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
 
 use super::{
     socks_proxy::SocksProxy,
-    support::{CommandAssertions, TestNetwork},
+    support::{CommandAssertions, EXECUTABLE, TestNetwork},
 };
 
 #[test]
@@ -69,4 +79,17 @@ fn wipe_needs_no_passphrase_and_keeps_other_files() {
     assert!(device.get_path("home/other").exists());
     assert!(fs::read(device.get_path("link")).unwrap().iter().all(|&byte| byte == 0));
     device.build_command("wipe --yes").expect_error(1, "not initialized");
+}
+
+#[test]
+fn crash_writes_no_core_dump() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"ulimit -c "$(ulimit -H -c)" && exec "$0" ui --no-browser -o out"#]);
+    command.arg(EXECUTABLE).current_dir(&directory).env("TIWA_HOME", "home");
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    BufReader::new(child.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    kill(Pid::from_raw(child.id().try_into().unwrap()), Signal::SIGABRT).unwrap();
+    let status = child.wait().unwrap();
+    assert_eq!((status.signal(), status.core_dumped()), (Some(Signal::SIGABRT as i32), false));
 }
