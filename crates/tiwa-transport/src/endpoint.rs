@@ -193,11 +193,22 @@ impl Connector {
     }
 }
 
+/// Offers random credentials, because Tor shares a circuit only between equal credentials.
 async fn connect_through_proxy(
     proxy: SocketAddr,
     address: SocketAddr,
 ) -> Result<TcpStream, TransportError> {
-    let result = timeout(PROXY_TIMEOUT, Socks5Stream::connect(proxy, address)).await;
+    let [username, password] = rand::random::<[u64; 2]>().map(|value| format!("{value:016x}"));
+    let connection = async {
+        match Socks5Stream::connect_with_password(proxy, address, &username, &password).await {
+            // Tor accepts any credentials. Another proxy may verify them although it requires none.
+            Err(tokio_socks::Error::PasswordAuthFailure(_)) => {
+                Socks5Stream::connect(proxy, address).await
+            }
+            result => result,
+        }
+    };
+    let result = timeout(PROXY_TIMEOUT, connection).await;
     let result = result.unwrap_or_else(|elapsed| Err(io::Error::from(elapsed).into()));
     result.map(Socks5Stream::into_inner).map_err(TransportError::Proxy)
 }

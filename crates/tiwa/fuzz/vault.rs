@@ -81,7 +81,7 @@ pub fn build_cases() -> Vec<Case> {
 fn check_listing(entries: &[DirectoryEntry], source: NameSource) -> Option<()> {
     let resolved = decode_listing(&encode(entries), sum_file_sizes(entries), source).ok()?;
     let mut sizes = std::collections::BTreeMap::from([(Path::new(""), None)]);
-    for entry in &resolved {
+    for entry in &resolved.entries {
         let path = Path::new(&entry.path);
         let is_relative = path
             .components()

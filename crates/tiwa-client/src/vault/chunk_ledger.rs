@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::keys::RecordId;
 
 use super::root::{ChunkSecret, Root};
-use crate::{Secret, Version};
+use crate::{RecordKeys, Secret, Version};
 
 /// The chunks of one name that this device may have to delete.
 #[derive(Default, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ pub struct LatestVersion {
 }
 
 impl ChunkLedger {
-    /// Returns the secret of the interrupted upload if its chunks are sure to exist, and otherwise
+    /// Returns the secret of the interrupted upload if no other write has replaced it, and otherwise
     /// that of a new one. `is_published` is not trusted here, since the file may be from a backup.
     pub fn begin_upload(&mut self, latest: &LatestVersion) -> Secret {
         self.end_outdated_upload(latest);
@@ -70,6 +70,16 @@ impl ChunkLedger {
         };
         self.chunks.insert(record_id, (secret.clone(), ChunkState::Started(run_count + 1)));
         Some(run_count)
+    }
+
+    pub fn list_saved_chunks(&self) -> Vec<RecordKeys> {
+        let saved = self.chunks.values().filter(|(_, state)| *state == ChunkState::Saved);
+        saved.map(|(secret, _)| secret.derive_keys()).collect()
+    }
+
+    /// Makes the upload send a saved chunk again.
+    pub fn record_missing_chunk(&mut self, record_id: RecordId) {
+        self.chunks.entry(record_id).and_modify(|(_, state)| *state = ChunkState::Started(1));
     }
 
     /// Prepares a write over `latest`.

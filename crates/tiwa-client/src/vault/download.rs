@@ -4,16 +4,15 @@ use tiwa_crypto::size_class::SizeClass;
 use tokio::sync::mpsc;
 
 use super::{
-    DirectoryEntry, ProgressCallback, RecordInfo, Vault, VaultError, check_name,
+    ProgressCallback, RecordInfo, Vault, VaultError, check_name,
+    file_name::{NameSource, REHEARSAL_FILE_NAME, Rename, convert_record_name},
     index::{CachedRecord, derive_record_index, normalize_name},
-    listing::{NameSource, convert_file_name, decode_listing},
+    listing::{ResolvedListing, decode_listing},
     root::{Root, StructuredContent},
     transfer::{ChunkJob, Transfer},
 };
 use crate::{OpenedEnvelope, Plaintext, ReadHint};
 
-/// The file name of a collected rehearsal. No name that a sender chooses is converted to it.
-pub const REHEARSAL_FILE_NAME: &str = "(REHEARSAL).txt";
 const REHEARSAL_TEXT: &str = "\
 THIS IS A REHEARSAL. Nothing has been released, and the sender has not missed a check-in.
 The sender is testing that a release would reach you. Tell them that this test arrived.
@@ -59,14 +58,28 @@ impl Content {
         Ok(Self { name, size_bytes, is_directory, is_rehearsal, body, own_record })
     }
 
-    /// Converts the name to one path component. That of a release is also inert in a shell.
+    /// Converts the name to one path component. That of a release is also not hidden.
     pub fn get_file_name(&self) -> String {
         let source = if self.is_rehearsal { NameSource::Owner } else { self.get_name_source() };
-        convert_file_name(&self.name, source)
+        convert_record_name(&self.name, source)
     }
 
-    pub(super) fn decode_entries(&self, listing: &[u8]) -> Result<Vec<DirectoryEntry>, VaultError> {
+    pub(super) fn decode_entries(&self, listing: &[u8]) -> Result<ResolvedListing, VaultError> {
         decode_listing(listing, self.size_bytes, self.get_name_source())
+    }
+
+    /// Lists the changed names, with paths that start at the content's own name.
+    pub(super) fn list_renames(&self, entry_renames: &[Rename]) -> Vec<Rename> {
+        let root = Rename { original_path: self.name.clone(), path: self.get_file_name() };
+        let entry_renames = entry_renames.iter().map(|entry| Rename {
+            original_path: format!("{}/{}", root.original_path, entry.original_path),
+            path: format!("{}/{}", root.path, entry.path),
+        });
+        (root.path != root.original_path)
+            .then(|| root.clone())
+            .into_iter()
+            .chain(entry_renames)
+            .collect()
     }
 
     fn get_name_source(&self) -> NameSource {

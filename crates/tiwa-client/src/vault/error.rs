@@ -144,6 +144,9 @@ pub enum VaultError {
     /// This index or checkpoint file does not decrypt or decode. Deleting it loses no record.
     #[error("{0:?} is damaged, or a newer Tiwa wrote it")]
     UnreadableIndex(PathBuf),
+    /// A wipe could not erase these state files, or directories with decrypted downloads.
+    #[error("cannot erase {}; everything else is erased", format_failures(.0))]
+    NotErased(Vec<(PathBuf, io::Error)>),
     /// A file operation failed.
     #[error("cannot access {path:?}")]
     Io {
@@ -152,6 +155,10 @@ pub enum VaultError {
         /// The operating system's error.
         source: io::Error,
     },
+}
+
+fn format_failures(failures: &[(PathBuf, io::Error)]) -> String {
+    Vec::from_iter(failures.iter().map(|(path, error)| format!("{path:?} ({error})"))).join(", ")
 }
 
 fn format_lost_paths(paths: &[String]) -> String {

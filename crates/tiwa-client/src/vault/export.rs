@@ -12,11 +12,25 @@ use nix::sys::statvfs::statvfs;
 use tiwa_crypto::hash::Digest;
 use tiwa_fs::{create_private_directory, rename_durably};
 
-use super::{Content, ProgressCallback, Vault, VaultError, download::Body};
+use super::{
+    Content, ProgressCallback, Vault, VaultError,
+    download::Body,
+    file_name::{MAX_FILE_NAME_BYTES, RENAME_LIST_FILE_NAME, Rename},
+};
 use crate::OpenedEnvelope;
 
 const MIN_FREE_BYTES: u128 = 1 << 30;
 const MAX_COPY_COUNT: usize = 10_000;
+
+/// A finished download whose name Tiwa chose.
+pub struct SavedCopy {
+    /// The file or directory.
+    pub path: PathBuf,
+    /// The names that were invalid, unsafe or ambiguous. An application tells the user of them.
+    pub renames: Vec<Rename>,
+    /// The text file that lists `renames`, if there are any.
+    pub rename_list_path: Option<PathBuf>,
+}
 
 impl OpenedEnvelope {
     /// Returns the name of the release's subdirectory: 128 bits of its hash, in hexadecimal.
@@ -43,7 +57,7 @@ impl Vault {
     ) -> Result<(), VaultError> {
         let path =
             check_destination(path, content.is_directory).map_err(VaultError::for_path(path))?;
-        let move_content = |source: &Path| rename_durably(source, &path);
+        let move_content = |source: &Path, _| rename_durably(source, &path);
         self.write_content(content, &path, on_progress, move_content).await?;
         self.mark_seen(content)
     }
@@ -55,14 +69,20 @@ impl Vault {
         content: &Content,
         output_directory: &Path,
         on_progress: ProgressCallback<'_>,
-    ) -> Result<PathBuf, VaultError> {
+    ) -> Result<SavedCopy, VaultError> {
         let (directory, file_name) =
             (create_output_directory(output_directory)?, content.get_file_name());
-        let move_content = |source: &Path| move_to_unused_path(source, &directory, &file_name);
-        let path = self
+        let move_content = |source: &Path, renames: Vec<Rename>| {
+            let list_source = source.with_file_name(RENAME_LIST_FILE_NAME);
+            let move_list = || move_to_unused_path(&list_source, &directory, RENAME_LIST_FILE_NAME);
+            let rename_list_path = (!renames.is_empty()).then(move_list).transpose()?;
+            let path = move_to_unused_path(source, &directory, &file_name)?;
+            Ok(SavedCopy { path, renames, rename_list_path })
+        };
+        let copy = self
             .write_content(content, &directory.join(&file_name), on_progress, move_content)
             .await?;
-        self.mark_seen(content).map(|()| path)
+        self.mark_seen(content).map(|()| copy)
     }
 
     /// Creates the subdirectory [`OpenedEnvelope::get_id`] of `output_directory` atomically, and
@@ -76,7 +96,7 @@ impl Vault {
         output_directory: &Path,
         reserved_bytes: Option<&AtomicU64>,
         on_progress: ProgressCallback<'_>,
-    ) -> Result<(Content, PathBuf), VaultError> {
+    ) -> Result<(Content, SavedCopy), VaultError> {
         let content = self.open_release(envelope).await?;
         let _permit = match content.body {
             Body::Chunked(_) => Some(self.shared.export_permits.acquire().await),
@@ -98,15 +118,19 @@ impl Vault {
             _ => None,
         };
         let file_name = content.get_file_name();
-        let move_content = |source: &Path| {
+        let move_content = |source: &Path, renames: Vec<Rename>| {
             rename_durably(source, &source.with_file_name(&file_name))?;
-            rename_durably(source.parent().ok_or(ErrorKind::InvalidInput)?, &subdirectory)
+            rename_durably(source.parent().ok_or(ErrorKind::InvalidInput)?, &subdirectory)?;
+            let directory = output_directory.join(envelope.get_id());
+            let rename_list_path =
+                (!renames.is_empty()).then(|| directory.join(RENAME_LIST_FILE_NAME));
+            Ok(SavedCopy { path: directory.join(&file_name), renames, rename_list_path })
         };
         let result = self.write_content(&content, &subdirectory, on_progress, move_content).await;
         if result.as_ref().is_err_and(VaultError::is_invalid_release) {
             let _ = fs::remove_file(&partial_path);
         }
-        result.map(|()| (content, output_directory.join(envelope.get_id()).join(file_name)))
+        result.map(|copy| (content, copy))
     }
 }
 
@@ -161,7 +185,11 @@ fn create_output_directory(path: &Path) -> Result<PathBuf, VaultError> {
 fn move_to_unused_path(source: &Path, directory: &Path, file_name: &str) -> io::Result<PathBuf> {
     let extension_start = file_name.rfind('.').filter(|&index| index > 0 && source.is_file());
     let (stem, extension) = file_name.split_at(extension_start.unwrap_or(file_name.len()));
-    let numbered_names = (2..=MAX_COPY_COUNT).map(|number| format!("{stem} ({number}){extension}"));
+    let numbered_names = (2..=MAX_COPY_COUNT).map(|number| {
+        let suffix = format!(" ({number}){extension}");
+        let stem_bytes = stem.floor_char_boundary(MAX_FILE_NAME_BYTES.saturating_sub(suffix.len()));
+        format!("{}{suffix}", &stem[..stem_bytes])
+    });
     for name in std::iter::once(file_name.to_owned()).chain(numbered_names) {
         let path = directory.join(name);
         // The rename then replaces only this empty placeholder.

@@ -12,22 +12,26 @@ use tiwa_crypto::hash::hash_value;
 use tiwa_fs::{rename_durably, sync_path, write_private_file};
 
 use super::{
-    Content, DirectoryEntry, ProgressCallback, Vault, VaultError, download::Body,
-    partial_file::PartialFile, root::Root, source::run_blocking, staging::StagingDirectory,
+    Content, DirectoryEntry, ProgressCallback, Vault, VaultError,
+    download::Body,
+    file_name::{LOST_LIST_FILE_NAME, RENAME_LIST_FILE_NAME, Rename},
+    listing::ResolvedListing,
+    partial_file::PartialFile,
+    root::Root,
+    source::run_blocking,
+    staging::StagingDirectory,
 };
-
-/// Is beside an incomplete directory. No name that a sender chooses is converted to it.
-const LOST_LIST_FILE_NAME: &str = "(LOST FILES).txt";
 
 impl Vault {
     /// Writes `content` to a staging directory, under the file name of the absolute path
-    /// `destination`. Only if it is complete, `move_content` then gets its path.
+    /// `destination`. Only if it is complete, `move_content` then gets its path and the changed
+    /// names. If there are any, their list is beside that path.
     pub(super) async fn write_content<T>(
         &self,
         content: &Content,
         destination: &Path,
         on_progress: ProgressCallback<'_>,
-        move_content: impl FnOnce(&Path) -> io::Result<T>,
+        move_content: impl FnOnce(&Path, Vec<Rename>) -> io::Result<T>,
     ) -> Result<T, VaultError> {
         let convert_error = |error| VaultError::for_path(destination)(error);
         let (parent, file_name) = (destination.parent().zip(destination.file_name()))
@@ -38,13 +42,18 @@ impl Vault {
             Body::Inline(bytes) => {
                 let staging = create_staging()?;
                 let path = staging.path.join(file_name);
-                let result = write_private_file(&path, bytes).and_then(|()| move_content(&path));
+                let renames = content.list_renames(&[]);
+                let result = write_private_file(&path, bytes)
+                    .and_then(|()| write_rename_list(&staging.path, &renames))
+                    .and_then(|()| move_content(&path, renames));
                 return result.map_err(convert_error);
             }
             Body::Chunked(root) => root,
         };
         let mut file = self.open_partial_file(root, &parent.join(file_name)).await?;
-        let entries = self.download_content(content, root, &mut file, on_progress).await?;
+        let listing = self.download_content(content, root, &mut file, on_progress).await?;
+        let (entries, renames) = listing.map(|listing| (listing.entries, listing.renames)).unzip();
+        let renames = content.list_renames(&renames.unwrap_or_default());
         let lost_paths: Vec<_> = locate_entries(entries.as_deref().unwrap_or_default())
             .filter(|(_, range)| !file.has_range(range))
             .map(|(entry, _)| entry.path.clone())
@@ -55,6 +64,7 @@ impl Vault {
         let incomplete_directory = parent.join(format!("incomplete-{result_id:016x}"));
         if lost_paths.is_empty() || !incomplete_directory.exists() {
             let staging = create_staging()?;
+            write_rename_list(&staging.path, &renames).map_err(convert_error)?;
             let (path, size_bytes) = (staging.path.join(file_name), root.size_bytes);
             let extraction = run_blocking(move || {
                 match entries {
@@ -68,7 +78,7 @@ impl Vault {
             });
             let (staging, path, file) = extraction.await.map_err(convert_error)?;
             if lost_paths.is_empty() {
-                let output = move_content(&path).map_err(convert_error)?;
+                let output = move_content(&path, renames).map_err(convert_error)?;
                 fs::remove_file(&file.path).map_err(VaultError::for_path(&file.path))?;
                 return Ok(output);
             }
@@ -88,7 +98,7 @@ impl Vault {
         root: &Root,
         file: &mut PartialFile,
         on_progress: ProgressCallback<'_>,
-    ) -> Result<Option<Vec<DirectoryEntry>>, VaultError> {
+    ) -> Result<Option<ResolvedListing>, VaultError> {
         let stream_range = 0..root.get_stream_bytes();
         let chunk_error = self.download_missing_chunks(file, &stream_range, on_progress).await?;
         if content.is_directory && (chunk_error.is_none() || !self.is_superseded(content).await) {
@@ -106,6 +116,18 @@ impl Vault {
         }
         chunk_error.map_or(Ok(None), Err)
     }
+}
+
+fn write_rename_list(directory: &Path, renames: &[Rename]) -> io::Result<()> {
+    if renames.is_empty() {
+        return Ok(());
+    }
+    // Debug formatting would also escape the combining marks of many scripts.
+    let format_line = |Rename { original_path, path }: &Rename| {
+        format!("\"{}\" is saved as \"{path}\"\n", original_path.escape_debug())
+    };
+    let lines: String = renames.iter().map(format_line).collect();
+    write_private_file(&directory.join(RENAME_LIST_FILE_NAME), lines.as_bytes())
 }
 
 /// Pairs each entry with its range of the stream.

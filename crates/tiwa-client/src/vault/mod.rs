@@ -17,6 +17,7 @@ mod download;
 mod error;
 mod export;
 mod extraction;
+mod file_name;
 #[doc(hidden)]
 pub mod inbox;
 #[doc(hidden)]
@@ -53,8 +54,10 @@ use std::{
 
 pub use check_in::{ReleaseInfo, ReleaseReport, ReleaseState};
 pub use deadlines::ApproachingDeadline;
-pub use download::{Content, REHEARSAL_FILE_NAME};
+pub use download::Content;
 pub use error::VaultError;
+pub use export::SavedCopy;
+pub use file_name::{REHEARSAL_FILE_NAME, RENAME_LIST_FILE_NAME, Rename};
 pub use inbox::{IdentityFileError, Inbox, parse_identities};
 use index::{CachedRecord, ContentSummary, Index, derive_record_index};
 pub use listing::DirectoryEntry;

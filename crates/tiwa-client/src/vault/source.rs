@@ -2,8 +2,9 @@
 
 use std::{
     fs::File,
-    io::{self, Read},
+    io::{self, Read, Seek},
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use futures_util::{Stream, stream};
@@ -11,11 +12,22 @@ use walkdir::WalkDir;
 
 use super::{DirectoryEntry, VaultError, listing::MAX_ENTRY_COUNT, root::CHUNK_BYTES};
 
-/// Concatenates files, and fails if one does not have its listed length.
+/// Reads a regular file, and fails at its end unless the bytes were one version of it.
+///
+/// It reads the file a second time, because the modification time misses writes through a memory
+/// map, and writes within the file system's time resolution.
+pub struct ConsistentReader {
+    file: File,
+    modified_at: SystemTime,
+    /// Of the bytes that were returned. `None` once they are verified.
+    hasher: Option<blake3::Hasher>,
+}
+
+/// Concatenates files, and fails if one changes or does not have its listed length.
 pub struct DirectoryReader {
     files: std::vec::IntoIter<(PathBuf, u64)>,
     /// The open file and the number of its unread bytes.
-    current: Option<(PathBuf, File, u64)>,
+    current: Option<(PathBuf, ConsistentReader, u64)>,
 }
 
 /// Runs `task` on the runtime's threads for blocking calls.
@@ -53,6 +65,37 @@ pub fn list_directory(directory: &Path) -> Result<Vec<DirectoryEntry>, VaultErro
     entries.take(MAX_ENTRY_COUNT + 1).map(convert_entry).collect()
 }
 
+impl ConsistentReader {
+    pub fn new(file: File) -> io::Result<Self> {
+        let modified_at = file.metadata()?.modified()?;
+        Ok(Self { file, modified_at, hasher: Some(blake3::Hasher::new()) })
+    }
+}
+
+impl Read for ConsistentReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(hasher) = self.hasher.as_mut().filter(|_| !buffer.is_empty()) else {
+            return Ok(0);
+        };
+        let byte_count = self.file.read(buffer)?;
+        hasher.update(&buffer[..byte_count]);
+        if byte_count == 0 {
+            self.file.rewind()?;
+            let second_pass = (&self.file).take(hasher.count() + 1);
+            if blake3::Hasher::new().update_reader(second_pass)?.finalize() != hasher.finalize()
+                || self.file.metadata()?.modified()? != self.modified_at
+            {
+                return Err(io::Error::other(
+                    "the file changed during the upload, so nothing was saved; \
+                     stop the program that writes it, or save a copy",
+                ));
+            }
+            self.hasher = None;
+        }
+        Ok(byte_count)
+    }
+}
+
 impl DirectoryReader {
     pub fn new(directory: &Path, entries: &[DirectoryEntry]) -> Self {
         let locate_file =
@@ -81,7 +124,9 @@ impl Read for DirectoryReader {
                 }
             }
             let Some((path, size_bytes)) = self.files.next() else { break };
-            let file = File::open(&path).map_err(|error| add_path(&path, error))?;
+            let file = File::open(&path)
+                .and_then(ConsistentReader::new)
+                .map_err(|error| add_path(&path, error))?;
             self.current = Some((path, file, size_bytes));
         }
         Ok(0)
@@ -110,5 +155,24 @@ mod tests {
         }
         std::os::unix::fs::symlink("a", path.join("link")).unwrap();
         assert!(matches!(list_directory(path), Err(VaultError::UnsupportedFile(_))));
+    }
+
+    #[test]
+    fn file_that_is_rewritten_between_reads_is_an_error_despite_its_size_and_time() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("ledger");
+        fs::write(&path, "AAAA").unwrap();
+        let modified_at = path.metadata().unwrap().modified().unwrap();
+        let entries = list_directory(directory.path()).unwrap();
+        let mut readers: [Box<dyn Read>; 2] = [
+            Box::new(ConsistentReader::new(File::open(&path).unwrap()).unwrap()),
+            Box::new(DirectoryReader::new(directory.path(), &entries)),
+        ];
+        readers.iter_mut().for_each(|reader| reader.read_exact(&mut [0; 2]).unwrap());
+        fs::write(&path, "BBBB").unwrap();
+        File::open(&path).unwrap().set_modified(modified_at).unwrap();
+        for reader in readers {
+            assert!(io::read_to_string(reader).unwrap_err().to_string().contains("file changed"));
+        }
     }
 }

@@ -5,11 +5,12 @@
 
 use std::{
     fs::{self, File, Permissions},
-    io,
+    io::{self, ErrorKind},
     os::unix::fs::{MetadataExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
 };
 
+use tempfile::NamedTempFile;
 use tiwa_fs::{TEMPORARY_PREFIX, sync_path};
 use walkdir::WalkDir;
 
@@ -59,23 +60,35 @@ pub fn find_staging_directory(link_path: &Path) -> Option<PathBuf> {
     link_path.read_link().ok().filter(|path| path.ends_with(name))
 }
 
-/// Erases the target of `link_path` if it exists, and removes the link.
+/// Erases the target of `link_path`, and removes the link. It fails if plaintext may remain.
 pub fn erase_staging_directory(link_path: &Path) -> io::Result<()> {
     let (path, user_id) = (link_path.read_link()?, link_path.symlink_metadata()?.uid());
-    // In a shared directory, another user can create an entry with the same name.
-    let is_own_directory = |path: &Path| {
-        path.symlink_metadata().is_ok_and(|metadata| metadata.is_dir() && metadata.uid() == user_id)
+    let parent = path.parent().ok_or(ErrorKind::InvalidInput)?;
+    if !path.exists() && !parent.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+        return Err(io::Error::other("its disk may be unmounted"));
+    }
+    // In a shared directory, another user can create an entry with the same name. File systems such
+    // as exFAT and NFS can report another owner for this user's entries, which a new file shows.
+    let is_own_directory = |path: &Path| match path.symlink_metadata() {
+        Ok(metadata) => Ok(metadata.is_dir()
+            && (metadata.uid() == user_id
+                || metadata.uid() == NamedTempFile::new_in(parent)?.path().metadata()?.uid())),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        Err(error) => Err(error),
     };
     // A running download then fails, instead of moving erased files to its destination.
     let erased_path = path.with_extension("erased");
-    if is_own_directory(&path) {
+    if is_own_directory(&path)? {
         fs::rename(&path, &erased_path)?;
     }
-    if is_own_directory(&erased_path) {
+    if is_own_directory(&erased_path)? {
         for entry in WalkDir::new(&erased_path) {
             erase_file(entry?.path())?;
         }
-        fs::remove_dir_all(erased_path)?;
+        fs::remove_dir_all(&erased_path)?;
+    }
+    if path.exists() || erased_path.exists() {
+        return Err(io::Error::other("it has another owner"));
     }
     fs::remove_file(link_path)
 }
@@ -104,6 +117,29 @@ mod tests {
         Vault::wipe(state_directory.path()).unwrap();
         assert_eq!(fs::read_dir(&parent).unwrap().count(), 1);
         assert_eq!(fs::read(parent.path().join("link")).unwrap(), [0; 9]);
+        assert!(!state_directory.path().exists());
+    }
+
+    #[test]
+    fn wipe_erases_plaintext_whose_owner_differs_from_that_of_its_link() {
+        let [state_directory, parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let staging = StagingDirectory::create(state_directory.path(), parent.path()).unwrap();
+        fs::write(staging.path.join("notes"), "plaintext").unwrap();
+        // Only root can change the owner. Otherwise the test covers equal owners.
+        let _ = std::os::unix::fs::lchown(&staging.link_path, Some(4711), None);
+        erase_staging_directory(&staging.link_path).unwrap();
+        assert_eq!(fs::read_dir(&parent).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn wipe_erases_the_state_and_reports_plaintext_on_an_unmounted_disk() {
+        let [state_directory, mount_point, disk] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let staging = StagingDirectory::create(state_directory.path(), mount_point.path()).unwrap();
+        fs::rename(&staging.path, disk.path().join("staging")).unwrap();
+        drop(StagingDirectory::create(state_directory.path(), disk.path()).unwrap());
+        fs::write(state_directory.path().join(INDEX_LOCK_FILE_NAME), "").unwrap();
+        let message = Vault::wipe(state_directory.path()).unwrap_err().to_string();
+        assert!(message.contains(staging.path.to_str().unwrap()), "{message}");
         assert!(!state_directory.path().exists());
     }
 }

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tiwa_crypto::{size_class::SizeClass, vss::THRESHOLD};
+use tiwa_crypto::{keys::RecordId, size_class::SizeClass, vss::THRESHOLD};
 use tiwa_protocol::register::{FaultKind, Refusal};
 use tokio::{
     task::JoinSet,
@@ -19,9 +19,11 @@ use tokio::{
 use super::{
     Vault, VaultError,
     index::hash_content,
-    root::{ChunkReference, ChunkSecret},
+    root::{CHUNK_BYTES, ChunkReference, ChunkSecret},
 };
-use crate::{ClientError, OperationError, Plaintext, Precondition, ReadHint, ReadValue, Version};
+use crate::{
+    ClientError, OperationError, Plaintext, Precondition, ReadHint, ReadValue, RecordKeys, Version,
+};
 
 /// A check-in holds an exclusive lock on this file, and transfers poll it.
 const CHECK_IN_LOCK_FILE_NAME: &str = "check-in.lock";
@@ -72,6 +74,8 @@ pub enum ChunkJob {
     },
     /// The value is the chunk's length.
     Read(ChunkReference, usize),
+    /// Fails unless the chunk exists, without downloading it.
+    Check(Arc<RecordKeys>),
     Delete(ChunkSecret),
 }
 
@@ -255,9 +259,45 @@ impl Vault {
         std::future::pending().await
     }
 
+    /// Returns those of `chunks` that are deleted or lost.
+    pub(super) async fn find_missing_chunks(
+        &self,
+        mut chunks: Vec<RecordKeys>,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<BTreeSet<RecordId>, VaultError> {
+        let mut missing_ids: BTreeSet<_> = chunks.iter().map(RecordKeys::record_id).collect();
+        let total_bytes = chunks.len() as u64 * CHUNK_BYTES as u64;
+        let mut transfer = Transfer::new(self, Some(total_bytes), on_progress);
+        loop {
+            while transfer.has_capacity()
+                && let Some(keys) = chunks.pop()
+            {
+                transfer.add_job(keys.record_id(), ChunkJob::Check(keys.into()));
+            }
+            match transfer.wait_for_job().await {
+                Ok(None) => return Ok(missing_ids),
+                Ok(Some((record_id, ..))) => {
+                    missing_ids.remove(&record_id);
+                }
+                Err(VaultError::MissingChunk) => {}
+                Err(error)
+                    if matches!(
+                        error.as_operation_error(),
+                        Some(OperationError::Unconfirmed(_))
+                    ) => {}
+                Err(error) => return Err(error),
+            }
+            transfer.add_completed_bytes(CHUNK_BYTES as u64);
+        }
+    }
+
     async fn run_chunk_job(&self, job: ChunkJob) -> Result<Vec<u8>, VaultError> {
         let result = match job {
             ChunkJob::Read(chunk, byte_count) => return self.read_chunk(&chunk, byte_count).await,
+            ChunkJob::Check(keys) => {
+                let accept_value = |value| (value != ReadValue::NotFound).then(Vec::new);
+                return self.read_chunk_record(&keys, ReadHint::HeaderOnly, accept_value).await;
+            }
             ChunkJob::Write { secret, content, attempt_count } => {
                 let plaintext = Plaintext { name: String::new(), content: content.to_vec() };
                 // Otherwise a staged earlier attempt may preempt this one after all of it is sent.
@@ -293,27 +333,35 @@ impl Vault {
         chunk: &ChunkReference,
         byte_count: usize,
     ) -> Result<Vec<u8>, VaultError> {
-        let keys = chunk.derive_keys();
         let hint = SizeClass::from_content_bytes(byte_count).map(ReadHint::SizeClass);
-        let mut result = self.client.read(&keys, hint.unwrap_or_default()).await;
+        let accept_value = |value| match value {
+            ReadValue::Found(Plaintext { content, .. }) => Some(content).filter(|content| {
+                content.len() == byte_count && hash_content(content) == chunk.digest
+            }),
+            _ => None,
+        };
+        self.read_chunk_record(&chunk.derive_keys(), hint.unwrap_or_default(), accept_value).await
+    }
+
+    /// The chunk is missing if `accept_value` returns `None`.
+    async fn read_chunk_record(
+        &self,
+        keys: &RecordKeys,
+        hint: ReadHint,
+        accept_value: impl FnOnce(ReadValue) -> Option<Vec<u8>>,
+    ) -> Result<Vec<u8>, VaultError> {
+        let mut result = self.client.read(keys, hint).await;
         let mut missing_error = VaultError::MissingChunk;
         if let Err(client_error @ ClientError::Operation { error, faults }) = &result {
             let unauthorized = FaultKind::Refused(Refusal::Unauthorized);
             if faults.iter().filter(|fault| fault.kind == unauthorized).count() >= THRESHOLD {
                 return Err(missing_error);
             } else if matches!(error, OperationError::Unconfirmed(_)) {
-                // The digest decides whether the surviving version is the chunk.
+                // `accept_value` decides whether the surviving version is the chunk.
                 missing_error = client_error.clone().into();
-                result = self.client.read_unconfirmed(&keys).await;
+                result = self.client.read_unconfirmed(keys).await;
             }
         }
-        match self.collect_faults(result, |read| &read.faults)?.value {
-            ReadValue::Found(Plaintext { content, .. })
-                if content.len() == byte_count && hash_content(&content) == chunk.digest =>
-            {
-                Ok(content)
-            }
-            _ => Err(missing_error),
-        }
+        accept_value(self.collect_faults(result, |read| &read.faults)?.value).ok_or(missing_error)
     }
 }

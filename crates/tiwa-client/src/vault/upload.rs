@@ -11,7 +11,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
 use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
 
 use super::{
-    DirectoryEntry, ProgressCallback, PutMode, RecordInfo, Vault, VaultError,
+    DirectoryEntry, Progress, ProgressCallback, PutMode, RecordInfo, Vault, VaultError,
     chunk_ledger::{ChunkState, LatestVersion},
     index::{derive_record_index, hash_content, normalize_name},
     ledger_file::LedgerFile,
@@ -20,7 +20,7 @@ use super::{
     root::{
         CHUNK_BYTES, ChunkSecret, MAX_TOTAL_BYTES, Root, STRUCTURED_PREFIX, locate_listing_copy,
     },
-    source::{DirectoryReader, list_directory, run_blocking, stream_reader},
+    source::{ConsistentReader, DirectoryReader, list_directory, run_blocking, stream_reader},
     transfer::{ChunkJob, Outage, Transfer},
     write::Change,
 };
@@ -103,7 +103,8 @@ impl Vault {
         self.put_stream(name, None, stream::iter([Ok(content)]), mode, &|_| {}).await
     }
 
-    /// Like [`Self::put_stream`], for the file or directory at `path`.
+    /// Like [`Self::put_stream`], for the file or directory at `path`. It fails if a file changes
+    /// while it is read.
     pub async fn put_path(
         &self,
         name: &str,
@@ -118,9 +119,12 @@ impl Vault {
             let entries = run_blocking(move || list_directory(&directory)).await?;
             let files = stream_reader(DirectoryReader::new(path, &entries));
             Chunker::new(files.boxed(), Some(&entries))?
+        } else if metadata.is_file() {
+            let reader = ConsistentReader::new(file).map_err(VaultError::for_path(path))?;
+            let expected_bytes = Some(metadata.len());
+            Chunker { expected_bytes, ..Chunker::new(stream_reader(reader).boxed(), None)? }
         } else {
-            let expected_bytes = metadata.is_file().then_some(metadata.len());
-            Chunker { expected_bytes, ..Chunker::new(stream_reader(file).boxed(), None)? }
+            Chunker::new(stream_reader(file).boxed(), None)?
         };
         self.put_content(name, chunker, mode, on_progress).await
     }
@@ -193,6 +197,14 @@ impl Vault {
         let chunk_count = copy_range.end.div_ceil(CHUNK_BYTES as u64);
         self.check_token_balance(chunk_count.saturating_sub(file.ledger.chunks.len() as u64))?;
         transfer.add_completed_bytes(0);
+        // A ledger from a backup may list chunks that have since been deleted.
+        let report_state =
+            |progress| on_progress(Progress { completed_bytes: 0, total_bytes, ..progress });
+        for record_id in
+            self.find_missing_chunks(file.ledger.list_saved_chunks(), &report_state).await?
+        {
+            file.ledger.record_missing_chunk(record_id);
+        }
         loop {
             while transfer.has_capacity()
                 && let Some(content) = chunker.read_chunk().await?

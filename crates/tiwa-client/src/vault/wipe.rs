@@ -40,7 +40,7 @@ pub fn is_state_file(file_name: &str) -> bool {
 
 impl Vault {
     /// Overwrites and removes the vault's files, and then `directory` unless it holds other files.
-    /// That includes unfinished downloads, but not finished ones.
+    /// That includes unfinished downloads, but not finished ones. A failure stops no other erasure.
     ///
     /// It needs no passphrase and no network. Records stay saved, and releases stay set.
     pub fn wipe(directory: &Path) -> Result<(), VaultError> {
@@ -55,21 +55,32 @@ impl Vault {
         .collect();
         // The identity holds the key of every other file. The lock file marks an interrupted wipe.
         file_names.sort_by_key(|name| (name != IDENTITY_FILE_NAME, name == INDEX_LOCK_FILE_NAME));
+        let (mut failures, mut has_remaining_state) = (Vec::new(), false);
         for file_name in file_names {
             let path = directory.join(&file_name);
-            let result = if is_partial_file(&file_name) {
+            let result = if file_name == INDEX_LOCK_FILE_NAME && has_remaining_state {
+                continue;
+            } else if is_partial_file(&file_name) {
                 // Its keys were never on the disk, and overwriting 8 GiB would delay the wipe.
                 fs::remove_file(&path)
-            } else if find_staging_directory(&path).is_some() {
-                erase_staging_directory(&path)
+            } else if let Some(staging_path) = find_staging_directory(&path) {
+                erase_staging_directory(&path).or_else(|error| {
+                    // The link is absent if a download has erased its own directory meanwhile.
+                    fs::remove_file(&path).map(|()| failures.push((staging_path, error)))
+                })
             } else {
                 erase_file(&path)
             };
-            result.map_err(VaultError::for_path(&path))?;
+            if let Some(error) =
+                result.err().filter(|error| error.kind() != io::ErrorKind::NotFound)
+            {
+                has_remaining_state = true;
+                failures.push((path, error));
+            }
         }
-        let result = sync_path(directory);
+        let result = sync_path(directory).map_err(VaultError::for_path(directory));
         let _ = fs::remove_dir(directory);
-        result.map_err(VaultError::for_path(directory))
+        if failures.is_empty() { result } else { Err(VaultError::NotErased(failures)) }
     }
 }
 

@@ -57,7 +57,7 @@ pub fn wipe_state(session: &Session) -> Result<Report> {
         }
         ask_confirmation(&format!("{EFFECT}\nErase the keys and the state in {directory:?}?"))?;
     }
-    Vault::wipe(&directory).context("the state is NOT wiped")?;
+    Vault::wipe(&directory).context("the wipe is NOT complete")?;
     print_progress(&format!("Wiped {directory:?}. {EFFECT}"));
     print_progress("Your original files and finished downloads are NOT wiped.");
     if directory.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {

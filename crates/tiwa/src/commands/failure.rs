@@ -90,6 +90,11 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             "conflict",
             "check the record with `tiwa get NAME`, and run this command again",
         ),
+        Some(VaultError::NotErased(_)) => (
+            EXIT_ERROR,
+            "error",
+            "these paths may hold keys or decrypted files; delete them yourself",
+        ),
         Some(VaultError::NotFound) => (EXIT_NOT_FOUND, "not_found", "`tiwa ls` lists the names"),
         Some(VaultError::InvalidNameLength(_)) => (EXIT_USAGE, "usage", "use another name"),
         Some(VaultError::IsDirectory) => {

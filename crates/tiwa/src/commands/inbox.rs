@@ -14,7 +14,7 @@ use futures_util::{StreamExt, stream};
 use serde_json::{Value, json};
 use tiwa_client::{
     Identity, OpenedEnvelope, Vault,
-    vault::{REHEARSAL_FILE_NAME, VaultError, parse_identities},
+    vault::{REHEARSAL_FILE_NAME, SavedCopy, VaultError, parse_identities},
 };
 use zeroize::Zeroizing;
 
@@ -209,7 +209,7 @@ impl Collector<'_> {
             .vault
             .export_release(envelope, &self.output_directory, reserved_bytes, &on_progress)
             .await;
-        let (content, path) = match result {
+        let (content, SavedCopy { path, renames, rename_list_path }) = match result {
             Err(error) if error.is_invalid_release() => {
                 let text = format!("Ignored the invalid release {id}: {error}");
                 return Ok((text, json!({ "state": "invalid" })));
@@ -230,7 +230,12 @@ impl Collector<'_> {
         json["is_directory"] = json!(content.is_directory);
         json["rehearsal"] = json!(content.is_rehearsal);
         let kind = describe_kind(content.is_rehearsal);
-        Ok((format!("Collected {kind}{path:?}, {size_bytes} bytes, sender {label}"), json))
+        json["renamed"] = json!(renames);
+        let mut text = format!("Collected {kind}{path:?}, {size_bytes} bytes, sender {label}");
+        if let Some(list_path) = rename_list_path {
+            text += &format!("; changed names: {}, listed in {list_path:?}", renames.len());
+        }
+        Ok((text, json))
     }
 }
 

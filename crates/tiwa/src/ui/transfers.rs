@@ -156,7 +156,7 @@ pub async fn upload_content(unlocked: &UnlockedVault, body: &mut UploadBody) -> 
     Ok(describe_record(&record))
 }
 
-/// Returns the new path. The same request resumes a failed or cancelled download.
+/// Returns the new paths. The same request resumes a failed or cancelled download.
 pub async fn download_content(unlocked: &UnlockedVault, request: DownloadRequest) -> Result<Value> {
     let UnlockedVault { vault, output_directory, .. } = unlocked;
     let (transfer, registration) = ActiveTransfer::register(unlocked, request.transfer_id)?;
@@ -173,9 +173,10 @@ pub async fn download_content(unlocked: &UnlockedVault, request: DownloadRequest
             }
         }
     };
-    let path = Abortable::new(download, registration).await.ok().context("cancelled")??;
+    let copy = Abortable::new(download, registration).await.ok().context("cancelled")??;
     request.source.mark_read(vault)?;
-    Ok(json!(path.to_string_lossy()))
+    let list_path = copy.rename_list_path.as_ref().map(|path| path.to_string_lossy());
+    Ok(json!({ "path": copy.path.to_string_lossy(), "rename_list_path": list_path }))
 }
 
 pub async fn read_text(vault: &Vault, source: &ContentSource) -> Result<Value> {

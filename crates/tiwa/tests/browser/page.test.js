@@ -261,7 +261,7 @@ defineStep("a download is identical, and a cancelled one leaves no file and resu
   if ((await download).message === "cancelled") {
     assert.ok(measurePartialBytes() > 0);
     await waitUntil(() => fs.readdirSync(owner.outputDirectory).length === 0);
-    assert.equal(await owner.callApi("download", request), outputPath);
+    assert.equal((await owner.callApi("download", request)).path, outputPath);
   }
   assert.deepEqual(readTree(outputPath), expected);
   assert.equal(measurePartialBytes(), 0);

@@ -47,11 +47,12 @@ export function createContentButtons(contentSource, content) {
     );
   };
   const downloadContent = async (/** @type {string} */ transfer_id) => {
-    const path = await readLatestOrSurviving(contentSource, (source) =>
+    const { path, rename_list_path } = await readLatestOrSurviving(contentSource, (source) =>
       sendTransfer("download", { transfer_id, source }),
     );
     const button = createButton("Open folder", () => callVault("open_output_directory"));
-    return { text: `Downloaded, unencrypted, to ${path}`, button };
+    const note = rename_list_path ? `. Some names were changed; see ${rename_list_path}` : "";
+    return { text: `Downloaded, unencrypted, to ${path}${note}`, button };
   };
   const isText = !content.is_directory && TEXT_NAME_PATTERN.test(content.name);
   return [

@@ -1,7 +1,7 @@
 //! A reporter's use of directories, a slow proxy, rehearsals and a wiped device.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     io::{BufRead, BufReader, Lines},
     os::unix::fs::FileExt,
@@ -87,6 +87,7 @@ fn upload_with_interruptions(laptop: &Device, proxy: &SocksProxy) {
     fs::create_dir_all(laptop.get_path("story/notes/empty")).unwrap();
     fs::write(laptop.get_path("story/photo.jpg"), generate_content(3 << 20)).unwrap();
     fs::write(laptop.get_path("story/.hidden"), "hidden").unwrap();
+    fs::write(laptop.get_path("story/-draft (2)"), "draft").unwrap();
     for byte_count in 0..40 {
         let path = laptop.get_path(&format!("story/notes/{byte_count}.txt"));
         fs::write(path, generate_content(byte_count)).unwrap();
@@ -151,9 +152,18 @@ fn store_and_release_directory(network: &TestNetwork) {
     *proxy.lock_state() = Default::default();
     laptop.build_command("inbox").expect_exit(0);
     assert!(proxy.lock_state().connection_count >= 2, "the feed link bypassed the proxy");
+    let credentials = std::mem::take(&mut proxy.lock_state().credentials);
+    assert_eq!(BTreeSet::from_iter(&credentials).len(), credentials.len().max(2));
+    proxy.lock_state().rejects_credentials = true;
+    laptop.build_command("get notes").expect_exit(0);
 
     let release = wait_for_inbox(&lawyer, "inbox");
-    fs::rename(laptop.get_path("story/.hidden"), laptop.get_path("story/_hidden")).unwrap();
+    let (original_path, path) = ("story/-draft (2)", "story/_draft (2)");
+    assert_eq!(release["renamed"], json!([{ "original_path": original_path, "path": path }]));
+    let directory = lawyer.get_path(release["directory"].as_str().unwrap());
+    let rename_list = fs::read_to_string(directory.join("(RENAMED FILES).txt")).unwrap();
+    assert_eq!(rename_list, format!("{original_path:?} is saved as {path:?}\n"));
+    fs::rename(laptop.get_path(original_path), laptop.get_path(path)).unwrap();
     let collected = read_tree(&lawyer.get_path(release["path"].as_str().unwrap()));
     assert!(collected == read_tree(&laptop.get_path("story")));
     assert_eq!(fs::read_dir(lawyer.get_path("inbox")).unwrap().count(), 1);
@@ -225,6 +235,22 @@ async fn overwrite_and_remove_chunks(network: &TestNetwork) {
     assert!(!state_files.keys().any(|path| path.to_string_lossy().starts_with("chunks-")));
 }
 
+fn resume_upload_from_restored_state(network: &TestNetwork) {
+    let ((laptop, _), content) = (network.create_owner(), generate_content((2 << 20) + 2));
+    fs::write(laptop.get_path("video"), &content).unwrap();
+    RunningCommand::spawn(&laptop, "put video").wait_for_line("Uploading: 1.");
+    let mut state_files = read_tree(&laptop.get_path("home")).into_iter();
+    let (ledger_name, backup) =
+        state_files.find(|(path, _)| path.to_string_lossy().starts_with("chunks-")).unwrap();
+    let ledger_path = laptop.get_path("home").join(ledger_name);
+    fs::File::open(&ledger_path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    laptop.build_put("other", "").expect_error(0, "Deleting unused chunks");
+
+    fs::write(ledger_path, backup.unwrap()).unwrap();
+    laptop.build_command("put video").expect_exit(0);
+    assert!(laptop.get_content("video") == content);
+}
+
 fn run_library_example(network: &TestNetwork) {
     example::run_example(&network.cluster.network_path()).unwrap();
 }
@@ -238,6 +264,7 @@ fn reporter_stores_releases_and_recovers_through_interruptions() {
             rehearse_and_wipe,
             overwrite_and_remove_chunks,
             recover_directory_with_lost_chunks,
+            resume_upload_from_restored_state,
             run_library_example,
         ] {
             scope.spawn(move || scenario(network));

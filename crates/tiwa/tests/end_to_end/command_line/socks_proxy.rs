@@ -21,6 +21,9 @@ pub struct ProxyState {
     /// Shared by all connections, in each direction.
     pub bytes_per_second: Option<u32>,
     pub is_refusing: bool,
+    pub rejects_credentials: bool,
+    /// The username and the password of each connection that offered them.
+    pub credentials: Vec<[Vec<u8>; 2]>,
     pub connection_count: usize,
     /// From the clients, and to them.
     pub byte_counts: [usize; 2],
@@ -53,10 +56,34 @@ impl SocksProxy {
     }
 }
 
+/// Reads a length byte, and then that many bytes.
+fn read_field(client: &mut TcpStream) -> io::Result<Vec<u8>> {
+    let mut length = [0];
+    client.read_exact(&mut length)?;
+    let mut field = vec![0; length[0].into()];
+    client.read_exact(&mut field).map(|()| field)
+}
+
+/// Like Tor, it selects password authentication if that is offered. Returns whether it accepts.
+fn authenticate_client(client: &mut TcpStream, state: &Mutex<ProxyState>) -> io::Result<bool> {
+    const PASSWORD_METHOD: u8 = 2;
+    client.read_exact(&mut [0])?;
+    if !read_field(client)?.contains(&PASSWORD_METHOD) {
+        return client.write_all(&[5, 0]).map(|()| true);
+    }
+    client.write_all(&[5, PASSWORD_METHOD])?;
+    client.read_exact(&mut [0])?;
+    let credentials = [read_field(client)?, read_field(client)?];
+    let mut state = state.lock().unwrap();
+    state.credentials.push(credentials);
+    client.write_all(&[1, state.rejects_credentials.into()]).map(|()| !state.rejects_credentials)
+}
+
 fn serve_client(mut client: TcpStream, state: &Mutex<ProxyState>) -> io::Result<()> {
-    let (mut greeting, mut request) = ([0; 3], [0; 10]);
-    client.read_exact(&mut greeting)?;
-    client.write_all(&[5, 0])?;
+    if !authenticate_client(&mut client, state)? {
+        return Ok(());
+    }
+    let mut request = [0; 10];
     client.read_exact(&mut request)?;
     // Only CONNECT to the literal address 127.0.0.1 is served.
     if request[..8] != [5, 1, 0, 1, 127, 0, 0, 1] || state.lock().unwrap().is_refusing {
