@@ -46,9 +46,7 @@ impl RecordLog {
                 Record::Checkpoint(stored) if stored.network_id() != directory.network_id() => {
                     return Err(DirectoryFormatError::WrongNetwork);
                 }
-                Record::Checkpoint(stored) => {
-                    directory = Arc::new(directory.restore_checkpoint(stored))
-                }
+                Record::Checkpoint(stored) => directory = stored.clone(),
                 Record::Update(update) if update.header.number > directory.epoch() => {
                     let Ok(next) = directory.apply_update(update, Scope::Peer) else { break };
                     directory = Arc::new(next);
