@@ -22,7 +22,7 @@ use super::{
 use crate::{
     directory::{Directory, PeerId},
     placement::{Configuration, ConfigurationId, get_shard},
-    register::{Commit, MAX_RECORDS_PER_SHARD},
+    register::{Commit, Header, MAX_RECORDS_PER_SHARD},
     release::{Evidence, EvidenceTable, MAX_SEALED_EVIDENCE},
 };
 
@@ -50,12 +50,22 @@ pub struct Seal {
     pub commit_hashes: Vec<Digest>,
     /// The hashes of the member's release evidence, in ascending order.
     pub evidence_hashes: Vec<Digest>,
-    /// The hash of the old commitments of each dealt version.
+    /// For each dealt version, the hash of its header's hash and its old commitments.
     pub sharing_hashes: Vec<Digest>,
     /// The hash of the dealing's commitments.
     pub commitments_hash: Digest,
     /// The key and the hash of the ciphertext for each new member. Empty in a demanded seal.
     pub recipients: BTreeMap<MemberIndex, (OnionPublicKey, Digest)>,
+}
+
+/// Names the shares of one version in a seal's configuration.
+///
+/// Any owner can copy another record's commitments into a header, so a dealing that named only
+/// those would reshare that record's secret into the copy.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct SharingId {
+    header_hash: Digest,
+    pub commitments: Commitments,
 }
 
 /// A seal and its member's signature.
@@ -96,15 +106,24 @@ pub struct Complaint {
     pub(super) recipient: MemberIndex,
     /// Opens only the accused dealer's parts for `recipient`.
     pub(super) key_seed: Secret,
-    /// The old commitments of the affected version, and all commitments of the dealing. `None` if
-    /// the part does not decrypt.
-    pub(super) evidence: Option<(Commitments, Vec<CoefficientCommitments>)>,
+    /// The affected sharing, and all commitments of the dealing. `None` if the part does not decrypt.
+    pub(super) evidence: Option<(SharingId, Vec<CoefficientCommitments>)>,
 }
 
 /// Commits whose owner signed them for the configuration that they name, by hash, and the release
 /// evidence of the same seals.
 #[derive(Default)]
 pub(super) struct CommitTable(pub BTreeMap<Digest, Commit>, pub EvidenceTable);
+
+impl SharingId {
+    pub fn new(header: &Header, commitments: Commitments) -> Self {
+        Self { header_hash: header.compute_hash(), commitments }
+    }
+
+    pub fn compute_hash(&self) -> Digest {
+        Seal::hash_item(self)
+    }
+}
 
 impl Contribution {
     /// Checks the values that do not depend on the offers, and moves the commits to `table`.
@@ -243,11 +262,12 @@ impl Complaint {
         };
         let (old, dealt) = self.evidence.as_ref().ok_or(StepError::Ignored)?;
         ignore_unless(Seal::hash_item(dealt) == seal.commitments_hash)?;
-        let sharing_hash = Seal::hash_item(old);
+        let sharing_hash = old.compute_hash();
         let mut items = seal.sharing_hashes.iter().zip(dealt).zip(&subshares);
         ignore_unless(items.any(|((hash, dealt), subshare)| {
             *hash == sharing_hash
-                && verify_subshare(old, seal.dealer, dealt, self.recipient, subshare).is_err()
+                && verify_subshare(&old.commitments, seal.dealer, dealt, self.recipient, subshare)
+                    .is_err()
         }))?;
         Ok(dealer)
     }

@@ -6,14 +6,14 @@ use tiwa_crypto::{
     encoding::encode,
     hash::Digest,
     reshare::deal_subshares,
-    vss::{Commitments, MemberIndex, Share},
+    vss::{MemberIndex, Share},
 };
 use zeroize::Zeroizing;
 
 use super::{
     Contribution, Message, Offer, Seal,
     context::{Context, RetryTimer, StepResult, ignore_unless},
-    contribution::{CommitTable, MAX_DEALT_SHARINGS},
+    contribution::{CommitTable, MAX_DEALT_SHARINGS, SharingId},
     durable::{RecordScan, Row, Tenure},
     shard::Shard,
 };
@@ -135,9 +135,9 @@ impl Shard {
         let shares = if offers.is_empty() { Vec::new() } else { list_shares(&scan) };
         // A reallocation would leave subshares in freed memory.
         let mut subshares = Vec::with_capacity(shares.len());
-        for (old_commitments, share) in shares {
+        for (sharing_id, share) in shares {
             let (dealt, parts) = deal_subshares(share, &mut context.rng)?;
-            sharing_hashes.push(Seal::hash_item(&old_commitments));
+            sharing_hashes.push(sharing_id.compute_hash());
             commitments.push(dealt);
             subshares.push(parts);
         }
@@ -175,7 +175,7 @@ impl Shard {
 
 /// Lists the shares of every held version, highest commits first. The dealing travels with the
 /// seal, before the merge has decided which version of each record is carried.
-fn list_shares(scan: &RecordScan) -> Vec<(Commitments, &Share)> {
+fn list_shares(scan: &RecordScan) -> Vec<(SharingId, &Share)> {
     let mut shares = Vec::new();
     for state in scan.states.values() {
         let highest = state.get_highest_commit().map(|commit| commit.proposal.version());
@@ -183,7 +183,8 @@ fn list_shares(scan: &RecordScan) -> Vec<(Commitments, &Share)> {
             if let Some(((_, commitments), share)) = held.get_commitments().zip(held.share.as_ref())
             {
                 let version = Some(held.proposal.version());
-                shares.push(((version != highest, version < highest), (commitments, share)));
+                let sharing_id = SharingId::new(&held.proposal.header, commitments);
+                shares.push(((version != highest, version < highest), (sharing_id, share)));
             }
         }
     }

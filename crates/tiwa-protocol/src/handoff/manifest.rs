@@ -10,10 +10,14 @@ use tiwa_crypto::{
     hash::{Digest, hash_value},
     keys::RecordId,
     reshare::DealerWeights,
-    vss::{CoefficientCommitments, Commitments, MemberIndex, SHARE_COUNT, THRESHOLD},
+    vss::{CoefficientCommitments, MemberIndex, SHARE_COUNT, THRESHOLD},
 };
 
-use super::{Complaint, Seal, context::Context, contribution::CommitTable};
+use super::{
+    Complaint, Seal,
+    context::Context,
+    contribution::{CommitTable, SharingId},
+};
 use crate::{
     directory::{PeerId, PeerStatus},
     placement::{Configuration, QUORUM},
@@ -71,7 +75,7 @@ pub(super) struct MergePlan {
 pub(super) struct Reshare {
     pub record_id: RecordId,
     pub source: u64,
-    pub old_commitments: Commitments,
+    pub sharing_id: SharingId,
     pub dealers: [MemberIndex; THRESHOLD],
     /// For each dealer, the index of its seal and the index of the version in its dealing.
     pub positions: [(usize, usize); THRESHOLD],
@@ -212,8 +216,9 @@ impl Manifest {
             }
             let entry = manifest.records.entry(record_id).or_default();
             for (rank, Sharing { source, version }) in candidates.into_iter().enumerate() {
-                if let Some((_, old_commitments)) = version.to_proposal().get_commitments() {
-                    let positions = holders.get(&(source, Seal::hash_item(&old_commitments)));
+                if let Some((_, commitments)) = version.to_proposal().get_commitments() {
+                    let sharing_id = SharingId::new(&version.commit.proposal.header, commitments);
+                    let positions = holders.get(&(source, sharing_id.compute_hash()));
                     let positions = positions.map_or(&[][..], Vec::as_slice);
                     let Some(&positions) = positions.first_chunk() else {
                         if rank == 0 {
@@ -229,13 +234,7 @@ impl Manifest {
                     };
                     let dealers = positions.map(|(seal_index, _)| seals[seal_index].dealer);
                     weights.entry(dealers).or_insert_with(|| DealerWeights::new(dealers));
-                    reshares.push(Reshare {
-                        record_id,
-                        source,
-                        old_commitments,
-                        dealers,
-                        positions,
-                    });
+                    reshares.push(Reshare { record_id, source, sharing_id, dealers, positions });
                 }
                 entry.surviving = Some(version);
                 break;

@@ -336,7 +336,7 @@ impl Shard {
         }
         let new_commitments =
             plan.reshares.iter().zip(commitments).map(|(reshare, &coefficients)| {
-                Commitments::from_parts(reshare.old_commitments.0[0], coefficients)
+                Commitments::from_parts(reshare.sharing_id.commitments.0[0], coefficients)
             });
         if verify_shares(recipient, new_commitments.zip(shares.values()), &mut context.rng).is_err()
         {
@@ -344,13 +344,16 @@ impl Shard {
                 for (dealer, position @ (seal_index, item_index)) in
                     reshare.dealers.into_iter().zip(reshare.positions)
                 {
-                    let old = reshare.old_commitments;
+                    let old = reshare.sharing_id.commitments;
                     if let Some(dealing) = dealt_commitments.get(seal_index)
                         && let Some(dealt) = dealing.get(item_index)
                         && verify_subshare(&old, dealer, dealt, recipient, get_subshare(position))
                             .is_err()
                     {
-                        return accuse_dealer(seal_index, Some((old, dealing.clone())));
+                        return accuse_dealer(
+                            seal_index,
+                            Some((reshare.sharing_id, dealing.clone())),
+                        );
                     }
                 }
             }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
     erasure::PieceCommitment,
+    hash::{Digest, hash_value},
     keys::RecordId,
     signature::{InvalidSignature, Signature, SigningKey, VerifyingKey},
     size_class::SizeClass,
@@ -110,6 +111,14 @@ pub struct CarriedRecord {
     pub surviving: Option<CarriedVersion>,
     /// Whether a higher version may have been saved.
     pub is_unconfirmed: bool,
+}
+
+impl Header {
+    /// Identifies the record, the version, its content and its release. A [`Version`] does not,
+    /// because an owner can sign several headers with one.
+    pub fn compute_hash(&self) -> Digest {
+        hash_value("tiwa/1/header", self)
+    }
 }
 
 impl CarriedVersion {
