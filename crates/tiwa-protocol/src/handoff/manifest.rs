@@ -22,7 +22,7 @@ use crate::{
     directory::{PeerId, PeerStatus},
     placement::{Configuration, QUORUM},
     register::{CarriedVersion, MAX_RECORDS_PER_SHARD},
-    release::{Ballot, CertificateEffect, ReleaseManifest},
+    release::{Ballot, CertificateEffect, CertifiedVersion, ReleaseManifest},
 };
 
 /// Any 3 members include one of a saved version's 7 holders.
@@ -207,12 +207,8 @@ impl Manifest {
         let (mut reshares, mut weights) = (Vec::new(), BTreeMap::new());
         let mut awaited_sources = BTreeSet::new();
         for (record_id, mut candidates) in candidates {
-            // A certificate outranks any later commit, which cannot have been saved.
-            let certified = manifest.releases.get_certified_version(&record_id);
-            let is_certified =
-                |sharing: &Sharing| Some(sharing.version.commit.proposal.version()) == certified;
-            if candidates.iter().any(is_certified) {
-                candidates.retain(is_certified);
+            if let Some(certified) = manifest.releases.get_certified_version(&record_id) {
+                apply_certificate(&mut candidates, certified);
             }
             let entry = manifest.records.entry(record_id).or_default();
             for (rank, Sharing { source, version }) in candidates.into_iter().enumerate() {
@@ -363,6 +359,18 @@ impl MergePlan {
             let surviving = entry.and_then(|entry| entry.surviving.as_mut());
             surviving.expect("a reshared version survives").coefficient_commitments = commitments;
         }
+    }
+}
+
+/// A certificate outranks any later commit, which cannot have been saved, and excludes any other
+/// header with its version.
+fn apply_certificate(candidates: &mut Vec<Sharing>, certified: CertifiedVersion) {
+    let is_certified =
+        |sharing: &Sharing| certified.matches_header(&sharing.version.commit.proposal.header);
+    if candidates.iter().any(is_certified) {
+        candidates.retain(is_certified);
+    } else {
+        candidates.retain(|sharing| sharing.version.commit.proposal.version() != certified.version);
     }
 }
 

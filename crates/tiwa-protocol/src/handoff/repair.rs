@@ -14,7 +14,7 @@ use tiwa_crypto::{
 use super::{
     FragmentId, Message,
     context::{Context, StepResult},
-    durable::{RECORD_READ_COST_BYTES, Row, load_ledger},
+    durable::{FragmentLedger, RECORD_READ_COST_BYTES, Row, load_ledger},
     shard::Shard,
 };
 use crate::{
@@ -38,7 +38,7 @@ pub(super) struct RepairQueue {
     /// Fragments of which under 5 sources have pieces. The next audit queues them again.
     unavailable: BTreeSet<FragmentId>,
     /// Fragments whose owner dealt pieces that are not a codeword.
-    undecodable: BTreeSet<FragmentId>,
+    undecodable: BTreeMap<FragmentId, PieceCommitment>,
     /// Whether a sealed shard waits for this queue.
     pub is_urgent: bool,
 }
@@ -63,16 +63,13 @@ impl RepairQueue {
         source: &Configuration,
     ) {
         let id = FragmentId::new(proposal, member_index);
-        if let Some((commitment, _)) =
-            proposal.get_commitments().filter(|_| !self.undecodable.contains(&id))
+        if let Some((commitment, _)) = proposal.get_commitments()
+            && self.undecodable.get(&id) != Some(&commitment)
+            && self.tasks.get(&id).is_none_or(|task| task.commitment != commitment)
         {
             let holders = source.seats.map(|seat| seat.peer_id);
             self.unavailable.remove(&id);
-            self.tasks.entry(id).or_insert(RepairTask {
-                commitment,
-                holders,
-                sources: BTreeMap::new(),
-            });
+            self.tasks.insert(id, RepairTask { commitment, holders, sources: BTreeMap::new() });
         }
     }
 
@@ -168,9 +165,12 @@ pub(super) fn load_fragment(
     id: FragmentId,
     commitment: &PieceCommitment,
 ) -> Option<Vec<Piece>> {
-    let load_piece =
-        |stripe_index| decode(&store.get_piece(&id.get_piece_key(stripe_index)).ok()??).ok();
-    (0..commitment.size_class.stripe_count()).map(load_piece).collect()
+    let stripes = 0..commitment.size_class.stripe_count();
+    stripes.map(|stripe_index| load_piece(store, id, stripe_index)).collect()
+}
+
+fn load_piece(store: &mut dyn RecordStore, id: FragmentId, stripe_index: u8) -> Option<Piece> {
+    decode(&store.get_piece(&id.get_piece_key(stripe_index)).ok()??).ok()
 }
 
 pub(super) fn verify_fragment(
@@ -201,6 +201,25 @@ impl Shard {
         })
     }
 
+    /// Whether the pieces of `proposal` are stored. An owner can sign several headers with one
+    /// version, whose fragments have the same ID.
+    pub fn has_fragment(
+        &self,
+        context: &mut Context,
+        ledger: &FragmentLedger,
+        proposal: &Proposal,
+        member_index: MemberIndex,
+    ) -> bool {
+        let Some((commitment, _)) = proposal.get_commitments() else { return true };
+        let id = FragmentId::new(proposal, member_index);
+        if !ledger.contains_key(&id) {
+            return self.find_fragment(context, id) == Some(commitment);
+        }
+        // The pieces of a copy are written together, so the first identifies all.
+        load_piece(context.store, id, 0)
+            .is_some_and(|piece| commitment.verify_piece(0, member_index, &piece).is_ok())
+    }
+
     /// Queues each of `fragments` that is not stored, with the configuration that holds it.
     pub fn queue_missing_fragments<'a>(
         &mut self,
@@ -210,8 +229,7 @@ impl Shard {
     ) {
         let ledger = load_ledger(context.store, self.target.id);
         for (proposal, source) in fragments {
-            let id = FragmentId::new(proposal, member_index);
-            if !ledger.contains_key(&id) && self.find_fragment(context, id).is_none() {
+            if !self.has_fragment(context, &ledger, proposal, member_index) {
                 self.repair.add_fragment(proposal, member_index, source);
             }
         }
@@ -314,8 +332,8 @@ impl Shard {
             finished.iter().filter_map(|(&id, pieces)| Some((id, pieces.as_deref()?))),
         )?;
         for (id, pieces) in finished {
-            self.repair.tasks.remove(&id);
-            self.repair.undecodable.extend(pieces.is_none().then_some(id));
+            let task = self.repair.tasks.remove(&id).filter(|_| pieces.is_none());
+            self.repair.undecodable.extend(task.map(|task| (id, task.commitment)));
         }
         self.advance_signer(context)
     }
@@ -335,6 +353,8 @@ impl Shard {
             if let Ok(mut state) = RecordState::load(context.store, &key)
                 && let Some(held) = state.find_version_mut(id.version)
                 && held.member_index == id.member_index
+                && let Some((commitment, _)) = held.get_commitments()
+                && commitment == self.repair.tasks[&id].commitment
             {
                 held.mark_pieces_stored();
                 state.save(context.store, &key);

@@ -21,7 +21,6 @@ use super::{
     dealer::DealerState,
     durable::{Row, StoredManifest, Tenure, load_ledger},
     manifest::ManifestEntry,
-    message::FragmentId,
     pacing::QueuePosition,
     repair::RepairQueue,
     retirement::Retirement,
@@ -391,11 +390,10 @@ impl Shard {
             state.pending = entry.pending.as_ref().map(|sharing| sharing.version.commit.clone());
             if let Some(surviving) = &entry.surviving {
                 let proposal = &surviving.commit.proposal;
-                let (id, share) =
-                    (FragmentId::new(proposal, member_index), shares.remove(&record_id));
+                let share = shares.remove(&record_id);
                 self.has_gap |= share.is_none() && proposal.stripe_count() > 0;
                 let held = state.insert_carried_version(surviving, member_index, share);
-                if ledger.contains_key(&id) || self.find_fragment(context, id).is_some() {
+                if self.has_fragment(context, &ledger, proposal, member_index) {
                     held.mark_pieces_stored();
                 } else {
                     self.repair.add_fragment(proposal, member_index, &self.active);

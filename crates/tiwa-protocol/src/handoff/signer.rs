@@ -14,7 +14,7 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Complaint, Manifest, ManifestProposal, Message, Offer,
+    Complaint, FragmentId, Manifest, ManifestProposal, Message, Offer,
     confirmation::{AcceptedProposal, TAKEOVER_TIMEOUT},
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     contribution::CommitTable,
@@ -196,7 +196,12 @@ impl Shard {
             .collect();
         for (member_index, is_queued) in self.signer.copies.clone() {
             if !is_queued {
-                let fragments = latest.values().map(|&proposal| (proposal, &base.configuration));
+                // One member's inventory must not replace a held fragment with another header's.
+                let mut missing: Vec<_> = latest.values().copied().collect();
+                missing.retain(|proposal| {
+                    self.find_fragment(context, FragmentId::new(proposal, member_index)).is_none()
+                });
+                let fragments = missing.into_iter().map(|proposal| (proposal, &base.configuration));
                 self.queue_missing_fragments(context, member_index, fragments);
                 self.signer.copies.insert(member_index, true);
             }

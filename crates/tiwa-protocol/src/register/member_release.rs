@@ -82,8 +82,7 @@ impl Member {
         now: MonotonicTime,
     ) {
         if let Ok(record) = self.open_record(store, key.record_id)
-            && (record.state.release.get_frozen_version())
-                .is_none_or(|frozen| frozen == commit.proposal.version())
+            && !record.state.is_frozen_against(&commit.proposal.header)
             && record.state.get_highest_commit().as_ref() != Some(commit)
         {
             // If the version is not staged, the round stalls and a handoff repairs it.
@@ -142,9 +141,8 @@ impl OpenRecord {
     /// Whether the member has voted on a version other than the one that `request` writes. Only a
     /// request that the owner signed learns this.
     pub(super) fn is_frozen_against(&self, request: &Request) -> Result<bool, Refusal> {
-        let frozen = self.state.release.get_frozen_version();
-        let version = request.get_proposal().map(|proposal| proposal.version());
-        if frozen.is_none() || frozen == version {
+        let proposal = request.get_proposal();
+        if !proposal.is_some_and(|proposal| self.state.is_frozen_against(&proposal.header)) {
             return Ok(false);
         }
         let RecordKey { configuration, record_id } = self.key;

@@ -13,8 +13,9 @@ use tiwa_crypto::{
 };
 
 use super::{
-    CarriedRecord, Commit, EncodedVersion, FaultKind, MemberFault, Operation, OperationError,
-    OutgoingRequest, ReplyBody, Request, RequestEvent, RequestId, StoreRequest, Version,
+    CarriedRecord, CarriedVersion, Commit, EncodedVersion, FaultKind, MemberFault, Operation,
+    OperationError, OutgoingRequest, Part, ReplyBody, Request, RequestEvent, RequestId,
+    StoreRequest, Version,
     carried_tally::CarriedTally,
     operation::RequestTemplate,
     piece_fetch::{PieceFetch, count_requested_pieces},
@@ -100,6 +101,10 @@ pub struct ReadOperation {
     accepts_unconfirmed: bool,
     /// The members that answered a recipient with `NotReleased`.
     denying_members: BTreeSet<MemberIndex>,
+    /// A recipient's replies that are not yet verified, at most one for each request.
+    fired_replies: Vec<(MemberIndex, CarriedVersion, Option<Part>)>,
+    /// A version for which the owner signed two different commits.
+    equivocated_version: Option<Version>,
     target: Option<Target>,
     result: Option<Result<ReadOutcome, OperationError>>,
     is_ended: bool,
@@ -167,6 +172,8 @@ impl ReadOperation {
             carried: CarriedTally::default(),
             accepts_unconfirmed: false,
             denying_members: BTreeSet::new(),
+            fired_replies: Vec::new(),
+            equivocated_version: None,
             target: None,
             result: None,
             is_ended: false,
@@ -193,21 +200,79 @@ impl ReadOperation {
             self.tracker.record_fault::<()>(member_index, Err(FaultKind::InvalidVersion));
         }
         let Some(carried) =
-            self.carried.agreed.as_ref().and_then(|agreed| agreed.surviving.as_ref())
+            self.carried.agreed.as_ref().and_then(|agreed| agreed.surviving.clone())
         else {
             return Ok(());
         };
-        let collector = match self.collectors.entry(carried.commit.proposal.version()) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(VersionCollector::new(
-                self.tracker.verify_earlier_commit(carried.commit.clone())?,
-            )),
-        };
-        collector.set_commitments(carried.coefficient_commitments);
-        for (member_index, part) in self.carried.parts.drain(..) {
-            self.tracker.record_fault(member_index, collector.add_part(member_index, &part));
+        self.get_agreed_collector(&carried)?;
+        for (member_index, part) in std::mem::take(&mut self.carried.parts) {
+            let result = self.get_agreed_collector(&carried)?.add_part(member_index, &part);
+            self.record_fault(member_index, result);
         }
         Ok(())
+    }
+
+    /// Verifies a recipient's buffered replies once 5 members agree on the fired version.
+    fn collect_fired_parts(&mut self) -> Result<(), FaultKind> {
+        let Some(fired) = self.tracker.get_fired_report().cloned() else { return Ok(()) };
+        for (member_index, report, part) in std::mem::take(&mut self.fired_replies) {
+            let collector = self.get_agreed_collector(&fired)?;
+            let result = match part {
+                _ if report.commit.proposal.header != fired.commit.proposal.header => {
+                    Err(FaultKind::InvalidVersion)
+                }
+                Some(part) if report == fired => collector.add_part(member_index, &part),
+                // An owner can deal one header on several polynomials.
+                _ => Ok(()),
+            };
+            self.record_fault(member_index, result);
+        }
+        Ok(())
+    }
+
+    /// Returns the collector of a version that 5 members have reported.
+    fn get_agreed_collector(
+        &mut self,
+        agreed: &CarriedVersion,
+    ) -> Result<&mut VersionCollector, FaultKind> {
+        let proposal = &agreed.commit.proposal;
+        let collector = match self.collectors.entry(proposal.version()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let commit =
+                    agreed.commit.clone().verify(&self.tracker.record_id, proposal.configuration);
+                entry.insert(VersionCollector::new(commit.map_err(|_| FaultKind::InvalidVersion)?))
+            }
+        };
+        if collector.commit.proposal != *proposal {
+            self.equivocated_version = Some(proposal.version());
+        }
+        collector.set_commitments(agreed.coefficient_commitments);
+        Ok(collector)
+    }
+
+    /// After an equivocation, a part that fails verification may be the owner's fault.
+    fn record_fault(&mut self, member_index: MemberIndex, result: Result<(), FaultKind>) {
+        if self.equivocated_version.is_none() {
+            self.tracker.record_fault(member_index, result);
+        }
+    }
+
+    /// A recipient takes no commit from fewer than 5 members, since the owner may have signed several.
+    fn handle_collection_reply(&mut self, task: Task, body: ReplyBody) -> Result<(), FaultKind> {
+        match body {
+            ReplyBody::Fired { version, part } => {
+                let fired_version = version.commit.proposal.version();
+                self.raise_member_version(task.member_index, Some(fired_version));
+                self.fired_replies.push((task.member_index, *version, part));
+                self.collect_fired_parts()
+            }
+            ReplyBody::NotReleased => {
+                self.denying_members.insert(task.member_index);
+                Ok(())
+            }
+            _ => Err(FaultKind::MalformedReply),
+        }
     }
 
     /// Whether every later read sees `version`: it is carried, fired or committed by 7 members.
@@ -229,9 +294,6 @@ impl ReadOperation {
                     ReplyBody::CarriedState { record: Box::new(record), part }
                 };
                 self.handle_reply(Task { kind: TaskKind::Read, ..task }, body)?;
-            }
-            (_, ReplyBody::NotReleased) if matches!(self.reader, Reader::Recipient { .. }) => {
-                self.denying_members.insert(task.member_index);
             }
             (TaskKind::Read, ReplyBody::State { commit, part }) => {
                 let committed = commit.map(|commit| self.add_commit(commit)).transpose()?;
@@ -285,7 +347,13 @@ impl ReadOperation {
     fn add_commit(&mut self, commit: Commit) -> Result<Version, FaultKind> {
         let commit = self.tracker.verify_commit(commit)?;
         let version = commit.proposal.version();
-        self.collectors.entry(version).or_insert_with(|| VersionCollector::new(commit));
+        match self.collectors.get(&version) {
+            Some(known) if known.commit.proposal != commit.proposal => {
+                self.equivocated_version = Some(version)
+            }
+            Some(_) => {}
+            None => drop(self.collectors.insert(version, VersionCollector::new(commit))),
+        }
         Ok(version)
     }
 
@@ -297,6 +365,9 @@ impl ReadOperation {
 
     /// Returns the result if the replies so far decide it.
     fn compute_result(&mut self) -> Result<Option<ReadOutcome>, OperationError> {
+        if let Some(version) = self.equivocated_version {
+            return Err(OperationError::InvalidDealing(version));
+        }
         // A fired version outranks any later commit, which cannot have been saved or read.
         if let Some(fired) = self.tracker.get_fired_version() {
             self.target.take_if(|target| target.version != fired);
@@ -450,8 +521,11 @@ impl Operation for ReadOperation {
         if !self.is_ended
             && let Some((task, body)) = self.tracker.handle_event(request_id, event, now)
         {
-            let result = self.handle_reply(task, body);
-            self.tracker.record_fault(task.member_index, result);
+            let result = match self.reader {
+                Reader::Owner(_) => self.handle_reply(task, body),
+                Reader::Recipient { .. } => self.handle_collection_reply(task, body),
+            };
+            self.record_fault(task.member_index, result);
         }
     }
 
@@ -467,6 +541,8 @@ impl Operation for ReadOperation {
             self.expected_version = None;
             self.collectors.clear();
             self.denying_members.clear();
+            self.fired_replies.clear();
+            self.equivocated_version = None;
             self.carried = CarriedTally::default();
             self.target = None;
         }

@@ -10,10 +10,10 @@ use tiwa_crypto::{
 use zeroize::Zeroizing;
 
 use super::{
-    CarriedRecord, CarriedVersion, Commit, Part, PieceKey, Proposal, RecordKey, RecordStore,
-    SignedProposal, StoreError, Version,
+    CarriedRecord, CarriedVersion, Commit, Header, Part, PieceKey, Proposal, RecordKey,
+    RecordStore, SignedProposal, StoreError, Version,
 };
-use crate::release::ReleaseState;
+use crate::release::{CertifiedVersion, ReleaseState};
 
 /// Most complete versions, and most incomplete ones, above the highest commit.
 const MAX_STAGED_VERSIONS: usize = 8;
@@ -248,11 +248,26 @@ impl RecordState {
         self.find_version(self.release.fired_version?)
     }
 
-    /// Makes `version` final. No later one was saved, or the members could not have certified it.
-    pub fn fire_version(&mut self, store: &mut dyn RecordStore, version: Version) {
-        self.release.fired_version = Some(version);
-        let kept_count = self.versions.partition_point(|held| held.proposal.version() <= version);
+    /// Makes `certified` final, and drops every later version and any other header with its version.
+    /// None of those was saved, or the members could not have certified it.
+    pub fn fire_version(&mut self, store: &mut dyn RecordStore, certified: CertifiedVersion) {
+        self.release.fired_version = Some(certified.version);
+        let kept_count = self.versions.partition_point(|held| {
+            held.proposal.version() < certified.version
+                || certified.matches_header(&held.proposal.header)
+        });
         self.remove_versions(store, kept_count..self.versions.len());
+    }
+
+    /// Whether a vote, a certificate or a firing excludes a write of `header`.
+    pub fn is_frozen_against(&self, header: &Header) -> bool {
+        let Some(frozen) = self.release.get_frozen_version() else { return false };
+        if let Some(certificate) = &self.release.certificate {
+            return !certificate.ballot.to_certified_version().matches_header(header);
+        }
+        let held = self.find_version(frozen).map(|held| &held.proposal);
+        let known = held.or(self.pending.as_ref().map(|commit| &commit.proposal));
+        header.version != frozen || known.is_none_or(|known| known.header != *header)
     }
 
     /// Iterates over the higher versions whose writers did not name `version` as the one to replace.

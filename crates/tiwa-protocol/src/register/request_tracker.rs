@@ -12,8 +12,8 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Commit, FaultKind, MemberFault, OperationError, OutgoingRequest, Refusal, Reply, ReplyBody,
-    RequestEvent, RequestId, VerifiedCommit, Version, hedge_budget::HedgeBudget,
+    CarriedVersion, Commit, FaultKind, MemberFault, OperationError, OutgoingRequest, Refusal,
+    Reply, ReplyBody, RequestEvent, RequestId, VerifiedCommit, Version, hedge_budget::HedgeBudget,
     operation::RequestTemplate,
 };
 use crate::{
@@ -90,7 +90,7 @@ pub(crate) struct RequestTracker {
     /// Honest members send these too, so they are not listed in `faults`.
     pub capacity_refusals: BTreeMap<MemberIndex, Refusal>,
     /// The version that each member reports as fired.
-    fired_reports: BTreeMap<MemberIndex, Version>,
+    fired_reports: BTreeMap<MemberIndex, CarriedVersion>,
     tasks: BTreeMap<Task, TaskState>,
     requests: BTreeMap<RequestId, Task>,
     next_request_id: RequestId,
@@ -152,11 +152,15 @@ impl RequestTracker {
             || self.overload_budgets.iter().filter(|&&budget| budget >= 0).count() < QUORUM
     }
 
-    /// Returns the version that 5 members, and so an honest one, report as fired.
-    pub fn get_fired_version(&self) -> Option<Version> {
+    /// Returns the commit and commitments that 5 members, and so an honest one, report as fired.
+    pub fn get_fired_report(&self) -> Option<&CarriedVersion> {
         let reports = self.fired_reports.values();
-        let count_reports = |version| reports.clone().filter(|&&other| other == version).count();
-        reports.clone().copied().find(|&version| count_reports(version) >= THRESHOLD)
+        let count_reports = |report| reports.clone().filter(|&other| other == report).count();
+        reports.clone().find(|&report| count_reports(report) >= THRESHOLD)
+    }
+
+    pub fn get_fired_version(&self) -> Option<Version> {
+        self.get_fired_report().map(|report| report.commit.proposal.version())
     }
 
     pub fn has_reported_firing(&self, member_index: MemberIndex) -> bool {
@@ -298,7 +302,7 @@ impl RequestTracker {
                 if configuration == self.configuration.id =>
             {
                 if let ReplyBody::Fired { version, .. } = &*body {
-                    self.fired_reports.insert(task.member_index, version.commit.proposal.version());
+                    self.fired_reports.insert(task.member_index, (**version).clone());
                 }
                 Ok(*body)
             }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
+    hash::Digest,
     keys::RecordId,
     signature::{InvalidSignature, Signature, SigningKey},
     vss::MemberIndex,
@@ -11,13 +12,14 @@ use tiwa_crypto::{
 
 use crate::{
     placement::{Configuration, ConfigurationId, QUORUM},
-    register::Version,
+    register::{Header, Version},
 };
 
 const VOTE_DOMAIN: &str = "tiwa/1/release-vote";
 
 /// A member's statement that a record's deadline has passed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedBallot", into = "EncodedBallot")]
 pub struct Ballot {
     /// The only configuration in which the vote counts.
     pub configuration: ConfigurationId,
@@ -27,6 +29,29 @@ pub struct Ballot {
     pub version: Version,
     /// The time of the member's highest check-in.
     pub check_in_ms: Option<u64>,
+    /// The hash of that commit's header. `None` only in a stored ballot of format 1.
+    pub header_hash: Option<Digest>,
+}
+
+/// The signed and stored form of a [`Ballot`].
+#[derive(Serialize, Deserialize)]
+struct EncodedBallot(ConfigurationId, RecordId, Version, BallotFormat);
+
+/// The first two variants encode as an `Option<u64>`, with which format 1 ends. Its ballots
+/// therefore keep their signatures, and the manifests that contain them keep their hashes.
+#[derive(Serialize, Deserialize)]
+enum BallotFormat {
+    V1WithoutCheckIn,
+    V1 { check_in_ms: u64 },
+    V2 { check_in_ms: Option<u64>, header_hash: Digest },
+}
+
+/// The only version of a record that counts after a certificate.
+#[derive(Clone, Copy)]
+pub(crate) struct CertifiedVersion {
+    pub version: Version,
+    /// As in [`Ballot`].
+    pub header_hash: Option<Digest>,
 }
 
 /// Votes for one ballot. Seven of them exclude any saved later write or check-in.
@@ -38,7 +63,40 @@ pub struct Certificate {
     pub votes: BTreeMap<MemberIndex, Signature>,
 }
 
+impl From<EncodedBallot> for Ballot {
+    fn from(EncodedBallot(configuration, record_id, version, format): EncodedBallot) -> Self {
+        let (check_in_ms, header_hash) = match format {
+            BallotFormat::V1WithoutCheckIn => (None, None),
+            BallotFormat::V1 { check_in_ms } => (Some(check_in_ms), None),
+            BallotFormat::V2 { check_in_ms, header_hash } => (check_in_ms, Some(header_hash)),
+        };
+        Self { configuration, record_id, version, check_in_ms, header_hash }
+    }
+}
+
+impl From<Ballot> for EncodedBallot {
+    fn from(ballot: Ballot) -> Self {
+        let format = match (ballot.check_in_ms, ballot.header_hash) {
+            (None, None) => BallotFormat::V1WithoutCheckIn,
+            (Some(check_in_ms), None) => BallotFormat::V1 { check_in_ms },
+            (check_in_ms, Some(header_hash)) => BallotFormat::V2 { check_in_ms, header_hash },
+        };
+        Self(ballot.configuration, ballot.record_id, ballot.version, format)
+    }
+}
+
+impl CertifiedVersion {
+    pub fn matches_header(&self, header: &Header) -> bool {
+        header.version == self.version
+            && self.header_hash.is_none_or(|hash| hash == header.compute_hash())
+    }
+}
+
 impl Ballot {
+    pub(crate) fn to_certified_version(self) -> CertifiedVersion {
+        CertifiedVersion { version: self.version, header_hash: self.header_hash }
+    }
+
     /// Signs a vote.
     pub fn sign(&self, identity_key: &SigningKey) -> Signature {
         identity_key.sign_value(VOTE_DOMAIN, self)

@@ -14,7 +14,7 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Ballot, Certificate, CheckIn,
+    Ballot, Certificate, CertifiedVersion, CheckIn,
     feed::{
         FeedEntry, FeedId, FeedSet, MAX_ACCEPTED_ENTRIES, MAX_ENTRY_BYTES, MAX_FEED_ENTRIES,
         MAX_NEW_ENTRIES,
@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// A check-in, a certificate and a `Delivered`, each with its hash.
-const MAX_RECORD_EVIDENCE_BYTES: usize = 790;
+const MAX_RECORD_EVIDENCE_BYTES: usize = 823;
 /// Most bytes of evidence in one seal, with their hashes. A shard that a merge has left above its
 /// cap still has under 3 times as many records with content.
 pub(crate) const MAX_SEALED_BYTES: usize =
@@ -35,7 +35,7 @@ pub(crate) const MAX_SEALED_BYTES: usize =
 pub(crate) const MAX_SEALED_EVIDENCE: usize = 3 * 3 * MAX_RECORDS_PER_SHARD + MAX_NEW_ENTRIES;
 /// Most bytes of a [`ReleaseManifest`].
 pub(crate) const MAX_CARRIED_BYTES: usize =
-    SHARE_COUNT * MAX_RECORDS_PER_SHARD * 260 + MAX_FEED_ENTRIES * MAX_ENTRY_BYTES;
+    SHARE_COUNT * MAX_RECORDS_PER_SHARD * 293 + MAX_FEED_ENTRIES * MAX_ENTRY_BYTES;
 
 /// The release part of a member's durable state for one record.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -83,10 +83,20 @@ pub(crate) struct ReleaseManifest {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct CarriedRelease {
     check_in: Option<CheckIn>,
-    fired_version: Option<Version>,
+    firing: Firing,
     /// The ballot of a verified certificate whose effect is [`CertificateEffect::Deferred`].
     deferred_ballot: Option<Ballot>,
     is_delivered: bool,
+}
+
+/// The first two variants encode as the `Option<Version>` of format 1.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum Firing {
+    #[default]
+    None,
+    V1(Version),
+    /// With the hash of the header.
+    V2(Version, Digest),
 }
 
 /// What a valid certificate does in one merge.
@@ -115,6 +125,16 @@ impl ReleaseState {
     pub fn get_frozen_version(&self) -> Option<Version> {
         let certified = self.certificate.as_ref().map(|certificate| certificate.ballot.version);
         self.fired_version.or(certified).or(self.voted_version)
+    }
+}
+
+impl Firing {
+    fn to_certified_version(self) -> Option<CertifiedVersion> {
+        match self {
+            Self::None => None,
+            Self::V1(version) => Some(CertifiedVersion { version, header_hash: None }),
+            Self::V2(version, hash) => Some(CertifiedVersion { version, header_hash: Some(hash) }),
+        }
     }
 }
 
@@ -218,7 +238,7 @@ impl ReleaseManifest {
                 Evidence::Certificate(certificate @ Certificate { ballot, .. }) => {
                     // A deferred ballot gives way to that of the write that superseded it.
                     let is_new = merged.records.get(&ballot.record_id).is_none_or(|carried| {
-                        carried.fired_version.is_none()
+                        carried.firing == Firing::None
                             && carried.deferred_ballot.map(|deferred| deferred.configuration)
                                 < Some(source.id)
                     });
@@ -244,23 +264,29 @@ impl ReleaseManifest {
         for carried in merged.records.values_mut() {
             let Some(ballot) = carried.deferred_ballot.take() else { continue };
             match get_effect(&ballot) {
-                CertificateEffect::Fires => carried.fired_version = Some(ballot.version),
+                CertificateEffect::Fires => {
+                    carried.firing = match ballot.header_hash {
+                        Some(header_hash) => Firing::V2(ballot.version, header_hash),
+                        None => Firing::V1(ballot.version),
+                    }
+                }
                 CertificateEffect::Deferred => carried.deferred_ballot = Some(ballot),
                 CertificateEffect::Superseded => {}
             }
         }
         for record_id in delivered_ids {
             if let Some(carried) = merged.records.get_mut(record_id) {
-                carried.is_delivered = carried.fired_version.is_some();
+                carried.is_delivered = carried.firing != Firing::None;
             }
         }
         merged
     }
 
     /// Returns the only version of the record that counts, if a merge has accepted a certificate.
-    pub fn get_certified_version(&self, record_id: &RecordId) -> Option<Version> {
+    pub fn get_certified_version(&self, record_id: &RecordId) -> Option<CertifiedVersion> {
         let carried = self.records.get(record_id)?;
-        carried.fired_version.or(carried.deferred_ballot.map(|ballot| ballot.version))
+        let deferred = carried.deferred_ballot.map(Ballot::to_certified_version);
+        carried.firing.to_certified_version().or(deferred)
     }
 
     /// Drops the check-ins of records that have no version.
@@ -270,8 +296,9 @@ impl ReleaseManifest {
 
     /// Returns the first state of a record in the new configuration.
     pub fn build_state(&self, record_id: &RecordId) -> ReleaseState {
-        let CarriedRelease { check_in, fired_version, is_delivered, .. } =
+        let CarriedRelease { check_in, firing, is_delivered, .. } =
             self.records.get(record_id).cloned().unwrap_or_default();
+        let fired_version = firing.to_certified_version().map(|fired| fired.version);
         ReleaseState { check_in, fired_version, is_delivered, ..ReleaseState::default() }
     }
 
@@ -304,6 +331,13 @@ mod tests {
             PeerKeys::from_seed(&network.peer_seeds[seat.peer_id.0 as usize]).identity_key
         });
         (configuration, keys)
+    }
+
+    #[test]
+    fn firing_of_format_1_keeps_its_encoding() {
+        let version = Version { counter: 300, random: 7 };
+        assert_eq!(encode(&Firing::None), encode(&None::<Version>));
+        assert_eq!(encode(&Firing::V1(version)), encode(&Some(version)));
     }
 
     #[test]
@@ -346,7 +380,13 @@ mod tests {
         });
         let check_in = CheckIn::sign(&SigningKey::from_secret(&Secret::generate(&mut rng)), 1);
         let (record_id, version) = (check_in.record_id(), Version { counter: 1, random: 0 });
-        let ballot = Ballot { configuration: earlier.id, record_id, version, check_in_ms: None };
+        let ballot = Ballot {
+            configuration: earlier.id,
+            record_id,
+            version,
+            check_in_ms: None,
+            header_hash: Some(Digest::default()),
+        };
         let votes = MemberIndex::ALL.map(|index| (index, ballot.sign(&keys[index.to_usize()])));
         let certificate = Evidence::Certificate(Certificate { ballot, votes: votes.into() });
         let evidence = [Evidence::Delivered(record_id), certificate, Evidence::CheckIn(check_in)];

@@ -19,6 +19,7 @@ mod seat;
 mod status;
 mod time_tally;
 
+pub(crate) use certificate::CertifiedVersion;
 pub use certificate::{Ballot, Certificate};
 pub use check_in::{CheckIn, CheckInOperation, SavedCheckIn, draw_extension_ms};
 pub use evidence::Evidence;

@@ -152,8 +152,8 @@ impl Round {
                     messages.push(RoundMessage::Acknowledge);
                 }
                 if self.acknowledgements.len() >= QUORUM {
-                    let version = certificate.ballot.version;
-                    state.fire_version(context.store, version);
+                    let certified = certificate.ballot.to_certified_version();
+                    state.fire_version(context.store, certified);
                 }
             }
         }

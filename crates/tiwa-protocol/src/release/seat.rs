@@ -164,6 +164,7 @@ impl ReleaseSeat {
             record_id,
             version: commit.proposal.version(),
             check_in_ms: state.release.get_check_in_ms(),
+            header_hash: Some(commit.proposal.header.compute_hash()),
         });
         let round = self.rounds.entry(record_id).or_insert_with(|| Round::new(record_id, now));
         match round.advance(context, &self.position, &mut state, due_ballot)? {

@@ -3,14 +3,19 @@
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiwa_crypto::{
-    encoding::encode, erasure::Piece, hash::Digest, onion::OnionPublicKey, secret::Secret,
-    signature::SigningKey, vss::MemberIndex,
+    encoding::{decode, encode},
+    erasure::Piece,
+    hash::Digest,
+    onion::OnionPublicKey,
+    secret::Secret,
+    signature::SigningKey,
+    vss::MemberIndex,
 };
 use tiwa_protocol::{
     directory::PeerId,
     handoff::{Contribution, Envelope, ManifestProposal, MemberStatus, Message, Offer, Seal},
     register::*,
-    release::{CheckIn, Evidence, ReleaseMessage, RoundMessage},
+    release::{Ballot, CheckIn, Evidence, ReleaseMessage, RoundMessage},
 };
 
 use crate::committee::*;
@@ -170,6 +175,23 @@ fn encodings_and_key_derivation_match_their_snapshot() {
         actual == include_str!("encodings_v1.txt"),
         "existing peers and disks depend on encodings_v1.txt, but the encodings are now:\n{actual}"
     );
+}
+
+#[test]
+fn ballot_of_format_1_keeps_its_encoding_and_its_signature() {
+    let mut committee = Committee::new();
+    let proposal = committee.deal_version(1, 1).proposal;
+    let key = SigningKey::from_secret(&Secret::from_bytes([6; 32]));
+    for check_in_ms in [None, Some(1_900_000_000_000_u64)] {
+        let stored =
+            (proposal.configuration, proposal.record_id(), proposal.version(), check_in_ms);
+        let ballot: Ballot = decode(&encode(&stored)).unwrap();
+        assert_eq!((ballot.check_in_ms, ballot.header_hash), (check_in_ms, None));
+        assert_eq!(ballot.sign(&key), key.sign_value("tiwa/1/release-vote", &stored));
+        let current = Ballot { header_hash: Some(proposal.header.compute_hash()), ..ballot };
+        assert_eq!(decode(&encode(&current)), Ok(current));
+        assert_ne!(current.sign(&key), ballot.sign(&key));
+    }
 }
 
 /// Half of the mutations are in the first 500 bytes, which hold the tags and the lengths.

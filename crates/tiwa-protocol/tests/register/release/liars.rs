@@ -8,9 +8,10 @@ use super::network::Network;
 const LIAR_COUNT: usize = 4;
 
 fn build_certificate(network: &mut Network, voter_count: usize) -> Certificate {
-    let version = network.read_record().unwrap().version.unwrap();
+    let header = network.saved_header.as_ref().unwrap();
+    let (version, header_hash) = (header.version, Some(header.compute_hash()));
     let (configuration, record_id) = (network.get_configuration().id, network.keys.record_id());
-    let ballot = Ballot { configuration, record_id, version, check_in_ms: None };
+    let ballot = Ballot { configuration, record_id, version, check_in_ms: None, header_hash };
     let votes = network.list_members().map(|id| ballot.sign(&network.peers[id.0 as usize].key));
     Certificate {
         ballot,

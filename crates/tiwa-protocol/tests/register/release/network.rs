@@ -21,7 +21,7 @@ use tiwa_protocol::{
     handoff::{self, DEFAULT_REPAIR_BYTES_PER_S, HostAction, Message, ShardHost},
     placement::{Configuration, ConfigurationId, get_shard},
     register::{
-        IncomingRequest, MemoryStore, Operation, OperationError, Precondition, ReadHint,
+        Header, IncomingRequest, MemoryStore, Operation, OperationError, Precondition, ReadHint,
         ReadOperation, ReadOutcome, ReadValue, Request, RequestEvent, Version, WriteOperation,
     },
     release::{
@@ -51,6 +51,8 @@ pub struct Network {
     pub peers: Vec<Peer>,
     /// The record that the methods use.
     pub keys: RecordKeys,
+    /// The header of its latest saved version.
+    pub saved_header: Option<Header>,
     /// These peers run no step and receive nothing.
     pub paused_peers: BTreeSet<PeerId>,
     /// Decides by recipient whether a release message arrives.
@@ -88,6 +90,7 @@ impl Network {
         };
         let mut network = Self {
             keys: RecordKeys::derive(&Secret::generate(&mut rng), &directory.network_id(), 0),
+            saved_header: None,
             rng,
             now: MonotonicTime::default(),
             directory,
@@ -289,7 +292,8 @@ impl Network {
             self.now,
             &mut self.rng,
         );
-        Ok(self.run_operation(operation.unwrap())?.proof.commit.proposal.version())
+        let header = self.run_operation(operation.unwrap())?.proof.commit.proposal.header;
+        Ok(self.saved_header.insert(header).version)
     }
 
     pub fn read_record(&mut self) -> Result<ReadOutcome, OperationError> {

@@ -139,7 +139,8 @@ impl Cluster {
         if !was_certified && votes.len() >= QUORUM {
             let hashes = &self.releases.records[&ballot.record_id].envelope_hashes;
             // The checker reports the default hash, of a version without a release.
-            let envelope_hash = hashes.get(&ballot.version).copied().unwrap_or_default();
+            let envelope_hash =
+                hashes.get(&(ballot.version, ballot.header_hash)).copied().unwrap_or_default();
             certified.insert(ballot.record_id, envelope_hash);
             let event = ReleaseEvent::Certified {
                 envelope_hash,

@@ -106,9 +106,8 @@ impl Cluster {
             if let Some(proposal) = message.request.get_proposal()
                 && let Some(policy) = proposal.policy()
             {
-                self.get_record(record_id)
-                    .envelope_hashes
-                    .insert(proposal.version(), policy.envelope_hash);
+                let key = (proposal.version(), Some(proposal.header.compute_hash()));
+                self.get_record(record_id).envelope_hashes.insert(key, policy.envelope_hash);
             }
             let is_lost = self.releases.unreachable_members.contains(&circuit.peer_id);
             self.send_request(circuit, Some(message).filter(|_| !is_lost));

@@ -296,11 +296,12 @@ fn list_first_ballots(cluster: &Cluster) -> Vec<Ballot> {
     let configuration = cluster.directory.get_configuration(ShardId(0)).id;
     let ballots = cluster.releases.records.iter().flat_map(|(&record_id, record)| {
         let versions = record.envelope_hashes.keys();
-        versions.map(move |&version| Ballot {
+        versions.map(move |&(version, header_hash)| Ballot {
             configuration,
             record_id,
             version,
             check_in_ms: None,
+            header_hash,
         })
     });
     ballots.collect()
