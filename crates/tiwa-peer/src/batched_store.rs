@@ -32,6 +32,11 @@ impl<S: RecordStore> BatchedStore<S> {
         self.lost_writes.take().map_or(result, Err)
     }
 
+    fn sync_before_erasure(&mut self) -> Result<(), StoreError> {
+        self.sync_now()?;
+        self.lost_writes.clone().map_or(Ok(()), Err)
+    }
+
     fn sync_now(&mut self) -> Result<(), StoreError> {
         let result = self.store.sync();
         if std::mem::take(&mut self.has_deferred_sync)
@@ -69,8 +74,17 @@ impl<S: RecordStore> RecordStore for BatchedStore<S> {
     }
 
     fn erase_configuration(&mut self, configuration: ConfigurationId) -> Result<(), StoreError> {
-        self.sync_now()?;
-        self.lost_writes.clone().map_or_else(|| self.store.erase_configuration(configuration), Err)
+        self.sync_before_erasure()?;
+        self.store.erase_configuration(configuration)
+    }
+
+    fn retain_records(
+        &mut self,
+        configuration: ConfigurationId,
+        retained_keys: &BTreeSet<RecordKey>,
+    ) -> Result<(), StoreError> {
+        self.sync_before_erasure()?;
+        self.store.retain_records(configuration, retained_keys)
     }
 
     fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {

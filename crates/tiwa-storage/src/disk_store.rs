@@ -139,7 +139,11 @@ impl DiskStore {
     }
 
     fn get_encryption_key(&self, key: &RecordKey) -> Result<AeadKey, StoreError> {
-        self.key_file.get_key(key.configuration).ok_or_else(create_lost_key_error)
+        self.key_file.iter_keys(key.configuration).next().ok_or_else(create_lost_key_error)
+    }
+
+    fn convert_key_file_error(&self, action: &str, error: std::io::Error) -> StoreError {
+        convert_io_error(action, &self.directory.path().join(KEY_FILE_NAME), error)
     }
 
     /// Confirms a failed index search against the digest of all piece keys.
@@ -203,9 +207,9 @@ impl DiskStore {
     /// Writes `batch` in one transaction. The state in memory changes only after the commit.
     fn commit_batch(&mut self, batch: &Batch) -> Result<(), StoreError> {
         let configurations = batch.records.keys().map(|key| key.configuration).collect();
-        self.key_file.create_missing_keys(configurations, &mut self.rng).map_err(|error| {
-            convert_io_error("write", &self.directory.path().join(KEY_FILE_NAME), error)
-        })?;
+        self.key_file
+            .create_missing_keys(configurations, &mut self.rng)
+            .map_err(|error| self.convert_key_file_error("write", error))?;
         // Reseeding makes past keys underivable from the generator's state.
         self.rng = StdRng::from_rng(&mut self.rng);
         let mut summary = Summary { commit_count: self.summary.commit_count + 1, ..self.summary };
@@ -273,8 +277,9 @@ impl RecordStore for DiskStore {
         let Some(row_id) = self.record_index.find_row(key)? else { return Ok(None) };
         let encoded_key = encode_record_key(key);
         let ciphertext = RECORDS.read_value(&self.connection, &encoded_key, row_id)?;
-        let plaintext = self.get_encryption_key(key)?.open_message(&encoded_key, &ciphertext);
-        plaintext.map(Some).map_err(|_| create_lost_key_error())
+        let mut keys = self.key_file.iter_keys(key.configuration);
+        let plaintext = keys.find_map(|key| key.open_message(&encoded_key, &ciphertext).ok());
+        plaintext.map(Some).ok_or_else(create_lost_key_error)
     }
 
     fn put_record(&mut self, key: &RecordKey, value: &[u8]) {
@@ -309,14 +314,36 @@ impl RecordStore for DiskStore {
     fn erase_configuration(&mut self, configuration: ConfigurationId) -> Result<(), StoreError> {
         self.sync()?;
         // The key goes first, so that a damaged database cannot keep the shares readable.
-        self.key_file.erase_key(configuration).map_err(|error| {
-            convert_io_error("overwrite", &self.directory.path().join(KEY_FILE_NAME), error)
-        })?;
+        self.key_file
+            .erase_keys(configuration, 0)
+            .map_err(|error| self.convert_key_file_error("overwrite", error))?;
         let (deleted_records, _) = self.record_index.list_configuration(configuration);
         // Freed pages hold only values that the erased key encrypted, so zeroing them gains nothing.
         self.set_secure_delete("FAST")?;
         let result = self.write_batch(&Batch { deleted_records, ..Batch::default() });
         self.set_secure_delete("ON").and(result)
+    }
+
+    fn retain_records(
+        &mut self,
+        configuration: ConfigurationId,
+        retained_keys: &BTreeSet<RecordKey>,
+    ) -> Result<(), StoreError> {
+        self.sync()?;
+        let mut batch = Batch::default();
+        for key in self.record_index.list_configuration(configuration).0 {
+            match retained_keys.contains(&key).then(|| self.get_record(&key)) {
+                Some(Ok(Some(value))) => drop(batch.records.insert(key, Zeroizing::new(value))),
+                Some(Err(error @ StoreError::Unavailable(_))) => return Err(error),
+                _ => batch.deleted_records.push(key),
+            }
+        }
+        // Both keys exist while the retained rows are encrypted again, so a crash loses none.
+        (self.key_file.add_keys([configuration].into(), &mut self.rng))
+            .map_err(|error| self.convert_key_file_error("write", error))?;
+        self.write_batch(&batch)?;
+        (self.key_file.erase_keys(configuration, 1))
+            .map_err(|error| self.convert_key_file_error("overwrite", error))
     }
 
     fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {

@@ -23,7 +23,10 @@ const GROUP_BYTES: usize = SLOT_BYTES * COPY_COUNT;
 
 pub struct KeyFile {
     file: File,
-    secrets: BTreeMap<ConfigurationId, Box<Secret>>,
+    /// The first key of a configuration encrypts. It has more only during a key replacement.
+    // Boxed, so that moves inside the collections leave no copy of a secret in freed memory.
+    #[expect(clippy::vec_box)]
+    secrets: BTreeMap<ConfigurationId, Vec<Box<Secret>>>,
     /// The offsets of zeroed groups of slots, which new keys take in ascending order.
     free_offsets: BTreeSet<u64>,
     append_offset: u64,
@@ -34,10 +37,12 @@ impl KeyFile {
     pub fn load(mut file: File) -> io::Result<Self> {
         let mut content = Zeroizing::new(Vec::new());
         file.read_to_end(&mut content)?;
-        let mut secrets = BTreeMap::new();
+        let mut secrets = BTreeMap::<_, Vec<Box<Secret>>>::new();
         for (configuration, secret) in content.chunks(SLOT_BYTES).filter_map(decode_slot) {
-            // The first slot wins: a later, different key is left over from a failed append.
-            secrets.entry(configuration).or_insert_with(|| Box::new(secret));
+            let known = secrets.entry(configuration).or_default();
+            if known.iter().all(|other| other.expose_bytes() != secret.expose_bytes()) {
+                known.push(Box::new(secret));
+            }
         }
         let groups = (0..).step_by(GROUP_BYTES).zip(content.chunks(GROUP_BYTES));
         let free_offsets = groups
@@ -56,14 +61,24 @@ impl KeyFile {
         self.secrets.keys().copied()
     }
 
-    /// Overwrites the slots of `configuration`, and every group that has no intact slot.
-    pub fn erase_key(&mut self, configuration: ConfigurationId) -> io::Result<()> {
+    /// Overwrites the keys of `configuration` after the first `retained_count`, and every group
+    /// that has no intact slot.
+    pub fn erase_keys(
+        &mut self,
+        configuration: ConfigurationId,
+        retained_count: usize,
+    ) -> io::Result<()> {
+        let retained = self.secrets.get(&configuration).into_iter().flatten().take(retained_count);
+        let is_erased = |(owner, secret): (ConfigurationId, Secret)| {
+            owner == configuration
+                && retained.clone().all(|other| other.expose_bytes() != secret.expose_bytes())
+        };
         let mut content = Zeroizing::new(vec![0; self.file.metadata()?.len() as usize]);
         self.file.read_exact_at(&mut content, 0)?;
         let mut erased_offsets = Vec::new();
         for (offset, group) in (0..).step_by(GROUP_BYTES).zip(content.chunks(GROUP_BYTES)) {
-            let mut owners = group.chunks(SLOT_BYTES).filter_map(decode_slot);
-            if *group != [0; GROUP_BYTES] && owners.all(|(owner, _)| owner == configuration) {
+            let mut slots = group.chunks(SLOT_BYTES).filter_map(decode_slot);
+            if *group != [0; GROUP_BYTES] && slots.all(is_erased) {
                 self.file.write_all_at(&[0; GROUP_BYTES], offset)?;
                 erased_offsets.push(offset);
             }
@@ -71,24 +86,35 @@ impl KeyFile {
         self.file.sync_data()?;
         self.free_offsets
             .extend(erased_offsets.into_iter().filter(|&offset| offset < self.append_offset));
-        self.secrets.remove(&configuration);
+        match self.secrets.get_mut(&configuration) {
+            Some(secrets) if retained_count > 0 => secrets.truncate(retained_count),
+            _ => drop(self.secrets.remove(&configuration)),
+        }
         Ok(())
     }
 
-    pub fn get_key(&self, configuration: ConfigurationId) -> Option<AeadKey> {
-        self.secrets.get(&configuration).map(|secret| AeadKey::new(secret))
+    pub fn iter_keys(&self, configuration: ConfigurationId) -> impl Iterator<Item = AeadKey> {
+        self.secrets.get(&configuration).into_iter().flatten().map(|secret| AeadKey::new(secret))
     }
 
     /// Generates and syncs a key for each of `configurations` that has none.
     pub fn create_missing_keys(
         &mut self,
+        mut configurations: BTreeSet<ConfigurationId>,
+        rng: &mut impl CryptoRng,
+    ) -> io::Result<()> {
+        configurations.retain(|configuration| !self.secrets.contains_key(configuration));
+        self.add_keys(configurations, rng)
+    }
+
+    /// Generates and syncs a new first key for each of `configurations`.
+    pub fn add_keys(
+        &mut self,
         configurations: BTreeSet<ConfigurationId>,
         rng: &mut impl CryptoRng,
     ) -> io::Result<()> {
-        // Boxed, so that moves inside the collections leave no copy of a secret in freed memory.
         let new_secrets: Vec<_> = configurations
             .into_iter()
-            .filter(|configuration| !self.secrets.contains_key(configuration))
             .map(|configuration| (configuration, Box::new(Secret::generate(rng))))
             .collect();
         if new_secrets.is_empty() {
@@ -103,7 +129,9 @@ impl KeyFile {
         }
         self.file.sync_data()?;
         (self.free_offsets, self.append_offset) = (free_offsets, append_offset);
-        self.secrets.extend(new_secrets);
+        for (configuration, secret) in new_secrets {
+            self.secrets.entry(configuration).or_default().insert(0, secret);
+        }
         Ok(())
     }
 }

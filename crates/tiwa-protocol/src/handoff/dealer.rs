@@ -14,7 +14,7 @@ use super::{
     Contribution, Message, Offer, Seal,
     context::{Context, RetryTimer, StepResult, ignore_unless},
     contribution::{CommitTable, MAX_DEALT_SHARINGS, SharingId},
-    durable::{RecordScan, Row, Tenure},
+    durable::{RecordScan, Row, Tenure, load_member_index},
     shard::Shard,
 };
 use crate::{
@@ -123,13 +123,9 @@ impl Shard {
     ) -> Option<Contribution> {
         let source = self.get_configuration_id(number);
         let tenure: Option<Tenure> = Row::Tenure.load(context.store, source).ok().flatten();
-        let dealer = match &tenure {
-            Some(tenure) => tenure.member_index,
-            None => self
-                .active
-                .find_member_index(context.peer_id)
-                .filter(|_| source == self.active.id)?,
-        };
+        let seat = self.active.find_member_index(context.peer_id);
+        let dealer = load_member_index(context.store, source)
+            .or(seat.filter(|_| source == self.active.id))?;
         let scan = RecordScan::load(context.store, source);
         let (mut sharing_hashes, mut commitments) = (Vec::new(), Vec::new());
         let shares = if offers.is_empty() { Vec::new() } else { list_shares(&scan) };
@@ -179,7 +175,9 @@ fn list_shares(scan: &RecordScan) -> Vec<(SharingId, &Share)> {
     let mut shares = Vec::new();
     for state in scan.states.values() {
         let highest = state.get_highest_commit().map(|commit| commit.proposal.version());
-        for held in state.versions() {
+        // A partly staged version would add a dealer, but no fragment.
+        let versions = state.versions().iter();
+        for held in versions.filter(|held| held.commit_signature.is_some() || held.is_complete()) {
             if let Some(((_, commitments), share)) = held.get_commitments().zip(held.share.as_ref())
             {
                 let version = Some(held.proposal.version());

@@ -31,6 +31,8 @@ pub(super) enum Row {
     Manifest(Digest),
     /// Its [`StoredManifest::shares`]. Installing them then does not rewrite the manifest.
     Shares(Digest),
+    /// The [`MemberIndex`] of a [`Tenure`] of which only some records remain.
+    ReducedTenure,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,7 +60,7 @@ pub(super) struct RecordScan {
 }
 
 impl Row {
-    fn get_key(self, configuration: ConfigurationId) -> RecordKey {
+    pub fn get_key(self, configuration: ConfigurationId) -> RecordKey {
         RecordKey::for_metadata(configuration, hash_value("tiwa/1/handoff-row", &self))
     }
 
@@ -86,6 +88,17 @@ impl Row {
 /// that may lack rows must omit it.
 pub fn is_completeness_proof(key: &RecordKey) -> bool {
     *key == Row::Tenure.get_key(key.configuration)
+}
+
+/// Returns this peer's index in an installed configuration.
+pub(super) fn load_member_index(
+    store: &mut dyn RecordStore,
+    configuration: ConfigurationId,
+) -> Option<MemberIndex> {
+    match Row::Tenure.load::<Tenure>(store, configuration) {
+        Ok(Some(tenure)) => Some(tenure.member_index),
+        _ => Row::ReducedTenure.load(store, configuration).ok()?,
+    }
 }
 
 /// An unreadable ledger counts as empty, so its fragments are fetched again.

@@ -14,7 +14,7 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Complaint, Seal,
+    Complaint, Dependency, Seal,
     context::Context,
     contribution::{CommitTable, SharingId},
 };
@@ -127,6 +127,23 @@ impl Manifest {
                 .extend(absent.map(|index| (number, sealed.configuration.get_seat(index).peer_id)));
         }
         dealers
+    }
+
+    /// Lists what a later merge may need of each unresolved configuration.
+    pub(super) fn list_dependencies(&self) -> BTreeMap<u64, Dependency> {
+        let find_dependency = |sealed: &SealedConfiguration| {
+            if !sealed.is_trusted() {
+                return Dependency::All;
+            }
+            let source = sealed.configuration.id;
+            let pending = self.records.iter().filter(|(_, entry)| {
+                entry.pending.as_ref().is_some_and(|pending| pending.source == source.number)
+            });
+            Dependency::Records(
+                pending.map(|(id, _)| Dependency::compute_tag(source, id)).collect(),
+            )
+        };
+        self.unresolved.iter().map(|(&number, sealed)| (number, find_dependency(sealed))).collect()
     }
 
     /// Whether a version above the surviving one of `entry` may have been saved.

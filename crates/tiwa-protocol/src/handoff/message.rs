@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
     erasure::Piece,
-    hash::Digest,
+    hash::{Digest, hash_value},
     keys::RecordId,
     memory_limit::deserialize_within_limit,
     onion::OnionPublicKey,
@@ -169,10 +169,19 @@ pub struct CompleteProposal {
 /// A member's state in the active configuration.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct MemberStatus {
-    /// Whether it has synced all its shares and fragments.
+    /// Whether it has synced its share of every carried version, and every available fragment.
     pub is_complete: bool,
-    /// The numbers of the earlier configurations that the manifest still depends on.
-    pub unresolved: BTreeSet<u64>,
+    /// What the manifest still needs of earlier configurations, by number.
+    pub unresolved: BTreeMap<u64, Dependency>,
+}
+
+/// The part of an earlier configuration that its members must keep.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Dependency {
+    /// A late seal may show any record.
+    All,
+    /// A late dealing may complete the records with these tags.
+    Records(BTreeSet<Digest>),
 }
 
 /// Names all the pieces of one version for one member index.
@@ -181,6 +190,13 @@ pub struct FragmentId {
     pub(super) record_id: RecordId,
     pub(super) version: Version,
     pub(super) member_index: MemberIndex,
+}
+
+impl Dependency {
+    /// Names a record without its ID, since any peer can request a [`MemberStatus`].
+    pub(super) fn compute_tag(configuration: ConfigurationId, record_id: &RecordId) -> Digest {
+        hash_value("tiwa/1/dependency-tag", &(configuration, record_id))
+    }
 }
 
 impl FragmentId {

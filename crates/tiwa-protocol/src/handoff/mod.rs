@@ -29,6 +29,6 @@ pub use durable::is_completeness_proof;
 pub use host::{DEFAULT_REPAIR_BYTES_PER_S, HostAction, ShardHost, ShardStatus};
 pub use manifest::Manifest;
 pub use message::{
-    CompleteProposal, Envelope, FragmentId, MAX_PEER_MESSAGE_BYTES, ManifestProposal, MemberStatus,
-    Message, Offer,
+    CompleteProposal, Dependency, Envelope, FragmentId, MAX_PEER_MESSAGE_BYTES, ManifestProposal,
+    MemberStatus, Message, Offer,
 };

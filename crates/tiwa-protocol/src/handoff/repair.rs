@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     directory::{PeerId, PeerStatus},
-    placement::Configuration,
+    placement::{Configuration, QUORUM},
     register::{MAX_RECORDS_PER_SHARD, Proposal, RecordKey, RecordState, RecordStore},
     time::MonotonicTime,
 };
@@ -31,6 +31,9 @@ const MAX_REQUESTED_BYTES: usize = 4 << 20;
 const MAX_REPLY_BYTES: usize = 2 << 20;
 /// Each request to one source waits this much longer than the one before, up to 8 steps.
 const TIMEOUT_STEP: Duration = Duration::from_secs(2);
+/// Once 3 members lack a fragment, a source that has ignored this many requests, which take 72 s,
+/// counts as lacking it too. An owner and one member could otherwise keep the shard sealed.
+const MAX_UNANSWERED_REQUESTS: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct RepairQueue {
@@ -105,6 +108,8 @@ impl RepairTask {
         own_index: MemberIndex,
     ) -> Option<Vec<MemberIndex>> {
         let (mut candidates, mut expected_count) = (Vec::new(), 0);
+        let absent_count = usize::from(self.holders[own_index.to_usize()] == context.peer_id)
+            + self.sources.values().filter(|source| matches!(source, Source::Absent)).count();
         for index in MemberIndex::ALL {
             let holder = self.holders[index.to_usize()];
             let status = context.get_peer_status(holder);
@@ -119,6 +124,8 @@ impl RepairTask {
                     }
                     expected_count += 1;
                 }
+                Some(Source::Requested { request_count: MAX_UNANSWERED_REQUESTS.., .. })
+                    if absent_count > SHARE_COUNT - QUORUM && status == PeerStatus::Active => {}
                 Some(&Source::Requested { request_count, .. }) => {
                     candidates.push((request_count, status, index))
                 }

@@ -5,15 +5,19 @@ use std::{
     time::Duration,
 };
 
+use tiwa_crypto::hash::{Digest, hash_value};
+
 use super::{
-    Manifest, MemberStatus, Message,
+    Dependency, Manifest, MemberStatus, Message,
     context::{Context, RetryTimer, StepResult, UNANNOUNCED_INCARNATION},
-    durable::{RecordScan, Row, Tenure, load_ledger},
+    durable::{RecordScan, Row, load_ledger, load_member_index},
     shard::Shard,
 };
 use crate::{
     directory::{PeerId, PeerStatus, Role},
     placement::QUORUM,
+    register::RecordKey,
+    time::MonotonicTime,
 };
 
 const STATUS_RETRY_STEP: Duration = Duration::from_millis(500);
@@ -23,21 +27,39 @@ const UNANIMITY_TIMEOUT: Duration = Duration::from_secs(600);
 #[derive(Default)]
 pub(super) struct Retirement {
     /// The unresolved configurations of the active manifest, if this peer serves it.
-    unresolved: Option<BTreeSet<u64>>,
+    unresolved: Option<BTreeMap<u64, Dependency>>,
+    /// Whether this member got its share of every version in that manifest.
+    has_carried_shares: bool,
     awaited_dealers: BTreeSet<(u64, PeerId)>,
-    /// The held configurations that each complete member does not depend on.
-    confirmations: BTreeMap<PeerId, BTreeSet<u64>>,
+    /// The held earlier configurations, by number.
+    superseded: BTreeMap<u64, SupersededConfiguration>,
     timer: RetryTimer,
 }
 
+struct SupersededConfiguration {
+    /// Later handoffs do not restart this time, since one member can cause them.
+    superseded_at: MonotonicTime,
+    /// The hash of the dependency that each complete member of the active configuration reports.
+    reports: BTreeMap<PeerId, Digest>,
+    /// The hash of the dependency to which the stored rows are already reduced.
+    reduced_to: Option<Digest>,
+}
+
 impl Retirement {
-    pub fn set_manifest(&mut self, manifest: &Manifest) {
-        self.unresolved = Some(manifest.unresolved.keys().copied().collect());
+    pub fn set_manifest(&mut self, manifest: &Manifest, has_carried_shares: bool) {
+        self.unresolved = Some(manifest.list_dependencies());
+        self.has_carried_shares = has_carried_shares;
         self.awaited_dealers = manifest.list_awaited_dealers();
     }
 
+    /// Returns the state with which the next active configuration starts.
+    pub fn into_successor(mut self) -> Self {
+        self.superseded.values_mut().for_each(|superseded| superseded.reports.clear());
+        Self { superseded: self.superseded, ..Self::default() }
+    }
+
     pub fn may_be_unresolved(&self, number: u64) -> bool {
-        self.unresolved.as_ref().is_none_or(|unresolved| unresolved.contains(&number))
+        self.unresolved.as_ref().is_none_or(|unresolved| unresolved.contains_key(&number))
     }
 }
 
@@ -52,21 +74,23 @@ impl Shard {
                 .is_none_or(|peer| peer.role == Role::Guard)
         {
             while let Some(&number) = self.held.range(self.active.id.number..).next() {
-                self.erase_configuration(context, number)?;
+                self.erase_records(context, number, &BTreeSet::new())?;
             }
         }
-        if self.held.range(..self.active.id.number).next().is_none() {
-            return Ok(());
+        for &number in self.held.range(..self.active.id.number) {
+            self.retirement.superseded.entry(number).or_insert(SupersededConfiguration {
+                superseded_at: self.created_at,
+                reports: BTreeMap::new(),
+                reduced_to: None,
+            });
         }
-        if context.now >= self.created_at + STATUS_RETRY_STEP
+        if !self.retirement.superseded.is_empty()
+            && context.now >= self.created_at + STATUS_RETRY_STEP
             && self.retirement.timer.start_attempt(STATUS_RETRY_STEP, context.now)
         {
-            let mut sealable: BTreeSet<_> =
-                self.held.range(..self.active.id.number).copied().collect();
+            let mut sealable: BTreeSet<_> = self.retirement.superseded.keys().copied().collect();
             sealable.retain(|&number| {
-                let tenure =
-                    Row::Tenure.load::<Tenure>(context.store, self.get_configuration_id(number));
-                matches!(tenure, Ok(Some(_)))
+                load_member_index(context.store, self.get_configuration_id(number)).is_some()
             });
             let request = Message::GetStatus { sealable };
             for seat in self.active.seats {
@@ -88,7 +112,10 @@ impl Shard {
                 .iter()
                 .any(|&number| self.retirement.awaited_dealers.contains(&(number, requester)));
         if let Some(unresolved) = self.retirement.unresolved.clone() {
-            let status = MemberStatus { is_complete: self.is_complete(), unresolved };
+            // Any owner can cause a later gap or an unavailable fragment, and no earlier
+            // configuration repairs either.
+            let is_complete = self.retirement.has_carried_shares && self.repair.is_idle();
+            let status = MemberStatus { is_complete, unresolved };
             context.send_message(requester, self.active.id, &[], Message::Status(status));
         }
     }
@@ -99,36 +126,58 @@ impl Shard {
         from: PeerId,
         status: MemberStatus,
     ) -> StepResult {
-        let earlier = self.held.range(..self.active.id.number).copied();
-        let confirmed: BTreeSet<_> = earlier
-            .filter(|number| status.is_complete && !status.unresolved.contains(number))
-            .collect();
-        self.retirement.confirmations.insert(from, confirmed.clone());
-        for number in confirmed {
-            let members = self.active.seats.map(|seat| seat.peer_id);
-            let has_confirmed = |id: &PeerId| {
-                self.retirement
-                    .confirmations
-                    .get(id)
-                    .is_some_and(|numbers| numbers.contains(&number))
-            };
+        let members = self.active.seats.map(|seat| seat.peer_id);
+        let mut confirmed = Vec::new();
+        for (&number, superseded) in &mut self.retirement.superseded {
+            if !status.is_complete {
+                superseded.reports.remove(&from);
+                continue;
+            }
+            let hash = hash_value("tiwa/1/dependency", &status.unresolved.get(&number));
+            superseded.reports.insert(from, hash);
+            let has_confirmed = |id: &PeerId| superseded.reports.get(id) == Some(&hash);
             let is_unanimous = members
                 .iter()
                 .all(|id| has_confirmed(id) || context.get_peer_status(*id) == PeerStatus::Removed);
             if members.into_iter().filter(has_confirmed).count() >= QUORUM
-                && (is_unanimous || context.now >= self.created_at + UNANIMITY_TIMEOUT)
+                && (is_unanimous || context.now >= superseded.superseded_at + UNANIMITY_TIMEOUT)
+                && superseded.reduced_to != Some(hash)
             {
-                self.erase_configuration(context, number)?;
+                confirmed.push((number, hash));
+            }
+        }
+        for (number, hash) in confirmed {
+            match status.unresolved.get(&number) {
+                None => self.erase_records(context, number, &BTreeSet::new())?,
+                Some(Dependency::Records(tags)) => self.erase_records(context, number, tags)?,
+                Some(Dependency::All) => {}
+            }
+            if let Some(superseded) = self.retirement.superseded.get_mut(&number) {
+                superseded.reduced_to = Some(hash);
             }
         }
         Ok(())
     }
 
-    /// Deletes the fragments that only configuration `number` lists, and destroys its key.
-    fn erase_configuration(&mut self, context: &mut Context, number: u64) -> StepResult {
+    /// Erases every record of configuration `number` whose tag is not in `retained_tags`, and
+    /// deletes the fragments that nothing else lists.
+    fn erase_records(
+        &mut self,
+        context: &mut Context,
+        number: u64,
+        retained_tags: &BTreeSet<Digest>,
+    ) -> StepResult {
         let configuration = self.get_configuration_id(number);
+        let mut scan = RecordScan::load(context.store, configuration);
         let mut fragments = load_ledger(context.store, configuration);
-        fragments.extend(RecordScan::load(context.store, configuration).iter_fragments());
+        fragments.extend(scan.iter_fragments());
+        let is_retained = |record_id: &_| {
+            retained_tags.contains(&Dependency::compute_tag(configuration, record_id))
+        };
+        scan.states.retain(|record_id, _| is_retained(record_id));
+        for (id, _) in scan.iter_fragments() {
+            fragments.remove(&id);
+        }
         for &other_number in self.held.iter().filter(|&&other| other != number) {
             let other = self.get_configuration_id(other_number);
             let mut retained = load_ledger(context.store, other);
@@ -140,8 +189,20 @@ impl Shard {
                 context.store.delete_piece(&id.get_piece_key(stripe_index))
             });
         }
-        context.store.erase_configuration(configuration)?;
-        self.held.remove(&number);
-        Ok(())
+        let (keys, _) = context.store.list_configuration(configuration);
+        let mut retained_keys: BTreeSet<RecordKey> =
+            keys.into_iter().filter(|key| is_retained(&key.record_id)).collect();
+        if retained_tags.is_empty() {
+            context.store.erase_configuration(configuration)?;
+            self.held.remove(&number);
+            self.retirement.superseded.remove(&number);
+            return Ok(());
+        }
+        // A member with no such record still seals, so that the manifest stops waiting for it.
+        if let Some(member_index) = load_member_index(context.store, configuration) {
+            Row::ReducedTenure.save(context.store, configuration, &member_index);
+            retained_keys.insert(Row::ReducedTenure.get_key(configuration));
+        }
+        Ok(context.store.retain_records(configuration, &retained_keys)?)
     }
 }

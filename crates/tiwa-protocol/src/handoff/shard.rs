@@ -161,6 +161,7 @@ impl Shard {
                 let period = if is_repeated { 2 * previous.serving_period } else { Duration::ZERO };
                 self.serving_period = period.clamp(MIN_SERVING_PERIOD, MAX_SERVING_PERIOD);
             }
+            self.retirement = previous.retirement.into_successor();
             self.non_signers = previous.non_signers;
             self.non_signers.retain(|&member| self.active.find_member_index(member).is_some());
         } else {
@@ -293,15 +294,11 @@ impl Shard {
         ConfigurationId { number, ..self.active.id }
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.has_served && !self.has_gap && self.repair.is_complete()
-    }
-
     pub fn get_status(&self) -> ShardStatus {
         ShardStatus {
             configuration: self.active.id,
             is_serving: self.has_served && self.sealed_at.is_none(),
-            has_all_shares: self.is_complete(),
+            has_all_shares: self.has_served && !self.has_gap && self.repair.is_complete(),
             sealed_at: self.sealed_at,
             last_seal_duration: self.last_seal_duration,
             unerased_count: self.held.range(..self.active.id.number).count(),
@@ -344,6 +341,8 @@ impl Shard {
         let seat = context
             .find_seat(&self.active)
             .filter(|_| !self.has_served && self.sealed_at.is_none());
+        let has_carried_shares =
+            shares.as_ref().map_or(0, BTreeMap::len) == manifest.count_content_records();
         // A later incarnation installs only shares that it finds. Its store may have been wiped.
         if seat.is_some() || shares.is_some() {
             self.install_manifest(context, &manifest, shares)?;
@@ -359,7 +358,7 @@ impl Shard {
             member_index,
             is_absence_unconfirmed,
         );
-        self.retirement.set_manifest(&manifest);
+        self.retirement.set_manifest(&manifest, has_carried_shares);
         self.has_served = true;
         Ok(())
     }

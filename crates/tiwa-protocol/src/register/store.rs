@@ -90,6 +90,13 @@ pub trait RecordStore {
     /// Syncs, and makes every record state of `configuration` unrecoverable.
     fn erase_configuration(&mut self, configuration: ConfigurationId) -> Result<(), StoreError>;
 
+    /// As [`Self::erase_configuration`], but keeps the states at `retained_keys`, also in a crash.
+    fn retain_records(
+        &mut self,
+        configuration: ConfigurationId,
+        retained_keys: &BTreeSet<RecordKey>,
+    ) -> Result<(), StoreError>;
+
     /// Reads a piece.
     fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError>;
 
@@ -195,8 +202,17 @@ impl RecordStore for MemoryStore {
     }
 
     fn erase_configuration(&mut self, configuration: ConfigurationId) -> Result<(), StoreError> {
+        self.retain_records(configuration, &BTreeSet::new())
+    }
+
+    fn retain_records(
+        &mut self,
+        configuration: ConfigurationId,
+        retained_keys: &BTreeSet<RecordKey>,
+    ) -> Result<(), StoreError> {
         self.sync()?;
-        self.records.synced.retain(|key, _| key.configuration != configuration);
+        let records = &mut self.records.synced;
+        records.retain(|key, _| key.configuration != configuration || retained_keys.contains(key));
         Ok(())
     }
 

@@ -13,7 +13,9 @@ use tiwa_crypto::{
 };
 use tiwa_protocol::{
     directory::PeerId,
-    handoff::{Contribution, Envelope, ManifestProposal, MemberStatus, Message, Offer, Seal},
+    handoff::{
+        Contribution, Dependency, Envelope, ManifestProposal, MemberStatus, Message, Offer, Seal,
+    },
     register::*,
     release::{Ballot, CheckIn, Evidence, ReleaseMessage, RoundMessage},
 };
@@ -160,7 +162,13 @@ fn build_handoff_messages(
         ("get_fragments", Message::GetFragments(Vec::new())),
         ("fragments", Message::Fragments(Vec::new())),
         ("get_status", Message::GetStatus { sealable: [15].into() }),
-        ("status", Message::Status(MemberStatus { is_complete: false, unresolved: [16].into() })),
+        (
+            "status",
+            Message::Status(MemberStatus {
+                is_complete: false,
+                unresolved: [(16, Dependency::All)].into(),
+            }),
+        ),
         ("request_handoff", Message::RequestHandoff),
         ("probe", Message::Probe),
         ("probe_reply", Message::ProbeReply),

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use tiwa_crypto::keys::RecordId;
 use tiwa_protocol::register::{RecordKey, RecordStore};
 use tiwa_storage::DiskStore;
 
@@ -24,6 +25,35 @@ fn erased_shares_are_unreadable_even_from_an_earlier_database() {
     let mut earlier_store = DiskStore::open(earlier.path()).unwrap();
     assert!(is_damaged(earlier_store.get_record(&erased_key), None));
     assert_eq!(count_damaged_reads(&mut earlier_store, 3), 1);
+}
+
+#[test]
+fn retained_record_outlives_the_key_of_the_erased_ones_and_a_crash_at_each_step() {
+    let (directory, mut store) = create_sample_store(1);
+    let retained_key = create_record_key(0);
+    let erased_key = RecordKey { record_id: RecordId::from_bytes([9; 32]), ..retained_key };
+    store.put_record(&erased_key, b"erased");
+    store.sync().unwrap();
+    let earlier = copy_directory(directory.path());
+    store.retain_records(retained_key.configuration, &[retained_key].into()).unwrap();
+    assert_eq!(store.get_record(&erased_key), Ok(None));
+
+    let [old_keys, new_keys] =
+        [&earlier, &directory].map(|source| fs::read(source.path().join(KEY_FILE_NAME)).unwrap());
+    assert!(!contains_bytes(directory.path(), &old_keys[12..44]));
+    let both_keys = [&old_keys[..], &new_keys[old_keys.len()..]].concat();
+    let open_store = |source: &tempfile::TempDir, keys: &[u8]| {
+        let copy = copy_directory(source.path());
+        fs::write(copy.path().join(KEY_FILE_NAME), keys).unwrap();
+        (DiskStore::open(copy.path()).unwrap(), copy)
+    };
+    for (source, keys) in
+        [(&earlier, &both_keys), (&directory, &both_keys), (&directory, &new_keys)]
+    {
+        let actual = open_store(source, keys).0.get_record(&retained_key);
+        assert_eq!(actual, Ok(Some(create_record_value(0))));
+    }
+    assert!(is_damaged(open_store(&earlier, &new_keys).0.get_record(&erased_key), None));
 }
 
 #[test]
