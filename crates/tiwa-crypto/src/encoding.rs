@@ -1,6 +1,7 @@
 //! The binary encoding (postcard) of every signed, stored and transmitted value.
 
 use bech32::{Bech32m, Hrp};
+use postcard::ser_flavors::Size;
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
@@ -15,9 +16,15 @@ pub enum DecodeError {
     TrailingBytes(usize),
 }
 
-/// Encodes `value`.
+/// Encodes `value` into one allocation. A growing buffer would leave secrets in freed memory.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("encoding into a growable buffer cannot fail")
+    let encode_exactly = || {
+        let byte_count = postcard::serialize_with_flavor(value, Size::default())?;
+        let mut buffer = vec![0; byte_count];
+        postcard::to_slice(value, &mut buffer)?;
+        postcard::Result::Ok(buffer)
+    };
+    encode_exactly().expect("every encoded type has a known length")
 }
 
 /// Decodes one value that occupies all of `bytes`.
@@ -81,6 +88,12 @@ pub mod hex_or_bytes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn encoding_allocates_its_exact_length() {
+        let encoded = encode(&vec![[7u8; 32]; 100]);
+        assert_eq!((encoded.len(), encoded.capacity()), (3201, 3201));
+    }
 
     #[test]
     fn decode_rejects_trailing_bytes() {

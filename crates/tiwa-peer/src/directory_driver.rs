@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::SystemTime};
 
+use tiwa_crypto::onion::OnionPublicKey;
 use tiwa_protocol::{
     directory::{
         Activation, Directory, DirectoryAction, DirectoryNode, Entry, Membership, NodeConfig,
@@ -33,6 +34,7 @@ pub enum DirectoryCommand {
     /// When each overlay link last received bytes, and the relay's measurement if it has a new one.
     ReportLinks(Vec<(PeerId, MonotonicTime)>, Option<LinkReport>),
     SubmitActivation(Box<Activation>),
+    ExpireOnionKey(OnionPublicKey),
     /// The seals that the shard host lacks, and the time of that observation.
     SetMissingSeals(Vec<(PeerId, ConfigurationId)>, MonotonicTime),
     Leave,
@@ -107,14 +109,14 @@ pub async fn run_directory(mut channels: DirectoryChannels) -> Result<(), PeerEr
                 channels.publish_directory(node.get_directory().clone(), &mut node, &mut keyring)
             }
             Membership::Superseded => return Err(PeerError::Superseded),
-            _ if is_idle => channels.wait_for_input(&mut node).await,
+            _ if is_idle => channels.wait_for_input(&mut node, &mut keyring).await,
             _ => {}
         }
     }
 }
 
 impl DirectoryChannels {
-    async fn wait_for_input(&mut self, node: &mut DirectoryNode) {
+    async fn wait_for_input(&mut self, node: &mut DirectoryNode, keyring: &mut OnionKeyring) {
         let clock = self.context.clock;
         let (mut messages, mut authority_messages) = (Vec::new(), Vec::new());
         tokio::select! {
@@ -122,7 +124,7 @@ impl DirectoryChannels {
                 node.set_wall_time(get_wall_time_ms(), clock.now());
                 node.handle_timeout(clock.now());
             }
-            Some(command) = self.commands.recv() => handle_command(node, command, clock.now()),
+            Some(command) = self.commands.recv() => handle_command(node, keyring, command, clock.now()),
             1.. = self.messages.recv_many(&mut messages, MAX_BATCH_MESSAGES) => {}
             1.. = self.authority_messages.recv_many(&mut authority_messages, MAX_BATCH_MESSAGES) => {}
         }
@@ -172,7 +174,12 @@ impl DirectoryChannels {
     }
 }
 
-fn handle_command(node: &mut DirectoryNode, command: DirectoryCommand, now: MonotonicTime) {
+fn handle_command(
+    node: &mut DirectoryNode,
+    keyring: &mut OnionKeyring,
+    command: DirectoryCommand,
+    now: MonotonicTime,
+) {
     match command {
         DirectoryCommand::ReportLinks(received_times, report) => {
             for (peer_id, received_at) in received_times {
@@ -191,6 +198,7 @@ fn handle_command(node: &mut DirectoryNode, command: DirectoryCommand, now: Mono
         DirectoryCommand::SetMissingSeals(seals, observed_at) => {
             node.set_missing_seals(&seals, observed_at)
         }
+        DirectoryCommand::ExpireOnionKey(key) => keyring.expire_key(key),
         DirectoryCommand::Leave => node.request_departure(now),
     }
 }

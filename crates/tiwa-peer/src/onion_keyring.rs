@@ -38,6 +38,13 @@ impl OnionKeyring {
         self.previous.iter().map(|(key, _)| key).chain([&self.current]).cloned().collect()
     }
 
+    /// Ends the lifetime of `key` early, unless it is already replaced.
+    pub fn expire_key(&mut self, key: OnionPublicKey) {
+        if key == self.get_public_key() {
+            self.rotate_at = MonotonicTime::default();
+        }
+    }
+
     /// Applies an epoch that lists `listed_key`. Returns a new key that the peer must publish.
     pub fn handle_epoch(
         &mut self,
@@ -63,6 +70,17 @@ impl OnionKeyring {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn expired_key_is_replaced_at_the_next_epoch() {
+        let now = MonotonicTime::default();
+        let mut keyring = OnionKeyring::generate(now);
+        let key = keyring.get_public_key();
+        keyring.expire_key(OnionPublicKey([9; 32]));
+        assert_eq!(keyring.handle_epoch(Some(key), now), None);
+        keyring.expire_key(key);
+        assert!(keyring.handle_epoch(Some(key), now).is_some_and(|next_key| next_key != key));
+    }
 
     #[test]
     fn key_stays_valid_until_the_directory_lists_its_successor() {

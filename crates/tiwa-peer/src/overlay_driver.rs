@@ -89,6 +89,9 @@ pub async fn run_overlay(
             let _ = context
                 .directory_commands
                 .try_send(DirectoryCommand::ReportLinks(received_times, relay.poll_link_report()));
+            if let Some(key) = relay.find_depleted_onion_key() {
+                let _ = context.directory_commands.try_send(DirectoryCommand::ExpireOnionKey(key));
+            }
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tiwa_crypto::{
     hash::hash_value,
-    onion::{CircuitBinding, OnionPublicKey, OnionSecretKey},
+    onion::{OnionPublicKey, OnionSecretKey},
 };
 
 use super::{
@@ -12,17 +12,14 @@ use super::{
     hop::{Hop, Instruction},
 };
 
-/// A filter remembers at least this many circuits, which is 290 a second for a key's hour.
-const GENERATION_CAPACITY: usize = 1 << 20;
+/// A key opens at most this many circuits. No tag is evicted, since its cell could then be replayed.
+const MAX_CIRCUITS_PER_KEY: usize = 1 << 21;
 
 #[derive(Default)]
 pub(super) struct OnionKeys(Vec<(OnionPublicKey, OnionSecretKey, ReplayFilter)>);
 
 #[derive(Default)]
-struct ReplayFilter {
-    current: BTreeSet<u64>,
-    previous: BTreeSet<u64>,
-}
+struct ReplayFilter(BTreeSet<u64>);
 
 impl OnionKeys {
     /// Replaces the keys. Those that stay keep their filters.
@@ -36,6 +33,12 @@ impl OnionKeys {
         }
     }
 
+    /// Returns the newest key if it has opened half of its circuits.
+    pub fn find_depleted_key(&self) -> Option<OnionPublicKey> {
+        let (public_key, _, filter) = self.0.last()?;
+        filter.is_half_full().then_some(*public_key)
+    }
+
     /// Tries the keys from last to first. Returns `None` if none fits, or the cell is a replay.
     pub fn open_create_cell(
         &mut self,
@@ -44,18 +47,45 @@ impl OnionKeys {
     ) -> Option<(Hop, Instruction)> {
         self.0.iter_mut().rev().find_map(|(_, key, filter)| {
             let opened = Hop::open_create_cell(body, is_from_guard, key).ok();
-            opened.filter(|(hop, _)| filter.insert_binding(hop.binding()))
+            opened.filter(|(hop, _)| {
+                filter.insert_tag(hash_value("tiwa/1/replay-tag", hop.binding()).to_u64())
+            })
         })
     }
 }
 
 impl ReplayFilter {
-    /// Records `binding`, and returns whether it is new.
-    fn insert_binding(&mut self, binding: &CircuitBinding) -> bool {
-        if self.current.len() == GENERATION_CAPACITY {
-            self.previous = std::mem::take(&mut self.current);
-        }
-        let tag = hash_value("tiwa/1/replay-tag", binding).to_u64();
-        !self.previous.contains(&tag) && self.current.insert(tag)
+    /// Records `tag`. Returns false if it is not new, or the filter is full.
+    fn insert_tag(&mut self, tag: u64) -> bool {
+        self.0.len() < MAX_CIRCUITS_PER_KEY && self.0.insert(tag)
+    }
+
+    fn is_half_full(&self) -> bool {
+        self.0.len() >= MAX_CIRCUITS_PER_KEY / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiwa_crypto::secret::Secret;
+
+    use super::*;
+
+    #[test]
+    fn flood_depletes_the_key_and_evicts_no_tag() {
+        let secret_keys =
+            [1, 2].map(|byte| OnionSecretKey::from_secret(&Secret::from_bytes([byte; 32])));
+        let mut keys = OnionKeys::default();
+        keys.set_keys(&secret_keys[..1]);
+        let half = MAX_CIRCUITS_PER_KEY as u64 / 2;
+        assert!(
+            (0..half).all(|tag| keys.find_depleted_key().is_none() && keys.0[0].2.insert_tag(tag))
+        );
+        assert_eq!(keys.find_depleted_key(), Some(secret_keys[0].public_key()));
+        keys.set_keys(&secret_keys);
+        assert_eq!(keys.find_depleted_key(), None);
+        let filter = &mut keys.0[0].2;
+        assert_eq!((half..4 * half).filter(|&tag| filter.insert_tag(tag)).count() as u64, half);
+        assert!(!filter.insert_tag(0));
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 use rand::{CryptoRng, seq::SliceRandom};
 use tiwa_crypto::{
     encoding::{decode, encode},
-    onion::OnionSecretKey,
+    onion::{OnionPublicKey, OnionSecretKey},
 };
 
 use super::{
@@ -116,6 +116,11 @@ impl Relay {
     /// Sets the valid onion keys, newest last.
     pub fn set_onion_keys(&mut self, keys: &[OnionSecretKey]) {
         self.onion_keys.set_keys(keys);
+    }
+
+    /// Returns the newest onion key if it must be replaced before its replay filter is full.
+    pub fn find_depleted_onion_key(&self) -> Option<OnionPublicKey> {
+        self.onion_keys.find_depleted_key()
     }
 
     /// Changes the rate from the next tick onwards.
