@@ -227,7 +227,8 @@ mod tests {
         let text = format_config(&create_config()).replace("\"20 TB\"", "' 20tb '");
         fs::write(&path, format!("\u{feff}{}# my note", text.replace('\n', " \r\n"))).unwrap();
         for group in [GroupId(1), GroupId(2)] {
-            let credential = Credential { group, signature: Signature([7; 64]) };
+            let credential =
+                Credential { group, signature: Signature([7; 64]), is_designated: true };
             PeerConfig::store_credential(&path, credential).unwrap();
             let expected = PeerConfig { credential: Some(credential), ..create_config() };
             assert_eq!(PeerConfig::load(&path).unwrap(), expected.resolve_paths(&path));

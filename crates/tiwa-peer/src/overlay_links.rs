@@ -118,9 +118,11 @@ impl OverlayLinks {
         }
         let mut open_links = HashSet::new();
         for (link_id, link) in &mut self.peer_links {
-            // A guard must not relay, so the links of its former role do not linger.
-            let is_of_former_role = view.get_role() == Some(Role::Guard)
-                && !(link.assignment.is_outgoing && link.assignment.purpose == LinkPurpose::Entry);
+            // No peer both serves clients and relays, so the links of a former role do not linger.
+            let is_guard_link =
+                link.assignment.is_outgoing && link.assignment.purpose == LinkPurpose::Entry;
+            let is_of_former_role =
+                view.get_role().is_some_and(|role| (role == Role::Guard) != is_guard_link);
             if view.links.contains(&link.assignment) {
                 link.last_assigned_at = now;
                 open_links.insert(link.assignment);

@@ -173,6 +173,13 @@ fn list_entries(directory: &Directory) -> Vec<Entry> {
             identity_key,
             FIXTURE.get_group_key(group),
         )),
+        Entry::Designation(Designation::sign(
+            directory,
+            group,
+            identity_key,
+            false,
+            FIXTURE.get_group_key(group),
+        )),
         FIXTURE.sign_decision(ParameterChange::SetGroup(group, directory.groups()[0].clone())),
         FIXTURE.sign_decision(ParameterChange::SetLinkRate(LinkRate::default())),
     ];
@@ -201,6 +208,7 @@ fn sign_entry(entry: &mut Entry, directory: &Directory) {
             }
         }
         Entry::GroupDecision(decision) => *entry = FIXTURE.sign_decision(decision.change.clone()),
+        Entry::Designation(_) => {}
         Entry::Revocation(revocation) => {
             let Revocation { group, identity_key, .. } = *revocation;
             *revocation =

@@ -7,7 +7,7 @@ use tiwa_crypto::hash::hash_value;
 
 use super::{
     BootstrapPeer, Genesis, GenesisPeer, Group, GroupId, LinkRate, Role,
-    maintenance::compute_guard_target,
+    guards::compute_guard_target,
 };
 
 /// All that one group contributes to a genesis epoch.

@@ -11,18 +11,19 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Directory, Group, GroupId, IssuerInfo, LinkRate, PROTOCOL_VERSION, PeerId, Revocation,
-    Utilization,
+    Credential, CredentialV1, Designation, Directory, Group, GroupId, IssuerInfo, LinkRate,
+    PROTOCOL_VERSION, PeerId, Revocation, Utilization,
 };
 use crate::placement::{Configuration, ConfigurationId};
 
 pub(super) const ACTIVATION_DOMAIN: &str = "tiwa/1/activation";
 pub(super) const ATTESTATION_DOMAIN: &str = "tiwa/1/attestation";
-pub(super) const CREDENTIAL_DOMAIN: &str = "tiwa/1/credential";
 pub(super) const DECISION_DOMAIN: &str = "tiwa/1/group-decision";
 pub(super) const STATEMENT_DOMAIN: &str = "tiwa/1/peer-statement";
 
 /// A request to change the directory. Its inclusion makes it invalid, so none can be replayed.
+///
+/// Authorities store entries, so the encoding of an existing variant never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
     /// Signed by the peer that it describes.
@@ -35,33 +36,21 @@ pub enum Entry {
     GroupDecision(GroupDecision),
     /// Signed by the group that admitted the peer.
     Revocation(Revocation),
-}
-
-/// A partner group's permission for one identity key to join.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Credential {
-    /// The admitting group.
-    pub group: GroupId,
-    /// Over the network ID, `group` and the identity key.
-    pub signature: Signature,
-}
-
-impl Credential {
-    /// Admits `identity_key` to `group`.
-    pub fn sign(
-        network_id: Digest,
-        group: GroupId,
-        identity_key: &VerifyingKey,
-        group_key: &SigningKey,
-    ) -> Self {
-        let signature = group_key.sign_value(CREDENTIAL_DOMAIN, &(network_id, group, identity_key));
-        Self { group, signature }
-    }
+    /// Signed by the group that admitted the peer.
+    Designation(Designation),
 }
 
 /// What a peer states about itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StatementKind {
+    /// An [`Self::Announce`] in a stored block. It is valid only under version 1 of the rules.
+    AnnounceV1(OnionPublicKey, SocketAddr, Option<CredentialV1>),
+    /// Replaces the onion key within an incarnation.
+    RotateOnionKey(OnionPublicKey),
+    /// Ends the peer's silence within an incarnation.
+    Resume,
+    /// Asks to hand off every seat and then be removed.
+    Leave,
     /// Starts a new incarnation: a join, a restart or a return from removal.
     Announce {
         /// A fresh key that exists only in memory.
@@ -71,12 +60,6 @@ pub enum StatementKind {
         /// Required if the directory has no record of the peer.
         credential: Option<Credential>,
     },
-    /// Replaces the onion key within an incarnation.
-    RotateOnionKey(OnionPublicKey),
-    /// Ends the peer's silence within an incarnation.
-    Resume,
-    /// Asks to hand off every seat and then be removed.
-    Leave,
 }
 
 /// A peer's signed statement.

@@ -7,7 +7,7 @@ use tiwa_crypto::{hash::Digest, secret::Secret, signature::SigningKey};
 
 use super::{
     Genesis, GenesisPeer, Group, GroupId, LinkRate, Role, SignedGenesis,
-    maintenance::compute_guard_target,
+    guards::compute_guard_target,
 };
 
 /// Number of groups in a local network.

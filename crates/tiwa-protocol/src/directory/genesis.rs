@@ -137,7 +137,7 @@ impl Genesis {
     fn find_unmet_requirement(&self) -> Option<&'static str> {
         let candidates: Vec<_> = self
             .iter_peers()
-            .filter(|(_, peer)| peer.role == Role::Storage)
+            .filter(|(_, peer)| peer.role == Role::Storage && peer.has_placement_seed())
             .map(|(peer_id, peer)| Candidate::new(peer_id, &peer))
             .collect();
         let storage_groups: BTreeSet<_> = candidates.iter().map(|peer| peer.group).collect();

@@ -6,7 +6,6 @@ use super::{
     Directory, DrainReason, Entry, EntryError, PeerId, PeerInfo, PeerStatus, Role,
     signature_cache::SignatureCache, validation::Change,
 };
-use crate::placement::can_seat_committee;
 
 /// A longer gap between epochs is an outage, during which no peer could resume.
 const MAX_LOG_TIME_STEP_MS: u64 = 4_000;
@@ -14,11 +13,6 @@ const MAX_LOG_TIME_STEP_MS: u64 = 4_000;
 const REMOVAL_TIMEOUT_MS: u64 = 8_000;
 const MASS_SILENCE_REMOVAL_TIMEOUT_MS: u64 = 110_000;
 const MAX_FORMER_PEERS: usize = 8_192;
-
-/// Returns the number of guards for `peer_count` peers.
-pub(super) fn compute_guard_target(peer_count: usize) -> usize {
-    (peer_count / 8).max(3)
-}
 
 impl Directory {
     /// Checks whether the next epoch could include `entry`.
@@ -32,6 +26,12 @@ impl Directory {
         self.derive_epoch(entries, time_ms, &mut SignatureCache::default())
     }
 
+    /// Adds `duration_ms` to the log time, as a series of idle epochs would, for simulators.
+    pub fn skip_log_time(&mut self, duration_ms: u64) {
+        self.header.log_time_ms += duration_ms;
+        self.certificate = None;
+    }
+
     pub(super) fn derive_epoch(
         &self,
         entries: &[Entry],
@@ -43,8 +43,12 @@ impl Directory {
             next.apply_entry(entry, cache)?;
         }
         next.advance_peers();
-        next.balance_guards();
-        next.update_authorities();
+        if next.get_rules_v2_epoch().is_some() {
+            next.balance_guards();
+            next.update_authorities();
+        } else {
+            next.assign_roles_v1();
+        }
         next.delist_removed_peers();
         next.header.history_hash =
             hash_value("tiwa/1/history", &(next.header.history_hash, entries));
@@ -79,11 +83,19 @@ impl Directory {
             }
             Change::Parameters(parameters) => self.parameters.insert(0, parameters, epoch),
             Change::Revocation(group, identity_key) => self.insert_revocation(group, identity_key),
+            Change::Admission(admission) => {
+                self.start_rules_v2();
+                self.apply_admission(admission);
+            }
+            Change::Designation(record) => {
+                self.start_rules_v2();
+                self.insert_designation(record);
+            }
         }
         Ok(())
     }
 
-    /// Applies timeouts, and completes the drains of peers that hold no seat.
+    /// Applies timeouts, assigns placement seeds, and completes the drains of peers that hold no seat.
     fn advance_peers(&mut self) {
         let silent_count =
             self.iter_peers().filter(|(_, peer)| peer.status == PeerStatus::Silent).count();
@@ -104,6 +116,9 @@ impl Directory {
     fn advance_peer(&self, peer_id: PeerId, mut peer: PeerInfo, is_mass_silence: bool) -> PeerInfo {
         let log_time_ms = self.header.log_time_ms;
         peer.slow_until_ms.take_if(|until_ms| *until_ms <= log_time_ms);
+        if !peer.has_placement_seed() && peer.admitted_ms < log_time_ms {
+            peer.placement_seed = self.derive_placement_seed(peer.identity_key);
+        }
         if peer.status == PeerStatus::Silent {
             // The flag outlives the mass silence, or the last 3 peers to resume would be removed.
             peer.is_removal_deferred |= is_mass_silence;
@@ -127,44 +142,6 @@ impl Directory {
         peer
     }
 
-    /// Starts or cancels one promotion. A guard is never demoted: it has seen client addresses.
-    fn balance_guards(&mut self) {
-        let target_count = compute_guard_target(self.iter_unremoved_peers().count());
-        let guards: Vec<_> = self
-            .iter_unremoved_peers()
-            .filter(|(_, peer)| match peer.drain {
-                Some(reason) => reason == DrainReason::Promotion,
-                None => peer.role == Role::Guard,
-            })
-            .collect();
-        let iter_candidates = || self.get_candidates().iter().copied();
-        let change = if guards.len() > target_count || !can_seat_committee(iter_candidates()) {
-            guards.iter().rfind(|(_, peer)| peer.drain.is_some()).map(|&(id, _)| (id, None))
-        } else if guards.len() < target_count {
-            let mut peers: Vec<_> = self
-                .iter_peers_with_role(Role::Storage)
-                .filter(|(_, peer)| peer.is_routable() && peer.drain.is_none())
-                // No circuit ends at a guard.
-                .filter(|(_, peer)| !self.is_issuer(&peer.identity_key))
-                .collect();
-            peers.sort_by_cached_key(|&(peer_id, peer)| {
-                let group_guards = guards.iter().filter(|(_, guard)| guard.group == peer.group);
-                (group_guards.count(), peer.admitted_ms, peer_id)
-            });
-            peers
-                .into_iter()
-                .find(|(id, _)| {
-                    can_seat_committee(iter_candidates().filter(|other| other.peer_id != *id))
-                })
-                .map(|(peer_id, _)| (peer_id, Some(DrainReason::Promotion)))
-        } else {
-            None
-        };
-        if let Some((peer_id, drain)) = change {
-            self.set_peer(peer_id, PeerInfo { drain, ..self.get_listed_peer(peer_id).clone() });
-        }
-    }
-
     fn delist_removed_peers(&mut self) {
         let epoch = self.epoch();
         let delisted_peers: Vec<_> = self
@@ -182,6 +159,7 @@ impl Directory {
                     self.former_peers.iter().min_by_key(|(_, peer)| peer.status_changed_ms)
             {
                 self.former_peers.remove(oldest_key, epoch);
+                self.set_designated(PeerId(oldest_key), false);
             }
             self.peers.remove(peer_id.0, epoch);
             self.former_peers.insert(peer_id.0, peer, epoch);

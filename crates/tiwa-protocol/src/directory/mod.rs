@@ -3,12 +3,16 @@
 //! A [`Directory`] is the state after one epoch, and an [`Entry`] is a request to change it.
 //! Every peer runs a [`DirectoryNode`]. Clients follow the log with a [`SyncRequest`].
 
+mod admission;
 mod assembly;
 mod authority;
+mod designation;
 mod entry;
 mod epoch;
+mod extension;
 mod founding;
 mod genesis;
+mod guards;
 mod issuer;
 mod link_rate;
 mod maintenance;
@@ -16,17 +20,20 @@ mod node;
 mod parameters;
 mod peer;
 mod revocation;
+mod rules_v1;
 mod signature_cache;
 mod state;
 mod sync;
 mod table;
 mod validation;
 
+pub use admission::Credential;
 pub use assembly::GroupProfile;
-pub use authority::{AUTHORITY_COUNT, AuthoritySet};
+pub use authority::{AUTHORITY_COUNT, AuthoritySet, MIN_SPARE_AUTHORITY_COUNT};
+pub use designation::Designation;
 pub use entry::{
-    Activation, ActivationProposal, Attestation, Credential, Entry, Finding, GroupDecision,
-    ParameterChange, Statement, StatementKind, Verdict,
+    Activation, ActivationProposal, Attestation, Entry, Finding, GroupDecision, ParameterChange,
+    Statement, StatementKind, Verdict,
 };
 pub use epoch::{Ballot, Certificate, VoteKind};
 pub use founding::{
@@ -46,6 +53,7 @@ pub use node::{
 pub use parameters::{Group, GroupId, PROTOCOL_VERSION};
 pub use peer::{DrainReason, PeerId, PeerInfo, PeerStatus, Role};
 pub use revocation::Revocation;
+pub use rules_v1::CredentialV1;
 pub use state::{ActivationRecord, Directory};
 pub use sync::{
     DirectoryFormatError, MAX_SYNC_RESPONSE_BYTES, SyncError, SyncRequest, SyncResponse,

@@ -6,7 +6,7 @@ use tiwa_crypto::signature::VerifyingKey;
 use super::{IssuerInfo, LinkRate};
 
 /// The protocol version of this build.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 
 pub(super) const MIN_GROUP_COUNT: usize = 6;
 const MAX_GROUP_COUNT: usize = 256;

@@ -17,7 +17,7 @@ impl fmt::Display for PeerId {
     }
 }
 
-/// What a peer does. No peer has both roles, so none sees both a client and a record.
+/// What a peer does. No peer has both roles at once, so none sees both a client and a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
@@ -61,7 +61,7 @@ pub struct PeerInfo {
     pub role: Role,
     /// Where other peers and clients connect.
     pub address: SocketAddr,
-    /// Decides the peer's committees and links. The peer does not choose it.
+    /// Decides the peer's committees and links. It is zero in the epoch that admits the peer.
     pub placement_seed: Digest,
     /// The number of the peer's announcements so far.
     pub incarnation: u32,
@@ -99,6 +99,16 @@ impl PeerInfo {
     /// Whether a circuit may pass through the peer.
     pub fn is_routable(&self) -> bool {
         self.is_reachable() && !self.is_slow()
+    }
+
+    /// Whether the log has assigned the seed. Until then the peer has no seat, link or other role.
+    pub fn has_placement_seed(&self) -> bool {
+        self.placement_seed != Digest::default()
+    }
+
+    /// Whether the peer is removed or leaving.
+    pub(super) fn is_departing(&self) -> bool {
+        self.status == PeerStatus::Removed || self.drain == Some(DrainReason::Departure)
     }
 
     pub(super) fn set_status(&mut self, status: PeerStatus, log_time_ms: u64) {

@@ -14,8 +14,8 @@ use tiwa_crypto::{
 
 use super::{
     AUTHORITY_COUNT, AuthoritySet, Certificate, Genesis, Group, GroupId, LinkRate, PeerId,
-    PeerInfo, PeerStatus, Role, epoch::EpochHeader, parameters::Parameters, sync::AuthorityProof,
-    table::Table,
+    PeerInfo, PeerStatus, Role, epoch::EpochHeader, extension::Extensions, parameters::Parameters,
+    sync::AuthorityProof, table::Table,
 };
 use crate::placement::{
     Candidate, Configuration, ConfigurationId, Seat, ShardId, select_committee,
@@ -66,6 +66,11 @@ pub struct Directory {
     /// Removed peers that are no longer listed. Empty at a client.
     pub(super) former_peers: Table<PeerInfo>,
     seat_counts: Arc<BTreeMap<PeerId, u32>>,
+    /// The last encoded field. Stored format 1 ends before it.
+    pub(super) extensions: Extensions,
+    /// The number of peers in the genesis epoch.
+    #[serde(skip)]
+    pub(super) founder_count: u32,
     #[serde(skip)]
     peer_ids: Arc<OnceLock<BTreeMap<VerifyingKey, PeerId>>>,
     #[serde(skip)]
@@ -168,9 +173,10 @@ impl Directory {
         self.iter_peers().filter(|(_, peer)| peer.status != PeerStatus::Removed)
     }
 
-    /// Iterates over the unremoved peers that have `role`, in ID order.
+    /// Iterates over the unremoved peers that have `role` and a placement seed, in ID order.
     pub fn iter_peers_with_role(&self, role: Role) -> impl Iterator<Item = (PeerId, &PeerInfo)> {
-        self.iter_unremoved_peers().filter(move |(_, peer)| peer.role == role)
+        self.iter_unremoved_peers()
+            .filter(move |(_, peer)| peer.role == role && peer.has_placement_seed())
     }
 
     /// Returns the active configuration of `shard`.
@@ -265,6 +271,8 @@ impl Directory {
             activations: Table::default(),
             former_peers: Table::default(),
             seat_counts: Arc::default(),
+            extensions: Extensions::default(),
+            founder_count: genesis.peers.len() as u32,
             peer_ids: Arc::default(),
             candidates: Arc::default(),
             seal_demands_from_ms: Arc::default(),
@@ -292,7 +300,7 @@ impl Directory {
         }
         let mut authorities = AuthoritySet::default();
         for _ in 0..AUTHORITY_COUNT {
-            authorities.add_member(&directory, |_, _| true);
+            authorities.add_member(&directory, |_, _, _| Some(0));
         }
         directory.authorities.insert(0, authorities.clone(), 0);
         directory.signers = authorities;
@@ -308,7 +316,9 @@ impl Directory {
         if self.get_peer(peer_id).is_none() {
             self.former_peers.remove(peer_id.0, self.header.number);
             self.header.next_peer_id = self.header.next_peer_id.max(peer_id.0 + 1);
-            self.peer_ids = Arc::default();
+            if let Some(peer_ids) = Arc::make_mut(&mut self.peer_ids).get_mut() {
+                peer_ids.insert(peer.identity_key, peer_id);
+            }
         }
         self.peers.insert(peer_id.0, peer, self.header.number);
         self.candidates = Arc::default();
@@ -343,7 +353,7 @@ impl Directory {
             self.shards.compute_hash(),
             self.revocations.compute_hash(),
         ];
-        hash_value("tiwa/1/public-tables", &hashes)
+        self.extensions.extend_hash(hash_value("tiwa/1/public-tables", &hashes))
     }
 
     pub(super) fn hash_peer_tables(&self) -> Digest {

@@ -16,6 +16,7 @@ use tiwa_crypto::{
 use super::{
     ActivationRecord, AuthoritySet, Certificate, Directory, GroupId, PeerInfo, VoteKind,
     epoch::EpochHeader,
+    extension::{ExtensionDelta, Extensions},
     parameters::Parameters,
     state::ShardRow,
     table::{Table, TableDelta},
@@ -25,7 +26,7 @@ use crate::placement::ShardId;
 /// Largest encoded [`SyncResponse`] that a receiver has to accept.
 pub const MAX_SYNC_RESPONSE_BYTES: usize = 64 << 20;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// A client's request for the changes after its epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,7 +66,9 @@ pub enum SyncError {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum DirectoryFormatError {
     /// The bytes have this format version.
-    #[error("the stored directory has format version {0}, but this build reads {FORMAT_VERSION}")]
+    #[error(
+        "the stored directory has format version {0}, but this build reads 1 to {FORMAT_VERSION}"
+    )]
     UnsupportedVersion(u8),
     /// The bytes describe a network with another genesis epoch.
     #[error("the stored directory belongs to another network; use that network's file")]
@@ -116,6 +119,8 @@ pub(super) struct Update {
     shards: BTreeMap<u32, ShardRow>,
     revocations: TableDelta<(GroupId, VerifyingKey)>,
     peer_tables: Option<(TableDelta<ActivationRecord>, TableDelta<PeerInfo>)>,
+    /// The last encoded field. Stored format 1 ends before it.
+    extensions: ExtensionDelta,
 }
 
 impl Update {
@@ -199,6 +204,7 @@ impl Directory {
                     self.former_peers.compute_delta(base_epoch),
                 )
             }),
+            extensions: self.extensions.compute_delta(base_epoch),
         })
     }
 
@@ -228,6 +234,7 @@ impl Directory {
         next.authorities.apply_delta(&update.authorities, old_epoch, new_epoch);
         next.parameters.apply_delta(&update.parameters, old_epoch, new_epoch);
         next.revocations.apply_delta(&update.revocations, old_epoch, new_epoch);
+        next.extensions.apply_delta(&update.extensions, old_epoch, new_epoch);
         next.peers.apply_delta(&update.peers, old_epoch, new_epoch);
         if next.peers.compute_hash() != self.peers.compute_hash() {
             next.reset_peer_indexes();
@@ -289,8 +296,11 @@ pub(super) fn decode_stored<T: serde::de::DeserializeOwned>(
     if compute_checksum(*version, body).0 != *checksum {
         return Err(DirectoryFormatError::Damaged);
     }
-    if *version != FORMAT_VERSION {
-        return Err(DirectoryFormatError::UnsupportedVersion(*version));
-    }
-    decode(body).map_err(|_| DirectoryFormatError::Damaged)
+    let result = match *version {
+        // A directory or an update lacks its last field, an empty map. Other values are unchanged.
+        1 => decode(body).or_else(|_| decode(&[body, &encode(&Extensions::default())].concat())),
+        FORMAT_VERSION => decode(body),
+        version => return Err(DirectoryFormatError::UnsupportedVersion(version)),
+    };
+    result.map_err(|_| DirectoryFormatError::Damaged)
 }

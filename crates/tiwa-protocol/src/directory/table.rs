@@ -61,6 +61,18 @@ enum Deletions {
     Complement(Vec<(u32, u32)>),
 }
 
+impl<V> Default for TableDelta<V> {
+    fn default() -> Self {
+        Self { rows: BTreeMap::new(), deletions: Deletions::Keys(Vec::new()) }
+    }
+}
+
+impl<V> TableDelta<V> {
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty() && matches!(&self.deletions, Deletions::Keys(keys) if keys.is_empty())
+    }
+}
+
 impl<V: Clone + Serialize> Default for Table<V> {
     fn default() -> Self {
         Self { chunks: Arc::default(), hash: OnceLock::new(), deletion_log: DeletionLog::default() }

@@ -1,7 +1,7 @@
 //! The rules that decide whether an entry is valid, and what it changes.
 
 use tiwa_crypto::{
-    hash::hash_value,
+    hash::Digest,
     signature::{InvalidSignature, VerifyingKey},
 };
 
@@ -9,9 +9,9 @@ use super::{
     Activation, ActivationRecord, Attestation, Directory, DrainReason, Entry, Finding, GenesisPeer,
     Group, GroupDecision, GroupId, ParameterChange, PeerId, PeerInfo, PeerStatus, Role, Statement,
     StatementKind, Utilization, Verdict,
-    entry::{
-        ACTIVATION_DOMAIN, ATTESTATION_DOMAIN, CREDENTIAL_DOMAIN, DECISION_DOMAIN, STATEMENT_DOMAIN,
-    },
+    admission::Admission,
+    designation::DesignationRecord,
+    entry::{ACTIVATION_DOMAIN, ATTESTATION_DOMAIN, DECISION_DOMAIN, STATEMENT_DOMAIN},
     issuer::find_invalid_issuer,
     parameters::{Parameters, find_invalid_parameter},
     signature_cache::SignatureCache,
@@ -64,6 +64,14 @@ pub enum EntryError {
     /// This group has as many peers as its quota allows.
     #[error("group {} has reached its quota; remove a peer or raise the quota", .0.0)]
     QuotaExceeded(GroupId),
+    /// This group has admitted too many new identities recently.
+    #[error("group {} has reached its limit of {joins_per_hour} new peers an hour; a running peer joins as soon as the limit allows", .group.0)]
+    JoinRateExceeded {
+        /// The admitting group.
+        group: GroupId,
+        /// Its sustained rate.
+        joins_per_hour: u32,
+    },
     /// The peer was recently removed for withholding a seal.
     #[error("the peer was removed for withholding a seal; it can return 5 minutes after that")]
     Suspended,
@@ -87,6 +95,8 @@ pub(super) enum Change {
     Shard(ShardId, ShardRow, ActivationRecord),
     Parameters(Parameters),
     Revocation(GroupId, VerifyingKey),
+    Admission(Admission),
+    Designation(DesignationRecord),
 }
 
 pub(super) fn require(condition: bool, error: EntryError) -> Result<(), EntryError> {
@@ -110,6 +120,7 @@ impl Directory {
             Entry::Verdict(verdict) => self.validate_verdict(verdict, cache),
             Entry::GroupDecision(decision) => self.validate_decision(decision, cache),
             Entry::Revocation(revocation) => self.validate_revocation(revocation, cache),
+            Entry::Designation(designation) => self.validate_designation(designation, cache),
         }
     }
 
@@ -165,7 +176,11 @@ impl Directory {
         peer.protocol_version = protocol_version;
         let log_time_ms = self.header.log_time_ms;
         match kind {
-            StatementKind::Announce { onion_key, address, .. } => {
+            StatementKind::AnnounceV1(..) if self.get_rules_v2_epoch().is_some() => {
+                return Err(EntryError::Obsolete);
+            }
+            StatementKind::Announce { onion_key, address, .. }
+            | StatementKind::AnnounceV1(onion_key, address, _) => {
                 if peer.status == PeerStatus::Removed {
                     // A revoked peer may return only to hand off the shares that it still holds.
                     let is_revoked = self.is_revoked(peer.group, identity_key);
@@ -193,7 +208,12 @@ impl Directory {
             }
             StatementKind::Leave => peer.drain = Some(DrainReason::Departure),
         }
-        Ok(Change::Peer(peer_id, peer))
+        match kind {
+            StatementKind::Announce { credential, .. } => {
+                self.validate_admission(peer_id, peer, credential, cache).map(Change::Admission)
+            }
+            _ => Ok(Change::Peer(peer_id, peer)),
+        }
     }
 
     /// Checks a joiner's credential, and returns its row as that of a removed peer.
@@ -202,22 +222,18 @@ impl Directory {
         statement: &Statement,
         cache: &mut SignatureCache,
     ) -> Result<PeerInfo, EntryError> {
-        let StatementKind::Announce { address, credential: Some(credential), .. } = statement.kind
-        else {
-            return Err(EntryError::UnknownPeer);
+        let identity_key = statement.identity_key;
+        let (address, credential, placement_seed) = match statement.kind {
+            StatementKind::Announce { address, credential: Some(credential), .. } => {
+                (address, credential, Digest::default())
+            }
+            StatementKind::AnnounceV1(_, address, Some(credential)) => {
+                (address, credential.into(), self.derive_placement_seed(identity_key))
+            }
+            _ => return Err(EntryError::UnknownPeer),
         };
-        let (identity_key, group) = (statement.identity_key, credential.group);
-        let value = (self.network_id, group, identity_key);
-        cache
-            .verify_value(
-                &self.get_group(group)?.key,
-                CREDENTIAL_DOMAIN,
-                &value,
-                &credential.signature,
-            )
-            .map_err(|_| EntryError::UnknownPeer)?;
-        // The group signed `identity_key` before this epoch's header existed.
-        let placement_seed = hash_value("tiwa/1/placement-seed", &(&self.header, identity_key));
+        self.verify_credential(credential, identity_key, cache)?;
+        let group = credential.group;
         let peer =
             GenesisPeer { identity_key, group, role: Role::Storage, address, placement_seed };
         Ok(PeerInfo { status: PeerStatus::Removed, ..PeerInfo::from(&peer) })

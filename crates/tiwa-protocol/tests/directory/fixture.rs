@@ -52,11 +52,22 @@ impl Fixture {
         &self.peer_keys[peer_id.0 as usize]
     }
 
+    /// Generates the key and the credential of a designated machine.
     pub fn generate_joiner(&mut self, group: GroupId) -> (PeerId, Credential) {
+        self.generate_peer(group, true)
+    }
+
+    pub fn generate_volunteer(&mut self, group: GroupId) -> (PeerId, Credential) {
+        self.generate_peer(group, false)
+    }
+
+    fn generate_peer(&mut self, group: GroupId, is_designated: bool) -> (PeerId, Credential) {
+        let sign_credential =
+            if is_designated { Credential::sign_designated } else { Credential::sign };
         let key = SigningKey::from_secret(&Secret::generate(&mut self.rng));
         let group_key = &self.group_keys[usize::from(group.0)];
         let credential =
-            Credential::sign(self.genesis.network_id(), group, &key.verifying_key(), group_key);
+            sign_credential(self.genesis.network_id(), group, &key.verifying_key(), group_key);
         self.peer_keys.push(key);
         (PeerId(self.peer_keys.len() as u32 - 1), credential)
     }
@@ -133,6 +144,19 @@ impl Fixture {
             (index, proposal.sign(directory.network_id(), key))
         });
         Activation { signatures: signatures.collect(), proposal }
+    }
+
+    /// Applies `entries`, and then the due activations until an epoch changes nothing.
+    pub fn apply_until_settled(&mut self, directory: &Directory, entries: &[Entry]) -> Directory {
+        let mut directory = advance_epoch(directory, entries);
+        for _ in 0..100 {
+            let next = advance_epoch(&directory, &self.sign_due_activations(&directory));
+            if next.get_public_hash() == directory.get_public_hash() {
+                return next;
+            }
+            directory = next;
+        }
+        panic!("the directory still changes after 100 epochs");
     }
 
     /// Signs an activation for each shard whose seats differ from its target.

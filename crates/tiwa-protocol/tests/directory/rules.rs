@@ -225,15 +225,16 @@ fn promotion_waits_for_a_spare_storage_peer_and_for_its_handoffs() {
     let directory = advance_seconds(silence_peers(&fixture, &directory, [0]), 10);
     assert!(directory.iter_peers().all(|(_, peer)| peer.drain.is_none()));
 
-    let (joiner, credential) = fixture.generate_joiner(GroupId(4));
+    let (joiner, credential) = fixture.generate_volunteer(GroupId(4));
     let join = fixture.sign_announcement(&directory, joiner, Some(credential));
     let directory = advance_seconds(advance_epoch(&directory, &[join]), 5);
-    assert!(directory.get_authorities().contains(joiner));
-    let promoted = directory.get_peer(PeerId(3)).unwrap();
+    assert!(!directory.get_authorities().contains(joiner));
+    let (promoted_id, promoted) =
+        directory.iter_peers().find(|(_, peer)| peer.drain.is_some()).unwrap();
     assert_eq!((promoted.role, promoted.drain), (Role::Storage, Some(DrainReason::Promotion)));
     let directory = advance_epoch(&directory, &fixture.sign_due_activations(&directory));
-    assert_eq!(directory.get_peer(PeerId(3)).unwrap().role, Role::Guard);
-    assert_eq!(directory.iter_seated_shards(PeerId(3)).count(), 0);
+    assert_eq!(directory.get_peer(promoted_id).unwrap().role, Role::Guard);
+    assert_eq!(directory.iter_seated_shards(promoted_id).count(), 0);
 }
 
 #[test]
@@ -243,7 +244,7 @@ fn group_decisions_require_two_thirds_of_the_groups() {
     let validate_change = |change, signer_count| {
         directory.validate_entry(&fixture.sign_decision(&directory, change, signer_count))
     };
-    let upgrade = ParameterChange::SetMinProtocolVersion(2);
+    let upgrade = ParameterChange::SetMinProtocolVersion(PROTOCOL_VERSION + 1);
     assert_eq!(
         validate_change(upgrade.clone(), 5),
         Err(EntryError::TooFewSignatures { actual: 5, required: 6 })
@@ -261,7 +262,10 @@ fn group_decisions_require_two_thirds_of_the_groups() {
 
     let directory = advance_epoch(&directory, &[fixture.sign_decision(&directory, upgrade, 5)]);
     let announcement = fixture.sign_announcement(&directory, PeerId(5), None);
-    assert_eq!(directory.validate_entry(&announcement), Err(EntryError::UnsupportedVersion(2)));
+    assert_eq!(
+        directory.validate_entry(&announcement),
+        Err(EntryError::UnsupportedVersion(PROTOCOL_VERSION + 1))
+    );
 }
 
 #[test]

@@ -43,7 +43,9 @@ pub fn is_directory_settled(directory: &Directory) -> bool {
         compute_target_configuration(directory, shard, skipped).seats
             == directory.get_configuration(shard).seats
     };
-    directory.iter_peers().all(|(_, peer)| peer.is_reachable() && peer.drain.is_none())
+    directory
+        .iter_peers()
+        .all(|(_, peer)| peer.is_reachable() && peer.has_placement_seed() && peer.drain.is_none())
         && (0..directory.shard_count()).map(ShardId).all(has_target)
 }
 

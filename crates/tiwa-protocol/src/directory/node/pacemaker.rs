@@ -45,12 +45,11 @@ pub(super) struct Pacemaker {
 
 impl Pacemaker {
     pub fn new(context: &mut Context, peer_id: PeerId, saved_inputs: &[ConsensusInput]) -> Self {
-        let is_removal_pending = context
-            .directory
-            .iter_peers()
-            .any(|(_, peer)| peer.status == PeerStatus::Silent && !peer.is_removal_deferred);
-        let interval =
-            if is_removal_pending { REMOVAL_EPOCH_INTERVAL } else { IDLE_EPOCH_INTERVAL };
+        let is_change_pending = context.directory.iter_peers().any(|(_, peer)| {
+            peer.status == PeerStatus::Silent && !peer.is_removal_deferred
+                || peer.is_reachable() && !peer.has_placement_seed()
+        });
+        let interval = if is_change_pending { REMOVAL_EPOCH_INTERVAL } else { IDLE_EPOCH_INTERVAL };
         Self {
             consensus: Consensus::new(context, peer_id, saved_inputs),
             clock_readings: BTreeMap::new(),

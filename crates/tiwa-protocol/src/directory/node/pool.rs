@@ -31,8 +31,8 @@ enum Subject {
     Finding(Finding),
     Parameters,
     Peer(VerifyingKey),
-    /// A group's revocations enter one at a time, so that it cannot fill the pool.
-    Revocation(GroupId),
+    /// A group's own entries enter one at a time, so that it cannot fill the pool.
+    Group(GroupId),
     Shard(ShardId),
 }
 
@@ -78,7 +78,8 @@ impl EntryPool {
             }
             Entry::Verdict(verdict) => Subject::Finding(verdict.finding),
             Entry::GroupDecision(_) => Subject::Parameters,
-            Entry::Revocation(revocation) => Subject::Revocation(revocation.group),
+            Entry::Revocation(revocation) => Subject::Group(revocation.group),
+            Entry::Designation(designation) => Subject::Group(designation.group()),
         };
         let has_submitter = source == EntrySource::Submitter;
         let must_relay = has_submitter && context.is_relaying_required();

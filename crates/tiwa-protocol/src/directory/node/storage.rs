@@ -46,7 +46,9 @@ impl RecordLog {
                 Record::Checkpoint(stored) if stored.network_id() != directory.network_id() => {
                     return Err(DirectoryFormatError::WrongNetwork);
                 }
-                Record::Checkpoint(stored) => directory = stored.clone(),
+                Record::Checkpoint(stored) => {
+                    directory = Arc::new(directory.restore_checkpoint(stored))
+                }
                 Record::Update(update) if update.header.number > directory.epoch() => {
                     let Ok(next) = directory.apply_update(update, Scope::Peer) else { break };
                     directory = Arc::new(next);

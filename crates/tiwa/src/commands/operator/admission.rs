@@ -1,4 +1,4 @@
-//! `tiwa group admit`, `peers` and `revoke`.
+//! `tiwa group admit`, `peers`, `designate`, `undesignate` and `revoke`.
 
 use std::{net::SocketAddr, path::Path};
 
@@ -7,7 +7,8 @@ use serde::Serialize;
 use serde_json::json;
 use tiwa_crypto::signature::VerifyingKey;
 use tiwa_protocol::directory::{
-    Credential, Directory, DrainReason, Entry, GroupId, PeerId, PeerStatus, Revocation, Role,
+    Credential, Designation, Directory, DrainReason, Entry, GroupId, PeerId, PeerStatus,
+    Revocation, Role,
 };
 
 use super::{
@@ -30,6 +31,8 @@ struct GroupPeer {
     state: &'static str,
     peer_id: Option<PeerId>,
     role: Option<Role>,
+    /// `None` for an unlisted peer whose credential decides.
+    is_designated: Option<bool>,
     seat_count: u32,
 }
 
@@ -46,7 +49,9 @@ impl GroupPeer {
         };
         let (peer_id, role) = listing.map(|(peer_id, peer)| (peer_id, peer.role)).unzip();
         let seat_count = peer_id.map_or(0, |peer_id| directory.get_seat_count(peer_id));
-        Self { identity_key, address, state, peer_id, role, seat_count }
+        let is_designated = (peer_id.map(|peer_id| directory.is_designated(peer_id)))
+            .or_else(|| directory.find_designation(group_id, identity_key));
+        Self { identity_key, address, state, peer_id, role, is_designated, seat_count }
     }
 }
 
@@ -62,6 +67,17 @@ fn list_peers(group: &GroupState, directory: &Directory) -> Result<Vec<GroupPeer
     Ok(peers.into_iter().map(|request| GroupPeer::new(directory, group_id, request)).collect())
 }
 
+/// The directory would accept an entry for a mistyped key, and the intended peer would not change.
+fn find_group_peer(
+    group: &GroupState,
+    directory: &Directory,
+    identity_key: VerifyingKey,
+) -> Result<GroupPeer> {
+    (list_peers(group, directory)?.into_iter())
+        .find(|peer| peer.identity_key == identity_key)
+        .context("the group has admitted no peer with this key; `tiwa group peers` lists them")
+}
+
 pub fn report_peers(group: &GroupState, directory: &Directory) -> Result<Report> {
     let peers = list_peers(group, directory)?;
     let rows = peers.iter().map(|peer| {
@@ -69,12 +85,16 @@ pub fn report_peers(group: &GroupState, directory: &Directory) -> Result<Report>
             peer.peer_id.map_or("-".to_owned(), |peer_id| peer_id.to_string()),
             peer.state.to_owned(),
             peer.role.map_or("-".to_owned(), |role| format!("{role:?}").to_lowercase()),
+            peer.is_designated.map_or("-", |value| if value { "yes" } else { "no" }).to_owned(),
             peer.seat_count.to_string(),
             peer.address.to_string(),
             hex::encode(peer.identity_key.0),
         ]
     });
-    let text = format_table(["ID", "STATE", "ROLE", "SEATS", "ADDRESS", "IDENTITY KEY"], rows);
+    let text = format_table(
+        ["ID", "STATE", "ROLE", "DESIGNATED", "SEATS", "ADDRESS", "IDENTITY KEY"],
+        rows,
+    );
     Ok(Report { text, json: json!({ "peers": peers }) })
 }
 
@@ -82,6 +102,7 @@ pub fn admit_peer(
     group: &GroupState,
     directory: &Directory,
     request: &JoinRequest,
+    is_designated: bool,
     output_path: &Path,
     session: &Session,
 ) -> Result<Report> {
@@ -92,6 +113,11 @@ pub fn admit_peer(
             && directory.find_peer(&identity_key).is_none_or(|(_, peer)| peer.group == group_id),
         "this identity key is revoked or belongs to another group; the volunteer must run \
          `tiwa peer init` in a new directory"
+    );
+    ensure!(
+        !is_designated || directory.find_designation(group_id, identity_key) != Some(false),
+        "the group has undesignated this key, which overrides a credential; run \
+         `tiwa group designate` first"
     );
     let other_count = (directory.iter_unremoved_peers())
         .filter(|(_, peer)| peer.group == group_id && peer.identity_key != identity_key)
@@ -104,14 +130,53 @@ pub fn admit_peer(
     );
     print_progress(&format!("Identity key: {}", hex::encode(identity_key.0)));
     if !session.is_confirmed {
-        ask_confirmation(&format!("Has the volunteer at {address} confirmed this key?"))?;
+        ask_confirmation(&match is_designated {
+            true => format!("Does the group itself run the machine at {address}, with this key?"),
+            false => format!("Has the volunteer at {address} confirmed this key?"),
+        })?;
     }
-    let credential = Credential::sign(network_id, group_id, &identity_key, &group.key);
+    let sign_credential =
+        if is_designated { Credential::sign_designated } else { Credential::sign };
+    let credential = sign_credential(network_id, group_id, &identity_key, &group.key);
     let issued = IssuedCredential { network_id, identity_key, credential };
     group.record_admission(request)?;
     write_document(output_path, &issued)?;
     print_progress(&format!("Send {output_path:?} to the volunteer, for `tiwa peer join`."));
     Ok(Report::from_json(serde_json::to_value(issued)?))
+}
+
+pub async fn set_designation(
+    group: &GroupState,
+    mut directory: Directory,
+    identity_key: VerifyingKey,
+    is_designated: bool,
+    session: &Session,
+) -> Result<Report> {
+    let group_id = group.find_group_id(&directory)?;
+    let GroupPeer { address, .. } = find_group_peer(group, &directory, identity_key)?;
+    let is_included = |directory: &Directory| {
+        directory.find_designation(group_id, identity_key) == Some(is_designated)
+    };
+    if !is_included(&directory) {
+        if is_designated && !session.is_confirmed {
+            ask_confirmation(&format!("Does the group itself run the machine at {address}?"))?;
+        }
+        let designation =
+            Designation::sign(&directory, group_id, identity_key, is_designated, &group.key);
+        let entry = Entry::Designation(designation);
+        directory = DirectoryClient::default().submit_entry(directory, &entry).await?;
+        if !is_included(&directory) {
+            directory.validate_entry(&entry).context("the designation was not changed")?;
+        }
+    }
+    let peer = GroupPeer::new(&directory, group_id, JoinRequest { identity_key, address });
+    let is_authority = peer.peer_id.is_some_and(|id| directory.get_authorities().contains(id));
+    print_progress(match (is_designated, is_authority) {
+        (true, _) => "Designated.",
+        (false, false) => "Undesignated.",
+        (false, true) => "Undesignated. It stays an authority until a designated machine is spare.",
+    });
+    Ok(Report::from_json(serde_json::to_value(peer)?))
 }
 
 pub async fn revoke_peer(
@@ -121,10 +186,7 @@ pub async fn revoke_peer(
     session: &Session,
 ) -> Result<Report> {
     let group_id = group.find_group_id(&directory)?;
-    // The directory would accept a mistyped key, and the intended peer would stay.
-    let GroupPeer { address, .. } = (list_peers(group, &directory)?.into_iter())
-        .find(|peer| peer.identity_key == identity_key)
-        .context("the group has admitted no peer with this key; `tiwa group peers` lists them")?;
+    let GroupPeer { address, .. } = find_group_peer(group, &directory, identity_key)?;
     if !directory.is_revoked(group_id, identity_key) {
         if !session.is_confirmed {
             ask_confirmation(&format!("Revoke the peer at {address} permanently?"))?;

@@ -58,8 +58,11 @@ enum GroupCommand {
         #[command(flatten)]
         network: NetworkLocation,
     },
-    /// Issue the credential with which a volunteer's peer joins
+    /// Issue the credential with which a peer joins
     Admit {
+        /// The group runs this machine itself, so it may become an authority
+        #[arg(long = "designate")]
+        is_designated: bool,
         /// The file from `tiwa peer init`
         #[arg(value_name = "REQUEST")]
         request_path: PathBuf,
@@ -79,14 +82,21 @@ enum GroupCommand {
     },
     /// List the group's peers and unused credentials
     Peers(NetworkLocation),
+    /// Declare that the group runs a peer itself, so that it may become an authority
+    Designate(PeerSelection),
+    /// Make a designated or founding peer an ordinary volunteer
+    Undesignate(PeerSelection),
     /// Revoke a credential permanently; the peer is removed after its handoffs
-    Revoke {
-        /// The peer's identity key, as `tiwa group peers` shows it
-        #[arg(value_parser = parse_identity_key)]
-        identity_key: VerifyingKey,
-        #[command(flatten)]
-        network: NetworkLocation,
-    },
+    Revoke(PeerSelection),
+}
+
+#[derive(clap::Args)]
+struct PeerSelection {
+    /// The peer's identity key, as `tiwa group peers` shows it
+    #[arg(value_parser = parse_identity_key)]
+    identity_key: VerifyingKey,
+    #[command(flatten)]
+    network: NetworkLocation,
 }
 
 fn parse_group_name(text: &str) -> Result<String, &'static str> {
@@ -135,10 +145,17 @@ pub async fn run_command(arguments: GroupArguments, session: &Session) -> Result
             print_progress(&format!("Signed. Send {output_path:?} to the coordinator."));
             Ok(Report::from_json(serde_json::to_value(signature)?))
         }
-        GroupCommand::Admit { request_path, output_path, network } => {
+        GroupCommand::Admit { is_designated, request_path, output_path, network } => {
             let (group, request) = (location.open_group()?, read_document(&request_path)?);
             let directory = network.fetch_directory().await?;
-            admission::admit_peer(&group, &directory, &request, &output_path, session)
+            admission::admit_peer(
+                &group,
+                &directory,
+                &request,
+                is_designated,
+                &output_path,
+                session,
+            )
         }
         GroupCommand::Invite { quota, network } => tokens::create_invitation(
             &location.open_group()?,
@@ -148,11 +165,23 @@ pub async fn run_command(arguments: GroupArguments, session: &Session) -> Result
         GroupCommand::Peers(network) => {
             admission::report_peers(&location.open_group()?, &network.fetch_directory().await?)
         }
-        GroupCommand::Revoke { identity_key, network } => {
+        GroupCommand::Designate(peer) => set_designation(&location, peer, true, session).await,
+        GroupCommand::Undesignate(peer) => set_designation(&location, peer, false, session).await,
+        GroupCommand::Revoke(PeerSelection { identity_key, network }) => {
             let (group, directory) = (location.open_group()?, network.fetch_directory().await?);
             admission::revoke_peer(&group, directory, identity_key, session).await
         }
     }
+}
+
+async fn set_designation(
+    location: &GroupLocation,
+    PeerSelection { identity_key, network }: PeerSelection,
+    is_designated: bool,
+    session: &Session,
+) -> Result<Report> {
+    let (group, directory) = (location.open_group()?, network.fetch_directory().await?);
+    admission::set_designation(&group, directory, identity_key, is_designated, session).await
 }
 
 fn export_profile(

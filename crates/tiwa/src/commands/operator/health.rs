@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use tiwa_crypto::{hash::Digest, vss::SHARE_COUNT};
 use tiwa_protocol::{
-    directory::{Directory, GroupId, LinkRate, PeerId},
+    directory::{Directory, GroupId, LinkRate, MIN_SPARE_AUTHORITY_COUNT, PeerId},
     placement::{QUORUM, ShardId},
 };
 use tokio::time::{Instant, sleep};
@@ -56,6 +56,10 @@ struct NetworkHealth {
     authority_count: usize,
     authority_quorum: usize,
     unreachable_authorities: Vec<PeerId>,
+    /// Authorities that stay only because no designated machine can replace them.
+    undesignated_authorities: Vec<PeerId>,
+    spare_authority_count: usize,
+    needs_designated_machines: bool,
     shard_count: u32,
     /// Shards with under 7 live members, which refuse requests.
     unavailable_shard_count: usize,
@@ -76,6 +80,7 @@ struct GroupHealth {
     name: String,
     quota: u32,
     peer_count: usize,
+    designated_peer_count: usize,
     /// Peers that are silent, have never started, or are authorities that did not answer.
     unreachable_peer_count: usize,
     authority_count: usize,
@@ -96,6 +101,7 @@ impl NetworkHealth {
         for (peer_id, peer) in directory.iter_unremoved_peers() {
             let group = &mut groups[usize::from(peer.group.0)];
             group.peer_count += 1;
+            group.designated_peer_count += usize::from(directory.is_designated(peer_id));
             group.authority_count += usize::from(authorities.contains(peer_id));
             let lowest_version = group.lowest_protocol_version.get_or_insert(u32::MAX);
             *lowest_version = peer.protocol_version.min(*lowest_version);
@@ -134,6 +140,7 @@ impl NetworkHealth {
         } else {
             NetworkState::Degraded
         };
+        let spare_authority_count = directory.count_spare_authorities();
         Self {
             state,
             network_id: directory.network_id(),
@@ -146,6 +153,11 @@ impl NetworkHealth {
             authority_count: authorities.members.len(),
             authority_quorum: authorities.get_quorum(),
             unreachable_authorities,
+            undesignated_authorities: (authorities.members.keys().copied())
+                .filter(|&peer_id| !directory.is_designated(peer_id))
+                .collect(),
+            spare_authority_count,
+            needs_designated_machines: spare_authority_count < MIN_SPARE_AUTHORITY_COUNT,
             shard_count: directory.shard_count(),
             unavailable_shard_count: degraded_shards
                 .partition_point(|shard| shard.live_member_count < QUORUM),
@@ -179,6 +191,7 @@ impl NetworkHealth {
             "State: {}\nNetwork ID: {:?}\nEpoch: {}\nLink rate: {}\nHighest link rate: {}\n\
              Minimum protocol version: {}\nToken issuer: {}\n\
              Authorities: {} of {} answer, and the quorum is {}\n\
+             Spare designated machines: {}\n\
              Shards: {} of {} are degraded, and {} refuse requests\n",
             format!("{:?}", self.state).to_lowercase(),
             self.network_id,
@@ -190,6 +203,7 @@ impl NetworkHealth {
             self.authority_count - self.unreachable_authorities.len(),
             self.authority_count,
             self.authority_quorum,
+            self.spare_authority_count,
             self.degraded_shards.len(),
             self.shard_count,
             self.unavailable_shard_count,
@@ -199,17 +213,34 @@ impl NetworkHealth {
             text +=
                 &format!("  shard {shard}: {live_member_count} of {SHARE_COUNT} live members\n");
         }
+        if self.needs_designated_machines {
+            text += &format!(
+                "Warning: fewer than {MIN_SPARE_AUTHORITY_COUNT} designated machines are spare, and {} authorities are \
+                 not designated.\nOnly designated machines replace authorities. Groups with fewer than 4 \
+                 should add some, with\n`tiwa group admit --designate` or `tiwa group designate`.\n",
+                self.undesignated_authorities.len()
+            );
+        }
         let rows = self.groups.iter().map(|group| {
             [
                 group.name.clone(),
                 format!("{} of {}", group.peer_count, group.quota),
+                group.designated_peer_count.to_string(),
                 group.unreachable_peer_count.to_string(),
                 group.authority_count.to_string(),
                 group.unserved_seat_count.to_string(),
                 group.lowest_protocol_version.map_or("-".to_owned(), |version| version.to_string()),
             ]
         });
-        let header = ["GROUP", "PEERS", "UNREACHABLE", "AUTHORITIES", "UNSERVED SEATS", "PROTOCOL"];
+        let header = [
+            "GROUP",
+            "PEERS",
+            "DESIGNATED",
+            "UNREACHABLE",
+            "AUTHORITIES",
+            "UNSERVED SEATS",
+            "PROTOCOL",
+        ];
         text + "\n" + &format_table(header, rows)
     }
 }

@@ -42,14 +42,12 @@ pub async fn run_command(command: NetworkCommand) -> Result<Report> {
     }
 }
 
-/// Lists the active guards that were admitted first.
+/// Lists the active guards with the highest ranks, which are the last to be demoted.
 pub(super) fn list_bootstrap_peers(directory: &Directory) -> Vec<BootstrapPeer> {
-    (directory.iter_peers_with_role(Role::Guard))
-        .filter(|(_, guard)| guard.status == PeerStatus::Active)
-        .map(|(_, guard)| BootstrapPeer {
-            identity_key: guard.identity_key,
-            address: guard.address,
-        })
+    (directory.rank_guard_candidates().into_iter())
+        .filter_map(|peer_id| directory.get_peer(peer_id))
+        .filter(|peer| peer.role == Role::Guard && peer.status == PeerStatus::Active)
+        .map(|guard| BootstrapPeer { identity_key: guard.identity_key, address: guard.address })
         .take(MAX_BOOTSTRAP_PEERS)
         .collect()
 }

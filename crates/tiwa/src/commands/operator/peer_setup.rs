@@ -16,7 +16,7 @@ use tiwa_peer::{
     PeerConfig, compute_min_bandwidth_cap, compute_min_traffic_cap, estimate_monthly_traffic,
     read_network_file, write_network_file,
 };
-use tiwa_protocol::directory::{Directory, Entry, PeerKeys, Statement, StatementKind};
+use tiwa_protocol::directory::{Directory, Entry, EntryError, PeerKeys, Statement, StatementKind};
 
 use super::{
     describe_link_rate,
@@ -202,7 +202,12 @@ async fn store_credential(config_path: &Path, config: &PeerConfig, path: &Path) 
         credential: Some(issued.credential),
     };
     let entry = Entry::Statement(Statement::sign(&directory, announcement, &identity_key));
-    directory.validate_entry(&entry).with_context(|| format!("the network refuses {path:?}"))?;
+    match directory.validate_entry(&entry) {
+        Err(error @ EntryError::JoinRateExceeded { .. }) => {
+            print_progress(&format!("Note: {error}."))
+        }
+        result => result.with_context(|| format!("the network refuses {path:?}"))?,
+    }
     let traffic = check_traffic(config, &directory)?;
     PeerConfig::store_credential(config_path, issued.credential)?;
     Ok(traffic)

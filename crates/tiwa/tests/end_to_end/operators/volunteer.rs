@@ -40,6 +40,7 @@ pub fn join_and_leave(coordinator: &Machine, administrator: &Machine, load: &Loa
     start_and_get_seats(&mut volunteer);
     assert_eq!(get_listed_state(), "active");
     assert_metrics_ignore_requests(metrics_address, load);
+    assert_group_changes_designation(administrator, &identity_key);
     volunteer.follow_guide("tiwa network refresh").expect_json(0);
     volunteer.follow_guide("tiwa peer leave").expect_json(0);
     assert_eq!(get_listed_state(), "absent");
@@ -72,6 +73,18 @@ pub fn join_and_leave(coordinator: &Machine, administrator: &Machine, load: &Loa
     assert!(volunteer.expect_peer_exit(6).contains("has revoked"));
     assert!(!volunteer.get_path("data/store").exists());
     failing_init.join().unwrap();
+}
+
+fn assert_group_changes_designation(administrator: &Machine, identity_key: &str) {
+    let peers = administrator.follow_guide("tiwa group peers").expect_json(0);
+    assert_eq!(peers["peers"][0]["is_designated"], false);
+    for (prefix, expected) in [("tiwa group designate", true), ("tiwa group undesignate", false)] {
+        let peer =
+            administrator.follow_guide(prefix).env("IDENTITY_KEY", identity_key).expect_json(0);
+        assert_eq!(peer["is_designated"], expected);
+    }
+    let issued = administrator.follow_guide("tiwa group admit --designate").expect_json(0);
+    assert_eq!(issued["credential"]["is_designated"], true);
 }
 
 fn assert_init_detects_wrong_port(volunteer: &Machine) {

@@ -1,0 +1,225 @@
+//! Designation, the selection of authorities and guards, placement seeds and the join rate.
+
+use std::collections::BTreeSet;
+
+use tiwa_protocol::directory::*;
+
+use crate::fixture::{Fixture, advance_epoch};
+
+/// A log whose handoffs all complete after each change.
+struct Log {
+    fixture: Fixture,
+    directory: Directory,
+}
+
+impl Log {
+    fn new(founder_count: usize) -> Self {
+        let mut fixture = Fixture::with_shard_count(founder_count, 4, 1);
+        Self { directory: fixture.announce_founders(), fixture }
+    }
+
+    fn apply_entry(&mut self, entry: Entry) {
+        self.directory = self.fixture.apply_until_settled(&self.directory, &[entry]);
+    }
+
+    fn sign_join(&mut self, group: u16, is_designated: bool) -> (PeerId, Entry) {
+        let (peer_id, credential) = match is_designated {
+            true => self.fixture.generate_joiner(GroupId(group)),
+            false => self.fixture.generate_volunteer(GroupId(group)),
+        };
+        (peer_id, self.fixture.sign_announcement(&self.directory, peer_id, Some(credential)))
+    }
+
+    fn add_peer(&mut self, group: u16, is_designated: bool) -> PeerId {
+        let (peer_id, join) = self.sign_join(group, is_designated);
+        self.apply_entry(join);
+        peer_id
+    }
+
+    fn announce_peer(&mut self, peer_id: PeerId, credential: Option<Credential>) {
+        let announcement = self.fixture.sign_announcement(&self.directory, peer_id, credential);
+        self.apply_entry(announcement);
+    }
+
+    fn remove_peer(&mut self, peer_id: PeerId) {
+        self.apply_entry(self.fixture.sign_statement(
+            &self.directory,
+            peer_id,
+            StatementKind::Leave,
+        ));
+    }
+
+    fn sign_designation(&self, group: u16, peer_id: PeerId, is_designated: bool) -> Entry {
+        let key = self.fixture.get_key(peer_id).verifying_key();
+        let group_key = &self.fixture.group_keys[usize::from(group)];
+        Entry::Designation(Designation::sign(
+            &self.directory,
+            GroupId(group),
+            key,
+            is_designated,
+            group_key,
+        ))
+    }
+
+    fn is_authority(&self, peer_id: PeerId) -> bool {
+        self.directory.get_authorities().contains(peer_id)
+    }
+
+    fn list_guards(&self) -> BTreeSet<PeerId> {
+        self.directory.iter_peers_with_role(Role::Guard).map(|(peer_id, _)| peer_id).collect()
+    }
+}
+
+#[test]
+fn only_a_designated_machine_replaces_an_authority() {
+    let mut log = Log::new(16);
+    let volunteer = log.add_peer(4, false);
+    for (founder, expected_count) in [(5, 3), (6, 2), (7, 1), (4, 0)] {
+        assert_eq!(log.directory.count_spare_authorities(), expected_count);
+        log.remove_peer(PeerId(founder));
+        assert_eq!(log.is_authority(PeerId(founder)), expected_count == 0);
+    }
+    assert!(!log.is_authority(volunteer));
+    log.apply_entry(log.sign_designation(4, volunteer, true));
+    assert!(log.is_authority(volunteer) && !log.is_authority(PeerId(4)));
+}
+
+#[test]
+fn undesignated_founder_is_replaced_and_no_designation_can_be_replayed() {
+    let (mut log, founder) = (Log::new(16), PeerId(5));
+    let designation = log.sign_designation(5, founder, true);
+    log.apply_entry(designation.clone());
+    log.apply_entry(log.sign_designation(5, founder, false));
+    log.announce_peer(founder, None);
+    assert!(!log.directory.is_designated(founder) && !log.is_authority(founder));
+    assert_eq!(log.directory.validate_entry(&designation), Err(EntryError::Obsolete));
+
+    let (joiner, credential) = log.fixture.generate_joiner(GroupId(5));
+    log.announce_peer(joiner, Some(credential));
+    assert!(log.directory.is_designated(joiner));
+    log.apply_entry(log.sign_designation(5, joiner, false));
+    log.remove_peer(joiner);
+    log.announce_peer(joiner, Some(credential));
+    assert!(!log.directory.is_designated(joiner));
+}
+
+#[test]
+fn only_the_own_group_designates_a_peer() {
+    let mut log = Log::new(16);
+    let (volunteer, credential) = log.fixture.generate_volunteer(GroupId(5));
+    let edited = Some(Credential { is_designated: true, ..credential });
+    let join = log.fixture.sign_announcement(&log.directory, volunteer, edited);
+    assert_eq!(log.directory.validate_entry(&join), Err(EntryError::UnknownPeer));
+
+    let key = log.fixture.get_key(volunteer).verifying_key();
+    let other_key = &log.fixture.group_keys[4];
+    let forged = Designation::sign(&log.directory, GroupId(5), key, true, other_key);
+    let result = log.directory.validate_entry(&Entry::Designation(forged));
+    assert!(matches!(result, Err(EntryError::InvalidSignature(_))));
+    let foreign =
+        Credential::sign_designated(log.directory.network_id(), GroupId(4), &key, other_key);
+    for credential in [Some(credential), edited, Some(foreign)] {
+        log.announce_peer(volunteer, credential);
+    }
+    log.apply_entry(log.sign_designation(4, volunteer, true));
+    log.apply_entry(log.sign_designation(4, PeerId(5), false));
+    assert!(!log.directory.is_designated(volunteer) && log.directory.is_designated(PeerId(5)));
+}
+
+#[test]
+fn joiners_displace_undesignated_guards() {
+    let mut log = Log::new(16);
+    for id in 0..16 {
+        log.apply_entry(log.sign_designation(id % 8, PeerId(id.into()), false));
+    }
+    let mut displacement_count = 0;
+    for index in 0..24 {
+        let old_guards = log.list_guards();
+        let joiner = log.add_peer(index % 8, false);
+        let ranking = log.directory.rank_guard_candidates();
+        assert_eq!(log.list_guards(), ranking.into_iter().take(3).collect());
+        assert!(log.list_guards().iter().all(|&id| log.directory.get_seat_count(id) == 0));
+        displacement_count += usize::from(log.list_guards().contains(&joiner));
+        log.remove_peer(joiner);
+        assert_eq!(log.list_guards(), old_guards);
+    }
+    assert!((1..12).contains(&displacement_count), "{displacement_count}");
+    let designated = BTreeSet::from([0, 1, 2].map(|group| log.add_peer(group, true)));
+    assert_eq!(log.list_guards(), designated);
+}
+
+#[test]
+fn displaced_guard_serves_until_its_replacement_does() {
+    let mut log = Log::new(16);
+    let old_guards = log.list_guards();
+    for entries in [&[log.sign_designation(0, PeerId(0), false)][..], &[]] {
+        log.directory = advance_epoch(&log.directory, entries);
+        assert_eq!(log.list_guards(), old_guards);
+    }
+    log.directory = log.fixture.apply_until_settled(&log.directory, &[]);
+    assert_eq!(&old_guards - &log.list_guards(), BTreeSet::from([PeerId(0)]));
+    assert_eq!(log.list_guards().len(), 3);
+}
+
+#[test]
+fn replacement_of_a_storage_peer_changes_no_designated_guard() {
+    let mut log = Log::new(64);
+    let old_guards = log.list_guards();
+    log.remove_peer(PeerId(40));
+    assert_eq!(log.list_guards(), old_guards);
+    log.add_peer(0, true);
+    assert_eq!(log.list_guards(), old_guards);
+}
+
+#[test]
+fn group_cannot_take_the_guards_by_designating_all_its_peers() {
+    let mut log = Log::new(256);
+    let entries: Vec<_> = (0..256u16)
+        .filter(|id| id % 8 != 0)
+        .map(|id| log.sign_designation(id % 8, PeerId(id.into()), false))
+        .collect();
+    log.directory = log.fixture.apply_until_settled(&log.directory, &entries);
+    // It has 4 of 32 by designation, and about an eighth of the others by hash.
+    let guard_count = log.list_guards().iter().filter(|id| id.0 % 8 == 0).count();
+    assert!((4..13).contains(&guard_count), "{guard_count}");
+    let members = log.directory.get_authorities().members.keys();
+    assert_eq!(members.filter(|id| id.0 % 8 == 0).count(), 4);
+}
+
+#[test]
+fn placement_seed_comes_from_the_epoch_after_the_admission() {
+    let mut log = Log::new(16);
+    let (joiner, join) = log.sign_join(5, true);
+    let admitted = advance_epoch(&log.directory, &[join]);
+    assert!(!admitted.get_peer(joiner).unwrap().has_placement_seed());
+    assert!(admitted.iter_peers_with_role(Role::Storage).all(|(id, _)| id != joiner));
+    assert!(!admitted.rank_guard_candidates().contains(&joiner));
+    assert_eq!(log.fixture.sign_due_activations(&admitted), []);
+
+    let restart = log.fixture.sign_announcement(&admitted, joiner, None);
+    let derive_seed = |entries: &[Entry], delay_ms| {
+        let next = admitted.apply_entries(entries, admitted.time_ms() + delay_ms).unwrap();
+        next.get_peer(joiner).unwrap().placement_seed
+    };
+    assert_ne!(derive_seed(&[], 100), derive_seed(&[], 101));
+    assert_eq!(derive_seed(&[], 100), derive_seed(&[restart], 100));
+}
+
+#[test]
+fn new_identities_are_rate_limited_for_each_group() {
+    let mut log = Log::new(16);
+    for _ in 0..16 {
+        let joiner = log.add_peer(5, false);
+        log.remove_peer(joiner);
+    }
+    // Another group, and a former peer of this one, are not limited.
+    log.add_peer(4, false);
+    log.announce_peer(PeerId(16), None);
+    let error = Err(EntryError::JoinRateExceeded { group: GroupId(5), joins_per_hour: 8 });
+    let [(_, first), (_, second)] = [(); 2].map(|()| log.sign_join(5, false));
+    assert_eq!(log.directory.validate_entry(&first), error);
+
+    log.directory.skip_log_time(3_600_000 / 8);
+    log.apply_entry(first);
+    assert_eq!(log.directory.validate_entry(&second), error);
+}
