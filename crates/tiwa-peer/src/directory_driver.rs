@@ -1,6 +1,6 @@
 //! The event loop that runs the directory node.
 
-use std::{sync::Arc, time::SystemTime};
+use std::sync::Arc;
 
 use tiwa_crypto::onion::OnionPublicKey;
 use tiwa_protocol::{
@@ -23,6 +23,7 @@ use crate::{
     direct_links::{DirectLinks, DirectMessage},
     onion_keyring::OnionKeyring,
     peer_view::PeerView,
+    system_clocks::{SystemClocks, get_wall_time_ms},
 };
 
 const LOG_DIRECTORY_NAME: &str = "directory";
@@ -75,6 +76,7 @@ pub async fn run_directory(mut channels: DirectoryChannels) -> Result<(), PeerEr
         &mut rand::rng(),
     )
     .map_err(PeerError::for_file(&path))?;
+    let mut system_clocks = SystemClocks::load(&config.data_dir, &mut node);
     // A copy of the log, from which it is rebuilt if the disk damages it while the peer runs.
     let mut records: Vec<_> = (0..).zip(stored_records).collect();
     channels.publish_directory(node.get_directory().clone(), &mut node, &mut keyring);
@@ -109,19 +111,26 @@ pub async fn run_directory(mut channels: DirectoryChannels) -> Result<(), PeerEr
                 channels.publish_directory(node.get_directory().clone(), &mut node, &mut keyring)
             }
             Membership::Superseded => return Err(PeerError::Superseded),
-            _ if is_idle => channels.wait_for_input(&mut node, &mut keyring).await,
+            _ if is_idle => {
+                channels.wait_for_input(&mut node, &mut keyring, &mut system_clocks).await
+            }
             _ => {}
         }
     }
 }
 
 impl DirectoryChannels {
-    async fn wait_for_input(&mut self, node: &mut DirectoryNode, keyring: &mut OnionKeyring) {
+    async fn wait_for_input(
+        &mut self,
+        node: &mut DirectoryNode,
+        keyring: &mut OnionKeyring,
+        system_clocks: &mut SystemClocks,
+    ) {
         let clock = self.context.clock;
         let (mut messages, mut authority_messages) = (Vec::new(), Vec::new());
         tokio::select! {
             () = clock.sleep_until(Some(node.poll_timeout())) => {
-                node.set_wall_time(get_wall_time_ms(), clock.now());
+                system_clocks.update_node(node, &self.context);
                 node.handle_timeout(clock.now());
             }
             Some(command) = self.commands.recv() => handle_command(node, keyring, command, clock.now()),
@@ -168,6 +177,7 @@ impl DirectoryChannels {
             status.is_authority =
                 status.peer_id.is_some_and(|peer_id| directory.get_authorities().contains(peer_id));
             status.epoch = directory.epoch();
+            status.epoch_time_ms = status.peer_id.map(|_| directory.time_ms());
             status.directory_hash = directory.get_public_hash();
         });
         self.view.send_replace(view);
@@ -215,8 +225,4 @@ fn take_records(
         Some(records.len() - 1)
     });
     changed_indexes.min()
-}
-
-fn get_wall_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }

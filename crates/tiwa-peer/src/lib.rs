@@ -25,6 +25,7 @@ mod peer_view;
 mod resource_usage;
 mod status;
 mod storage_driver;
+mod system_clocks;
 mod ticker;
 mod traffic_estimate;
 mod traffic_ledger;

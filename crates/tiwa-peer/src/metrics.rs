@@ -82,6 +82,12 @@ pub fn format_metrics(
     add_gauge("protocol_version", "The protocol version of this build.", PROTOCOL_VERSION.into());
     add_gauge("cover_bytes_per_second", "A storage peer's link rate, each way.", cover_rate);
     add_gauge("disk_bytes", "Disk use, hourly and rounded up.", round_up(usage.disk_bytes));
+    let help = "1 if the system clock disagrees with the network time.";
+    add_gauge("clock_wrong", help, status.is_clock_wrong().into());
+    if let Some(offset_s) = status.clock_offset_s {
+        let help = "The absolute difference between the system clock and the network time.";
+        add_gauge("clock_error_seconds", help, offset_s.unsigned_abs());
+    }
     if let Some(cap) = config.max_disk {
         add_gauge("max_disk_bytes", "The max_disk setting.", cap.as_u64());
     }

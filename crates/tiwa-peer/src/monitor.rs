@@ -57,7 +57,7 @@ impl Monitor {
         let config = &context.config;
         let ledger =
             config.max_monthly_traffic.map(|_| TrafficLedger::load(config_path)).transpose()?;
-        let usage = ResourceUsage::new(config, ledger.as_ref());
+        let usage = ResourceUsage::new(config, ledger.as_ref(), None);
         let directory = context.view.borrow().directory.clone();
         if config.max_monthly_traffic.is_some_and(|cap| is_cap_reached(cap, usage, &directory)) {
             return Err(PeerError::Departed(DepartureCause::TrafficCapReached));
@@ -75,7 +75,7 @@ impl Monitor {
     /// Runs until the peer must stop without a handoff.
     pub async fn run(mut self) -> Result<(), PeerError> {
         let (context, server) = (self.context.clone(), self.metrics_server.take());
-        let sample = Cell::new(ResourceUsage::new(&context.config, self.ledger.as_ref()));
+        let sample = Cell::new(self.measure_usage());
         let Some(server) = server else { return self.run_checks(&sample).await };
         let create_body = || {
             let status = context.status_file.update_status(|status| status.clone());
@@ -93,7 +93,7 @@ impl Monitor {
         let mut is_leaving = false;
         loop {
             if sampled_at.elapsed() >= USAGE_SAMPLE_INTERVAL {
-                sample.set(ResourceUsage::new(&context.config, self.ledger.as_ref()));
+                sample.set(self.measure_usage());
                 sampled_at = Instant::now();
             }
             let view = context.view.borrow().clone();
@@ -110,17 +110,25 @@ impl Monitor {
         }
     }
 
+    fn get_network_time_ms(&self) -> Option<u64> {
+        self.context.status_file.update_status(|status| status.epoch_time_ms)
+    }
+
+    fn measure_usage(&self) -> ResourceUsage {
+        ResourceUsage::new(&self.context.config, self.ledger.as_ref(), self.get_network_time_ms())
+    }
+
     fn check_traffic(
         &mut self,
         view: &PeerView,
         disk_bytes: u64,
     ) -> Result<Option<DepartureCause>, PeerError> {
+        let day = get_current_day(self.get_network_time_ms());
         let (Some(cap), Some(ledger)) = (self.context.config.max_monthly_traffic, &mut self.ledger)
         else {
             return Ok(None);
         };
-        let (process_bytes, day) =
-            (add_packet_overhead(tiwa_transport::get_transferred_bytes()), get_current_day());
+        let process_bytes = add_packet_overhead(tiwa_transport::get_transferred_bytes());
         // A full disk must not stop the peer.
         if let Err(error) = ledger.charge_traffic(process_bytes, day) {
             tracing::warn!(%error, "the traffic count is kept only in memory");

@@ -21,15 +21,24 @@ pub struct ResourceUsage {
 
 impl ResourceUsage {
     /// Measures the peer that `config_path` configures, whether or not it runs.
-    pub fn measure(config: &PeerConfig, config_path: &Path) -> Result<Self, PeerError> {
+    pub fn measure(
+        config: &PeerConfig,
+        config_path: &Path,
+        network_time_ms: Option<u64>,
+    ) -> Result<Self, PeerError> {
         let ledger = config.max_monthly_traffic.map(|_| TrafficLedger::load(config_path));
-        Ok(Self::new(config, ledger.transpose()?.as_ref()))
+        Ok(Self::new(config, ledger.transpose()?.as_ref(), network_time_ms))
     }
 
-    pub(crate) fn new(config: &PeerConfig, ledger: Option<&TrafficLedger>) -> Self {
+    pub(crate) fn new(
+        config: &PeerConfig,
+        ledger: Option<&TrafficLedger>,
+        network_time_ms: Option<u64>,
+    ) -> Self {
+        let day = get_current_day(network_time_ms);
         Self {
             disk_bytes: sum_file_sizes(&config.data_dir),
-            monthly_traffic_bytes: ledger.map(|ledger| ledger.sum_recent_bytes(get_current_day())),
+            monthly_traffic_bytes: ledger.map(|ledger| ledger.sum_recent_bytes(day)),
         }
     }
 }

@@ -14,6 +14,7 @@ use tiwa_crypto::hash::Digest;
 use tiwa_protocol::{
     directory::{PeerId, Role},
     placement::ShardId,
+    time::MAX_CLOCK_OFFSET_MS,
 };
 
 use crate::{DepartureCause, PeerError};
@@ -47,6 +48,8 @@ pub struct PeerStatus {
     pub refusal: Option<String>,
     /// The peer's latest epoch.
     pub epoch: u64,
+    /// The Unix time of that epoch, while the directory lists this process.
+    pub epoch_time_ms: Option<u64>,
     /// Equal at two peers exactly when they agree on the membership and all committees.
     pub directory_hash: Digest,
     /// Whether all the overlay links to reachable peers are open.
@@ -57,6 +60,8 @@ pub struct PeerStatus {
     pub is_serving: bool,
     /// The bytes of all handoff, anti-entropy and repair messages that this process has sent.
     pub repair_sent_bytes: u64,
+    /// The system clock minus the network time, once the directory has listed this process.
+    pub clock_offset_s: Option<i64>,
 }
 
 /// One peer's view of one shard.
@@ -78,6 +83,23 @@ impl PeerStatus {
     /// Whether the directory lists the peer, its links are open and it serves all its seats.
     pub fn is_ready(&self) -> bool {
         self.peer_id.is_some() && self.is_connected && self.is_serving
+    }
+
+    /// Whether the system clock disagrees with the network time.
+    pub fn is_clock_wrong(&self) -> bool {
+        self.clock_offset_s
+            .is_some_and(|offset_s| offset_s.unsigned_abs() >= MAX_CLOCK_OFFSET_MS / 1000)
+    }
+
+    /// Returns a warning for the volunteer if [`Self::is_clock_wrong`].
+    pub fn describe_wrong_clock(&self) -> Option<String> {
+        let offset_s = self.clock_offset_s.filter(|_| self.is_clock_wrong())?;
+        let direction = if offset_s > 0 { "ahead of" } else { "behind" };
+        Some(format!(
+            "the system clock is {} s {direction} the network time; correct the clock, or tell \
+             your partner group if it is right",
+            offset_s.unsigned_abs()
+        ))
     }
 }
 

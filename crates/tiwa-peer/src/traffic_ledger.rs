@@ -3,12 +3,12 @@
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
-    time::SystemTime,
 };
 
 use crate::{
     PeerError,
     files::{read_text_file, replace_file},
+    system_clocks::get_wall_time_ms,
     traffic_estimate::{DAYS_PER_MONTH, SECONDS_PER_DAY},
 };
 
@@ -16,6 +16,8 @@ const LEDGER_EXTENSION: &str = "traffic";
 /// Traffic is charged one to two of these ahead, so a crash or a late check never undercounts. The
 /// file therefore shows no single request either.
 pub const CHARGE_UNIT_BYTES: u64 = 250_000_000;
+/// Days are pruned by count, so that one charge with a wrong date cannot erase the others.
+const MAX_DAY_COUNT: usize = 40;
 
 /// A peer's traffic on each recent day.
 pub struct TrafficLedger {
@@ -26,8 +28,9 @@ pub struct TrafficLedger {
     charged_bytes: u64,
 }
 
-pub fn get_current_day() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs() / SECONDS_PER_DAY)
+/// Uses the wall clock only if `network_time_ms` is `None`.
+pub fn get_current_day(network_time_ms: Option<u64>) -> u64 {
+    network_time_ms.unwrap_or_else(get_wall_time_ms) / 1000 / SECONDS_PER_DAY
 }
 
 impl TrafficLedger {
@@ -63,7 +66,9 @@ impl TrafficLedger {
         let day_bytes = self.daily_bytes.entry(current_day).or_default();
         *day_bytes = day_bytes.saturating_add(due_bytes - self.charged_bytes);
         self.charged_bytes = due_bytes;
-        self.daily_bytes = self.daily_bytes.split_off(&current_day.saturating_sub(DAYS_PER_MONTH));
+        while self.daily_bytes.len() > MAX_DAY_COUNT {
+            self.daily_bytes.pop_first();
+        }
         let text = serde_json::to_string(&self.daily_bytes).expect("integers are valid JSON keys");
         replace_file(&self.path, &text)
     }
@@ -90,5 +95,7 @@ mod tests {
                 expected_unit_count * CHARGE_UNIT_BYTES
             );
         }
+        load_ledger().charge_traffic(0, 5000).unwrap();
+        assert_eq!(load_ledger().sum_recent_bytes(101), 24 * CHARGE_UNIT_BYTES);
     }
 }

@@ -2,6 +2,9 @@
 
 use std::{ops::Add, time::Duration};
 
+/// Two clocks agree if they differ by at most this.
+pub const MAX_CLOCK_OFFSET_MS: u64 = 10_000;
+
 /// Monotonic time since an origin that the driver chooses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct MonotonicTime(pub Duration);

@@ -46,7 +46,7 @@ pub use genesis::{
 pub use issuer::{IssuerInfo, MAX_ISSUER_COUNT};
 pub use link_rate::{LinkRate, Utilization};
 pub use node::{
-    Block, ClockReading, ConsensusMessage, DirectoryAction, DirectoryNode, Envelope,
+    Block, ClockReading, ClockReport, ConsensusMessage, DirectoryAction, DirectoryNode, Envelope,
     MAX_MESSAGE_BYTES, Membership, Message, NodeConfig, Proposal, SEAL_DEMAND_REPORTER_COUNT,
     SEAL_VERDICT_REPORTER_COUNT, UpdateChunk, Vote, count_seal_reporters,
 };

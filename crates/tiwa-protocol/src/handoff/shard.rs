@@ -414,7 +414,9 @@ impl Shard {
         let (directory, shard) = (context.directory, self.active.id.shard);
         // Genesis has no signed time.
         let (age_ms, skipped) = match directory.get_activation(shard) {
-            Some(activation) => (directory.time_ms() - activation.time_ms, &activation.skipped[..]),
+            Some(activation) => {
+                (directory.time_ms().abs_diff(activation.time_ms), &activation.skipped[..])
+            }
             None => (context.now.duration_since(self.created_at).as_millis() as u64, &[][..]),
         };
         self.skipped = if age_ms < SKIP_PERIOD_MS { skipped.to_vec() } else { Vec::new() };

@@ -36,6 +36,17 @@ pub fn falsify_envelope(
                 _ => *prevotes = None,
             }
         }
+        Message::ClockReply(_, report) => {
+            let times_ms = [0, report.wall_time_ms, future_time_ms];
+            let biased_times_ms =
+                [-9_000, 9_000].map(|bias_ms| report.network_time_ms?.checked_add_signed(bias_ms));
+            report.network_time_ms = match rng.random_range(0..3) {
+                0 => None,
+                1 => Some(times_ms[rng.random_range(0..3)]),
+                _ => biased_times_ms[rng.random_range(0..2)],
+            };
+            report.min_time_ms = times_ms[rng.random_range(0..3)];
+        }
         Message::Chunk(chunk) => {
             let index = rng.random_range(0..chunk.bytes.len());
             chunk.bytes[index] ^= 1;

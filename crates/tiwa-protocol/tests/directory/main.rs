@@ -12,6 +12,7 @@ mod liar;
 mod long_churn;
 mod measurements;
 mod network;
+mod network_time;
 mod relaying;
 mod roles;
 mod rules;

@@ -28,6 +28,12 @@ pub struct Host {
     pub node: Option<DirectoryNode>,
     deadline: Option<MonotonicTime>,
     pub records: Vec<Vec<u8>>,
+    /// The stored lower bound of the true time, or 0.
+    pub min_time_ms: u64,
+    /// The wall clock minus the true time.
+    pub clock_offset_ms: i64,
+    /// The time that the monotonic clock has not counted.
+    pub suspended_duration: Duration,
     /// Hosts reach only those in the same partition.
     pub partition: u8,
     pub is_liar: bool,
@@ -40,6 +46,12 @@ pub struct Host {
     pub seal_demands: Vec<ConfigurationId>,
     /// The receivers of the host's entries and reports.
     pub contacts: BTreeSet<VerifyingKey>,
+}
+
+impl Host {
+    fn get_monotonic_time(&self, now: MonotonicTime) -> MonotonicTime {
+        MonotonicTime(now.0 - self.suspended_duration)
+    }
 }
 
 pub struct Network {
@@ -139,6 +151,9 @@ impl Network {
             node: None,
             deadline: None,
             records: Vec::new(),
+            min_time_ms: 0,
+            clock_offset_ms: 0,
+            suspended_duration: Duration::ZERO,
             partition: 0,
             is_liar: false,
             is_faulty: false,
@@ -170,20 +185,24 @@ impl Network {
             bootstrap_keys: bootstrap_host.iter().map(|host| host.key).collect(),
         };
         let (genesis, time_ms) = (self.epochs[&0].clone(), self.get_wall_time_ms());
-        let node = DirectoryNode::new(
+        let mut node = DirectoryNode::new(
             config,
             genesis,
             &host.records,
-            time_ms,
-            self.now,
+            time_ms.strict_add_signed(host.clock_offset_ms),
+            host.get_monotonic_time(self.now),
             &mut self.fixture.rng,
-        );
-        self.hosts[index].node = Some(node.unwrap());
+        )
+        .unwrap();
+        node.restore_min_time(host.min_time_ms);
+        self.hosts[index].node = Some(node);
         self.drain_actions(index);
     }
 
     pub fn kill_host(&mut self, index: usize) {
         let host = &mut self.hosts[index];
+        let min_time_ms = host.node.as_ref().and_then(DirectoryNode::get_min_time_ms);
+        host.min_time_ms = min_time_ms.unwrap_or(host.min_time_ms);
         (host.node, host.deadline) = (None, None);
         (host.remaining_actions, host.paused_inbox) = (None, None);
     }
@@ -208,8 +227,11 @@ impl Network {
         index: usize,
         call: impl FnOnce(&mut DirectoryNode, MonotonicTime),
     ) {
-        if let Some(node) = &mut self.hosts[index].node {
-            call(node, self.now);
+        let (time_ms, host) = (self.get_wall_time_ms(), &mut self.hosts[index]);
+        let now = host.get_monotonic_time(self.now);
+        if let Some(node) = &mut host.node {
+            node.set_wall_time(time_ms.strict_add_signed(host.clock_offset_ms), now);
+            call(node, now);
             self.drain_actions(index);
         }
     }
@@ -327,9 +349,10 @@ impl Network {
         let wall_time_ms = self.get_wall_time_ms();
         loop {
             let host = &mut self.hosts[index];
+            let now = host.get_monotonic_time(self.now);
             let node = host.node.as_mut().unwrap();
             let Some(action) = node.poll_action() else {
-                host.deadline = Some(node.poll_timeout());
+                host.deadline = Some(node.poll_timeout() + host.suspended_duration);
                 return;
             };
             match &mut host.remaining_actions {
@@ -345,7 +368,7 @@ impl Network {
                     host.records.push(bytes);
                 }
                 DirectoryAction::DirectoryUpdated(directory) => {
-                    node.set_watched_peers(find_neighbours(&directory, host.peer_id), self.now);
+                    node.set_watched_peers(find_neighbours(&directory, host.peer_id), now);
                     self.checker.check_epoch(&directory, wall_time_ms);
                     self.epochs.entry(directory.epoch()).or_insert(directory);
                 }

@@ -6,11 +6,17 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::signature::{Signature, SigningKey};
 
 use super::message::PayloadBudget;
-use crate::directory::{Directory, Entry, PeerId, signature_cache::SignatureCache};
+use crate::{
+    directory::{Directory, Entry, PeerId, signature_cache::SignatureCache},
+    time::MAX_CLOCK_OFFSET_MS,
+};
 
 const CLOCK_DOMAIN: &str = "tiwa/1/clock-reading";
+/// Only a reading in this domain can set the time back. A stored block may have earlier readings in
+/// [`CLOCK_DOMAIN`], and must still derive the epoch that the stored votes name.
+const CORRECTION_DOMAIN: &str = "tiwa/1/clock-correction";
 
-/// An authority's wall clock, read after it learned the previous epoch.
+/// An authority's network time, read after it learned the previous epoch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ClockReading {
     time_ms: u64,
@@ -21,7 +27,8 @@ impl ClockReading {
     /// Signs the Unix time `time_ms` for the epoch after `directory`.
     pub fn sign(directory: &Directory, time_ms: u64, identity_key: &SigningKey) -> Self {
         let value = (directory.network_id(), directory.epoch(), time_ms);
-        Self { time_ms, signature: identity_key.sign_value(CLOCK_DOMAIN, &value) }
+        let domain = if is_behind(time_ms, directory) { CORRECTION_DOMAIN } else { CLOCK_DOMAIN };
+        Self { time_ms, signature: identity_key.sign_value(domain, &value) }
     }
 
     pub(super) fn is_signed_by(
@@ -30,12 +37,35 @@ impl ClockReading {
         directory: &Directory,
         cache: &mut SignatureCache,
     ) -> bool {
+        self.is_correction_by(authority, directory, cache)
+            || self.has_signature(CLOCK_DOMAIN, authority, directory, cache)
+    }
+
+    fn is_correction_by(
+        &self,
+        authority: PeerId,
+        directory: &Directory,
+        cache: &mut SignatureCache,
+    ) -> bool {
+        is_behind(self.time_ms, directory)
+            && self.has_signature(CORRECTION_DOMAIN, authority, directory, cache)
+    }
+
+    fn has_signature(
+        &self,
+        domain: &'static str,
+        authority: PeerId,
+        directory: &Directory,
+        cache: &mut SignatureCache,
+    ) -> bool {
         let value = (directory.network_id(), directory.epoch(), self.time_ms);
         let key = directory.get_authorities().members.get(&authority);
-        key.is_some_and(|key| {
-            cache.verify_value(key, CLOCK_DOMAIN, &value, &self.signature).is_ok()
-        })
+        key.is_some_and(|key| cache.verify_value(key, domain, &value, &self.signature).is_ok())
     }
+}
+
+fn is_behind(time_ms: u64, directory: &Directory) -> bool {
+    time_ms < directory.time_ms().saturating_sub(MAX_CLOCK_OFFSET_MS)
 }
 
 /// The input from which authorities derive the next epoch.
@@ -70,6 +100,13 @@ impl Block {
         if !is_valid {
             return None;
         }
-        directory.derive_epoch(&self.entries, self.compute_median_time_ms(), cache).ok()
+        let time_ms = self.compute_median_time_ms();
+        let mut epoch = directory.derive_epoch(&self.entries, time_ms, cache).ok()?;
+        let corrections = (self.clock_readings.iter())
+            .filter(|&(&id, clock)| clock.is_correction_by(id, directory, cache));
+        if corrections.count() > self.clock_readings.len() / 2 {
+            epoch.header.time_ms = time_ms;
+        }
+        Some(epoch)
     }
 }

@@ -52,6 +52,8 @@ pub(super) struct Context {
     pub now: MonotonicTime,
     /// A reading of the wall clock in Unix milliseconds, and when it was taken.
     pub wall_clock: (u64, MonotonicTime),
+    /// The lower bound of the true time that an earlier process stored, or 0.
+    pub stored_min_time_ms: u64,
     pub record_log: RecordLog,
     pub actions: VecDeque<DirectoryAction>,
     /// Messages from this node to itself.

@@ -158,6 +158,10 @@ impl DirectoryNode {
         context.actions.push_back(DirectoryAction::DirectoryUpdated(context.directory.clone()));
         self.follower.handle_epoch(context, &update, self.reporter.get_neighbours());
         self.submitter.handle_epoch(context);
+        if self.submitter.was_announced() {
+            let clock = self.epoch_clock.get_or_insert_default();
+            clock.observe_time(context.directory.time_ms(), context.now);
+        }
         self.update_voter(&[]);
     }
 

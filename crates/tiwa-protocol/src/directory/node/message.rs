@@ -9,7 +9,7 @@ use tiwa_crypto::{
     signature::Signature,
 };
 
-use super::{Block, suspects::SuspectList};
+use super::{Block, ClockReport, suspects::SuspectList};
 use crate::{
     directory::{Attestation, Ballot, Certificate, ClockReading, Entry, Finding, PeerId},
     placement::ConfigurationId,
@@ -79,6 +79,10 @@ pub enum Message {
     Consensus(ConsensusMessage),
     /// Tells an authority which peers were reported silent to another, and by which groups.
     Suspects(SuspectList),
+    /// An authority's request for another's clocks, with a fresh nonce.
+    ClockRequest(Digest),
+    /// The nonce, and the sender's clocks.
+    ClockReply(Digest, ClockReport),
 }
 
 /// A part of an encoded update.

@@ -1,7 +1,9 @@
 //! The state machine with which a peer follows the log, and votes while it is an authority.
 
+mod authority_clock;
 mod block;
 mod catch_up;
+mod clock_poll;
 mod consensus;
 mod contacts;
 mod context;
@@ -13,6 +15,7 @@ mod message;
 mod pacemaker;
 mod pool;
 mod reporter;
+mod steady_clock;
 mod storage;
 mod submitter;
 mod suspects;
@@ -23,9 +26,11 @@ use std::{
     collections::{BTreeMap, VecDeque},
     net::SocketAddr,
     sync::Arc,
+    time::Duration,
 };
 
 pub use block::{Block, ClockReading};
+pub use clock_poll::ClockReport;
 pub use context::DirectoryAction;
 pub use detector::{SEAL_DEMAND_REPORTER_COUNT, SEAL_VERDICT_REPORTER_COUNT, count_seal_reporters};
 pub use message::{
@@ -47,7 +52,11 @@ use super::{
     Credential, Directory, DirectoryFormatError, Entry, EntryError, Finding, LinkRate, PeerId,
     Utilization, signature_cache::SignatureCache,
 };
-use crate::{placement::ConfigurationId, rate_limit::TokenBucket, time::MonotonicTime};
+use crate::{
+    placement::ConfigurationId,
+    rate_limit::TokenBucket,
+    time::{EpochClock, MonotonicTime},
+};
 
 /// What one start of a peer announces.
 #[derive(Clone, Debug)]
@@ -75,6 +84,8 @@ pub struct DirectoryNode {
     reporter: Reporter,
     submitter: Submitter,
     voter: Option<Voter>,
+    /// `None` until an epoch has announced this process.
+    epoch_clock: Option<EpochClock>,
     sender_buckets: BTreeMap<BucketKey, TokenBucket>,
     next_tick_at: MonotonicTime,
     next_epoch_request_at: MonotonicTime,
@@ -97,6 +108,7 @@ impl DirectoryNode {
             reporter: Reporter::default(),
             submitter: Submitter::new(&config),
             voter: None,
+            epoch_clock: None,
             sender_buckets: BTreeMap::new(),
             next_tick_at: now + dispatch::TICK_INTERVAL,
             next_epoch_request_at: now + dispatch::EPOCH_TIMEOUT,
@@ -108,6 +120,7 @@ impl DirectoryNode {
                 signature_cache: SignatureCache::default(),
                 now,
                 wall_clock: (wall_time_ms, now),
+                stored_min_time_ms: 0,
                 record_log,
                 actions: VecDeque::new(),
                 loopback: VecDeque::new(),
@@ -204,9 +217,35 @@ impl DirectoryNode {
         self.reporter.utilization = utilization.map(|level| Finding::Utilization(link_rate, level));
     }
 
-    /// Sets the Unix time at `now`. Only an authority's clock readings use it.
+    /// Sets the Unix time at `now`. The driver calls this before each [`Self::handle_timeout`].
     pub fn set_wall_time(&mut self, wall_time_ms: u64, now: MonotonicTime) {
         self.context.wall_clock = (wall_time_ms, now);
+    }
+
+    /// Returns the wall clock minus the network time, once this process is announced.
+    pub fn get_clock_offset_ms(&self) -> Option<i64> {
+        let time_ms = self.epoch_clock.as_ref()?.get_time_ms(self.context.now);
+        self.context.get_wall_time_ms().checked_signed_diff(time_ms)
+    }
+
+    /// Returns an authority's lower bound of the true time, which the driver stores periodically.
+    pub fn get_min_time_ms(&self) -> Option<u64> {
+        let report = self.voter.as_ref()?.clock.create_report(&self.context);
+        report.network_time_ms.and(Some(report.min_time_ms))
+    }
+
+    /// Restores the stored result of [`Self::get_min_time_ms`], before any message is handled.
+    pub fn restore_min_time(&mut self, min_time_ms: u64) {
+        self.context.stored_min_time_ms = min_time_ms;
+    }
+
+    /// Reports a suspension of the machine for `duration`, which `now` does not include. The call
+    /// must precede the next [`Self::handle_timeout`].
+    pub fn handle_suspension(&mut self, duration: Duration, now: MonotonicTime) {
+        self.context.now = now;
+        if let Some(voter) = &mut self.voter {
+            voter.clock.handle_suspension(&mut self.context, duration);
+        }
     }
 
     /// Sets each member and configuration whose seal this peer lacked at `observed_at`. The reports

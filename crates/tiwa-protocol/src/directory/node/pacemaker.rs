@@ -84,12 +84,11 @@ impl Pacemaker {
         }
     }
 
-    /// Does all that is due at `context.now`.
-    pub fn advance_consensus(&mut self, context: &mut Context, pool: &EntryPool) {
+    /// Does all that is due at `context.now`, which is the network time `time_ms`.
+    pub fn advance_consensus(&mut self, context: &mut Context, pool: &EntryPool, time_ms: u64) {
         let honest_threshold = context.directory.get_authorities().get_honest_threshold();
         let has_work = !pool.is_empty() || self.clock_readings.len() >= honest_threshold;
         if context.now >= self.next_transmission_at || (has_work && !self.has_started) {
-            let time_ms = context.get_wall_time_ms();
             let reading = ClockReading::sign(&context.directory, time_ms, &context.identity_key);
             context.send_to_authorities(Message::Consensus(ConsensusMessage::Clock(reading)));
             self.consensus.retransmit_messages(context);

@@ -7,6 +7,7 @@ use std::{
 
 use super::{
     ConsensusMessage, Envelope, Message, Vote,
+    authority_clock::AuthorityClock,
     catch_up::CatchUp,
     consensus::ConsensusInput,
     context::Context,
@@ -25,6 +26,7 @@ const MAX_DEFERRED_MESSAGES_PER_AUTHORITY: usize = 6;
 pub(super) struct Voter {
     pub peer_id: PeerId,
     catch_up: CatchUp,
+    pub clock: AuthorityClock,
     pacemaker: Pacemaker,
     pub pool: EntryPool,
     pub detector: FailureDetector,
@@ -37,6 +39,7 @@ impl Voter {
         Self {
             peer_id,
             catch_up: CatchUp::new(context, peer_id),
+            clock: AuthorityClock::new(context),
             pacemaker: Pacemaker::new(context, peer_id, saved_inputs),
             pool: EntryPool::default(),
             detector: FailureDetector::default(),
@@ -51,7 +54,8 @@ impl Voter {
     }
 
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
-        self.catch_up.is_complete().then(|| self.pacemaker.get_deadline())
+        (self.catch_up.is_complete() && self.clock.is_running())
+            .then(|| self.pacemaker.get_deadline())
     }
 
     pub fn handle_message(
@@ -91,6 +95,14 @@ impl Voter {
             // The sender has just started, so it missed any earlier request.
             (Some(sender), Message::CatchUpRequest(_)) => {
                 self.catch_up.send_requests(context, |peer_id| peer_id == sender);
+                self.clock.repeat_request(context, sender);
+            }
+            (Some(sender), Message::ClockRequest(nonce)) if is_authority => {
+                let reply = Message::ClockReply(nonce, self.clock.create_report(context));
+                context.send_to_peers([sender], reply);
+            }
+            (Some(sender), Message::ClockReply(nonce, report)) if is_authority => {
+                self.clock.handle_report(context, sender, nonce, report);
             }
             (Some(sender), Message::CatchUpReply(nonce, votes)) if is_authority => {
                 self.catch_up.handle_reply(
@@ -111,6 +123,7 @@ impl Voter {
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.catch_up.send_requests(context, |_| true);
+        self.clock.handle_tick(context);
         if self.catch_up.is_complete() {
             self.detector.handle_bytes_received(self.peer_id);
             self.detector.handle_tick(context);
@@ -125,8 +138,11 @@ impl Voter {
 
     /// Does all that is due, and returns the next epoch if it is decided.
     pub fn poll_decision(&mut self, context: &mut Context) -> Option<Directory> {
-        if self.catch_up.is_complete() && self.pacemaker.consensus.decision.is_none() {
-            self.pacemaker.advance_consensus(context, &self.pool);
+        if self.catch_up.is_complete()
+            && self.pacemaker.consensus.decision.is_none()
+            && let Some(time_ms) = self.clock.create_report(context).network_time_ms
+        {
+            self.pacemaker.advance_consensus(context, &self.pool, time_ms);
         }
         self.pacemaker.consensus.decision.take()
     }

@@ -121,7 +121,8 @@ async fn report_status(config_path: &Path, timeout_s: Option<u32>) -> Result<Rep
         sleep(POLL_INTERVAL).await;
         status = read_status(config_path)?;
     }
-    let usage = ResourceUsage::measure(&config, config_path)?;
+    let network_time_ms = status.as_ref().and_then(|status| status.epoch_time_ms);
+    let usage = ResourceUsage::measure(&config, config_path, network_time_ms)?;
     let report = build_status_report(&config, status.as_ref(), usage);
     ensure!(
         timeout_s.is_none() || report.json["state"] == "running",
@@ -142,6 +143,9 @@ fn build_status_report(
     let mut text = format!("State: {state}\n");
     if let Some(reason) = &reason {
         text += &format!("Reason: {reason}\n");
+    }
+    if let Some(warning) = status.and_then(PeerStatus::describe_wrong_clock) {
+        text += &format!("Warning: {warning}\n");
     }
     text += &format!("Address: {}\n", config.get_advertised_address());
     if let Some(status @ PeerStatus { peer_id: Some(peer_id), role: Some(role), .. }) = status {
@@ -169,6 +173,8 @@ fn build_status_report(
         "is_authority": status.map(|status| status.is_authority),
         "seat_count": status.map(|status| status.seat_count),
         "epoch": status.map(|status| status.epoch),
+        "clock_offset_s": status.and_then(|status| status.clock_offset_s),
+        "is_clock_wrong": status.map(PeerStatus::is_clock_wrong),
         "disk_bytes": usage.disk_bytes,
         "max_disk_bytes": config.max_disk.map(|cap| cap.as_u64()),
         "monthly_traffic_bytes": usage.monthly_traffic_bytes,

@@ -1,0 +1,122 @@
+//! An authority's network time: monotonic time, with its drift corrected by a plausible wall clock.
+
+use std::time::Duration;
+
+use crate::time::{MAX_CLOCK_OFFSET_MS, MonotonicTime};
+
+/// A monotonic clock is assumed to drift by at most one part in this many: 100 ppm.
+const DRIFT_DIVISOR: u32 = 10_000;
+/// The clock slews by at most one part in this many: 200 ppm.
+const SLEW_DIVISOR: u32 = 5_000;
+/// A larger change of the wall clock's offset between two readings is a step.
+const MIN_STEP_MS: u64 = 1_000;
+
+pub(super) struct SteadyClock {
+    /// The Unix time at `updated_at`.
+    time: Duration,
+    updated_at: MonotonicTime,
+    /// When the wall clock was last within [`MAX_CLOCK_OFFSET_MS`].
+    agreed_at: MonotonicTime,
+    /// The absolute offset of the previous wall clock reading.
+    wall_offset_ms: u64,
+    is_slewing: bool,
+}
+
+impl SteadyClock {
+    pub fn new(time_ms: u64, now: MonotonicTime) -> Self {
+        let time = Duration::from_millis(time_ms);
+        Self { time, updated_at: now, agreed_at: now, wall_offset_ms: 0, is_slewing: false }
+    }
+
+    pub fn get_time_ms(&self, now: MonotonicTime) -> u64 {
+        (self.time + now.duration_since(self.updated_at)).as_millis() as u64
+    }
+
+    pub fn set_time(&mut self, time_ms: u64, now: MonotonicTime) {
+        if time_ms != self.get_time_ms(now) {
+            (self.time, self.updated_at) = (Duration::from_millis(time_ms), now);
+        }
+    }
+
+    /// Slews towards `wall_time_ms` only if drift can explain its offset. The drift bound is tested
+    /// when the wall clock steps closer, so a constant error is not accepted merely by lasting.
+    pub fn observe_wall_time(&mut self, wall_time_ms: u64, now: MonotonicTime) {
+        let elapsed = now.duration_since(self.updated_at);
+        (self.time, self.updated_at) = (self.time + elapsed, now);
+        let offset_ms = wall_time_ms.abs_diff(self.get_time_ms(now));
+        let max_slew = elapsed / SLEW_DIVISOR;
+        let min_step_ms = MIN_STEP_MS + 2 * max_slew.as_millis() as u64;
+        if offset_ms <= MAX_CLOCK_OFFSET_MS {
+            (self.is_slewing, self.agreed_at) = (true, now);
+        } else if offset_ms.abs_diff(self.wall_offset_ms) > min_step_ms {
+            let max_drift = now.duration_since(self.agreed_at) / DRIFT_DIVISOR;
+            self.is_slewing = offset_ms < self.wall_offset_ms
+                && offset_ms <= MAX_CLOCK_OFFSET_MS + max_drift.as_millis() as u64;
+        }
+        self.wall_offset_ms = offset_ms;
+        if self.is_slewing {
+            self.time = Duration::from_millis(wall_time_ms)
+                .clamp(self.time.saturating_sub(max_slew), self.time + max_slew);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START_TIME_MS: u64 = 1_800_000_000_000;
+    const DAY_MS: i64 = 86_400_000;
+
+    struct Machine {
+        clock: SteadyClock,
+        drift_ppm: i64,
+        elapsed_ms: i64,
+    }
+
+    impl Machine {
+        fn new(drift_ppm: i64) -> Self {
+            let clock = SteadyClock::new(START_TIME_MS, MonotonicTime::default());
+            Self { clock, drift_ppm, elapsed_ms: 0 }
+        }
+
+        /// Runs with a wall clock that is wrong by `offset_ms`, and returns the final error in ms.
+        fn run_days(&mut self, day_count: i64, offset_ms: i64) -> u64 {
+            let mut error_ms = 0;
+            for _ in 0..day_count * 1440 {
+                self.elapsed_ms += 60_000;
+                let monotonic_us = self.elapsed_ms * 1000 + self.elapsed_ms * self.drift_ppm / 1000;
+                let now = MonotonicTime(Duration::from_micros(monotonic_us as u64));
+                let true_time_ms = START_TIME_MS + self.elapsed_ms as u64;
+                self.clock.observe_wall_time(true_time_ms.strict_add_signed(offset_ms), now);
+                error_ms = self.clock.get_time_ms(now).abs_diff(true_time_ms);
+            }
+            error_ms
+        }
+    }
+
+    #[test]
+    fn drift_does_not_accumulate_over_five_years() {
+        for drift_ppm in [-100, 100] {
+            assert_eq!(Machine::new(drift_ppm).run_days(5 * 365, 0), 0);
+        }
+    }
+
+    #[test]
+    fn step_that_lasts_a_year_is_not_followed() {
+        for offset_ms in [-2 * DAY_MS, -11_000, 11_000, 600_000, 2 * DAY_MS] {
+            let mut machine = Machine::new(0);
+            machine.run_days(30, 0);
+            assert_eq!(machine.run_days(365, offset_ms), 0, "offset_ms is {offset_ms}");
+        }
+    }
+
+    #[test]
+    fn corrected_wall_clock_removes_the_drift_of_100_days() {
+        for drift_ppm in [-50, 50] {
+            let mut machine = Machine::new(drift_ppm);
+            assert_eq!(machine.run_days(100, 2 * DAY_MS), 432_000);
+            assert_eq!(machine.run_days(34, 0), 0);
+        }
+    }
+}
