@@ -23,6 +23,7 @@ use crate::{
     direct_links::{DirectLinks, DirectMessage},
     onion_keyring::OnionKeyring,
     peer_view::PeerView,
+    status::DiskThread,
     system_clocks::{SystemClocks, get_wall_time_ms},
 };
 
@@ -81,6 +82,7 @@ pub async fn run_directory(mut channels: DirectoryChannels) -> Result<(), PeerEr
     let mut records: Vec<_> = (0..).zip(stored_records).collect();
     channels.publish_directory(node.get_directory().clone(), &mut node, &mut keyring);
     loop {
+        context.status_file.record_progress(DiskThread::Directory);
         let mut actions: Vec<_> = std::iter::from_fn(|| node.poll_action()).collect();
         let is_idle = actions.is_empty();
         if let Some(first_index) = take_records(&mut actions, &mut records) {

@@ -36,7 +36,7 @@ pub use error::PeerError;
 pub use files::{create_private_file, read_network_file, read_text_file, write_network_file};
 pub use monitor::DepartureCause;
 pub use resource_usage::{ResourceUsage, count_stored_configurations};
-pub use status::{PeerStatus, ShardReport, read_status};
+pub use status::{PeerStatus, ShardReport, is_peer_running, read_status};
 pub use traffic_estimate::{
     compute_cover_bytes_per_s, compute_min_bandwidth_cap, compute_min_traffic_cap,
     estimate_monthly_traffic,

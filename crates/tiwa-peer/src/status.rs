@@ -4,7 +4,10 @@ use std::{
     fs::{self, File, TryLockError},
     io::ErrorKind,
     path::Path,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU8, Ordering},
+    },
     time::Duration,
 };
 
@@ -17,7 +20,7 @@ use tiwa_protocol::{
     time::MAX_CLOCK_OFFSET_MS,
 };
 
-use crate::{DepartureCause, PeerError};
+use crate::{DepartureCause, PeerError, system_clocks::read_uptime};
 
 const INSTANCE_LOCK_EXTENSION: &str = "lock";
 const STATUS_LOCK_EXTENSION: &str = "status.lock";
@@ -26,12 +29,24 @@ const STATUS_EXTENSION: &str = "status";
 const LOCK_ATTEMPT_COUNT: usize = 50;
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
 const WRITE_INTERVAL: Duration = Duration::from_millis(200);
+const HEARTBEAT_INTERVAL_S: u64 = 3;
+/// A peer without a heartbeat for longer is stalled.
+const STALL_TIMEOUT_S: u64 = 15;
+
+/// The threads that wait for the disk, as bits of a mask.
+#[derive(Clone, Copy)]
+pub(crate) enum DiskThread {
+    Directory = 1,
+    Storage = 2,
+}
 
 /// What a running peer reports about itself. Nothing in it depends on clients.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerStatus {
     /// The process ID.
     pub pid: u32,
+    /// The machine's uptime when all threads that use the disk had last made progress.
+    pub heartbeat_uptime_s: Option<u64>,
     /// The peer's ID, while the directory lists this process.
     pub peer_id: Option<PeerId>,
     /// The peer's role, while the directory lists this process.
@@ -85,6 +100,14 @@ impl PeerStatus {
         self.peer_id.is_some() && self.is_connected && self.is_serving
     }
 
+    /// Whether the process is paused, waits for its disk or cannot replace its status file.
+    pub fn is_stalled(&self) -> bool {
+        let times = self.heartbeat_uptime_s.zip(read_uptime());
+        times.is_some_and(|(heartbeat_s, uptime)| {
+            uptime.as_secs().saturating_sub(heartbeat_s) > STALL_TIMEOUT_S
+        })
+    }
+
     /// Whether the system clock disagrees with the network time.
     pub fn is_clock_wrong(&self) -> bool {
         self.clock_offset_s
@@ -107,6 +130,8 @@ impl PeerStatus {
 #[derive(Clone)]
 pub(crate) struct StatusFile {
     status: Arc<Mutex<PeerStatus>>,
+    /// The [`DiskThread`]s that have made progress since the last heartbeat.
+    progress_mask: Arc<AtomicU8>,
 }
 
 impl StatusFile {
@@ -115,15 +140,21 @@ impl StatusFile {
     pub fn acquire(config_path: &Path) -> Result<Self, PeerError> {
         let instance_lock = acquire_lock(config_path, INSTANCE_LOCK_EXTENSION)?;
         let path = config_path.with_extension(STATUS_EXTENSION);
-        let mut written = PeerStatus { pid: std::process::id(), ..PeerStatus::default() };
+        let mut written = PeerStatus {
+            pid: std::process::id(),
+            heartbeat_uptime_s: read_heartbeat_uptime_s(),
+            ..PeerStatus::default()
+        };
         write_status(&path, &written);
         let status_lock = acquire_lock(config_path, STATUS_LOCK_EXTENSION)?;
-        let file = Self { status: Arc::new(Mutex::new(written.clone())) };
+        let file =
+            Self { status: Arc::new(Mutex::new(written.clone())), progress_mask: Arc::default() };
         let source = file.clone();
         let publish_changes = move || {
             let _locks = (instance_lock, status_lock);
             loop {
                 std::thread::sleep(WRITE_INTERVAL);
+                source.update_heartbeat();
                 if let Some(status) =
                     source.update_status(|status| (*status != written).then(|| status.clone()))
                 {
@@ -139,10 +170,29 @@ impl StatusFile {
         Ok(file)
     }
 
+    /// Records one iteration of the event loop of `thread`.
+    pub fn record_progress(&self, thread: DiskThread) {
+        self.progress_mask.fetch_or(thread as u8, Ordering::Relaxed);
+    }
+
+    fn update_heartbeat(&self) {
+        let full_mask = DiskThread::Directory as u8 | DiskThread::Storage as u8;
+        if self.progress_mask.load(Ordering::Relaxed) == full_mask {
+            self.progress_mask.store(0, Ordering::Relaxed);
+            let uptime_s = read_heartbeat_uptime_s();
+            self.update_status(|status| status.heartbeat_uptime_s = uptime_s);
+        }
+    }
+
     /// Applies `update`. The file follows within [`WRITE_INTERVAL`].
     pub fn update_status<T>(&self, update: impl FnOnce(&mut PeerStatus) -> T) -> T {
         update(&mut self.status.lock().expect("no update panics"))
     }
+}
+
+/// Rounds down, so that an idle peer writes its status once in [`HEARTBEAT_INTERVAL_S`].
+fn read_heartbeat_uptime_s() -> Option<u64> {
+    Some(read_uptime()?.as_secs() / HEARTBEAT_INTERVAL_S * HEARTBEAT_INTERVAL_S)
 }
 
 fn acquire_lock(config_path: &Path, extension: &str) -> Result<File, PeerError> {
@@ -165,18 +215,26 @@ fn write_status(path: &Path, status: &PeerStatus) {
     }
 }
 
-/// Returns the status of the peer that `config_path` configures, or `None` if it is not running.
-pub fn read_status(config_path: &Path) -> Result<Option<PeerStatus>, PeerError> {
+/// Whether a process runs the peer that `config_path` configures.
+pub fn is_peer_running(config_path: &Path) -> Result<bool, PeerError> {
     let lock_path = config_path.with_extension(STATUS_LOCK_EXTENSION);
     match File::open(&lock_path)
         .map_err(TryLockError::Error)
         .and_then(|lock| lock.try_lock_shared())
     {
-        Err(TryLockError::WouldBlock) => {}
+        Err(TryLockError::WouldBlock) => Ok(true),
         Err(TryLockError::Error(error)) if error.kind() != ErrorKind::NotFound => {
-            return Err(PeerError::for_file(&lock_path)(error));
+            Err(PeerError::for_file(&lock_path)(error))
         }
-        _ => return Ok(None),
+        _ => Ok(false),
+    }
+}
+
+/// Returns the status of the peer that `config_path` configures, or `None` if it is not running or
+/// cannot write its status.
+pub fn read_status(config_path: &Path) -> Result<Option<PeerStatus>, PeerError> {
+    if !is_peer_running(config_path)? {
+        return Ok(None);
     }
     let path = config_path.with_extension(STATUS_EXTENSION);
     match fs::read_to_string(&path) {

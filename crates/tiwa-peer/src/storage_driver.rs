@@ -25,6 +25,7 @@ use crate::{
     directory_driver::DirectoryCommand,
     feed_server::FeedQuery,
     peer_view::PeerView,
+    status::DiskThread,
 };
 
 /// Most requests that share one sync.
@@ -83,6 +84,7 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
             Some(query) = channels.feed_queries.recv() => query.answer_from(&mut host, clock.now()),
             _ = timer.tick() => is_tick = true,
         }
+        context.status_file.record_progress(DiskThread::Storage);
         let started_at = clock.now();
         // Clients go first, and do not wait for the sync of a handoff's writes.
         store.defer_syncs(false);

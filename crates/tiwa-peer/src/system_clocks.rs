@@ -44,7 +44,7 @@ impl SystemClocks {
     pub fn update_node(&mut self, node: &mut DirectoryNode, context: &PeerContext) {
         publish_clock_offset(node, context);
         self.save_min_time(node, context.clock.now());
-        if let Some(duration) = self.measure_suspension(read_uptime(context.clock)) {
+        if let Some(duration) = self.measure_suspension(sample_uptime(context.clock)) {
             tracing::warn!(duration_s = duration.as_secs(), "the machine was suspended");
             node.handle_suspension(duration, context.clock.now());
         }
@@ -77,11 +77,16 @@ pub fn get_wall_time_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }
 
-/// Returns `None` also if the thread was preempted, since the two clocks are then not comparable.
-fn read_uptime(clock: Clock) -> Option<(Duration, MonotonicTime)> {
-    let started_at = clock.now();
+/// Returns the time since the machine started, which all its processes share.
+pub fn read_uptime() -> Option<Duration> {
     let uptime_s = fs::read_to_string(UPTIME_PATH).ok()?.split(' ').next()?.parse().ok()?;
-    let uptime = Duration::try_from_secs_f64(uptime_s).ok()?;
+    Duration::try_from_secs_f64(uptime_s).ok()
+}
+
+/// Returns `None` also if the thread was preempted, since the two clocks are then not comparable.
+fn sample_uptime(clock: Clock) -> Option<(Duration, MonotonicTime)> {
+    let started_at = clock.now();
+    let uptime = read_uptime()?;
     (clock.now() <= started_at + MAX_UPTIME_READ_DURATION).then_some((uptime, started_at))
 }
 

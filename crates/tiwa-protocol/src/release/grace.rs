@@ -3,25 +3,59 @@
 use std::time::Duration;
 
 use crate::{
-    directory::{Directory, PeerStatus},
+    directory::{Directory, PeerStatus, Role},
     placement::{Configuration, QUORUM},
     time::MonotonicTime,
 };
 
-/// A committee that is unavailable for longer has had an outage.
-pub(super) const OUTAGE_THRESHOLD: Duration = Duration::from_secs(30);
 pub(super) const GRACE_PERIOD: Duration = Duration::from_secs(120);
+const GRACE_PERIOD_MS: u64 = GRACE_PERIOD.as_millis() as u64;
+/// Connected members that are all due form a quorum sooner than this.
+pub(super) const MAX_QUORUM_DELAY: Duration = Duration::from_secs(2);
+/// A committee that is unreachable for longer has had an outage.
+const OUTAGE_THRESHOLD: Duration = Duration::from_secs(10);
+/// A longer interval between observations shows that this member was not serving.
+const MAX_OBSERVATION_INTERVAL: Duration = Duration::from_secs(2);
+/// Repeated outages delay a release by at most this many minutes of service.
+const MAX_DELAY_MINUTES: usize = 7;
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// What the directory says about owners' access to a committee.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reachability {
+    Reachable,
+    /// It lists no live guard, or under 7 live members.
+    Unreachable,
+    /// It is stalled, or this member is cut off from it.
+    Unknown,
+}
 
 /// One peer's view of one shard's availability, across configurations.
 #[derive(Default)]
 pub(super) struct OutageTracker {
-    available_at: Option<MonotonicTime>,
-    /// Whether this process started during an outage, whose length it cannot know.
-    is_restarted_in_outage: bool,
+    /// The monotonic and the network time of the latest observation.
+    observed_at: Option<(MonotonicTime, u64)>,
+    /// Whether the latest observation may be the start of an outage.
+    is_interrupted: bool,
+    confirmed_downtime: Downtime,
+    /// Also counts [`Reachability::Unknown`].
+    possible_downtime: Downtime,
     /// The network time at which the latest grace period ends.
     grace_end_ms: u64,
-    /// Deadlines up to this time have had a grace period, and get no second one.
-    previous_grace_end_ms: u64,
+    /// A late quorum starts no further grace period for deadlines up to this time.
+    late_quorum_end_ms: u64,
+    service_history: ServiceHistory,
+}
+
+/// Rises while a committee is unreachable, and falls as fast otherwise.
+#[derive(Clone, Copy, Default)]
+struct Downtime(Duration);
+
+/// The network times at which the latest minutes of service ended, oldest first.
+#[derive(Default)]
+struct ServiceHistory {
+    minute_ends_ms: [u64; MAX_DELAY_MINUTES],
+    current_minute: Duration,
 }
 
 /// Whether the directory lists 7 of the seated incarnations as active.
@@ -35,49 +69,166 @@ pub(super) fn has_live_quorum(directory: &Directory, configuration: &Configurati
     live_seats.count() >= QUORUM
 }
 
+pub(super) fn has_live_guard(directory: &Directory) -> bool {
+    (directory.iter_peers())
+        .any(|(_, peer)| peer.role == Role::Guard && peer.status == PeerStatus::Active)
+}
+
 impl OutageTracker {
+    /// For a process that started during an outage, whose length it cannot know.
     pub fn after_restart_in_outage() -> Self {
-        Self { is_restarted_in_outage: true, ..Self::default() }
+        let downtime = Downtime(OUTAGE_THRESHOLD);
+        Self { confirmed_downtime: downtime, possible_downtime: downtime, ..Self::default() }
     }
 
-    pub fn is_in_outage(&self, now: MonotonicTime) -> bool {
-        self.is_restarted_in_outage
-            || self.available_at.is_some_and(|time| now > time + OUTAGE_THRESHOLD)
-    }
-
-    /// Records that the committee is available, which starts a grace period after an outage.
-    pub fn record_availability(&mut self, now: MonotonicTime, time_ms: u64) {
-        if self.is_in_outage(now) {
-            self.previous_grace_end_ms = self.grace_end_ms.min(time_ms);
-            self.grace_end_ms = time_ms + GRACE_PERIOD.as_millis() as u64;
+    /// Records one tick of a served seat, before the member acts on any deadline.
+    pub fn observe_reachability(
+        &mut self,
+        reachability: Reachability,
+        now: MonotonicTime,
+        time_ms: u64,
+    ) {
+        let (previous_at, previous_ms) =
+            self.observed_at.replace((now, time_ms)).unwrap_or((now, time_ms));
+        // Only the network time shows a suspension of this machine.
+        let interval = (now.duration_since(previous_at))
+            .max(Duration::from_millis(time_ms.saturating_sub(previous_ms)));
+        let is_down =
+            reachability == Reachability::Unreachable || interval > MAX_OBSERVATION_INTERVAL;
+        let is_unknown = reachability == Reachability::Unknown;
+        let has_recovered = self.possible_downtime.is_outage() && !is_unknown;
+        self.is_interrupted = reachability != Reachability::Reachable;
+        self.confirmed_downtime.add_interval(interval, is_down);
+        self.possible_downtime.add_interval(interval, is_down || is_unknown);
+        if reachability == Reachability::Reachable || (is_unknown && time_ms < self.grace_end_ms) {
+            self.service_history.add_service(interval.min(OUTAGE_THRESHOLD), time_ms);
         }
-        (self.available_at, self.is_restarted_in_outage) = (Some(now), false);
+        let end_ms = time_ms.saturating_add(GRACE_PERIOD_MS);
+        if has_recovered || self.confirmed_downtime.is_outage() {
+            self.grace_end_ms = end_ms;
+        }
+        // The network time may have been set back.
+        self.grace_end_ms = self.grace_end_ms.min(end_ms);
+        self.late_quorum_end_ms = self.late_quorum_end_ms.min(end_ms);
+        if self.service_history.minute_ends_ms[MAX_DELAY_MINUTES - 1] > end_ms {
+            self.service_history = ServiceHistory::default();
+        }
+    }
+
+    /// Records that 7 members took over [`MAX_QUORUM_DELAY`] to become due for `deadline_ms`.
+    pub fn record_late_quorum(&mut self, deadline_ms: u64, time_ms: u64) {
+        if self.possible_downtime.is_outage() && deadline_ms > self.late_quorum_end_ms {
+            self.grace_end_ms = time_ms.saturating_add(GRACE_PERIOD_MS);
+            self.late_quorum_end_ms = self.grace_end_ms;
+        }
     }
 
     /// Returns when the member may act on `deadline_ms`.
     pub fn get_start_ms(&self, deadline_ms: u64) -> u64 {
-        if deadline_ms > self.previous_grace_end_ms {
-            deadline_ms.max(self.grace_end_ms)
-        } else {
-            deadline_ms
+        if deadline_ms <= self.service_history.minute_ends_ms[0] {
+            return deadline_ms;
+        }
+        let delayed_ms = deadline_ms.saturating_add(GRACE_PERIOD_MS);
+        let start_ms = match self.observed_at {
+            _ if self.possible_downtime.is_outage() => delayed_ms,
+            // Waits until the interruption has ended or is an outage.
+            Some((_, time_ms)) if self.is_interrupted => {
+                let retry_ms = time_ms.saturating_add(MAX_OBSERVATION_INTERVAL.as_millis() as u64);
+                retry_ms.clamp(deadline_ms, delayed_ms)
+            }
+            _ => deadline_ms,
+        };
+        start_ms.max(self.grace_end_ms)
+    }
+}
+
+impl Downtime {
+    fn add_interval(&mut self, interval: Duration, is_down: bool) {
+        self.0 = match is_down {
+            true => (self.0 + interval).min(OUTAGE_THRESHOLD),
+            false => self.0.saturating_sub(interval),
+        };
+    }
+
+    fn is_outage(self) -> bool {
+        self.0 >= OUTAGE_THRESHOLD
+    }
+}
+
+impl ServiceHistory {
+    fn add_service(&mut self, duration: Duration, time_ms: u64) {
+        self.current_minute += duration;
+        if self.current_minute >= MINUTE {
+            self.current_minute -= MINUTE;
+            self.minute_ends_ms[0] = time_ms;
+            self.minute_ends_ms.rotate_left(1);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{Reachability::*, *};
+
+    const DEADLINE_S: u64 = 1000;
+
+    /// Returns the second in which a member acts on [`DEADLINE_S`]. `get_reachability` returns
+    /// `None` for each second in which the member does not run.
+    fn find_start_s(get_reachability: impl Fn(u64) -> Option<Reachability>) -> u64 {
+        let mut tracker = OutageTracker::default();
+        let is_started = |&second: &u64| {
+            let Some(reachability) = get_reachability(second) else { return false };
+            let now = MonotonicTime(Duration::from_secs(second));
+            tracker.observe_reachability(reachability, now, second * 1000);
+            tracker.get_start_ms(DEADLINE_S * 1000) <= second * 1000
+        };
+        (0..10_000).find(is_started).unwrap()
+    }
 
     #[test]
-    fn each_deadline_waits_for_at_most_one_grace_period() {
-        let mut tracker = OutageTracker::default();
-        let mut record_second = |second: u64| {
-            tracker.record_availability(MonotonicTime(Duration::from_secs(second)), second * 1000);
-            [50_000, 290_000].map(|deadline_ms| tracker.get_start_ms(deadline_ms))
-        };
-        assert_eq!(record_second(10), [50_000, 290_000]);
-        assert_eq!(record_second(40), [50_000, 290_000]);
-        assert_eq!(record_second(71), [191_000, 290_000]);
-        assert_eq!(record_second(300), [50_000, 420_000]);
+    fn each_kind_of_outage_ends_with_a_grace_period() {
+        for (state, outage_s, expected_s) in [
+            (None, 995..1000, 1000),
+            (None, 500..800, 1000),
+            (None, 990..1005, 1125),
+            (None, 900..5000, 5120),
+            (Some(Unreachable), 900..5000, 5120),
+            (Some(Unreachable), 999..5000, 5120),
+            (Some(Unknown), 900..1100, 1220),
+            (Some(Unknown), 999..1100, 1220),
+            (Some(Unknown), 900..10_000, 1120),
+        ] {
+            let start_s =
+                find_start_s(
+                    |second| if outage_s.contains(&second) { state } else { Some(Reachable) },
+                );
+            assert!((expected_s..=expected_s + 1).contains(&start_s), "{outage_s:?}: {start_s}");
+        }
+    }
+
+    #[test]
+    fn outage_during_a_grace_period_starts_another() {
+        let is_running = |second| !(990..1050).contains(&second) && !(1055..3000).contains(&second);
+        assert_eq!(find_start_s(|second| is_running(second).then_some(Reachable)), 3121);
+    }
+
+    #[test]
+    fn endless_outages_or_starvation_delay_a_release_by_under_ten_minutes() {
+        let schedules: [fn(u64) -> bool; 2] =
+            [|second| second % 100 > 15, |second| second % 5 == 0];
+        for is_running in schedules {
+            let delay_s =
+                find_start_s(|second| is_running(second).then_some(Reachable)) - DEADLINE_S;
+            assert!((360..480).contains(&delay_s), "delay_s is {delay_s}");
+        }
+    }
+
+    #[test]
+    fn late_quorum_starts_one_grace_period_for_each_deadline() {
+        let mut tracker = OutageTracker::after_restart_in_outage();
+        for time_ms in [500_000, 630_000] {
+            tracker.record_late_quorum(1000, time_ms);
+            assert_eq!(tracker.get_start_ms(1000), 620_000);
+        }
     }
 }

@@ -7,7 +7,7 @@ use super::{
     context::{Context, MAX_BATCH_MESSAGES, Outbox, Position},
     delivery::Deliveries,
     feed::{FeedCache, FeedReply, FeedRequest},
-    grace::{OutageTracker, has_live_quorum},
+    grace::{OutageTracker, Reachability, has_live_guard, has_live_quorum},
     seat::ReleaseSeat,
 };
 use crate::{
@@ -24,6 +24,8 @@ const SENDER_RATE_LIMIT: RateLimit =
 const MESSAGE_COST_BYTES: usize = 1024;
 /// After this long without an epoch, the directory says nothing about a committee's availability.
 const DIRECTORY_STALL_TIMEOUT: Duration = Duration::from_secs(8);
+/// A longer backward step of the network time invalidates the scheduled ends of grace periods.
+const MAX_BACKWARD_STEP_MS: u64 = 30_000;
 
 #[derive(Default)]
 pub(crate) struct ReleaseHost {
@@ -37,6 +39,9 @@ pub(crate) struct ReleaseHost {
     sender_buckets: BTreeMap<PeerId, TokenBucket>,
     /// The latest epoch, and when it arrived.
     latest_epoch: Option<(u64, MonotonicTime)>,
+    has_live_guard: bool,
+    /// The network time at the latest tick.
+    tick_time_ms: u64,
 }
 
 impl ReleaseHost {
@@ -49,6 +54,7 @@ impl ReleaseHost {
         now: MonotonicTime,
     ) {
         member.observe_network_time(directory.time_ms(), now);
+        self.has_live_guard = has_live_guard(directory);
         if self.latest_epoch.is_none() {
             for shard in directory.iter_seated_shards(peer_id) {
                 if !has_live_quorum(directory, &directory.get_configuration(shard)) {
@@ -140,6 +146,8 @@ impl ReleaseHost {
         }
         let is_advancing =
             self.latest_epoch.is_some_and(|(_, time)| now < time + DIRECTORY_STALL_TIMEOUT);
+        let backward_step_ms =
+            std::mem::replace(&mut self.tick_time_ms, time_ms).saturating_sub(time_ms);
         for (id, slot) in &mut self.seats {
             let Some(seat) = slot else { continue };
             let outages = self.outages.entry(id.shard).or_default();
@@ -149,8 +157,14 @@ impl ReleaseHost {
             if is_backlogged || !has_quorum || !is_advancing {
                 seat.restart_stall_timeouts(now);
             }
-            if is_advancing && has_quorum {
-                outages.record_availability(now, time_ms);
+            let reachability = match (is_advancing, has_quorum && self.has_live_guard) {
+                (false, _) => Reachability::Unknown,
+                (true, false) => Reachability::Unreachable,
+                (true, true) => Reachability::Reachable,
+            };
+            outages.observe_reachability(reachability, now, time_ms);
+            if backward_step_ms > MAX_BACKWARD_STEP_MS {
+                ReleaseSeat::schedule_releases(context, *id);
             }
             if let Err(error) = seat.handle_timeout(context, outages, &mut self.deliveries) {
                 (*slot, result) = (None, Err(error));

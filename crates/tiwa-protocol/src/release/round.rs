@@ -16,7 +16,7 @@ use super::{
     Ballot, Certificate, RoundMessage,
     context::{Context, Position},
     feed::{FiringProof, compute_period},
-    grace::{GRACE_PERIOD, OUTAGE_THRESHOLD},
+    grace::{GRACE_PERIOD, MAX_QUORUM_DELAY},
     policy::open_envelope,
 };
 use crate::{
@@ -84,9 +84,9 @@ impl Round {
         now >= self.poll_at
     }
 
-    /// Whether 7 members are due, and it took them as long as an outage.
+    /// Whether 7 members are due, and it took them longer than connected members take.
     pub fn is_quorum_late(&self, now: MonotonicTime) -> bool {
-        self.due_ballots.len() >= QUORUM && now > self.started_at + OUTAGE_THRESHOLD
+        self.due_ballots.len() >= QUORUM && now > self.started_at + MAX_QUORUM_DELAY
     }
 
     pub fn handle_message(

@@ -13,6 +13,7 @@ use super::{
     round::{Progress, Round, list_sync_messages, sign_firing},
 };
 use crate::{
+    placement::ConfigurationId,
     register::{RecordState, StoreError},
     time::MonotonicTime,
 };
@@ -35,6 +36,18 @@ impl ReleaseSeat {
     /// Schedules the releases that the configuration started with.
     pub fn load(context: &mut Context, position: Position) -> Result<Self, StoreError> {
         let configuration = position.configuration.id;
+        Self::schedule_releases(context, configuration);
+        Ok(Self {
+            feeds: FeedSet::load(context.store, configuration)?,
+            position,
+            rounds: BTreeMap::new(),
+            changed_records: BTreeSet::new(),
+            needs_handoff: false,
+        })
+    }
+
+    /// Schedules each stored release of `configuration` for its deadline.
+    pub fn schedule_releases(context: &mut Context, configuration: ConfigurationId) {
         let (keys, _) = context.store.list_configuration(configuration);
         for key in keys.iter().filter(|key| !key.is_metadata()) {
             // The audit starts a handoff for a row that is unreadable.
@@ -46,13 +59,6 @@ impl ReleaseSeat {
                 context.member.schedule_release(key, if is_fired { 0 } else { deadline_ms });
             }
         }
-        Ok(Self {
-            feeds: FeedSet::load(context.store, configuration)?,
-            position,
-            rounds: BTreeMap::new(),
-            changed_records: BTreeSet::new(),
-            needs_handoff: false,
-        })
     }
 
     pub fn handle_message(
@@ -146,8 +152,10 @@ impl ReleaseSeat {
         let (key, now) = (self.position.get_record_key(record_id), context.now);
         let mut state = RecordState::load(context.store, &key)?;
         // While the directory is down, only the returning quorum shows that an outage has ended.
-        if self.rounds.get(&record_id).is_some_and(|round| round.is_quorum_late(now)) {
-            outages.record_availability(now, context.time_ms);
+        if self.rounds.get(&record_id).is_some_and(|round| round.is_quorum_late(now))
+            && let Some(deadline_ms) = state.get_deadline_ms()
+        {
+            outages.record_late_quorum(deadline_ms, context.time_ms);
         }
         let start_ms = get_start_ms(&state, outages);
         if let Some(start_ms) = start_ms.filter(|&start_ms| start_ms > context.time_ms) {

@@ -3,5 +3,6 @@
 mod feed_capacity;
 mod feeds;
 mod firing;
+mod grace;
 mod liars;
 mod network;

@@ -55,6 +55,10 @@ pub struct Network {
     pub saved_header: Option<Header>,
     /// These peers run no step and receive nothing.
     pub paused_peers: BTreeSet<PeerId>,
+    /// Whether idle epochs are withheld.
+    pub is_directory_stalled: bool,
+    /// How far the epochs' times are ahead of the true time.
+    pub epoch_lead_ms: u64,
     /// Decides by recipient whether a release message arrives.
     pub message_filter: MessageFilter,
     /// Decides by recipient whether a client's request arrives.
@@ -96,6 +100,8 @@ impl Network {
             directory,
             peers: local.peer_seeds.iter().map(build_peer).collect(),
             paused_peers: BTreeSet::new(),
+            is_directory_stalled: false,
+            epoch_lead_ms: 0,
             message_filter: Box::new(|_, _| true),
             request_filter: Box::new(|_, _| true),
             sent_messages: Vec::new(),
@@ -163,11 +169,12 @@ impl Network {
     fn run_tick(&mut self) {
         self.now = self.now + TICK;
         let (time_ms, previous_epoch) = (self.get_time_ms(), self.directory.epoch());
-        let idle_epoch = time_ms.is_multiple_of(3000).then(Vec::new);
+        let idle_epoch =
+            (time_ms.is_multiple_of(3000) && !self.is_directory_stalled).then(Vec::new);
         for entries in
             std::mem::take(&mut self.entries).into_iter().map(|entry| vec![entry]).chain(idle_epoch)
         {
-            if let Ok(next) = self.directory.apply_entries(&entries, time_ms) {
+            if let Ok(next) = self.directory.apply_entries(&entries, time_ms + self.epoch_lead_ms) {
                 self.directory = Arc::new(next);
             }
         }

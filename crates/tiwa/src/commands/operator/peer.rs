@@ -13,8 +13,8 @@ use nix::{
 };
 use serde_json::json;
 use tiwa_peer::{
-    PeerConfig, PeerStatus, ResourceUsage, count_stored_configurations, read_network_file,
-    read_status,
+    PeerConfig, PeerStatus, ResourceUsage, count_stored_configurations, is_peer_running,
+    read_network_file, read_status,
 };
 use tiwa_protocol::{
     directory::{self, Directory},
@@ -35,6 +35,7 @@ use crate::commands::{
 use crate::directory_client::{DirectoryClient, NetworkUnavailable};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const STALL_REASON: &str = "the process is paused, or its disk is hung, full or read-only";
 
 #[derive(clap::Args)]
 pub struct PeerArguments {
@@ -102,9 +103,11 @@ pub fn run_command(arguments: PeerArguments, session: &Session) -> Result<Report
     }
 }
 
-fn describe_state(status: Option<&PeerStatus>) -> &'static str {
+fn describe_state(status: Option<&PeerStatus>, is_running: bool) -> &'static str {
     match status {
+        None if is_running => "stalled",
         None => "down",
+        Some(status) if status.is_stalled() => "stalled",
         Some(status) if status.refusal.is_some() => "refused",
         Some(status) if status.is_leaving => "leaving",
         Some(status) if status.is_ready() => "running",
@@ -113,17 +116,24 @@ fn describe_state(status: Option<&PeerStatus>) -> &'static str {
     }
 }
 
+fn read_state(config_path: &Path) -> Result<(&'static str, Option<PeerStatus>)> {
+    // A process that starts or exits between these calls also has no status.
+    let was_running = is_peer_running(config_path)?;
+    let status = read_status(config_path)?;
+    Ok((describe_state(status.as_ref(), was_running && is_peer_running(config_path)?), status))
+}
+
 async fn report_status(config_path: &Path, timeout_s: Option<u32>) -> Result<Report> {
     let config = PeerConfig::load(config_path)?;
     let deadline = compute_deadline(timeout_s.unwrap_or(0));
-    let mut status = read_status(config_path)?;
-    while describe_state(status.as_ref()) != "running" && Instant::now() < deadline {
+    let (mut state, mut status) = read_state(config_path)?;
+    while state != "running" && Instant::now() < deadline {
         sleep(POLL_INTERVAL).await;
-        status = read_status(config_path)?;
+        (state, status) = read_state(config_path)?;
     }
     let network_time_ms = status.as_ref().and_then(|status| status.epoch_time_ms);
     let usage = ResourceUsage::measure(&config, config_path, network_time_ms)?;
-    let report = build_status_report(&config, status.as_ref(), usage);
+    let report = build_status_report(&config, state, status.as_ref(), usage);
     ensure!(
         timeout_s.is_none() || report.json["state"] == "running",
         NetworkUnavailable(format!("the timeout of --wait has expired\n{}", report.text))
@@ -133,11 +143,13 @@ async fn report_status(config_path: &Path, timeout_s: Option<u32>) -> Result<Rep
 
 fn build_status_report(
     config: &PeerConfig,
+    state: &str,
     status: Option<&PeerStatus>,
     usage: ResourceUsage,
 ) -> Report {
-    let state = describe_state(status);
-    let reason = status.and_then(|status| {
+    let stall_reason = (state == "stalled").then(|| STALL_REASON.to_owned());
+    let reason = stall_reason.or_else(|| {
+        let status = status?;
         status.refusal.clone().or(status.departure_cause.map(|cause| cause.to_string()))
     });
     let mut text = format!("State: {state}\n");
@@ -209,7 +221,9 @@ async fn leave_network(config_path: &Path, session: &Session) -> Result<Report> 
     if !session.is_confirmed {
         ask_confirmation("Hand off all seats and leave the network?")?;
     }
-    if let Some(status) = read_status(config_path)? {
+    let (state, status) = read_state(config_path)?;
+    ensure!(state != "stalled", "the peer cannot hand off its seats: {STALL_REASON}");
+    if let Some(status) = status {
         ensure!(status.pid > 0, "the status file of {config_path:?} has no process ID");
         kill(Pid::from_raw(status.pid.try_into()?), Signal::SIGUSR1)
             .context("cannot signal the peer; run this command as the peer's user")?;

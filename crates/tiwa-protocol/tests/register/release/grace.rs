@@ -1,0 +1,79 @@
+//! The grace period after outages in which no member restarts.
+
+use tiwa_protocol::release::ReleaseDraft;
+
+use super::network::Network;
+
+fn set_release(network: &mut Network, first_interval_s: u64) -> ReleaseDraft {
+    let mut draft = network.draft_release(first_interval_s);
+    draft.policy.interval_ms = 3_600_000;
+    network.write_version(Some("notes"), Some(&draft)).unwrap();
+    draft
+}
+
+/// Asserts that a release that became due during `run_outage` fires 2 minutes after it.
+fn assert_grace_period(run_outage: impl Fn(&mut Network)) {
+    for is_checking_in in [false, true] {
+        let mut network = Network::start(1);
+        let draft = set_release(&mut network, 25);
+        run_outage(&mut network);
+        network.run_seconds(115);
+        assert!(network.collect(&draft).is_err(), "the release fired within the grace period");
+        assert!(!is_checking_in || network.check_in(0).is_ok());
+        network.run_seconds(30);
+        assert_eq!(network.collect(&draft).is_ok(), !is_checking_in);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the release fired within the grace period")]
+fn reachable_committee_gives_no_grace_period() {
+    assert_grace_period(|network| network.run_seconds(55));
+}
+
+#[test]
+fn pause_of_all_members_gives_a_grace_period() {
+    for is_directory_resumed in [false, true] {
+        assert_grace_period(|network| {
+            network.is_directory_stalled = true;
+            network.paused_peers.extend(network.list_members());
+            network.run_seconds(300);
+            network.paused_peers.clear();
+            network.run_seconds(2);
+            network.is_directory_stalled = !is_directory_resumed;
+        });
+    }
+}
+
+#[test]
+fn partition_gives_a_grace_period() {
+    for (duration_s, is_directory_resumed) in [(35, true), (160, true), (160, false)] {
+        assert_grace_period(|network| {
+            network.is_directory_stalled = true;
+            network.message_filter = Box::new(|_, _| false);
+            network.run_seconds(duration_s);
+            network.message_filter = Box::new(|_, _| true);
+            network.run_seconds(2);
+            network.is_directory_stalled = !is_directory_resumed;
+        });
+    }
+}
+
+#[test]
+fn time_that_is_corrected_within_the_grace_period_keeps_the_deadline() {
+    let mut network = Network::start(2);
+    let draft = set_release(&mut network, 300);
+    let mut corrected = network.directory.clone();
+    network.epoch_lead_ms = 2 * 86_400_000;
+    network.run_seconds(40);
+    network.epoch_lead_ms = 0;
+    // `apply_entries` cannot set the time back, so the corrected epochs extend an earlier one.
+    while corrected.epoch() < network.directory.epoch() {
+        corrected = corrected.apply_entries(&[], network.get_time_ms()).unwrap().into();
+    }
+    network.directory = corrected;
+    network.run_until(draft.policy.first_deadline_ms - 1000);
+    network.assert_released(&draft, None);
+    network.run_seconds(7);
+    network.assert_released(&draft, Some("notes"));
+}
