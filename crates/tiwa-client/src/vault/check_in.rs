@@ -171,6 +171,7 @@ impl Vault {
         spread: Duration,
     ) -> Result<ReleaseReport, VaultError> {
         let index = self.state.load_index()?;
+        self.store_own_terms(&index);
         let deadlines = self.list_cached_deadlines(&index);
         let schedule = schedule_check_ins(&deadlines, spread, &mut rand::rng());
         let spread = limit_spread(&deadlines, spread);

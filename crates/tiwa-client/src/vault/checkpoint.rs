@@ -58,6 +58,10 @@ impl Vault {
     pub fn update_bootstrap_peers(&self, network: &SignedGenesis) -> Result<(), VaultError> {
         if network.verify()?.network_id() != self.network().directory().network_id() {
             return Err(VaultError::OtherNetwork);
+        } else if network.bootstrap_peers.is_empty()
+            && !self.network().bootstrap_addresses.is_empty()
+        {
+            return Err(VaultError::NoBootstrapPeers);
         }
         let update = |checkpoint: &mut Checkpoint| {
             checkpoint.bootstrap_peers = Some(network.bootstrap_peers.clone());

@@ -8,7 +8,11 @@ use std::{
 use tiwa_crypto::{envelope::MAX_RECIPIENTS, size_class::MAX_NAME_BYTES};
 use tiwa_protocol::directory::GenesisError;
 
-use super::listing::{MAX_ENTRY_COUNT, MAX_PATH_BYTES, MAX_PATH_DEPTH};
+use super::{
+    Hazard,
+    listing::{MAX_ENTRY_COUNT, MAX_PATH_BYTES, MAX_PATH_DEPTH},
+    state::MIN_PASSPHRASE_CHARACTERS,
+};
 use crate::{ClientError, OperationError, Version};
 
 /// Why a [`super::Vault`] method gave no result. No variant holds a record's content, but a path
@@ -28,6 +32,9 @@ pub enum VaultError {
     /// [`super::Vault::get`] returns that content and clears the conflict.
     #[error("conflict: another device saved a version that this device has not read")]
     UnseenVersion,
+    /// The owner has not accepted these effects. See [`super::Vault::with_consent_handler`].
+    #[error("the change needs explicit consent; nothing was changed")]
+    ConsentRequired(Vec<Hazard>),
     /// Concurrent writers preempted every attempt. The record was not changed.
     #[error("concurrent writes preempted every attempt; the record was not changed")]
     Contention,
@@ -50,6 +57,12 @@ pub enum VaultError {
     /// A release has this many distinct recipients.
     #[error("a release needs 1 to {MAX_RECIPIENTS} recipients, not {0}")]
     InvalidRecipientCount(usize),
+    /// A [`super::ReleaseChange`] lacks a term, and there is no release to take it from.
+    #[error("a new release needs both its recipients and a deadline")]
+    IncompleteTerms,
+    /// This many chunks of the content are deleted or lost, so recipients could not read all of it.
+    #[error("the network has lost {0} of the content's chunks; nothing was changed")]
+    LostChunks(usize),
     /// The deadline is not after the network time. The release was not set.
     #[error("the deadline has already passed, by the network's clock; nothing was changed")]
     DeadlinePassed,
@@ -65,6 +78,9 @@ pub enum VaultError {
     /// The network file has another genesis than the vault.
     #[error("the network file describes another network than this device uses")]
     OtherNetwork,
+    /// The network file would leave the device without a bootstrap peer.
+    #[error("the network file lists no bootstrap peer; nothing was changed")]
+    NoBootstrapPeers,
     /// The record is removed, but its catalog entry is not. Repeating the removal erases it.
     #[error(
         "the content is removed, but its encrypted name is still stored: {}",
@@ -135,6 +151,12 @@ pub enum VaultError {
     /// The passphrase is empty or only whitespace.
     #[error("the passphrase is empty; one is required to encrypt this device's state")]
     EmptyPassphrase,
+    /// A new passphrase is too short.
+    #[error(
+        "the passphrase has fewer than {MIN_PASSPHRASE_CHARACTERS} characters; \
+         use five or more unrelated words"
+    )]
+    ShortPassphrase,
     /// The passphrase does not decrypt this identity file.
     #[error("the passphrase is wrong, or {0:?} is damaged")]
     WrongPassphrase(PathBuf),

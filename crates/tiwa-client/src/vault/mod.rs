@@ -11,6 +11,7 @@ mod check_in;
 mod checkpoint;
 #[doc(hidden)]
 pub mod chunk_ledger;
+mod consent;
 mod creation;
 mod deadlines;
 mod download;
@@ -30,10 +31,12 @@ mod names;
 pub mod partial_file;
 mod phrase;
 mod release;
+mod release_plan;
 mod remote;
 mod retry;
 #[doc(hidden)]
 pub mod root;
+mod seen_releases;
 mod settings;
 mod source;
 mod staging;
@@ -53,6 +56,8 @@ use std::{
 };
 
 pub use check_in::{ReleaseInfo, ReleaseReport, ReleaseState};
+use consent::ConsentHandler;
+pub use consent::Hazard;
 pub use deadlines::ApproachingDeadline;
 pub use download::Content;
 pub use error::VaultError;
@@ -65,7 +70,8 @@ pub use phrase::{
     PhraseError, RECOVERY_WORD_COUNT, format_recovery_phrase, parse_recovery_phrase,
     split_recovery_words,
 };
-pub use release::{Deadline, ReleasePlan};
+pub use release_plan::{Deadline, ReleaseChange, ReleasePlan};
+pub use seen_releases::{ExternalChange, ReleaseTerms};
 use serde::{Deserialize, Serialize};
 pub use source::stream_reader;
 use state::{Identity, StateDirectory};
@@ -93,6 +99,7 @@ pub struct Vault {
     state: Arc<StateDirectory>,
     client: Client,
     shared: Arc<SharedState>,
+    consent_handler: Option<Arc<ConsentHandler>>,
 }
 
 /// Common to all handles of one unlocked vault.
@@ -170,7 +177,8 @@ impl Vault {
     }
 
     /// Creates the state for a new or recovered `seed` in `directory`, without using the network.
-    /// It never replaces existing state. `passphrase` is trimmed and NFKC-normalized.
+    /// It never replaces existing state. `passphrase` is trimmed and NFKC-normalized, and needs at
+    /// least 8 characters.
     ///
     /// # Panics
     ///
@@ -211,7 +219,11 @@ impl Vault {
     /// Like [`Self::create_ephemeral`], with this vault's seed, directory, proxy and known releases.
     pub fn into_ephemeral(self) -> Self {
         let (state, network) = (StateDirectory::in_memory(&self.seed), self.network());
-        for file_name in [state::INDEX_FILE_NAME, deadlines::CHECK_IN_FILE_NAME] {
+        for file_name in [
+            state::INDEX_FILE_NAME,
+            deadlines::CHECK_IN_FILE_NAME,
+            seen_releases::SEEN_RELEASES_FILE_NAME,
+        ] {
             state.copy_into_memory(&self.state, file_name);
         }
         Self::connect(self.seed, state.into(), network, self.shared)
@@ -229,7 +241,7 @@ impl Vault {
         shared: Arc<SharedState>,
     ) -> Self {
         let client = Client::new(network, &seed).with_wallet_store(state.clone());
-        Self { seed, state, client, shared }
+        Self { seed, state, client, shared, consent_handler: None }
     }
 
     /// Returns a clone that has its own guard connection.
@@ -248,12 +260,13 @@ impl Vault {
         Ok(list_records(&self.state.load_index()?))
     }
 
-    /// Like [`Self::list`], and lets this device overwrite or remove the listed versions without
-    /// reading them. A device calls this once, after [`Self::create`] with a recovered seed.
+    /// Like [`Self::list`], and lets this device remove the listed versions without reading them, or
+    /// overwrite and release them with consent to [`Hazard::UnreadContent`]. A device calls this once,
+    /// after [`Self::create`] with a recovered seed.
     pub async fn recover_records(&self) -> Result<Vec<RecordInfo>, VaultError> {
-        let mut records: Vec<_> = self.refresh_all_records().await?.records.into_iter().collect();
-        records.iter_mut().for_each(|(_, record)| record.mark_seen());
-        Ok(list_records(&self.cache_records(&records)?))
+        let index = self.refresh_all_records().await?;
+        self.store_recovered_digests(&index)?;
+        Ok(list_records(&index))
     }
 
     /// Returns the members that refused or misbehaved since the last call, in failed calls too.
@@ -270,6 +283,7 @@ impl Vault {
     /// directory. A program calls this before it exits. An error affects no record.
     pub async fn close(&self) -> Result<(), VaultError> {
         self.client.close().await;
+        self.state.restore_phrase_marker();
         self.state.save_directory(self.network().directory())
     }
 

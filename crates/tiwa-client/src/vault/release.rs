@@ -3,113 +3,27 @@
 use std::{future::ready, time::Duration};
 
 use tiwa_crypto::{envelope::MAX_RECIPIENTS, signature::SigningKey};
-use tiwa_protocol::release::draw_extension_ms;
 
 use super::{
-    MAX_WRITE_ATTEMPTS, RecordInfo, Vault, VaultError, check_name,
+    MAX_WRITE_ATTEMPTS, RecordInfo, ReleasePlan, ReleaseTerms, Vault, VaultError, check_name,
     export::format_release_id,
     index::{CachedRecord, CachedRelease, Intent, derive_record_index, normalize_name},
-    root::{Root, StructuredContent},
+    root::StructuredContent,
 };
 use crate::{
     Fingerprint, Plaintext, ReadHint, Recipient, RecordKeys, ReleaseDraft, ReleaseNote,
-    ReleaseStatus, Secret, stopwatch::Stopwatch,
+    ReleaseStatus, Secret,
 };
 
-const MAX_INTERVAL_MS: u64 = 3653 * 24 * 3_600_000;
 /// The deadline of an older plan is checked again before it is set.
 const MAX_PLAN_AGE: Duration = Duration::from_secs(1);
 /// A rehearsal fires this long after it is requested.
 const REHEARSAL_INTERVAL_MS: u64 = 10_000;
 
-/// When a release first fires. The time until then is also the interval of its check-ins.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Deadline {
-    /// This long from now, by the network's clock.
-    After(Duration),
-    /// At this Unix time in milliseconds.
-    At(u64),
-}
-
-/// Exactly what [`Vault::set_release`] will save, for the owner to confirm.
-pub struct ReleasePlan {
-    /// The version whose content is released.
-    pub record: RecordInfo,
-    /// The Unix time at which it fires without a check-in.
-    pub deadline_ms: u64,
-    /// The recipients of the release that this one replaces.
-    pub replaced_recipients: Vec<Recipient>,
-    plaintext: Plaintext,
-    root: Option<Root>,
-    draft: ReleaseDraft,
-    age: Stopwatch,
-}
-
-impl ReleasePlan {
-    /// The content that the recipients will get, unless it is overwritten. `None` if it is chunked.
-    pub fn content(&self) -> Option<&[u8]> {
-        self.root.is_none().then_some(&self.plaintext.content)
-    }
-
-    /// The distinct recipients, and whether they will see the sender.
-    pub fn note(&self) -> &ReleaseNote {
-        self.draft.note()
-    }
-
-    /// The time from a check-in to the next deadline.
-    pub fn interval_ms(&self) -> u64 {
-        self.draft.policy.interval_ms
-    }
-}
-
 impl Vault {
     /// Returns the fingerprint that recipients see as the sender of this owner's releases.
     pub fn get_fingerprint(&self) -> Fingerprint {
         Fingerprint::from_key(&self.derive_sender_key().verifying_key())
-    }
-
-    /// Reads `name` and the network's time, and changes nothing. This device must have read or
-    /// written the content. With `is_anonymous`, recipients see no sender.
-    pub async fn plan_release(
-        &self,
-        name: &str,
-        recipients: &[Recipient],
-        deadline: Deadline,
-        is_anonymous: bool,
-    ) -> Result<ReleasePlan, VaultError> {
-        let note = build_note(recipients, is_anonymous)?;
-        let (record_index, record, plaintext) = self.read_unfired_content(name).await?;
-        if !record.as_content().is_some_and(|summary| summary.is_seen) {
-            return Err(VaultError::UnseenVersion);
-        }
-        let status = self.query_status(record_index).await?;
-        let interval_ms = match deadline {
-            Deadline::After(duration) => duration.as_millis().try_into().unwrap_or(u64::MAX),
-            Deadline::At(time_ms) => time_ms.saturating_sub(status.time_ms),
-        };
-        match interval_ms {
-            0 => return Err(VaultError::DeadlinePassed),
-            1..=MAX_INTERVAL_MS => {}
-            _ => return Err(VaultError::DeadlineTooFar),
-        }
-        // Otherwise the deadline minus the interval would be the time of this request.
-        let extension_ms = draw_extension_ms(interval_ms, &mut rand::rng());
-        let (first_deadline_ms, interval_ms) = match deadline {
-            Deadline::After(_) => (status.time_ms + interval_ms + extension_ms, interval_ms),
-            Deadline::At(time_ms) => (time_ms, interval_ms + extension_ms),
-        };
-        let keys = self.derive_keys(record_index);
-        let draft = self.draft_release(&keys, &note, first_deadline_ms, interval_ms)?;
-        Ok(ReleasePlan {
-            record: record.to_info().ok_or(VaultError::NotFound)?,
-            deadline_ms: draft.policy.compute_deadline_ms(status.check_in_ms),
-            replaced_recipients: (record.as_release())
-                .map_or(Vec::new(), |release| release.note.recipients.clone()),
-            root: Root::from_content(&plaintext.content)?,
-            plaintext,
-            draft,
-            age: Stopwatch::start(),
-        })
     }
 
     /// Saves the planned release as a new version, and returns once 7 members have signed receipts.
@@ -131,8 +45,10 @@ impl Vault {
                 file.store_ledger()?;
             }
         }
+        let terms = ReleaseTerms::new(&plan.draft.policy, plan.note());
         let content = Some((plan.plaintext, Some(plan.draft)));
         self.state.update_index(|index| index.add_intent(Intent::for_release(record_index)))?;
+        self.store_seen_terms([(plan.record.name.as_str(), terms)]);
         match self.write_version(record_index, content, Some(plan.record.version), true).await {
             Err(error) if error.get_conflicting_version().is_some() => {
                 Err(VaultError::OutdatedPlan)
@@ -146,11 +62,17 @@ impl Vault {
     pub async fn cancel_release(&self, name: &str) -> Result<bool, VaultError> {
         for _ in 0..MAX_WRITE_ATTEMPTS {
             let (record_index, record, plaintext) = self.read_unfired_content(name).await?;
+            let hazard = self.find_unseen_release(record_index, &record)?;
+            self.require_consent(record_index, Vec::from_iter(hazard))?;
             let is_seen = record.as_content().is_some_and(|summary| summary.is_seen);
             let content = Some((plaintext, None));
             match self.write_version(record_index, content, Some(record.version), is_seen).await {
                 Err(error) if error.get_conflicting_version().is_some() => {}
-                result => return result.map(|_| record.as_release().is_some()),
+                Err(error) => return Err(error),
+                Ok(_) => {
+                    self.remove_seen_terms(record_index);
+                    return Ok(record.as_release().is_some());
+                }
             }
         }
         Err(VaultError::Contention)
@@ -205,7 +127,7 @@ impl Vault {
         Ok(self.collect_faults(result, |status| &status.faults)?)
     }
 
-    fn draft_release(
+    pub(super) fn draft_release(
         &self,
         keys: &RecordKeys,
         note: &ReleaseNote,
@@ -224,16 +146,19 @@ impl Vault {
     }
 
     /// Downloads the latest version of `name`, without counting it as seen.
-    async fn read_unfired_content(
+    pub(super) async fn read_unfired_content(
         &self,
         name: &str,
     ) -> Result<(u64, CachedRecord, Plaintext), VaultError> {
         let name = normalize_name(name)?;
         let record_index = derive_record_index(&self.seed, &name);
-        let cached = self.state.load_index()?.records.remove(&record_index);
-        let latest = self.read_record(record_index, cached.as_ref(), ReadHint::None).await?;
+        let mut index = self.state.load_index()?;
+        let cached = index.records.get(&record_index);
+        let latest = self.read_record(record_index, cached, ReadHint::None).await?;
         let (record, content) = latest.ok_or(VaultError::NotFound)?;
-        let mut index = self.cache_records(&[(record_index, record.clone())])?;
+        // A full disk must not prevent a cancellation.
+        let _ = self.cache_records(&[(record_index, record.clone())]);
+        index.merge_record(record_index, &record);
         let merged = index.records.remove(&record_index);
         let record = merged.filter(|merged| merged.version == record.version).unwrap_or(record);
         check_name(Some(record.as_content().ok_or(VaultError::NotFound)?), &name)?;
@@ -248,7 +173,7 @@ impl Vault {
     }
 }
 
-fn build_note(recipients: &[Recipient], is_anonymous: bool) -> Result<ReleaseNote, VaultError> {
+pub fn build_note(recipients: &[Recipient], is_anonymous: bool) -> Result<ReleaseNote, VaultError> {
     let mut note = ReleaseNote { recipients: Vec::new(), is_anonymous };
     for recipient in recipients {
         if !note.recipients.contains(recipient) {

@@ -191,10 +191,14 @@ impl Vault {
         if is_seen {
             record.mark_seen();
         }
-        self.state.update_index(|index| {
+        let cache_result = self.state.update_index(|index| {
             index.merge_record(record_index, &record);
             index.intents.retain(|intent| *intent != Intent::for_release(record_index));
-        })?;
+        });
+        // A full disk must not hide that a named record is saved. Catalog scans need the cache.
+        if record_index < NAMED_RECORD_BIT {
+            cache_result?;
+        }
         Ok(record)
     }
 

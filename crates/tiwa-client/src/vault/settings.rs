@@ -1,6 +1,6 @@
 //! A device's proxy, its confirmation of the recovery phrase, and an application's own data.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, path::Path};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
@@ -9,6 +9,8 @@ use super::{Vault, VaultError, format_recovery_phrase, state::StateDirectory};
 use crate::Secret;
 
 pub const SETTINGS_FILE_NAME: &str = "settings";
+/// Is empty, and exists while the phrase is unconfirmed. A wipe cannot decrypt the settings.
+const PHRASE_MARKER_FILE_NAME: &str = "phrase-unconfirmed";
 const APPLICATION_FILE_NAME: &str = "application";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -26,6 +28,13 @@ impl StateDirectory {
                 Err(VaultError::UnreadableIdentity(self.path.join(SETTINGS_FILE_NAME)))
             }
             Err(error) => Err(error),
+        }
+    }
+
+    /// Creates the marker if the phrase is unconfirmed. An error costs only a wipe's warning.
+    pub fn restore_phrase_marker(&self) {
+        if self.load_settings().is_ok_and(|settings| !settings.is_phrase_confirmed) {
+            let _ = self.open_lock_file(PHRASE_MARKER_FILE_NAME);
         }
     }
 
@@ -52,6 +61,12 @@ impl Vault {
         Ok(self.state.load_settings()?.is_phrase_confirmed)
     }
 
+    /// Whether `directory` may hold the only copy of the seed, because its recovery phrase is
+    /// unconfirmed. It needs no passphrase. An application checks this before [`Self::wipe`].
+    pub fn has_unconfirmed_phrase(directory: &Path) -> bool {
+        directory.join(PHRASE_MARKER_FILE_NAME).exists()
+    }
+
     /// Returns the recovery phrase, until it is confirmed.
     pub fn get_unconfirmed_phrase(&self) -> Result<Option<Zeroizing<String>>, VaultError> {
         Ok((!self.is_phrase_confirmed()?).then(|| format_recovery_phrase(&self.seed)))
@@ -64,7 +79,8 @@ impl Vault {
         if hash_seed(seed).expose_bytes() != hash_seed(&self.seed).expose_bytes() {
             return Err(VaultError::WrongPhrase);
         }
-        self.state.update_settings(|settings| settings.is_phrase_confirmed = true)
+        self.state.update_settings(|settings| settings.is_phrase_confirmed = true)?;
+        self.state.remove_file(PHRASE_MARKER_FILE_NAME)
     }
 
     /// Returns the application's encrypted value, such as its contacts. It stays on this device.

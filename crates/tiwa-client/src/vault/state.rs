@@ -38,6 +38,8 @@ pub const INDEX_LOCK_FILE_NAME: &str = "index.lock";
 const ARGON2_MEMORY_KIB: u32 = 64 << 10;
 const ARGON2_PASS_COUNT: u32 = 3;
 const ARGON2_LANE_COUNT: u32 = 4;
+/// Applies to new states only.
+pub const MIN_PASSPHRASE_CHARACTERS: usize = 8;
 /// The index is padded to a power of two of at least this size, which hides the record count.
 const MIN_INDEX_BYTES: usize = 64 << 10;
 
@@ -111,6 +113,9 @@ impl StateDirectory {
     pub fn create(path: &Path, passphrase: &str, identity: &Identity) -> Result<Self, VaultError> {
         let salt = rand::random();
         let key = derive_passphrase_key(passphrase, &salt)?;
+        if passphrase.trim().nfkc().count() < MIN_PASSPHRASE_CHARACTERS {
+            return Err(VaultError::ShortPassphrase);
+        }
         let ciphertext = key.seal_message(&[], &Zeroizing::new(encode(identity)), &mut rand::rng());
         prepare_state_directory(path).map_err(VaultError::for_path(path))?;
         let state = Self::new(path, &identity.seed);
@@ -119,6 +124,7 @@ impl StateDirectory {
             return Err(VaultError::AlreadyInitialized(path.to_owned()));
         }
         state.store_cache(SETTINGS_FILE_NAME, &Settings::default())?;
+        state.restore_phrase_marker();
         state.write_file(IDENTITY_FILE_NAME, &EncodedIdentity::V1 { salt, ciphertext })?;
         Ok(state)
     }
@@ -189,6 +195,10 @@ impl StateDirectory {
 
     /// Removes a file durably, if it exists. The caller holds a lock file.
     pub fn remove_file(&self, file_name: &str) -> Result<(), VaultError> {
+        if let Some(mut files) = self.lock_memory() {
+            files.remove(file_name);
+            return Ok(());
+        }
         let path = self.path.join(file_name);
         match fs::remove_file(&path).and_then(|()| sync_path(&self.path)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
@@ -275,7 +285,11 @@ mod tests {
 
     fn create_state(path: &Path, seed_byte: u8) -> Result<StateDirectory, VaultError> {
         let seed = Secret::from_bytes([seed_byte; 32]);
-        StateDirectory::create(path, "caf\u{e9}", &Identity { seed, network_toml: String::new() })
+        StateDirectory::create(
+            path,
+            "corner caf\u{e9}",
+            &Identity { seed, network_toml: String::new() },
+        )
     }
 
     /// The fixture is the result of `init --recover` with the zero seed, `put` of `removed` and of
@@ -304,9 +318,12 @@ mod tests {
         let path = directory.path();
         create_state(path, 1).unwrap();
         assert!(matches!(create_state(path, 2), Err(VaultError::AlreadyInitialized(_))));
-        let (_, identity) = StateDirectory::open(path, "cafe\u{301}").unwrap();
+        let (_, identity) = StateDirectory::open(path, "corner cafe\u{301}").unwrap();
         assert_eq!(identity.seed.expose_bytes(), &[1; 32]);
-        assert!(matches!(StateDirectory::open(path, "cafe"), Err(VaultError::WrongPassphrase(_))));
+        assert!(matches!(
+            StateDirectory::open(path, "corner cafe"),
+            Err(VaultError::WrongPassphrase(_))
+        ));
     }
 
     #[test]

@@ -22,7 +22,7 @@ use super::{
     },
     source::{ConsistentReader, DirectoryReader, list_directory, run_blocking, stream_reader},
     transfer::{ChunkJob, Outage, Transfer},
-    write::Change,
+    write::{Change, ContentKind},
 };
 
 /// One run of an upload is assumed to send a chunk at most this often. More cost one extra attempt.
@@ -93,7 +93,7 @@ impl Vault {
     /// Saves `content` under `name`, and returns once 7 members have signed receipts.
     ///
     /// An overwrite keeps the latest version's release and its deadline. It drops the release of an
-    /// unconfirmed record, which a lost version may have cancelled.
+    /// unconfirmed record, which a lost version may have cancelled. Each [`super::Hazard`] needs consent.
     pub async fn put(
         &self,
         name: &str,
@@ -161,7 +161,11 @@ impl Vault {
             self.apply_change(&name, change, mode, &mut None).await?
         } else {
             let mut file = self.state.lock_ledger(derive_record_index(&self.seed, &name))?;
-            let latest = self.check_upload(&name, mode).await?;
+            let kind = ContentKind {
+                is_empty: chunker.files.is_none() && chunker.file_bytes == 0,
+                is_directory: chunker.listing.is_some(),
+            };
+            let latest = self.check_upload(&name, mode, kind).await?;
             let root = self.upload_chunks(chunker, &latest, &mut file, on_progress).await?;
             let (mut file, mut outage) = (Some(file), Outage::default());
             let mut unknown = UnknownOutcomes::default();

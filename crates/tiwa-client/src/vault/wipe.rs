@@ -17,7 +17,7 @@ use super::{
 };
 
 /// With or without `.lock`.
-const STATE_FILE_STEMS: [&str; 9] = [
+const STATE_FILE_STEMS: [&str; 12] = [
     "application",
     "catalog",
     "check-in",
@@ -25,6 +25,9 @@ const STATE_FILE_STEMS: [&str; 9] = [
     "identity",
     "inbox",
     "index",
+    "phrase-unconfirmed",
+    "recovered",
+    "releases",
     "settings",
     "wallet",
 ];

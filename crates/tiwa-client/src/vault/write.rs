@@ -1,7 +1,7 @@
 //! Conditional writes of a named record, which never discard content that the owner has not seen.
 
 use super::{
-    MAX_WRITE_ATTEMPTS, PutMode, Vault, VaultError, check_name,
+    Hazard, MAX_WRITE_ATTEMPTS, PutMode, Vault, VaultError, check_name,
     chunk_ledger::LatestVersion,
     index::{
         CachedRecord, ContentSummary, Index, Intent, derive_record_index, hash_content,
@@ -20,7 +20,23 @@ pub enum Change<'a> {
     Deletion,
 }
 
+/// What is known of new content before it is uploaded.
+#[derive(Clone, Copy)]
+pub struct ContentKind {
+    pub is_empty: bool,
+    pub is_directory: bool,
+}
+
 impl<'a> Change<'a> {
+    fn to_kind(self) -> Option<ContentKind> {
+        let (is_empty, is_directory) = match self {
+            Self::Inline(content) => (content.is_empty(), false),
+            Self::Chunked(root) => (root.size_bytes == 0, root.listing_bytes.is_some()),
+            Self::Deletion => return None,
+        };
+        Some(ContentKind { is_empty, is_directory })
+    }
+
     fn to_intent(self, record_index: u64) -> Intent {
         let content_digest = match self {
             Self::Inline(content) => Some(hash_content(content)),
@@ -58,11 +74,13 @@ impl Vault {
         }
         let deletion =
             self.apply_change(&name, Change::Deletion, PutMode::Overwrite, &mut None).await?;
+        self.remove_seen_terms(record_index);
         let result = self.erase_catalog_entries(&name, deletion.version).await;
         result.map_err(|error| VaultError::NameNotErased(Box::new(error)))?;
-        self.state.update_index(|index| {
-            index.intents.retain(|other| other.record_index != record_index)
-        })?;
+        // A full disk must not hide the removal, and a remaining intent only permits a retry.
+        let _ = self
+            .state
+            .update_index(|index| index.intents.retain(|other| other.record_index != record_index));
         Ok(())
     }
 
@@ -98,7 +116,7 @@ impl Vault {
             let (index, is_confirmed) = self.read_write_base(name, mode, has_content).await?;
             let latest = index.records.get(&record_index);
             let existing = latest.and_then(CachedRecord::as_content);
-            check_intent(intent, mode, existing, &index.intents)?;
+            self.authorize_write(&index, intent, mode, change.to_kind(), is_confirmed)?;
             let base_version = latest.map(|record| record.version);
             if ledger_file.is_none()
                 && (latest.is_some_and(CachedRecord::is_chunked)
@@ -133,13 +151,16 @@ impl Vault {
                     continue;
                 }
             };
+            // A full disk must not hide the saved write. It leaves the same state as a crash.
             if let Some(file) = ledger_file {
                 file.ledger.record_saved_write(change.as_root());
-                file.store_ledger()?;
+                let _ = file.store_ledger();
             }
             if has_content {
-                self.state.update_index(|index| index.intents.retain(|other| *other != intent))?;
+                let _ =
+                    self.state.update_index(|index| index.intents.retain(|other| *other != intent));
             }
+            self.store_seen_terms(release.map(|release| (name, release.to_terms())));
             return Ok(record);
         }
         Err(VaultError::Contention)
@@ -150,6 +171,7 @@ impl Vault {
         &self,
         name: &str,
         mode: PutMode,
+        kind: ContentKind,
     ) -> Result<LatestVersion, VaultError> {
         let record_index = derive_record_index(&self.seed, name);
         let (index, is_confirmed) = self.read_write_base(name, mode, true).await?;
@@ -158,9 +180,48 @@ impl Vault {
             // The digest is not known yet. Only a creation is assumed to repeat the same content.
             let content_digest = Some(existing.digest).filter(|_| mode == PutMode::Create);
             let intent = Intent { record_index, content_digest };
-            check_intent(intent, mode, Some(existing), &index.intents)?;
+            self.authorize_write(&index, intent, mode, Some(kind), is_confirmed)?;
         }
         self.read_root(record_index, latest, is_confirmed).await
+    }
+
+    /// Fails unless `intent` may replace the version in `index`. `kind` is `None` for a deletion.
+    fn authorize_write(
+        &self,
+        index: &Index,
+        intent: Intent,
+        mode: PutMode,
+        kind: Option<ContentKind>,
+        is_confirmed: bool,
+    ) -> Result<(), VaultError> {
+        let (record_index, mut hazards) = (intent.record_index, Vec::new());
+        let latest = index.records.get(&record_index);
+        let existing = latest.and_then(CachedRecord::as_content);
+        match (check_intent(intent, mode, existing, &index.intents), existing) {
+            (Err(VaultError::UnseenVersion), Some(existing))
+                if self.is_recovered_content(record_index, existing)? =>
+            {
+                hazards.extend(kind.map(|_| Hazard::UnreadContent));
+            }
+            (result, _) => result?,
+        }
+        let Some((latest, info)) = latest.zip(latest.and_then(CachedRecord::to_info)) else {
+            return Ok(());
+        };
+        if let Some(ContentKind { is_empty, is_directory }) = kind {
+            hazards.extend((is_empty && info.size_bytes > 0).then_some(Hazard::EmptyReplacement));
+            hazards.extend(match (is_directory, info.is_directory) {
+                (false, true) => Some(Hazard::FileReplacesDirectory),
+                (true, false) => Some(Hazard::DirectoryReplacesFile),
+                _ => None,
+            });
+        }
+        hazards.extend(if is_confirmed {
+            self.find_unseen_release(record_index, latest)?
+        } else {
+            latest.as_release().map(|release| Hazard::DroppedRelease(release.to_terms()))
+        });
+        self.require_consent(record_index, hazards)
     }
 
     /// Returns an index with the version of `name` that a write replaces, and whether that version

@@ -106,6 +106,12 @@ impl ContactList {
         Some(&contacts.find(|contact| contact.fingerprint.as_deref() == Some(fingerprint))?.name)
     }
 
+    /// Returns the address, after the name of its contact if it has one.
+    pub fn describe_recipient(&self, recipient: &Recipient) -> String {
+        let contact = self.0.iter().find(|contact| contact.address.as_ref() == Some(recipient));
+        contact.map_or(recipient.to_string(), |contact| format!("{} ({recipient})", contact.name))
+    }
+
     pub fn to_json(&self) -> Value {
         let describe_contact = |Contact { name, address, fingerprint }: &Contact| {
             let address = address.as_ref().map(Recipient::to_string);
@@ -117,6 +123,11 @@ impl ContactList {
     fn find_index(&self, name: &str) -> Option<usize> {
         self.0.iter().position(|contact| fold_name(&contact.name) == fold_name(name))
     }
+}
+
+/// Unreadable contacts must not stop a check-in or a cancellation, so they give an empty list.
+pub fn load_contacts_for_display(vault: &Vault) -> ContactList {
+    Profile::load(vault).unwrap_or_default().contacts
 }
 
 /// Parses addresses and contact names. An error omits the text, which may be a private key.

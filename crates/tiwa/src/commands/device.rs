@@ -13,6 +13,9 @@ use super::{
     session::{Session, get_state_directory},
 };
 
+const UNCONFIRMED_PHRASE_WARNING: &str = "you have not confirmed a copy of the recovery phrase, \
+    so this device may hold the ONLY key; without a copy, a wipe loses every record permanently";
+
 #[derive(clap::Subcommand)]
 pub enum PhraseCommand {
     /// Print the recovery phrase, unless it is confirmed
@@ -51,6 +54,9 @@ pub fn wipe_state(session: &Session) -> Result<Report> {
     const EFFECT: &str = "Records stay saved, and only the recovery phrase opens them. \
                           Releases stay set, and fire unless you check in.";
     let directory = get_state_directory()?;
+    if Vault::has_unconfirmed_phrase(&directory) {
+        print_progress(&format!("warning: {UNCONFIRMED_PHRASE_WARNING}"));
+    }
     if !session.is_confirmed {
         if !stdin().is_terminal() {
             return Err(UsageError("without a terminal, wipe needs --yes".to_owned()).into());

@@ -85,6 +85,22 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
         Some(VaultError::InvalidRecipientCount(_)) => {
             (EXIT_USAGE, "usage", "for more recipients, release a copy under another name")
         }
+        Some(VaultError::IncompleteTerms) => (
+            EXIT_USAGE,
+            "usage",
+            "pass --to, and --after or --at; to change a release that another device set, \
+             first read the record with `tiwa get NAME -o FILE`",
+        ),
+        Some(VaultError::ConsentRequired(_)) => (
+            EXIT_ERROR,
+            "needs_consent",
+            "if you accept the warning above, run the same command with --yes",
+        ),
+        Some(VaultError::LostChunks(_)) => (
+            EXIT_ERROR,
+            "error",
+            "save the content again with `tiwa put --overwrite FILE`, and then set the release",
+        ),
         Some(VaultError::OutdatedPlan) => (
             EXIT_ERROR,
             "conflict",

@@ -1,6 +1,7 @@
 //! The subcommands, and the input and output that they share.
 
 pub mod cluster;
+pub mod consent;
 pub mod contacts;
 pub mod demo;
 mod destination;
@@ -16,6 +17,7 @@ pub mod profile;
 mod progress;
 pub mod records;
 pub mod release;
+mod release_terms;
 pub mod session;
 pub mod tokens;
 

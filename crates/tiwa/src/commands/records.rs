@@ -9,6 +9,7 @@ use tiwa_client::{
     vault::{PutMode, RecordInfo, VaultError, stream_reader},
 };
 use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
+use unicode_normalization::UnicodeNormalization;
 
 use super::{
     destination::Destination,
@@ -204,13 +205,16 @@ fn warn_of_unconfirmed(records: Vec<(RecordInfo, bool)>) -> Vec<RecordInfo> {
 }
 
 pub async fn remove_record(arguments: RemoveArguments, session: &mut Session) -> Result<Report> {
-    let name = arguments.name;
-    if !session.is_confirmed {
-        ask_confirmation(&format!("Remove {name:?} permanently, for all devices?"))?;
-    }
+    let (name, is_confirmed) = (arguments.name, session.is_confirmed);
     let vault = session.open_vault()?;
+    let has_release = (vault.list_cached()?.iter())
+        .any(|record| record.has_release && record.name.chars().eq(name.nfc()));
+    let subject = format!("{name:?}{}", if has_release { " and its pending release" } else { "" });
+    if !is_confirmed {
+        ask_confirmation(&format!("Remove {subject} permanently, for all devices?"))?;
+    }
     vault.remove(&name).await.with_context(|| format!("cannot remove {name:?}"))?;
-    print_progress(&format!("Removed {name:?}."));
+    print_progress(&format!("Removed {subject}."));
     delete_unused_chunks(vault).await;
     Ok(Report::from_json(json!({ "name": name, "removed": true })))
 }

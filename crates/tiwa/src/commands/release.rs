@@ -1,4 +1,4 @@
-//! `tiwa release set`, `list` and `cancel`, and `tiwa check-in`.
+//! `tiwa release rehearse`, `list` and `cancel`, and `tiwa check-in`.
 
 use std::{path::PathBuf, time::Duration};
 
@@ -6,25 +6,23 @@ use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tiwa_client::{
     Recipient, ReleaseNote, Vault,
-    vault::{Deadline, ReleaseInfo, ReleasePlan, ReleaseReport, ReleaseState, VaultError},
+    vault::{ExternalChange, ReleaseInfo, ReleaseReport, ReleaseState, VaultError},
 };
 
 use super::{
     contacts::resolve_recipients,
-    deadline::{format_duration, format_time, format_utc, parse_duration, parse_time},
-    device::confirm_phrase,
+    deadline::{format_duration, format_time, format_utc, parse_duration},
     failure::UsageError,
     init::read_network,
-    input::{ask_confirmation, read_recovery_phrase},
+    input::read_recovery_phrase,
     output::{PartialReport, Report, escape_controls, print_progress},
+    release_terms::{SetArguments, set_release},
     session::{Session, get_state_directory},
 };
 
-const PREVIEW_CHARACTER_COUNT: usize = 60;
-
 #[derive(clap::Subcommand)]
 pub enum ReleaseCommand {
-    /// Release a record to recipients unless you check in before the deadline
+    /// Release a record to recipients unless you check in before the deadline; a change keeps the terms that it omits
     Set(SetArguments),
     /// Send recipients a marked test, without the name or the content of any record
     Rehearse(RehearseArguments),
@@ -35,25 +33,6 @@ pub enum ReleaseCommand {
         /// The record's name
         name: String,
     },
-}
-
-#[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("deadline").required(true))]
-pub struct SetArguments {
-    /// The record's name
-    name: String,
-    /// 1 to 8 addresses or contact names; they replace any earlier recipients
-    #[arg(long = "to", value_name = "RECIPIENT", required = true, num_args = 1.., value_delimiter = ',')]
-    recipients: Vec<String>,
-    /// The time until the deadline, in s, min, h, d or w, such as 36h or "3d 12h"
-    #[arg(long, value_name = "DURATION", group = "deadline", value_parser = parse_duration)]
-    after: Option<Duration>,
-    /// The first deadline, such as "2031-03-14 18:00" (local time) or "2031-03-14 17:00 UTC"
-    #[arg(long, value_name = "TIME", group = "deadline", value_parser = parse_time)]
-    at: Option<u64>,
-    /// Do not sign the release, so that recipients see its sender as unverified
-    #[arg(long)]
-    anonymous: bool,
 }
 
 #[derive(clap::Args)]
@@ -89,13 +68,14 @@ pub async fn run_command(command: ReleaseCommand, session: &mut Session) -> Resu
         ReleaseCommand::Set(arguments) => set_release(arguments, session).await,
         ReleaseCommand::Rehearse(arguments) => rehearse_release(arguments, session).await,
         ReleaseCommand::List => {
-            let report = session.open_vault()?.list_releases().await?;
-            report_releases(report, false, session)
+            let vault = session.open_vault()?;
+            let report = vault.list_releases().await?;
+            let changes = take_external_changes(vault);
+            vault.mark_releases_seen(&report);
+            report_releases(report, changes, false, session)
         }
         ReleaseCommand::Cancel { name } => {
-            let result = session.open_vault()?.cancel_release(&name).await;
-            let had_release =
-                result.with_context(|| format!("the release of {name:?} is NOT cancelled"))?;
+            let had_release = cancel_release(session.open_vault()?, &name).await?;
             print_progress(&if had_release {
                 format!("Cancelled the release of {name:?}. The record is kept.")
             } else {
@@ -104,6 +84,29 @@ pub async fn run_command(command: ReleaseCommand, session: &mut Session) -> Resu
             Ok(Report::from_json(json!({ "name": name, "cancelled": had_release })))
         }
     }
+}
+
+/// Returns whether `name` had a release.
+pub async fn cancel_release(vault: &Vault, name: &str) -> Result<bool> {
+    vault.cancel_release(name).await.map_err(|error| {
+        let outcome = if error.is_retryable() { "may NOT be" } else { "is NOT" };
+        anyhow::Error::from(error).context(format!("the release of {name:?} {outcome} cancelled"))
+    })
+}
+
+/// A failure is only a warning, because it must not hide the outcome of a check-in.
+pub fn take_external_changes(vault: &Vault) -> Vec<ExternalChange> {
+    vault.take_external_changes().unwrap_or_else(|error| {
+        print_progress(&format!("warning: cannot detect changes by other devices: {error}"));
+        Vec::new()
+    })
+}
+
+pub fn describe_external_changes(changes: &[ExternalChange]) -> Value {
+    changes
+        .iter()
+        .map(|change| json!({ "name": change.name, "cancelled": change.is_cancelled }))
+        .collect()
 }
 
 pub async fn check_in(arguments: CheckInArguments, session: &mut Session) -> Result<Report> {
@@ -120,18 +123,31 @@ pub async fn check_in(arguments: CheckInArguments, session: &mut Session) -> Res
         );
     }
     let report = vault.check_in_over(arguments.spread.unwrap_or_default()).await;
-    report_releases(report.context(FAILURE)?, true, session)
+    report_releases(report.context(FAILURE)?, take_external_changes(vault), true, session)
 }
 
 fn report_releases(
     report: ReleaseReport,
+    changes: Vec<ExternalChange>,
     is_check_in: bool,
     session: &mut Session,
 ) -> Result<Report> {
     if report.releases.is_empty() && is_report_complete(&report) {
         print_progress("No record has a release.");
     }
-    let outcome = describe_releases(report, is_check_in);
+    for ExternalChange { name, is_cancelled } in &changes {
+        print_progress(&if *is_cancelled {
+            format!(
+                "warning: {name:?} NO LONGER has a release; another device may have cancelled it"
+            )
+        } else {
+            format!(
+                "warning: another device CHANGED the release of {name:?}; `tiwa release list` shows it"
+            )
+        });
+    }
+    let mut outcome = describe_releases(report, is_check_in);
+    outcome.report.json["changes"] = describe_external_changes(&changes);
     session.shows_deadlines = outcome.error.is_none();
     outcome.into_result(session)
 }
@@ -171,78 +187,6 @@ async fn rehearse_release(arguments: RehearseArguments, session: &mut Session) -
         addresses.join("\n  ")
     ));
     Ok(Report::from_json(json!({ "id": id, "recipients": addresses, "anonymous": is_anonymous })))
-}
-
-async fn set_release(arguments: SetArguments, session: &mut Session) -> Result<Report> {
-    let SetArguments { name, recipients, after, at, anonymous } = arguments;
-    let deadline = after.map(Deadline::After).or(at.map(Deadline::At));
-    let deadline = deadline.expect("the parser requires --after or --at");
-    let is_confirmed = session.is_confirmed;
-    let describe_error = || format!("cannot set the release of {name:?}");
-    let vault = session.open_vault()?;
-    let recipients = resolve_recipients(vault, &recipients)?;
-    if !is_confirmed && !vault.is_phrase_confirmed()? {
-        print_progress("If you lose this device, only the recovery phrase can stop a release.");
-        confirm_phrase(vault).context(
-            "the first release needs the recovery phrase on standard input, or --yes; nothing was changed",
-        )?;
-    }
-    let plan = vault.plan_release(&name, &recipients, deadline, anonymous).await;
-    let plan = plan.with_context(describe_error)?;
-    let sender =
-        if anonymous { "unverified".to_owned() } else { vault.get_fingerprint().to_string() };
-    print_progress(&describe_plan(&plan, &sender));
-    if !is_confirmed {
-        ask_confirmation("Set this release?")?;
-    }
-    let json = json!({
-        "name": plan.record.name,
-        "size_bytes": plan.record.size_bytes,
-        "recipients": list_addresses(&plan.note().recipients),
-        "anonymous": anonymous,
-        "deadline": format_utc(plan.deadline_ms),
-        "deadline_unix_ms": plan.deadline_ms,
-        "interval_ms": plan.interval_ms(),
-    });
-    let result = vault.set_release(plan).await;
-    if result.as_ref().is_err_and(VaultError::is_retryable) {
-        print_progress(
-            "warning: the release may be set although this command failed; \
-             repeat it, or run `tiwa release cancel` until that succeeds",
-        );
-    }
-    result.with_context(describe_error)?;
-    print_progress("The release is set. Run `tiwa check-in` before the deadline to postpone it.");
-    Ok(Report::from_json(json))
-}
-
-fn describe_plan(plan: &ReleasePlan, sender: &str) -> String {
-    let record = &plan.record;
-    let preview = match plan.content().map(str::from_utf8) {
-        Some(Ok(text)) => {
-            format!("starts {:?}", text.chars().take(PREVIEW_CHARACTER_COUNT).collect::<String>())
-        }
-        Some(Err(_)) => "not text".to_owned(),
-        None if record.is_directory => "a directory with all its files".to_owned(),
-        None => "a large file".to_owned(),
-    };
-    let mut text =
-        format!("Content:    {:?}, {} bytes, {preview}\n", record.name, record.size_bytes);
-    let recipients = &plan.note().recipients;
-    for recipient in recipients {
-        text += &format!("Recipient:  {recipient}\n");
-    }
-    for removed in plan.replaced_recipients.iter().filter(|old| !recipients.contains(old)) {
-        text += &format!("No longer:  {removed}\n");
-    }
-    text + &format!(
-        "Sender:     {sender}\n\
-         Deadline:   {}\n\
-         Interval:   {}, from each check-in to the next deadline\n\
-         After a missed deadline the release cannot be undone.",
-        format_time(plan.deadline_ms),
-        format_duration(plan.interval_ms()),
-    )
 }
 
 pub fn list_addresses(recipients: &[Recipient]) -> Vec<String> {

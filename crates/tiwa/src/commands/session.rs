@@ -9,6 +9,7 @@ use tiwa_client::{
 };
 
 use super::{
+    consent::attach_consent_prompt,
     input::{get_path_variable, read_passphrase},
     output::{Report, print_progress},
 };
@@ -58,13 +59,14 @@ impl Session {
         Ok(self.set_vault(Vault::open(&directory, &read_passphrase()?)?))
     }
 
-    /// Applies `--proxy` and keeps `vault`, so that it is closed and its faults are reported however
-    /// the command ends.
+    /// Applies `--proxy` and `--yes`, and keeps `vault`, so that it is closed and its faults are
+    /// reported however the command ends.
     pub fn set_vault(&mut self, vault: Vault) -> &Vault {
-        self.vault.insert(match self.proxy {
+        let vault = match self.proxy {
             Some(proxy) => vault.with_proxy(proxy),
             None => vault,
-        })
+        };
+        self.vault.insert(attach_consent_prompt(&vault, self.is_confirmed))
     }
 
     pub async fn close_vault(&self) {

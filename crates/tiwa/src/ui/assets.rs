@@ -15,6 +15,7 @@ macro_rules! embed_files {
 const ASSETS: &[(&str, &str)] = embed_files![
     "api.js",
     "check-in.js",
+    "consent.js",
     "contacts.js",
     "content.js",
     "controls.css",

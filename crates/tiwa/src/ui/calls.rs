@@ -5,10 +5,11 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tiwa_client::{
     Vault,
-    vault::{Deadline, ReleaseReport, SignedGenesis, parse_recovery_phrase},
+    vault::{Deadline, ReleaseChange, ReleaseReport, SignedGenesis, parse_recovery_phrase},
 };
 
 use super::{
+    consent::{attach_consent, request_missing_consent},
     desktop::open_with_default_application,
     inbox::mark_read,
     transfers::{ContentSource, read_text},
@@ -21,7 +22,10 @@ use crate::commands::{
     output::PartialReport,
     profile::{Profile, SecretText},
     records::describe_record,
-    release::{describe_releases, list_addresses},
+    release::{
+        cancel_release, describe_external_changes, describe_releases, list_addresses,
+        take_external_changes,
+    },
     tokens::redeem_invitation,
 };
 
@@ -32,16 +36,17 @@ pub enum VaultCall {
     ConfirmPhrase { phrase: SecretText },
     ListRecords { listing: Listing },
     ReadText { source: ContentSource },
-    RemoveRecord { name: String },
+    RemoveRecord(RecordRequest),
     CancelTransfer { transfer_id: String },
     OpenOutputDirectory,
     ListReleases,
     ListCachedReleases,
     RefreshRecord { name: String },
+    ReviewRelease { name: String },
     CheckIn,
     PlanRelease(PlanRequest),
     SetRelease { plan_id: u32 },
-    CancelRelease { name: String },
+    CancelRelease(RecordRequest),
     RehearseRelease { recipients: Vec<String>, anonymous: bool },
     MarkRead { id: String },
     SaveContact(ContactRequest),
@@ -64,11 +69,21 @@ pub enum Listing {
 }
 
 #[derive(Deserialize)]
+pub struct RecordRequest {
+    name: String,
+    #[serde(default)]
+    accepted_warnings: Vec<String>,
+}
+
+/// An absent term stays as it is.
+#[derive(Deserialize)]
 pub struct PlanRequest {
     name: String,
-    recipients: Vec<String>,
-    deadline: DeadlineText,
-    anonymous: bool,
+    recipients: Option<Vec<String>>,
+    deadline: Option<DeadlineText>,
+    anonymous: Option<bool>,
+    #[serde(default)]
+    accepted_warnings: Vec<String>,
 }
 
 /// As for `--after` and `--at`.
@@ -88,6 +103,10 @@ pub struct ContactRequest {
 }
 
 pub async fn run_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Value> {
+    request_missing_consent(&unlocked.vault, dispatch_call(unlocked, call).await)
+}
+
+async fn dispatch_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Value> {
     let vault = &unlocked.vault;
     match call {
         VaultCall::GetUnconfirmedPhrase => {
@@ -98,8 +117,8 @@ pub async fn run_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Value
         }
         VaultCall::ListRecords { listing } => return list_records(vault, listing).await,
         VaultCall::ReadText { source } => return read_text(vault, &source).await,
-        VaultCall::RemoveRecord { name } => {
-            vault.remove(&name).await?;
+        VaultCall::RemoveRecord(RecordRequest { name, accepted_warnings }) => {
+            attach_consent(vault, accepted_warnings).remove(&name).await?;
             unlocked.cleanup_request.notify_one();
         }
         VaultCall::CancelTransfer { transfer_id } => {
@@ -117,14 +136,21 @@ pub async fn run_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Value
         VaultCall::RefreshRecord { name } => {
             return Ok(describe_report(vault.refresh_record(&name).await?, false));
         }
+        VaultCall::ReviewRelease { name } => {
+            let report = vault.refresh_record(&name).await?;
+            vault.mark_releases_seen(&report);
+            return Ok(describe_report(report, false));
+        }
         VaultCall::CheckIn => {
             let report = vault.check_in().await.context("the check-in is NOT saved")?;
-            return Ok(describe_report(report, true));
+            let mut json = describe_report(report, true);
+            json["changes"] = describe_external_changes(&take_external_changes(vault));
+            return Ok(json);
         }
         VaultCall::PlanRelease(request) => return plan_release(unlocked, request).await,
         VaultCall::SetRelease { plan_id } => set_release(unlocked, plan_id).await?,
-        VaultCall::CancelRelease { name } => {
-            vault.cancel_release(&name).await.context("the release is NOT cancelled")?;
+        VaultCall::CancelRelease(RecordRequest { name, accepted_warnings }) => {
+            cancel_release(&attach_consent(vault, accepted_warnings), &name).await?;
         }
         VaultCall::RehearseRelease { recipients, anonymous } => {
             vault.rehearse_release(&resolve_recipients(vault, &recipients)?, anonymous).await?;
@@ -182,22 +208,24 @@ fn describe_report(report: ReleaseReport, is_check_in: bool) -> Value {
 }
 
 async fn plan_release(unlocked: &UnlockedVault, request: PlanRequest) -> Result<Value> {
-    let vault = &unlocked.vault;
+    let vault = &attach_consent(&unlocked.vault, request.accepted_warnings);
     ensure!(vault.is_phrase_confirmed()?, "confirm the recovery phrase before setting a release");
-    let recipients = resolve_recipients(vault, &request.recipients)?;
-    let deadline = match &request.deadline {
+    let recipients =
+        request.recipients.map(|texts| resolve_recipients(vault, &texts)).transpose()?;
+    let deadline = request.deadline.as_ref().map(|deadline| match deadline {
         DeadlineText::After(text) => parse_duration(text).map(Deadline::After),
         DeadlineText::At(text) => parse_time(text).map(Deadline::At),
-    };
-    let deadline = deadline.map_err(UsageError)?;
-    let plan = vault.plan_release(&request.name, &recipients, deadline, request.anonymous).await?;
+    });
+    let deadline = deadline.transpose().map_err(UsageError)?;
+    let change = ReleaseChange { recipients, deadline, is_anonymous: request.anonymous };
+    let plan = vault.plan_release_change(&request.name, change, &|_| {}).await?;
     let plan_id: u32 = rand::random();
     let json = json!({
         "plan_id": plan_id,
         "record": describe_record(&plan.record),
         "recipients": list_addresses(&plan.note().recipients),
         "replaced_recipients": list_addresses(&plan.replaced_recipients),
-        "anonymous": request.anonymous,
+        "anonymous": plan.note().is_anonymous,
         "deadline_unix_ms": plan.deadline_ms,
         "interval_ms": plan.interval_ms(),
     });

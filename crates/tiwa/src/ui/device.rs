@@ -184,7 +184,10 @@ impl Device {
 
     fn publish_locked_status(&self) {
         let state = if Vault::exists(&self.state_directory) { "locked" } else { "uninitialized" };
-        self.status.send_replace(json!({ "state": state }));
+        let has_unconfirmed_phrase = Vault::has_unconfirmed_phrase(&self.state_directory);
+        self.status.send_replace(
+            json!({ "state": state, "has_unconfirmed_phrase": has_unconfirmed_phrase }),
+        );
     }
 
     /// Locks the vault whenever `tiwa wipe` has erased its state, since it still holds the keys.

@@ -3,6 +3,7 @@
 mod access;
 mod assets;
 mod calls;
+mod consent;
 mod desktop;
 mod device;
 mod inbox;

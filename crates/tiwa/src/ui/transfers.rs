@@ -17,6 +17,7 @@ use tiwa_client::{
 };
 
 use super::{
+    consent::{attach_consent, request_missing_consent},
     inbox::{find_release, mark_read},
     unlocked::UnlockedVault,
 };
@@ -49,6 +50,8 @@ pub struct UploadHeader {
     overwrite: bool,
     /// `None` for a file.
     entries: Option<Vec<DirectoryEntry>>,
+    #[serde(default)]
+    accepted_warnings: Vec<String>,
 }
 
 /// One line with an [`UploadHeader`], and then the content. A truncated body yields an error.
@@ -141,19 +144,23 @@ impl ContentSource {
 
 pub async fn upload_content(unlocked: &UnlockedVault, body: &mut UploadBody) -> Result<Value> {
     let (header, first_bytes) = body.read_header().await?;
-    let UploadHeader { transfer_id, name, overwrite, entries } = header;
+    let UploadHeader { transfer_id, name, overwrite, entries, accepted_warnings } = header;
+    let vault = attach_consent(&unlocked.vault, accepted_warnings);
     let (transfer, registration) = ActiveTransfer::register(unlocked, transfer_id)?;
     let remainder = (&mut body.0).map_ok(Vec::from).map_err(io::Error::other);
     let content = stream::iter([Ok(first_bytes)]).chain(remainder).boxed();
     let mode = if overwrite { PutMode::Overwrite } else { PutMode::Create };
     let on_progress = |progress| transfer.publish_progress(progress);
-    let upload = unlocked.vault.put_stream(&name, entries.as_deref(), content, mode, &on_progress);
-    let record = Abortable::new(upload, registration)
+    let upload = vault.put_stream(&name, entries.as_deref(), content, mode, &on_progress);
+    let result = Abortable::new(upload, registration)
         .await
         .ok()
-        .context("cancelled before the save was confirmed; save the same item again to resume")??;
+        .context("cancelled before the save was confirmed; save the same item again to resume")?;
     unlocked.cleanup_request.notify_one();
-    Ok(describe_record(&record))
+    request_missing_consent(
+        &vault,
+        result.map(|record| describe_record(&record)).map_err(Into::into),
+    )
 }
 
 /// Returns the new paths. The same request resumes a failed or cancelled download.

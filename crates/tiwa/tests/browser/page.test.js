@@ -160,6 +160,11 @@ defineStep("the owner drops a directory and a file, and replaces the file", asyn
   ).setFiles([writeInput(PAGE_NAME, PAGE_TEXT), writeInput("will.txt", MARKER)]);
   await owner.clickButtons("Replace");
   await owner.waitForText(`File, ${PAGE_TEXT.length} bytes`);
+  await owner.dropPaths(writeInput(PAGE_NAME, ""));
+  await owner.clickButtons("Replace");
+  await owner.waitForText("The new content is empty");
+  await owner.clickButtons("Cancel");
+  await owner.waitForText("You declined");
 });
 
 defineStep("the first release needs the recovery phrase", async () => {
@@ -186,6 +191,18 @@ defineStep("the first release needs the recovery phrase", async () => {
   await owner.checkLayout("review");
   await owner.clickButtons("Set the release");
   await owner.waitForText(/Check in within [67] days/);
+});
+
+defineStep("a change keeps the latest value of each term that was not edited", async () => {
+  const before = runCommand(owner, "release", "set", "will.txt", "--after", "6d 23h 7min");
+  await owner.clickButtons("Releases", "Change: will.txt");
+  await owner.findField(LAWYER_NAME).waitFor();
+  await owner.checkLayout("change-release");
+  runCommand(owner, "release", "set", "will.txt", "--anonymous");
+  await owner.clickButtons("Review", "Set the release", "Records");
+  const [release] = runCommand(owner, "release", "list").releases;
+  assert.deepEqual([release.deadline_unix_ms, release.anonymous], [before.deadline_unix_ms, true]);
+  runCommand(owner, "release", "set", "will.txt", "--signed");
 });
 
 defineStep("the owner sets releases that will fire, and sends a rehearsal", async () => {
@@ -321,6 +338,9 @@ defineStep("after a wipe, the phrase recovers the records and the release", asyn
   await submitSetup(owner);
   await owner.waitForText(/Check in within [67] days/);
   await owner.clickButtons("Releases", "Cancel release: will.txt", "Cancel the release");
+  await owner.waitForText("a release that this device has not shown you");
+  await owner.checkLayout("consent");
+  await owner.clickButtons("Continue");
   await owner.waitForText(/No release is pending|knows of no pending release/);
   await owner.clickButtons("Records", "Delete: will.txt", "Delete");
   await owner.findButton("Choose files").waitFor();

@@ -2,7 +2,7 @@
 
 import { createButton } from "./controls.js";
 import { createElement, createHint, createIcon, createNotice, replaceContent } from "./dom.js";
-import { formatCount, formatDuration, formatFailure, formatTime } from "./format.js";
+import { formatCount, formatDuration, formatFailure, formatName, formatTime } from "./format.js";
 import { getRemainingMs, hasUnknownDeadline, refreshReleases } from "./refresh.js";
 import { profile, releases } from "./store.js";
 
@@ -62,7 +62,13 @@ export function createCheckInBar() {
     const dismissButton = createButton("Dismiss", () => replaceContent(outcome), "quiet");
     const [severity, text] = describeOutcome(report);
     const datedText = `${text} (${formatTime(Date.now())})`;
-    replaceContent(outcome, createNotice(severity, datedText, dismissButton));
+    const changeNotices = (report.changes ?? []).map(({ name, cancelled }) => {
+      const effect = cancelled
+        ? "no longer has a release. Another device may have cancelled it."
+        : "has a release that another device changed. Review it with Change, under Releases.";
+      return createNotice("danger", `“${formatName(name)}” ${effect}`);
+    });
+    replaceContent(outcome, createNotice(severity, datedText, dismissButton), ...changeNotices);
   };
   const button = createButton("Check in", checkIn);
   button.prepend(createIcon("check"));

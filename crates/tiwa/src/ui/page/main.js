@@ -5,6 +5,7 @@ import { createSetupScreen, createStoppedScreen, createUnlockScreen } from "./se
 import { createShell } from "./shell.js";
 import {
   activeTaskCount,
+  hasUnconfirmedPhrase,
   inboxScan,
   invitationFailure,
   profile,
@@ -42,6 +43,9 @@ function applyStatus(status) {
     return;
   }
   if (status.profile) profile.setValue(status.profile);
+  hasUnconfirmedPhrase.setValue(
+    status.has_unconfirmed_phrase ?? !status.profile?.is_phrase_confirmed,
+  );
   inboxScan.setValue(status.scan);
   invitationFailure.setValue(status.invitation_failure ?? null);
   transferProgress.setValue(status.transfers ?? {});

@@ -1,6 +1,7 @@
 // The list of records and the drop zone.
 
 import { callVault } from "./api.js";
+import { runWithConsent } from "./consent.js";
 import { createContentButtons } from "./content.js";
 import { createButton, createField, showDialog } from "./controls.js";
 import {
@@ -39,7 +40,10 @@ function removeRecord({ name, has_release }) {
     ],
     submitLabel: "Delete",
     isDestructive: true,
-    onSubmit: () => callVault("remove_record", { name }).finally(() => refreshAfterChange(name)),
+    onSubmit: () =>
+      runWithConsent(name, (accepted_warnings) =>
+        callVault("remove_record", { name, accepted_warnings }),
+      ).finally(() => refreshAfterChange(name)),
   });
 }
 

@@ -1,6 +1,7 @@
 // The dialogs that set and rehearse a release.
 
-import { callVault } from "./api.js";
+import { ApiError, callVault } from "./api.js";
+import { runWithConsent } from "./consent.js";
 import { createChoice, createField, showDialog, showMessage } from "./controls.js";
 import { createDefinitions, createElement, createNotice, createParagraph } from "./dom.js";
 import {
@@ -12,9 +13,9 @@ import {
 } from "./format.js";
 import { confirmPhrase } from "./phrase.js";
 import { refreshAfterChange } from "./refresh.js";
-import { profile, records, releases } from "./store.js";
+import { profile, records } from "./store.js";
 
-/** @import { ReleasePlan } from "./types.js" */
+/** @import { ReleasePlan, ReleaseReport } from "./types.js" */
 
 const DEFAULT_INTERVAL_MS = 7 * 86_400_000;
 
@@ -45,9 +46,12 @@ function createRecipientFields(selectedAddresses) {
   };
 }
 
-/** @param {number} intervalMs */
-function createDeadlineFields(intervalMs) {
-  const isRelative = createElement("input", { type: "radio", name: "deadline", checked: true });
+/** @param {number} [currentIntervalMs] Of the release that is being changed. */
+function createDeadlineFields(currentIntervalMs) {
+  const isNew = currentIntervalMs === undefined;
+  const intervalMs = currentIntervalMs ?? DEFAULT_INTERVAL_MS;
+  const isUnchanged = createElement("input", { type: "radio", name: "deadline", checked: !isNew });
+  const isRelative = createElement("input", { type: "radio", name: "deadline", checked: isNew });
   const isAbsolute = createElement("input", { type: "radio", name: "deadline" });
   const duration = createElement("input", { required: true, value: formatDuration(intervalMs) });
   const time = createElement("input", { type: "datetime-local", required: true });
@@ -58,20 +62,25 @@ function createDeadlineFields(intervalMs) {
   );
   const timeField = createField("First deadline", time, "In this device's time zone.");
   const applyMode = () => {
-    durationField.hidden = duration.disabled = isAbsolute.checked;
-    timeField.hidden = time.disabled = isRelative.checked;
+    durationField.hidden = duration.disabled = !isRelative.checked;
+    timeField.hidden = time.disabled = !isAbsolute.checked;
   };
   applyMode();
   const modes = createElement(
     "div",
     { className: "segmented", onchange: applyMode },
+    !isNew && createChoice("Keep", isUnchanged),
     createChoice("After a period", isRelative),
     createChoice("On a date", isAbsolute),
   );
   const legend = createElement("legend", {}, "Deadline");
   return {
     element: createElement("fieldset", {}, legend, modes, durationField, timeField),
-    getDeadline: () => (isRelative.checked ? { after: duration.value } : { at: time.value }),
+    getDeadline() {
+      // The server's time zone may differ from the browser's.
+      if (isAbsolute.checked) return { at: new Date(time.value).toISOString() };
+      return isRelative.checked ? { after: duration.value } : null;
+    },
   };
 }
 
@@ -101,6 +110,20 @@ function reviewPlan(plan) {
   });
 }
 
+/**
+ * Reads the release from the network, since another device may have changed the cached one.
+ * @param {string} name
+ */
+async function readCurrentRelease(name) {
+  /** @type {ReleaseReport} */
+  const report = await callVault("review_release", { name });
+  const release = report.releases.at(0);
+  if (release && !release.recipients) {
+    throw new ApiError({ kind: "unavailable", message: "the current terms could not be read" });
+  }
+  return release;
+}
+
 /** @param {string} [name] The record. Without it, the user chooses one that has no release. */
 export async function editRelease(name) {
   const candidates = records.value.items.filter((record) => !record.has_release);
@@ -110,12 +133,13 @@ export async function editRelease(name) {
     return;
   }
   if (!(await confirmPhrase())) return;
-  const current = releases.value.items.find((release) => release.name === name);
+  const current = name === undefined ? undefined : await readCurrentRelease(name);
   const options = names.map((value) => createElement("option", { value }, formatName(value)));
   const recordSelect = createElement("select", {}, ...options);
   const recipients = createRecipientFields(current?.recipients ?? []);
-  const deadline = createDeadlineFields(current?.interval_ms ?? DEFAULT_INTERVAL_MS);
+  const deadline = createDeadlineFields(current?.interval_ms);
   const anonymous = createElement("input", { type: "checkbox", checked: current?.anonymous });
+  const initialAddresses = recipients.getAddresses().join();
   /** @type {ReleasePlan | undefined} */
   let plan;
   const termsDialog = {
@@ -128,12 +152,17 @@ export async function editRelease(name) {
     ],
     submitLabel: "Review",
     async onSubmit() {
-      plan = await callVault("plan_release", {
+      const addresses = recipients.getAddresses();
+      // A term that was not edited is null, so that the server keeps its latest value.
+      const change = {
         name: recordSelect.value,
-        recipients: recipients.getAddresses(),
+        recipients: current && addresses.join() === initialAddresses ? null : addresses,
         deadline: deadline.getDeadline(),
-        anonymous: anonymous.checked,
-      });
+        anonymous: anonymous.checked === Boolean(current?.anonymous) ? null : anonymous.checked,
+      };
+      plan = await runWithConsent(change.name, (accepted_warnings) =>
+        callVault("plan_release", { ...change, accepted_warnings }),
+      );
     },
   };
   while (await showDialog(termsDialog)) {

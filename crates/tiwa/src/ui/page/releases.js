@@ -1,6 +1,7 @@
 // The list of releases, with countdowns.
 
 import { callVault } from "./api.js";
+import { runWithConsent } from "./consent.js";
 import { createButton, showDialog } from "./controls.js";
 import {
   createBadge,
@@ -35,7 +36,10 @@ function cancelRelease(name) {
     submitLabel: "Cancel the release",
     cancelLabel: "Keep the release",
     isDestructive: true,
-    onSubmit: () => callVault("cancel_release", { name }).finally(() => refreshAfterChange(name)),
+    onSubmit: () =>
+      runWithConsent(name, (accepted_warnings) =>
+        callVault("cancel_release", { name, accepted_warnings }),
+      ).finally(() => refreshAfterChange(name)),
   });
 }
 

@@ -18,7 +18,7 @@ import {
 } from "./dom.js";
 import { formatCount, formatFailure } from "./format.js";
 import { refreshRecords, refreshReleases } from "./refresh.js";
-import { invitationFailure, profile } from "./store.js";
+import { activeTaskCount, hasUnconfirmedPhrase, invitationFailure, profile } from "./store.js";
 
 /** @param {"quiet" | "destructive"} className */
 export function createWipeButton(className) {
@@ -34,8 +34,18 @@ export function createWipeButton(className) {
           "warning",
           "Without your recovery phrase, you could never again read your records or check in.",
         ),
+        hasUnconfirmedPhrase.value &&
+          createNotice(
+            "danger",
+            "You have not confirmed a copy of the phrase, so this device may hold the ONLY key.",
+          ),
+        activeTaskCount.value > 0 &&
+          createNotice(
+            "danger",
+            `Unfinished transfers and changes that would be lost: ${activeTaskCount.value}.`,
+          ),
       ],
-      submitLabel: "Wipe",
+      submitLabel: hasUnconfirmedPhrase.value ? "Wipe the only key" : "Wipe",
       isDestructive: true,
       onSubmit: () => callDevice("wipe"),
     });

@@ -37,6 +37,9 @@ export class Store {
 /** Set before any view is created. */
 export const profile = new Store(/** @type {Profile} */ ({}));
 
+/** Unlike `profile`, it is also set while Tiwa is locked. */
+export const hasUnconfirmedPhrase = new Store(false);
+
 export const inboxScan = new Store(/** @type {InboxScan | undefined} */ (undefined));
 
 export const invitationFailure = new Store(/** @type {Failure | null} */ (null));

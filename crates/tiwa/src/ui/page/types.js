@@ -33,7 +33,13 @@
  * @property {string} [error]
  */
 
-/** @typedef {{releases: Release[], complete: boolean, failure: Failure | null}} ReleaseReport */
+/**
+ * @typedef {object} ReleaseReport
+ * @property {Release[]} releases
+ * @property {boolean} complete
+ * @property {Failure | null} failure
+ * @property {{name: string, cancelled: boolean}[]} [changes] By other devices, after a check-in.
+ */
 
 /**
  * @typedef {object} ReleasePlan
@@ -73,6 +79,7 @@
 /**
  * @typedef {object} Status
  * @property {"uninitialized" | "locked" | "unlocked"} state
+ * @property {boolean} [has_unconfirmed_phrase] Only while locked.
  * @property {Profile} [profile]
  * @property {InboxScan} [scan]
  * @property {Failure | null} [invitation_failure] Of the invitation that was given at set-up.

@@ -1,6 +1,7 @@
 // Saves dropped or chosen files and directories. The browser streams them from disk.
 
 import { sendTransfer, toFailure } from "./api.js";
+import { runWithConsent } from "./consent.js";
 import { createButton, showDialog, showMessage } from "./controls.js";
 import { createElement, createNotice, createParagraph } from "./dom.js";
 import { formatFailure, formatName } from "./format.js";
@@ -54,7 +55,10 @@ function uploadRecord(name, entries) {
         throw new Error("not saved; the existing record is unchanged");
       }
       const header = { transfer_id, name, overwrite, entries: is_directory ? listing : null };
-      return sendTransfer("upload", new Blob([JSON.stringify(header), "\n", ...files]));
+      return runWithConsent(name, (accepted_warnings) => {
+        const headerLine = `${JSON.stringify({ ...header, accepted_warnings })}\n`;
+        return sendTransfer("upload", new Blob([headerLine, ...files]));
+      });
     };
     const existing = findRecord(name);
     const saved = await sendRecord(existing !== undefined)

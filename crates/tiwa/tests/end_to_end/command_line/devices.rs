@@ -4,7 +4,7 @@ use std::{fs, thread};
 
 use tiwa_client::{
     Client, ReadHint, ReadValue, RecordKeys, Vault,
-    vault::{PutMode, VaultError, parse_recovery_phrase},
+    vault::{Hazard, PutMode, VaultError, parse_recovery_phrase},
 };
 
 use super::support::{CommandAssertions, Device, TestNetwork};
@@ -31,6 +31,7 @@ fn phrase_recovers_every_record_after_a_removed_one() {
     laptop.build_command("rm a").expect_exit(0);
     let recovered = network.recover_device(&phrase.to_uppercase().replace(' ', " \r\n"));
     assert_eq!(recovered.list_names(), ["b", "c"]);
+    recovered.build_put("b --overwrite", "stale").expect_error(1, "has not read the saved content");
     assert_eq!(recovered.get_content("b"), b"b");
     recovered.build_command("rm c").expect_exit(0);
     recovered.build_put("a", "again").expect_exit(0);
@@ -87,6 +88,8 @@ fn concurrent_devices_keep_distinct_names_and_agree_on_a_shared_one() {
 async fn overwrite_and_remove_concurrently(devices: [&Device; 2], names: [&str; 3]) {
     let vaults =
         devices.map(|device| Vault::open(&device.get_path("home"), "test passphrase").unwrap());
+    let vaults = vaults
+        .map(|vault| vault.with_consent_handler(|hazards| hazards == [Hazard::UnreadContent]));
     tokio::try_join!(vaults[0].recover_records(), vaults[1].recover_records()).unwrap();
     let overwrite_record = async |name| {
         let put_index =

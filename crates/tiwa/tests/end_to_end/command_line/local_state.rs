@@ -24,6 +24,9 @@ fn init_rejects_invalid_input_and_never_replaces_state() {
     device.build_command("init --network passphrase").expect_error(1, "malformed");
     let mut recovery = device.build_command("init --network network.toml --recover");
     recovery.set_input("abandon ".repeat(24)).expect_error(1, "checksum");
+    fs::write(device.get_path("short"), " seven77 \n").unwrap();
+    let mut init = device.build_command("init --network network.toml");
+    init.env("TIWA_PASSPHRASE_FILE", "short").expect_error(1, "fewer than 8 characters");
     assert!(!device.get_path("home").exists());
 
     let phrase = device.build_command("init --network network.toml").expect_exit(0).stdout;
@@ -32,6 +35,18 @@ fn init_rejects_invalid_input_and_never_replaces_state() {
     let result = device.build_command("init --network network.toml --yes").expect_json(1);
     assert_eq!(result["error"]["kind"], "already_initialized");
     assert_eq!(fs::read(device.get_path("home/identity")).unwrap(), identity);
+}
+
+#[test]
+fn update_never_empties_the_bootstrap_list() {
+    let device = TestNetwork::create().create_blank_device();
+    let path = device.get_path("network.toml");
+    let mut network = tiwa_peer::read_network_file(&path).unwrap();
+    assert!(!network.bootstrap_peers.is_empty());
+    device.build_command("init --network network.toml").expect_exit(0);
+    network.bootstrap_peers.clear();
+    fs::write(path, network.to_toml()).unwrap();
+    device.build_command("init --network network.toml --update").expect_error(1, "no bootstrap");
 }
 
 #[test]
@@ -74,6 +89,7 @@ fn wipe_needs_no_passphrase_and_keeps_other_files() {
     let (device, _) = TestNetwork::create().create_owner();
     fs::rename(device.get_path("passphrase"), device.get_path("home/other")).unwrap();
     fs::hard_link(device.get_path("home/identity"), device.get_path("link")).unwrap();
+    device.build_command("wipe").expect_error(2, "ONLY key");
     device.build_command("wipe --yes").expect_error(0, "other files");
     assert_eq!(fs::read_dir(device.get_path("home")).unwrap().count(), 1);
     assert!(device.get_path("home/other").exists());

@@ -53,9 +53,18 @@ pub async fn recover_directory_with_lost_chunks(network: &TestNetwork) {
     let client = Client::new(view, &seed);
     let keys = &derive_chunk_keys(&client, &seed, "story").await[1];
     let set = format!("release set story --yes --after 5s --to {}", get_address(&lawyer));
-    laptop.build_command(&set).expect_exit(0);
     let read = client.read(keys, ReadHint::None).await.unwrap();
-    let deletion = client.write(keys, None, Precondition::Overwrite(read.version)).await.unwrap();
+    let ReadValue::Found(chunk) = read.value else { panic!("chunk 1 was not saved") };
+    let mut version = read.version;
+    let mut write_chunk = async |content| {
+        let saved = client.write(keys, content, Precondition::Overwrite(version)).await.unwrap();
+        version = Some(saved.version());
+    };
+    write_chunk(None).await;
+    laptop.build_command(&set).expect_error(1, "has lost 1 of");
+    write_chunk(Some(chunk.clone())).await;
+    laptop.build_command(&set).expect_exit(0);
+    write_chunk(None).await;
 
     let complete_tree = read_tree(&laptop.get_path("story"));
     let assert_incomplete = |device: &Device, result: &Value| {
@@ -81,11 +90,7 @@ pub async fn recover_directory_with_lost_chunks(network: &TestNetwork) {
     };
     let result = (0..200).map(scan_inbox).find(|result| result["error"]["kind"] == "incomplete");
     assert_incomplete(&lawyer, &result.expect("the release did not arrive"));
-    let ReadValue::Found(chunk) = read.value else { panic!("chunk 1 was not saved") };
-    client
-        .write(keys, Some(chunk), Precondition::Overwrite(Some(deletion.version())))
-        .await
-        .unwrap();
+    write_chunk(Some(chunk)).await;
     let release = wait_for_inbox(&lawyer, "inbox");
     assert!(read_tree(&lawyer.get_path(release["path"].as_str().unwrap())) == complete_tree);
 }

@@ -27,6 +27,8 @@ fn name_is_overwritten_removed_and_created_again() {
     device.build_put("cafe\u{301}", "first").expect_exit(0);
     device.build_put("caf\u{e9}", "first").expect_error(1, "--overwrite");
     let saved = device.build_put("caf\u{e9} --overwrite", "second").expect_json(0);
+    let refusal = device.build_put("caf\u{e9} --overwrite", "").expect_json(1);
+    assert_eq!(refusal["error"]["kind"], "needs_consent");
     let read = device.build_command("--yes get cafe\u{301}").expect_json(0);
     assert_eq!(read["content"], "second");
     assert_eq!(read["version"], saved["version"]);

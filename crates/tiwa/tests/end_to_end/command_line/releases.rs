@@ -105,18 +105,47 @@ fn change_from_two_devices(network: &TestNetwork, recipient: &Device) {
         checked_in["releases"][0]["deadline_unix_ms"].as_u64() > first["deadline_unix_ms"].as_u64()
     );
     desktop.get_content("notes");
-    let second = set(format!("--to {kept} --after 3h")).expect_json(0);
-    desktop.build_put("notes --overwrite", "second").expect_exit(0);
+    let anonymous = set(format!("--to {kept} --anonymous")).expect_json(0);
+    assert_eq!(anonymous["deadline_unix_ms"], checked_in["releases"][0]["deadline_unix_ms"]);
+    assert_eq!(anonymous["interval_ms"], first["interval_ms"]);
+    let second = set("--after 3h".to_owned()).expect_json(0);
+    assert_eq!((&second["recipients"], &second["anonymous"]), (&json!([kept]), &json!(true)));
+    laptop.build_command(&format!("contact add Bisi --address {kept}")).expect_exit(0);
+    let review = String::from_utf8(set("--signed".to_owned()).expect_exit(0).stderr).unwrap();
+    assert!(review.contains(&format!("Bisi ({kept})")), "{review}");
+    assert!(!review.contains("unverified") && !review.contains("first"), "{review}");
+
+    desktop.build_put("notes --overwrite", "private").expect_error(1, &kept);
+    for arguments in ["rm notes", "release cancel notes", "release set notes --after 1h"] {
+        assert_eq!(
+            desktop.build_command(arguments).expect_json(1)["error"]["kind"],
+            "needs_consent"
+        );
+    }
+    desktop.build_put("notes --overwrite --yes", "second").expect_error(0, &kept);
     let listed = &laptop.build_command("release list").expect_json(0)["releases"][0];
     assert_eq!((&listed["recipients"], &listed["deadline"]), (&json!([kept]), &second["deadline"]));
 
-    laptop.build_command("release cancel notes").expect_exit(0);
+    // Like a full disk, this makes every update of the state fail.
+    let lock_path = laptop.get_path("home/index.lock");
+    fs::remove_file(&lock_path).and_then(|()| fs::create_dir(&lock_path)).unwrap();
+    laptop.build_command("release cancel notes").expect_error(0, "Cancelled the release");
+    fs::remove_dir(lock_path).unwrap();
     desktop.build_put("notes --overwrite", "third").expect_error(0, "no longer has a release");
     assert_eq!(laptop.build_command("release list").expect_json(0)["releases"], json!([]));
+
+    let list_changes = || desktop.build_command("check-in").expect_json(0)["changes"].take();
+    assert_eq!(list_changes(), json!([{ "name": "notes", "cancelled": true }]));
+    assert_eq!(list_changes(), json!([]));
 
     laptop.get_content("notes");
     let third = set(format!("--to {kept} --after 4h")).expect_json(0);
     find_release_of_other_device(&desktop, third["deadline_unix_ms"].as_u64().unwrap());
+    desktop.build_command("release list").expect_exit(0);
+    set("--after 5h".to_owned()).expect_exit(0);
+    assert_eq!(list_changes(), json!([{ "name": "notes", "cancelled": false }]));
+    desktop.build_command("release list").expect_exit(0);
+    desktop.build_put("notes --overwrite", "fourth").expect_exit(0);
 }
 
 #[tokio::main]

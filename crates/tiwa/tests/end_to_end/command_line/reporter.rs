@@ -139,6 +139,10 @@ fn store_and_release_directory(network: &TestNetwork) {
     let mut first_release = laptop.build_command(&format!("release set notes {terms} 30d"));
     first_release.set_input(result["recovery_phrase"].as_str().unwrap()).expect_exit(0);
     upload_with_interruptions(&laptop, &proxy);
+    laptop.build_put("story --overwrite", "text").expect_error(1, "replaces the saved directory");
+    laptop
+        .build_command("put story --name notes --overwrite")
+        .expect_error(1, "replaces the saved file");
     laptop.build_command(&format!("release set story {terms} 5s")).expect_exit(0);
     download_with_interruptions(&laptop, &proxy);
 
@@ -195,7 +199,7 @@ fn rehearse_and_wipe(network: &TestNetwork) {
     };
     check_in_ephemerally();
     laptop.build_command("wipe").expect_error(2, "--yes");
-    laptop.build_command("wipe --yes").expect_exit(0);
+    assert!(laptop.build_command("wipe --yes").expect_exit(0).stderr.starts_with(b"Wiped"));
     assert!(!laptop.get_path("home").exists());
     check_in_ephemerally();
 
@@ -214,7 +218,7 @@ async fn overwrite_and_remove_chunks(network: &TestNetwork) {
     laptop.build_put("data", ROOT_LIKE_CONTENT).expect_exit(0);
     let (_, first_version) = open_vault().open_record("data").await.unwrap();
     let (desktop, second_content) = (network.recover_device(&phrase), ROOT_LIKE_CONTENT.repeat(2));
-    desktop.build_put("data --overwrite", &second_content).expect_exit(0);
+    desktop.build_put("data --overwrite --yes", &second_content).expect_exit(0);
     assert!(matches!(
         open_vault().read_content(&first_version).await,
         Err(VaultError::MissingChunk)
@@ -225,7 +229,7 @@ async fn overwrite_and_remove_chunks(network: &TestNetwork) {
 
     let set = format!("release set data --yes --after 1h --to {}", get_address(&laptop));
     desktop.build_command(&set).expect_exit(0);
-    desktop.build_command("rm data").expect_exit(0);
+    desktop.build_command("rm data").expect_error(0, "and its pending release");
     assert_eq!(open_vault().read_content(&second_version).await.unwrap(), second_content);
 
     fs::write(laptop.get_path("video"), generate_content((2 << 20) + 1)).unwrap();

@@ -68,7 +68,7 @@ impl Partners {
             .build_command("init --network network.toml --recover")
             .set_input(phrase)
             .expect_exit(0);
-        blank.build_command("put network.toml --name first --overwrite").expect_exit(0);
+        blank.build_command("put network.toml --name first --overwrite --yes").expect_exit(0);
         blank.build_command("rm second --yes").expect_exit(0);
         let result = blank.build_command("put passphrase --name third").expect_json(1);
         assert_eq!(result["error"]["kind"], "no_tokens");

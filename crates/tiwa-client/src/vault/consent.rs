@@ -1,0 +1,88 @@
+//! Effects that a call does not have without the owner's explicit consent.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, PoisonError},
+};
+
+use serde::Serialize;
+use tiwa_crypto::hash::Digest;
+
+use super::{
+    ReleaseTerms, Vault, VaultError,
+    index::{ContentSummary, Index},
+};
+
+/// Holds the digest of each record's content at recovery, by record index.
+const RECOVERED_FILE_NAME: &str = "recovered";
+
+/// An effect that the owner may not intend.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub enum Hazard {
+    /// The call changes, removes or gives new content to a release that this device has not shown.
+    UnseenRelease(ReleaseTerms),
+    /// Overwriting an unconfirmed record removes this release.
+    DroppedRelease(ReleaseTerms),
+    /// The call replaces or releases content that this device found at recovery and has not read.
+    UnreadContent,
+    /// Content of 0 bytes replaces other content.
+    EmptyReplacement,
+    /// A file replaces a directory.
+    FileReplacesDirectory,
+    /// A directory replaces a file.
+    DirectoryReplacesFile,
+}
+
+type ConsentCallback = dyn Fn(&[Hazard]) -> bool + Send + Sync;
+
+pub struct ConsentHandler {
+    ask_owner: Box<ConsentCallback>,
+    /// By record index, so that a write's retries do not ask again.
+    accepted: Mutex<BTreeMap<u64, Vec<Hazard>>>,
+}
+
+impl Vault {
+    /// Returns a handle for one of the owner's requests, which calls `ask_owner` instead of failing
+    /// with [`VaultError::ConsentRequired`]. That shows the hazards, and returns whether the owner
+    /// accepts them.
+    pub fn with_consent_handler(
+        &self,
+        ask_owner: impl Fn(&[Hazard]) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let handler = ConsentHandler { ask_owner: Box::new(ask_owner), accepted: Mutex::default() };
+        Self { consent_handler: Some(Arc::new(handler)), ..self.clone() }
+    }
+
+    pub(super) fn require_consent(
+        &self,
+        record_index: u64,
+        mut hazards: Vec<Hazard>,
+    ) -> Result<(), VaultError> {
+        if let Some(handler) = &self.consent_handler {
+            let mut accepted = handler.accepted.lock().unwrap_or_else(PoisonError::into_inner);
+            let accepted = accepted.entry(record_index).or_default();
+            hazards.retain(|hazard| !accepted.contains(hazard));
+            if !hazards.is_empty() && (handler.ask_owner)(&hazards) {
+                accepted.append(&mut hazards);
+            }
+        }
+        if hazards.is_empty() { Ok(()) } else { Err(VaultError::ConsentRequired(hazards)) }
+    }
+
+    pub(super) fn store_recovered_digests(&self, index: &Index) -> Result<(), VaultError> {
+        let digests: BTreeMap<_, _> = (index.records.iter())
+            .filter_map(|(&record_index, record)| Some((record_index, record.as_content()?.digest)))
+            .collect();
+        self.state.update_cache(RECOVERED_FILE_NAME, |stored| digests.clone_into(stored)).map(drop)
+    }
+
+    /// Whether [`Self::recover_records`] found exactly this content.
+    pub(super) fn is_recovered_content(
+        &self,
+        record_index: u64,
+        summary: &ContentSummary,
+    ) -> Result<bool, VaultError> {
+        let digests: BTreeMap<u64, Digest> = self.state.load_cache(RECOVERED_FILE_NAME)?;
+        Ok(digests.get(&record_index) == Some(&summary.digest))
+    }
+}

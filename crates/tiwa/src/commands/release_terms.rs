@@ -1,0 +1,112 @@
+//! `tiwa release set`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use tiwa_client::vault::{Deadline, ReleaseChange, ReleasePlan, VaultError};
+
+use super::{
+    contacts::{ContactList, load_contacts_for_display, resolve_recipients},
+    deadline::{format_duration, format_time, format_utc, parse_duration, parse_time},
+    device::confirm_phrase,
+    input::ask_confirmation,
+    output::{Report, print_progress},
+    progress::create_progress_display,
+    release::list_addresses,
+    session::Session,
+};
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("terms").required(true).multiple(true))]
+pub struct SetArguments {
+    /// The record's name
+    name: String,
+    /// 1 to 8 addresses or contact names; they replace any earlier recipients
+    #[arg(long = "to", value_name = "RECIPIENT", group = "terms", num_args = 1.., value_delimiter = ',')]
+    recipients: Vec<String>,
+    /// The time until the deadline, in s, min, h, d or w, such as 36h or "3d 12h"
+    #[arg(long, value_name = "DURATION", group = "terms", value_parser = parse_duration)]
+    after: Option<Duration>,
+    /// The first deadline, such as "2031-03-14 18:00" (local time) or "2031-03-14 17:00 UTC"
+    #[arg(long, value_name = "TIME", group = "terms", conflicts_with = "after", value_parser = parse_time)]
+    at: Option<u64>,
+    /// Do not sign the release, so that recipients see its sender as unverified
+    #[arg(long, group = "terms")]
+    anonymous: bool,
+    /// Sign a release that was anonymous
+    #[arg(long, group = "terms", conflicts_with = "anonymous")]
+    signed: bool,
+}
+
+pub async fn set_release(arguments: SetArguments, session: &mut Session) -> Result<Report> {
+    let SetArguments { name, recipients, after, at, anonymous, signed } = arguments;
+    let deadline = after.map(Deadline::After).or(at.map(Deadline::At));
+    let is_confirmed = session.is_confirmed;
+    let describe_error = || format!("cannot set the release of {name:?}");
+    let vault = session.open_vault()?;
+    let recipients =
+        (!recipients.is_empty()).then(|| resolve_recipients(vault, &recipients)).transpose()?;
+    let change = ReleaseChange {
+        recipients,
+        deadline,
+        is_anonymous: (anonymous || signed).then_some(anonymous),
+    };
+    if !is_confirmed && !vault.is_phrase_confirmed()? {
+        print_progress("If you lose this device, only the recovery phrase can stop a release.");
+        confirm_phrase(vault).context(
+            "the first release needs the recovery phrase on standard input, or --yes; nothing was changed",
+        )?;
+    }
+    let plan = vault
+        .plan_release_change(&name, change, &create_progress_display("Checking the content"))
+        .await;
+    let plan = plan.with_context(describe_error)?;
+    let anonymous = plan.note().is_anonymous;
+    let sender =
+        if anonymous { "unverified".to_owned() } else { vault.get_fingerprint().to_string() };
+    print_progress(&describe_plan(&plan, &sender, &load_contacts_for_display(vault)));
+    if !is_confirmed {
+        ask_confirmation("Set this release?")?;
+    }
+    let json = json!({
+        "name": plan.record.name,
+        "size_bytes": plan.record.size_bytes,
+        "recipients": list_addresses(&plan.note().recipients),
+        "anonymous": anonymous,
+        "deadline": format_utc(plan.deadline_ms),
+        "deadline_unix_ms": plan.deadline_ms,
+        "interval_ms": plan.interval_ms(),
+    });
+    let result = vault.set_release(plan).await;
+    if result.as_ref().is_err_and(VaultError::is_retryable) {
+        print_progress(
+            "warning: the release may be set although this command failed; \
+             repeat it, or run `tiwa release cancel` until that succeeds",
+        );
+    }
+    result.with_context(describe_error)?;
+    print_progress("The release is set. Run `tiwa check-in` before the deadline to postpone it.");
+    Ok(Report::from_json(json))
+}
+
+fn describe_plan(plan: &ReleasePlan, sender: &str, contacts: &ContactList) -> String {
+    let record = &plan.record;
+    let kind = if record.is_directory { "a directory with all its files" } else { "a file" };
+    let mut text = format!("Content:    {:?}, {} bytes, {kind}\n", record.name, record.size_bytes);
+    let recipients = &plan.note().recipients;
+    for recipient in recipients {
+        text += &format!("Recipient:  {}\n", contacts.describe_recipient(recipient));
+    }
+    for removed in plan.replaced_recipients.iter().filter(|old| !recipients.contains(old)) {
+        text += &format!("No longer:  {}\n", contacts.describe_recipient(removed));
+    }
+    text + &format!(
+        "Sender:     {sender}\n\
+         Deadline:   {}\n\
+         Interval:   {}, from each check-in to the next deadline\n\
+         After a missed deadline the release cannot be undone.",
+        format_time(plan.deadline_ms),
+        format_duration(plan.interval_ms()),
+    )
+}
