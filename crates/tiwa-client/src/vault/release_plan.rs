@@ -117,7 +117,7 @@ impl Vault {
         change: ReleaseChange,
         on_progress: ProgressCallback<'_>,
     ) -> Result<ReleasePlan, VaultError> {
-        self.validate_change(name, &change)?;
+        self.validate_release_change(name, &change)?;
         let (record_index, record, plaintext) = self.read_unfired_content(name).await?;
         let (current, root) = (record.as_release(), Root::from_content(&plaintext.content)?);
         if current.is_none() && !change.is_complete() {
@@ -159,7 +159,11 @@ impl Vault {
     }
 
     /// Rejects what cannot succeed, without using the network.
-    fn validate_change(&self, name: &str, change: &ReleaseChange) -> Result<(), VaultError> {
+    pub fn validate_release_change(
+        &self,
+        name: &str,
+        change: &ReleaseChange,
+    ) -> Result<(), VaultError> {
         change.recipients.as_ref().map(|recipients| build_note(recipients, false)).transpose()?;
         let record_index = derive_record_index(&self.seed, &normalize_name(name)?);
         let is_known = self.state.load_index()?.records.contains_key(&record_index);

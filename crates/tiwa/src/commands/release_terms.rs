@@ -52,6 +52,7 @@ pub async fn set_release(arguments: SetArguments, session: &mut Session) -> Resu
         deadline,
         is_anonymous: (anonymous || signed).then_some(anonymous),
     };
+    vault.validate_release_change(&name, &change).with_context(describe_error)?;
     if !is_confirmed && !vault.is_phrase_confirmed()? {
         print_progress("If you lose this device, only the recovery phrase can stop a release.");
         confirm_phrase(vault).context(
