@@ -7,6 +7,7 @@ pub mod history;
 pub mod live_shares;
 #[cfg(test)]
 mod model;
+mod parallel;
 pub mod release_report;
 pub mod report;
 pub mod run;

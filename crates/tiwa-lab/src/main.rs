@@ -4,13 +4,12 @@ use std::{
     fs::File,
     io::BufReader,
     ops::RangeInclusive,
-    panic::catch_unwind,
     path::{Path, PathBuf},
     process::ExitCode,
 };
 
 use anyhow::{Context, ensure};
-use clap::{Parser, Subcommand, ValueEnum};
+use clap::{Parser, Subcommand};
 use tiwa_lab::{
     adversary::{
         AdversaryOptions, ScoreOptions, open_circuit_log, run_adversary_command, run_score_command,
@@ -18,7 +17,7 @@ use tiwa_lab::{
     checker::check_history,
     history::read_history,
     run::{HostsCommand, RunOptions, run_command, start_traffic_log},
-    simulator::{ChurnScenario, Scenario, run_churn_scenario, run_scenario},
+    simulator::{ChurnScenario, simulate_seeds},
 };
 
 /// Tests Tiwa's promises. Every command exits non-zero on a broken promise.
@@ -49,7 +48,7 @@ enum Command {
         #[arg(value_name = "HISTORY.jsonl")]
         history_path: PathBuf,
     },
-    /// Runs the protocol under seeded faults in virtual time, and checks each history.
+    /// Runs the protocol under seeded faults in virtual time on all cores, and checks each history.
     Simulate {
         /// The seeds to run, both ends included.
         #[arg(long, value_name = "FIRST..LAST", value_parser = parse_seed_range)]
@@ -121,50 +120,4 @@ fn parse_seed_range(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
         .and_then(|(first, last)| Some(first.trim().parse().ok()?..=last.trim().parse().ok()?))
         .filter(|seeds| !seeds.is_empty())
         .ok_or("expected two unsigned integers with FIRST at most LAST, such as 1..100 or 7..7")
-}
-
-fn simulate_seeds(
-    seeds: RangeInclusive<u64>,
-    churn: Option<ChurnScenario>,
-    is_verbose: bool,
-) -> anyhow::Result<()> {
-    let (mut seed_count, mut operation_count, mut failed_count) = (0u64, 0, 0u64);
-    for seed in seeds {
-        // The panic hook prints the message of a panic, and the seed follows it.
-        let result = catch_unwind(|| match churn {
-            Some(churn) => {
-                let (report, metrics) = run_churn_scenario(churn, seed);
-                (report, format!("{metrics:#?}"))
-            }
-            None => {
-                let scenario = Scenario::from_seed(seed);
-                (run_scenario(&scenario), format!("{scenario:#?}"))
-            }
-        });
-        if let Ok((report, description)) = &result {
-            operation_count += report.history.len();
-            if is_verbose {
-                println!("{description}");
-                for (index, entry) in report.history.iter().enumerate() {
-                    println!("operation {index}: {entry}");
-                }
-            }
-            for failure in &report.failures {
-                println!("seed {seed}: {failure}");
-            }
-        }
-        if !result.is_ok_and(|(report, _)| report.failures.is_empty()) {
-            let name = churn.and_then(|churn| churn.to_possible_value());
-            let option =
-                name.map(|name| format!(" --churn {}", name.get_name())).unwrap_or_default();
-            println!(
-                "seed {seed} failed; replay: tiwa-lab simulate --seeds {seed}..{seed}{option} --verbose"
-            );
-            failed_count += 1;
-        }
-        seed_count += 1;
-    }
-    println!("seeds: {seed_count}, operations: {operation_count}, failed seeds: {failed_count}");
-    ensure!(failed_count == 0, "the simulation broke a promise or an invariant");
-    Ok(())
 }

@@ -11,7 +11,6 @@ mod client_log;
 mod command;
 mod frames;
 mod owners;
-mod parallel;
 mod report;
 #[doc(hidden)]
 mod simulation;

@@ -24,10 +24,10 @@ use tiwa_protocol::{
 use super::{
     assembly::add_accesses,
     frames::{FrameModel, Frames, RingLinks, compute_last_cell_delay_us},
-    parallel::map_indexes,
     tally::MAX_OPERATION_COUNT,
     trace::{Access, Circuit, Epoch, Hop, Links, Network, Operation, Trace},
 };
+use crate::parallel::map_indexes;
 use crate::{
     run::select_link_rate,
     schedule::{Arrival, OperationKind, Schedule},

@@ -12,10 +12,10 @@ use serde::Serialize;
 
 use super::{
     analysis::{Analysis, add_scores},
-    parallel::map_indexes,
     statistics::{Estimate, Trial, compute_rates},
     trace::{Operation, Trace},
 };
+use crate::parallel::map_indexes;
 
 pub const MAX_OPERATION_COUNT: usize = 100;
 const OPERATION_COUNTS: [usize; 3] = [1, 10, MAX_OPERATION_COUNT];

@@ -1,5 +1,6 @@
 //! What a run must satisfy beyond P1 and P2. These checks know which members are faulty.
 
+use tiwa_crypto::hash::Digest;
 use tiwa_protocol::{
     directory::PeerId,
     register::{FaultKind, MemberFault, Precondition, Refusal, Version},
@@ -35,6 +36,26 @@ pub enum Failure {
     /// The run reached its limit of this many events.
     #[error("the operations did not end within {0} events")]
     EventLimitReached(usize),
+    /// The faulty party can rebuild the shared secret of this honest version, which has not fired.
+    #[error("the faulty party rebuilt the secret of the unfired honest version {0:?}")]
+    SecretLeaked(Version),
+    /// The faulty party or a feed has the envelope with this hash, whose release has not fired.
+    #[error("the faulty party has the envelope {0:?} of an unfired honest release")]
+    EnvelopeLeaked(Digest),
+    /// Two collections of one record returned different content.
+    #[error("two recipients of one record collected different content")]
+    RecipientsDisagree,
+}
+
+impl Failure {
+    /// Names the failure without the values of one run.
+    pub(super) fn describe_kind(&self) -> String {
+        match self {
+            Self::Violation(violation) => format!("{:?}", violation.kind),
+            Self::ExpectationNotMet(_) => self.to_string(),
+            _ => format!("{self:?}").chars().take_while(char::is_ascii_alphabetic).collect(),
+        }
+    }
 }
 
 /// Tracks the writes to one record, to decide which outcomes each may have.

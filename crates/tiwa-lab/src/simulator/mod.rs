@@ -4,6 +4,7 @@
 
 mod churn;
 mod client;
+mod command;
 mod invariants;
 mod liar;
 mod peer;
@@ -15,6 +16,7 @@ mod world;
 use std::collections::BTreeSet;
 
 pub use churn::{ChurnScenario, HandoffMetrics, run_churn_scenario};
+pub use command::simulate_seeds;
 pub use invariants::Failure;
 pub use liar::Lie;
 pub use scenario::{NetworkConditions, PeerFault, Scenario};

@@ -2,10 +2,8 @@
 
 use std::collections::HashMap;
 
-use crate::adversary::{
-    parallel::map_indexes,
-    trace::{Circuit, Operation, Trace},
-};
+use crate::adversary::trace::{Circuit, Operation, Trace};
+use crate::parallel::map_indexes;
 
 /// The weight of the prior that a ratio is 1, in samples.
 const PRIOR_WEIGHT: f32 = 0.5;

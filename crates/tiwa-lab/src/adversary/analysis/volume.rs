@@ -11,11 +11,9 @@ use super::{
     learning::{Folds, sum_over_committees},
 };
 use crate::{
-    adversary::{
-        parallel::map_indexes,
-        trace::{Hop, Links, Operation, Trace},
-    },
+    adversary::trace::{Hop, Links, Operation, Trace},
     emulator::{TappedConnection, Transmission},
+    parallel::map_indexes,
 };
 
 const BIN_US: i64 = 10_000;

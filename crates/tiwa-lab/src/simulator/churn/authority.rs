@@ -8,7 +8,7 @@ use tiwa_protocol::{
         Attestation, Entry, Finding, PeerId, PeerStatus, SEAL_DEMAND_REPORTER_COUNT,
         SEAL_VERDICT_REPORTER_COUNT, Statement, StatementKind, Verdict, count_seal_reporters,
     },
-    placement::ConfigurationId,
+    placement::{ConfigurationId, ShardId},
 };
 
 use super::cluster::{Cluster, Event, build_address};
@@ -39,6 +39,10 @@ impl Cluster {
             self.apply_entries(&[]);
         }
         if self.directory.epoch() > first_epoch {
+            for shard in (0..self.directory.shard_count()).map(ShardId) {
+                let configuration = self.directory.get_configuration(shard);
+                self.configurations.insert(configuration.id, configuration);
+            }
             for peer_id in self.list_peer_ids() {
                 self.transmit_event(Event::Directory(peer_id));
             }

@@ -114,7 +114,7 @@ impl Cluster {
                     host.handle_requests(store, &requests, now)
                 });
                 for mut reply in replies.into_iter().flatten() {
-                    self.tamper_reply(circuit.peer_id, &mut reply);
+                    self.tamper_reply(circuit.peer_id, &message.request, &mut reply);
                     self.transmit_event(Event::Client(ClientEvent::Notification(
                         circuit,
                         RequestEvent::Reply(encode(&reply)),

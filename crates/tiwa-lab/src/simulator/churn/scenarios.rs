@@ -10,7 +10,7 @@ use super::{
     byzantine_scripts,
     cluster::{Cluster, Peer},
     fault_scripts, obstruction_scripts,
-    release::scripts as release_scripts,
+    release::{scripts as release_scripts, splicing},
     resource_scripts,
 };
 use crate::{
@@ -132,6 +132,8 @@ pub enum ChurnScenario {
     DelayedRounds,
     /// Six members' clocks run up to 30% fast or slow, and the owners' clocks are 2 hours wrong.
     SkewedClocks,
+    /// An owner with up to 4 members splices observed fields, writes partially and equivocates.
+    SplicedFields,
 }
 
 impl ChurnScenario {
@@ -139,6 +141,7 @@ impl ChurnScenario {
         let (shard_count, record_count) = match self {
             Self::RandomChurn | Self::FullReplacement | Self::NetworkRestart => (2, RECORD_COUNT),
             Self::SlowRepair => (2, 40),
+            Self::SplicedFields => (1 + u32::from(seed.is_multiple_of(3)), RECORD_COUNT),
             Self::FullShard => (1, 305),
             Self::StagingFull => (1, 170),
             _ => (1, RECORD_COUNT),
@@ -200,6 +203,7 @@ impl ChurnScenario {
             Self::DeferredCertificates => release_scripts::defer_certificates,
             Self::DelayedRounds => release_scripts::delay_rounds,
             Self::SkewedClocks => release_scripts::skew_clocks,
+            Self::SplicedFields => splicing::splice_fields,
         };
         script(&mut cluster);
         cluster.finish_releases();
@@ -209,6 +213,7 @@ impl ChurnScenario {
         if self != Self::LateSeals {
             cluster.wait_for_erasure();
         }
+        cluster.check_secrecy();
         cluster
     }
 }
@@ -264,15 +269,18 @@ impl Cluster {
         self.peers.iter().filter(|peer| peer.is_reachable())
     }
 
+    /// Whether every reachable host reports that it holds no earlier configuration.
+    pub fn is_erased(&self) -> bool {
+        let hosts = self.iter_reachable_peers().flat_map(|peer| &peer.host);
+        hosts.flat_map(ShardHost::get_status).all(|status| {
+            status.unerased_count == 0
+                && status.configuration
+                    == self.directory.get_configuration(status.configuration.shard).id
+        })
+    }
+
     pub fn wait_for_erasure(&mut self) {
-        self.run_until(REPAIR_TIMEOUT, |cluster| {
-            let hosts = cluster.iter_reachable_peers().flat_map(|peer| &peer.host);
-            hosts.flat_map(ShardHost::get_status).all(|status| {
-                status.unerased_count == 0
-                    && status.configuration
-                        == cluster.directory.get_configuration(status.configuration.shard).id
-            })
-        });
+        self.run_until(REPAIR_TIMEOUT, Self::is_erased);
         let is_erased = self
             .iter_reachable_peers()
             .flat_map(|peer| peer.store.clone().list_configurations())

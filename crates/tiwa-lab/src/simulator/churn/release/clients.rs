@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use tiwa_crypto::{
-    envelope::{Envelope, Identity},
+    envelope::{Envelope, Grant, Identity},
     keys::{RecordId, RecordKeys},
     record::Plaintext,
     secret::Secret,
@@ -130,18 +130,28 @@ impl Cluster {
         });
     }
 
-    /// `age` draws from the operating system, so seeded bytes replace the envelope once it is opened.
     fn create_draft(&mut self, record_id: RecordId, deadline_ms: u64) -> ReleaseDraft {
+        let keys = self.get_record(record_id).keys.clone();
+        let (draft, grant) = self.generate_draft(&keys, deadline_ms);
+        self.get_record(record_id).grants.push((draft.policy.envelope_hash, grant));
+        draft
+    }
+
+    /// `age` draws from the operating system, so seeded bytes replace the envelope once it is opened.
+    pub(super) fn generate_draft(
+        &mut self,
+        keys: &RecordKeys,
+        deadline_ms: u64,
+    ) -> (ReleaseDraft, Grant) {
         let identity = Identity::derive(&Secret::generate(&mut self.rng));
-        let (keys, recipients) = (self.open_record(record_id).0, [identity.to_recipient()]);
+        let recipients = [identity.to_recipient()];
         let mut draft =
-            ReleaseDraft::new(&keys, &recipients, None, deadline_ms, INTERVAL_MS, &mut self.rng)
+            ReleaseDraft::new(keys, &recipients, None, deadline_ms, INTERVAL_MS, &mut self.rng)
                 .expect("there is one recipient");
         let grant = draft.envelope.open(&[identity]).expect("a recipient opens its envelope");
         draft.envelope = Envelope(self.rng.random::<[u8; 32]>().into());
         draft.policy.envelope_hash = draft.envelope.compute_hash();
-        self.get_record(record_id).grants.push((draft.policy.envelope_hash, grant));
-        draft
+        (draft, grant)
     }
 
     fn start_check_in(&mut self, record_id: RecordId, clock_error_ms: i64) {

@@ -101,6 +101,9 @@ impl Cluster {
         record_id: RecordId,
         message: &RoundMessage,
     ) {
+        if !self.releases.records.contains_key(&record_id) {
+            return;
+        }
         let (active, now) = (self.directory.get_configuration(about.shard), self.scheduler.now());
         let interceptor = self.get_interceptor();
         interceptor.configurations.entry(active.id).or_insert(active);

@@ -105,9 +105,10 @@ impl Cluster {
             let (circuit, message) = open_circuit(operation_id, outgoing, &mut self.rng);
             if let Some(proposal) = message.request.get_proposal()
                 && let Some(policy) = proposal.policy()
+                && let Some(record) = self.releases.records.get_mut(&record_id)
             {
                 let key = (proposal.version(), Some(proposal.header.compute_hash()));
-                self.get_record(record_id).envelope_hashes.insert(key, policy.envelope_hash);
+                record.envelope_hashes.insert(key, policy.envelope_hash);
             }
             let is_lost = self.releases.unreachable_members.contains(&circuit.peer_id);
             self.send_request(circuit, Some(message).filter(|_| !is_lost));

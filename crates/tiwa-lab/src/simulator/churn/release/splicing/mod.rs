@@ -1,0 +1,161 @@
+//! A faulty party that owns records and up to 4 members, and splices the fields that it has seen
+//! into messages for other records, versions, configurations and shards.
+
+mod checker;
+mod dealings;
+mod field_pool;
+mod knowledge;
+mod members;
+mod owner;
+#[cfg(test)]
+mod planted_faults;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use field_pool::FieldPool;
+use knowledge::Knowledge;
+use rand::{RngExt, seq::IndexedRandom};
+use tiwa_crypto::{
+    envelope::Grant,
+    hash::Digest,
+    keys::{RecordId, RecordKeys},
+};
+use tiwa_protocol::{
+    directory::PeerId,
+    placement::{Configuration, ShardId},
+    release::ReleaseDraft,
+};
+
+use super::clients::Update;
+use crate::simulator::{
+    churn::{adversary::Misbehavior, cluster::Cluster},
+    scenario::choose_value,
+};
+
+/// No run reaches this deadline.
+const UNREACHED_DEADLINE_MS: u64 = 86_400_000;
+/// Longer than the 10 minutes after which 7 complete members allow an erasure.
+const ERASURE_TIMEOUT: Duration = Duration::from_secs(720);
+
+#[derive(Default)]
+pub(super) struct FaultyParty {
+    members: Vec<PeerId>,
+    probabilities: Probabilities,
+    owner_keys: BTreeMap<RecordId, RecordKeys>,
+    /// The releases of its records. Honest recipients collect with the grants.
+    releases: Vec<(ReleaseDraft, Grant)>,
+    /// The content hash of the first collection of each of its records.
+    collected_hashes: BTreeMap<RecordId, Digest>,
+    knowledge: Knowledge,
+    field_pool: FieldPool,
+}
+
+/// Each seed disables some mutations, because a run with all of them rarely fires a release.
+#[derive(Clone, Copy, Default)]
+struct Probabilities {
+    /// That a new version of its own takes fields of a known version.
+    version_splice: f64,
+    /// That a write omits members or stripes, or only stages the version.
+    partial_write: f64,
+    /// That a write has 2 headers with one version number.
+    equivocation: f64,
+    /// That a member changes the commits or dealings that its seal lists.
+    seal_splice: f64,
+    /// That a member replaces a field of a message to a peer.
+    message_splice: f64,
+    /// That a member replaces a field of a reply to a client.
+    reply_splice: f64,
+}
+
+impl FaultyParty {
+    pub fn owns_envelope(&self, envelope_hash: Digest) -> bool {
+        self.releases.iter().any(|(draft, _)| draft.policy.envelope_hash == envelope_hash)
+    }
+}
+
+pub fn splice_fields(cluster: &mut Cluster) {
+    let member_count = choose_value(&[1, 1, 2, 3, 4, 4], &mut cluster.rng);
+    cluster.start_faulty_party(member_count);
+    let deadline_ms = cluster.rng.random_range(10_000..40_000);
+    cluster.add_releases(2, deadline_ms);
+    let updated_records = cluster.list_release_records();
+    cluster.add_releases(3, UNREACHED_DEADLINE_MS);
+
+    let rng = &mut cluster.rng;
+    cluster.releases.party.probabilities = Probabilities {
+        version_splice: choose_value(&[0.0, 0.4, 0.9], rng),
+        partial_write: choose_value(&[0.0, 0.3, 0.8], rng),
+        equivocation: choose_value(&[0.0, 0.5, 0.9], rng),
+        seal_splice: choose_value(&[0.0, 0.3, 0.9], rng),
+        message_splice: choose_value(&[0.0, 0.03, 0.3], rng),
+        reply_splice: choose_value(&[0.0, 0.5, 0.9], rng),
+    };
+    cluster.clients.load_probability = choose_value(&[0.0, 0.03], rng);
+    for _ in 0..cluster.rng.random_range(20..=40) {
+        cluster.read_faulty_stores();
+        run_random_step(cluster, &updated_records);
+        let duration = Duration::from_millis(cluster.rng.random_range(0..2500));
+        cluster.run_for(duration);
+    }
+
+    cluster.releases.party.probabilities = Probabilities::default();
+    cluster.finish_operations();
+    cluster.finish_release_operations();
+    for record in cluster.releases.records.values_mut() {
+        record.deadline_ms.take_if(|deadline_ms| *deadline_ms >= UNREACHED_DEADLINE_MS);
+    }
+    let [member, ..] = cluster.shuffle_members();
+    cluster.get_peer(member).restart_process();
+    cluster.wait_for_handoff();
+    cluster.run_until(ERASURE_TIMEOUT, |cluster| cluster.is_repaired() && cluster.is_erased());
+    for (_, grant) in cluster.releases.party.releases.clone() {
+        cluster.start_compared_collection(&grant);
+    }
+}
+
+fn run_random_step(cluster: &mut Cluster, updated_records: &[RecordId]) {
+    match cluster.rng.random_range(0..20) {
+        0..6 => cluster.send_faulty_write(),
+        6..13 => {
+            let recent = cluster.releases.party.releases.iter().rev().take(3);
+            for grant in Vec::from_iter(recent.map(|(_, grant)| grant.clone())) {
+                cluster.start_compared_collection(&grant);
+            }
+        }
+        13..15 => (0..8).for_each(|_| cluster.replay_message()),
+        15..17 => cluster.send_faulty_read(),
+        17 => {
+            let deadline_ms = cluster.get_true_time_ms() + 10_000;
+            let updates =
+                [Update::CheckIn(0), Update::Overwrite, Update::Delete, Update::Set(deadline_ms)];
+            let update = choose_value(&updates, &mut cluster.rng);
+            let record_id = choose_value(updated_records, &mut cluster.rng);
+            cluster.start_update(record_id, update);
+        }
+        _ => {
+            let seats = cluster.choose_configuration().seats;
+            let member = seats.choose(&mut cluster.rng).expect("there are 9 seats").peer_id;
+            let has_departure = cluster.peers.iter().any(|peer| peer.is_departing);
+            if !has_departure && cluster.rng.random_bool(0.2) {
+                cluster.submit_departure(member);
+            } else if !cluster.get_peer(member).is_departing {
+                cluster.get_peer(member).restart_process();
+            }
+        }
+    }
+}
+
+impl Cluster {
+    fn start_faulty_party(&mut self, member_count: usize) {
+        let members = self.shuffle_members()[..member_count].to_vec();
+        self.set_misbehavior(&members, Some(Misbehavior::SpliceFields));
+        self.get_interceptor().liars = members.clone();
+        self.releases.party.members = members;
+    }
+
+    /// Returns the active configuration of a random shard.
+    fn choose_configuration(&mut self) -> Configuration {
+        let shard = ShardId(self.rng.random_range(0..self.directory.shard_count()));
+        self.directory.get_configuration(shard)
+    }
+}
