@@ -12,4 +12,5 @@ stopped a shard's erasure. The options below were compared by reasoning; none wa
 | When a member is complete | It has the carried shares and its repair queue is idle | No gap at all: any owner can cause a gap, and old shares repair none |
 | One pending record in an old configuration | Encrypt it under a new key, then erase the old key | Keeping the configuration defeats resharing. Erasing and then rewriting loses a share in a crash |
 
-The proof of firing still signs only the network, the day and the envelope's hash.
+The proof of firing signs the configuration and the header's hash too. It does not name the record ID, which a
+feed's members must not learn.

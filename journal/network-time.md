@@ -23,4 +23,11 @@ early readings must still derive the hash that stored votes name.
 **Wrong guess.** The first draft set a clock back when 8 others were behind. Eight paused virtual machines would
 then have outvoted the 5 that ran, so it takes 9.
 
-**Open.** `CLOCK_MONOTONIC` follows a time daemon's slewing. `CLOCK_MONOTONIC_RAW` would close that gap.
+**Slewing.** The first version counted `CLOCK_MONOTONIC`, which follows a time daemon's slewing. By default chrony
+removes a large error by slewing at up to 8.3%, so one bad server would have moved network time by 2 hours a day.
+Correcting only the signed clock is not enough: reports are extrapolated for up to 5 s, and the rule "step to the
+fifth latest" would ratchet that gain in. The whole peer therefore counts `CLOCK_MONOTONIC_RAW`. A reading took 59 ns
+against 58.
+
+**Small steps.** A step of under 10 s was followed, so it fired a release up to 10 s early. Voting 10 s after each
+deadline would hide that, but delays every release. Instead the clock remembers the step, and follows only the rate.

@@ -36,6 +36,7 @@ use crate::{
     read_network_file,
     status::StatusFile,
     storage_driver::{StorageChannels, run_storage},
+    system_clocks::start_unadjusted_clock,
     ticker::suspend_idle_thread,
 };
 
@@ -131,7 +132,7 @@ async fn run_threads(
         config,
         identity_key,
         bootstrap_peers: network.bootstrap_peers,
-        clock: Clock::start(),
+        clock: start_unadjusted_clock(),
         connector,
         status_file,
         view,

@@ -1,11 +1,11 @@
 //! Passes the machine's clocks to the directory node, and reports a wrong wall clock.
 
 use std::{
-    fs,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
+use nix::time::ClockId;
 use tiwa_protocol::{directory::DirectoryNode, time::MonotonicTime};
 use tiwa_transport::Clock;
 
@@ -16,16 +16,14 @@ use crate::{
 
 const MIN_TIME_FILE_NAME: &str = "min-time";
 const SAVE_INTERVAL: Duration = Duration::from_secs(60);
-/// Unlike the monotonic clock, the uptime includes suspensions.
-const UPTIME_PATH: &str = "/proc/uptime";
-const MAX_UPTIME_READ_DURATION: Duration = Duration::from_millis(100);
+const MAX_CLOCK_READ_DURATION: Duration = Duration::from_millis(100);
 const MIN_SUSPENSION: Duration = Duration::from_secs(2);
 
 pub struct SystemClocks {
     min_time_path: PathBuf,
     next_save_at: MonotonicTime,
-    /// The uptime at the previous update, and when it was read.
-    uptime: Option<(Duration, MonotonicTime)>,
+    /// The machine's total suspension at the previous update.
+    total_suspension: Option<Duration>,
 }
 
 impl SystemClocks {
@@ -37,27 +35,23 @@ impl SystemClocks {
             None if path.exists() => tracing::warn!(?path, "ignoring an unreadable file"),
             None => {}
         }
-        Self { min_time_path: path, next_save_at: MonotonicTime::default(), uptime: None }
+        Self { min_time_path: path, next_save_at: MonotonicTime::default(), total_suspension: None }
     }
 
     /// Must precede each timeout of `node`.
     pub fn update_node(&mut self, node: &mut DirectoryNode, context: &PeerContext) {
         publish_clock_offset(node, context);
         self.save_min_time(node, context.clock.now());
-        if let Some(duration) = self.measure_suspension(sample_uptime(context.clock)) {
+        if let Some(duration) = self.measure_suspension(read_total_suspension()) {
             tracing::warn!(duration_s = duration.as_secs(), "the machine was suspended");
             node.handle_suspension(duration, context.clock.now());
         }
         node.set_wall_time(get_wall_time_ms(), context.clock.now());
     }
 
-    fn measure_suspension(
-        &mut self,
-        uptime: Option<(Duration, MonotonicTime)>,
-    ) -> Option<Duration> {
-        let (previous_uptime, read_at) = std::mem::replace(&mut self.uptime, uptime)?;
-        let (uptime, now) = uptime?;
-        let duration = uptime.checked_sub(previous_uptime + now.duration_since(read_at))?;
+    fn measure_suspension(&mut self, total: Option<Duration>) -> Option<Duration> {
+        let previous_total = self.total_suspension.replace(total?)?;
+        let duration = total?.checked_sub(previous_total)?;
         (duration >= MIN_SUSPENSION).then_some(duration)
     }
 
@@ -79,15 +73,27 @@ pub fn get_wall_time_ms() -> u64 {
 
 /// Returns the time since the machine started, which all its processes share.
 pub fn read_uptime() -> Option<Duration> {
-    let uptime_s = fs::read_to_string(UPTIME_PATH).ok()?.split(' ').next()?.parse().ok()?;
-    Duration::try_from_secs_f64(uptime_s).ok()
+    read_clock(ClockId::CLOCK_BOOTTIME)
 }
 
-/// Returns `None` also if the thread was preempted, since the two clocks are then not comparable.
-fn sample_uptime(clock: Clock) -> Option<(Duration, MonotonicTime)> {
-    let started_at = clock.now();
+/// Starts a clock that no time daemon adjusts. Linux slews `CLOCK_MONOTONIC` with the wall clock,
+/// so a wrong time server could otherwise move the network time by up to 10%.
+pub fn start_unadjusted_clock() -> Clock {
+    Clock::start_with_source(|| {
+        read_clock(ClockId::CLOCK_MONOTONIC_RAW).expect("Linux has CLOCK_MONOTONIC_RAW")
+    })
+}
+
+fn read_clock(clock_id: ClockId) -> Option<Duration> {
+    clock_id.now().ok().map(Duration::from)
+}
+
+/// Returns the part of the uptime that monotonic clocks omit, or `None` if the thread was preempted.
+fn read_total_suspension() -> Option<Duration> {
+    let started_at = read_clock(ClockId::CLOCK_MONOTONIC)?;
     let uptime = read_uptime()?;
-    (clock.now() <= started_at + MAX_UPTIME_READ_DURATION).then_some((uptime, started_at))
+    (read_clock(ClockId::CLOCK_MONOTONIC)? <= started_at + MAX_CLOCK_READ_DURATION)
+        .then(|| uptime.saturating_sub(started_at))
 }
 
 fn publish_clock_offset(node: &DirectoryNode, context: &PeerContext) {
@@ -108,14 +114,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn suspension_is_the_uptime_that_the_monotonic_clock_omits() {
+    fn suspension_is_the_increase_of_the_total_since_the_last_valid_reading() {
         let next_save_at = MonotonicTime::default();
-        let mut clocks = SystemClocks { min_time_path: PathBuf::new(), next_save_at, uptime: None };
-        for (uptime_s, monotonic_s, expected_s) in
-            [(500, 0, None), (560, 60, None), (4161, 61, Some(3600)), (4162, 62, None)]
+        let mut clocks =
+            SystemClocks { min_time_path: PathBuf::new(), next_save_at, total_suspension: None };
+        for (total_s, expected_s) in
+            [(Some(500), None), (Some(501), None), (None, None), (Some(4101), Some(3600))]
         {
-            let now = MonotonicTime(Duration::from_secs(monotonic_s));
-            let duration = clocks.measure_suspension(Some((Duration::from_secs(uptime_s), now)));
+            let duration = clocks.measure_suspension(total_s.map(Duration::from_secs));
             assert_eq!(duration, expected_s.map(Duration::from_secs));
         }
     }

@@ -204,9 +204,10 @@ impl ReadOperation {
         else {
             return Ok(());
         };
-        self.get_agreed_collector(&carried)?;
-        for (member_index, part) in std::mem::take(&mut self.carried.parts) {
-            let result = self.get_agreed_collector(&carried)?.add_part(member_index, &part);
+        let parts = std::mem::take(&mut self.carried.parts);
+        let collector = self.get_agreed_collector(&carried)?;
+        let results = parts.iter().map(|(index, part)| (*index, collector.add_part(*index, part)));
+        for (member_index, result) in Vec::from_iter(results) {
             self.record_fault(member_index, result);
         }
         Ok(())
@@ -239,9 +240,8 @@ impl ReadOperation {
         let collector = match self.collectors.entry(proposal.version()) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let commit =
-                    agreed.commit.clone().verify(&self.tracker.record_id, proposal.configuration);
-                entry.insert(VersionCollector::new(commit.map_err(|_| FaultKind::InvalidVersion)?))
+                let commit = self.tracker.verify_shard_commit(agreed.commit.clone())?;
+                entry.insert(VersionCollector::new(commit))
             }
         };
         if collector.commit.proposal != *proposal {

@@ -339,10 +339,18 @@ impl RequestTracker {
 
     /// Verifies a commit of an earlier configuration, which does not show that it was carried.
     pub fn verify_earlier_commit(&self, commit: Commit) -> Result<VerifiedCommit, FaultKind> {
+        if commit.proposal.configuration == self.configuration.id {
+            return Err(FaultKind::InvalidVersion);
+        }
+        self.verify_shard_commit(commit)
+    }
+
+    /// Verifies a commit of this configuration or an earlier one of its shard.
+    pub fn verify_shard_commit(&self, commit: Commit) -> Result<VerifiedCommit, FaultKind> {
         let (named, current) = (commit.proposal.configuration, self.configuration.id);
         let verified = commit.verify(&self.record_id, named).ok();
         verified
-            .filter(|_| named.shard == current.shard && named < current)
+            .filter(|_| named.shard == current.shard && named <= current)
             .ok_or(FaultKind::InvalidVersion)
     }
 

@@ -15,13 +15,13 @@ use tiwa_crypto::{
 use super::{
     Ballot, Certificate, RoundMessage,
     context::{Context, Position},
-    feed::{FiringProof, compute_period},
+    feed::{FiringProof, FiringSource, compute_period},
     grace::{GRACE_PERIOD, MAX_QUORUM_DELAY},
     policy::open_envelope,
 };
 use crate::{
     placement::QUORUM,
-    register::{RecordState, StoreError},
+    register::{Header, RecordState, StoreError},
     time::MonotonicTime,
 };
 
@@ -161,7 +161,7 @@ impl Round {
             state.save(context.store, &position.get_record_key(self.record_id));
         }
         if !self.firings.contains_key(&own_index)
-            && let Some((signature, share)) = sign_firing(context, state)
+            && let Some((signature, share)) = sign_firing(context, position, state)
         {
             messages.push(RoundMessage::Fired(signature, share.clone()));
             self.unverified_firings.insert(own_index, (signature, share));
@@ -212,11 +212,13 @@ impl Round {
         if std::mem::replace(&mut self.period, period) != period {
             self.firings.clear();
         }
+        let source = build_firing_source(position, &held.proposal.header);
         for (index, (signature, share)) in std::mem::take(&mut self.unverified_firings) {
             let key = position.configuration.get_seat(index).identity_key;
             if (self.firings.len() < THRESHOLD || index == position.member_index)
                 && FiringProof::is_valid_part(
                     context.directory,
+                    source,
                     (period, policy.envelope_hash),
                     &key,
                     &signature,
@@ -238,10 +240,7 @@ impl Round {
             .chain(self.firings.range(..position.member_index));
         let signatures =
             own_first.take(THRESHOLD).map(|(&index, &(signature, _))| (index, signature));
-        let proof = FiringProof {
-            shard: position.configuration.id.shard,
-            signatures: signatures.collect(),
-        };
+        let proof = FiringProof { source, signatures: signatures.collect() };
         let envelope = open_envelope(&attachment, &polynomial.to_secret())
             .filter(|envelope| envelope.compute_hash() == policy.envelope_hash);
         Ok(Progress::Opened(envelope.map(|envelope| (envelope, proof))))
@@ -262,8 +261,20 @@ pub(super) fn list_sync_messages(
 }
 
 /// Returns the content of this member's `Fired`, if it has fired and holds a share.
-pub(super) fn sign_firing(context: &Context, state: &RecordState) -> Option<(Signature, Share)> {
+pub(super) fn sign_firing(
+    context: &Context,
+    position: &Position,
+    state: &RecordState,
+) -> Option<(Signature, Share)> {
     let held = state.get_fired_version()?;
     let (hash, share) = (held.proposal.policy()?.envelope_hash, held.share.clone()?);
-    Some((FiringProof::sign_part(context.directory, hash, context.member.identity_key()), share))
+    let source = build_firing_source(position, &held.proposal.header);
+    Some((
+        FiringProof::sign_part(context.directory, source, hash, context.member.identity_key()),
+        share,
+    ))
+}
+
+fn build_firing_source(position: &Position, header: &Header) -> FiringSource {
+    FiringSource { configuration: position.configuration.id, header_hash: header.compute_hash() }
 }

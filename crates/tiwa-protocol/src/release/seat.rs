@@ -198,7 +198,8 @@ impl ReleaseSeat {
             && get_start_ms(state, outages) > Some(context.time_ms);
         let messages = [
             round.and_then(|round| round.get_own_message(self.position.member_index)),
-            sign_firing(context, state).map(|(proof, share)| RoundMessage::Fired(proof, share)),
+            sign_firing(context, &self.position, state)
+                .map(|(proof, share)| RoundMessage::Fired(proof, share)),
             is_waiting.then_some(RoundMessage::Waiting),
         ];
         for message in list_sync_messages(state).chain(messages.into_iter().flatten()) {

@@ -9,7 +9,7 @@ const DRIFT_DIVISOR: u32 = 10_000;
 /// The clock slews by at most one part in this many: 200 ppm.
 const SLEW_DIVISOR: u32 = 5_000;
 /// A larger change of the wall clock's offset between two readings is a step.
-const MIN_STEP_MS: u64 = 1_000;
+const MIN_STEP_MS: u128 = 1_000;
 
 pub(super) struct SteadyClock {
     /// The Unix time at `updated_at`.
@@ -17,15 +17,24 @@ pub(super) struct SteadyClock {
     updated_at: MonotonicTime,
     /// When the wall clock was last within [`MAX_CLOCK_OFFSET_MS`].
     agreed_at: MonotonicTime,
-    /// The absolute offset of the previous wall clock reading.
-    wall_offset_ms: u64,
+    /// The previous wall clock reading minus the time.
+    wall_offset_ms: i128,
+    /// The lead that the wall clock gained in a step. Following it would fire releases early.
+    ignored_lead_ms: u64,
     is_slewing: bool,
 }
 
 impl SteadyClock {
     pub fn new(time_ms: u64, now: MonotonicTime) -> Self {
         let time = Duration::from_millis(time_ms);
-        Self { time, updated_at: now, agreed_at: now, wall_offset_ms: 0, is_slewing: false }
+        Self {
+            time,
+            updated_at: now,
+            agreed_at: now,
+            wall_offset_ms: 0,
+            ignored_lead_ms: 0,
+            is_slewing: false,
+        }
     }
 
     pub fn get_time_ms(&self, now: MonotonicTime) -> u64 {
@@ -43,19 +52,26 @@ impl SteadyClock {
     pub fn observe_wall_time(&mut self, wall_time_ms: u64, now: MonotonicTime) {
         let elapsed = now.duration_since(self.updated_at);
         (self.time, self.updated_at) = (self.time + elapsed, now);
-        let offset_ms = wall_time_ms.abs_diff(self.get_time_ms(now));
+        let offset_ms = i128::from(wall_time_ms) - i128::from(self.get_time_ms(now));
+        let previous_offset_ms = std::mem::replace(&mut self.wall_offset_ms, offset_ms);
         let max_slew = elapsed / SLEW_DIVISOR;
-        let min_step_ms = MIN_STEP_MS + 2 * max_slew.as_millis() as u64;
-        if offset_ms <= MAX_CLOCK_OFFSET_MS {
-            (self.is_slewing, self.agreed_at) = (true, now);
-        } else if offset_ms.abs_diff(self.wall_offset_ms) > min_step_ms {
-            let max_drift = now.duration_since(self.agreed_at) / DRIFT_DIVISOR;
-            self.is_slewing = offset_ms < self.wall_offset_ms
-                && offset_ms <= MAX_CLOCK_OFFSET_MS + max_drift.as_millis() as u64;
+        let is_step =
+            offset_ms.abs_diff(previous_offset_ms) > MIN_STEP_MS + 2 * max_slew.as_millis();
+        if is_step {
+            self.ignored_lead_ms =
+                offset_ms.try_into().ok().filter(|&lead| lead <= MAX_CLOCK_OFFSET_MS).unwrap_or(0);
         }
-        self.wall_offset_ms = offset_ms;
+        let (error_ms, tolerance_ms) = (offset_ms.unsigned_abs(), u128::from(MAX_CLOCK_OFFSET_MS));
+        let max_drift = now.duration_since(self.agreed_at) / DRIFT_DIVISOR;
+        if error_ms <= tolerance_ms {
+            (self.is_slewing, self.agreed_at) = (true, now);
+        } else if error_ms > tolerance_ms + max_drift.as_millis() {
+            self.is_slewing = false;
+        } else if is_step {
+            self.is_slewing = error_ms < previous_offset_ms.unsigned_abs();
+        }
         if self.is_slewing {
-            self.time = Duration::from_millis(wall_time_ms)
+            self.time = Duration::from_millis(wall_time_ms.saturating_sub(self.ignored_lead_ms))
                 .clamp(self.time.saturating_sub(max_slew), self.time + max_slew);
         }
     }
@@ -104,10 +120,29 @@ mod tests {
 
     #[test]
     fn step_that_lasts_a_year_is_not_followed() {
-        for offset_ms in [-2 * DAY_MS, -11_000, 11_000, 600_000, 2 * DAY_MS] {
+        for offset_ms in [-2 * DAY_MS, -11_000, 1_100, 9_000, 11_000, 600_000, 2 * DAY_MS] {
             let mut machine = Machine::new(0);
             machine.run_days(30, 0);
             assert_eq!(machine.run_days(365, offset_ms), 0, "offset_ms is {offset_ms}");
+        }
+    }
+
+    #[test]
+    fn drift_is_cancelled_while_a_small_lead_is_ignored() {
+        for drift_ppm in [-100, 100] {
+            let mut machine = Machine::new(drift_ppm);
+            assert!(machine.run_days(365, 5_000) < 10);
+            assert_eq!(machine.run_days(1, 0), 0);
+        }
+    }
+
+    #[test]
+    fn wall_clock_that_a_time_daemon_slews_away_is_not_followed() {
+        let mut clock = SteadyClock::new(START_TIME_MS, MonotonicTime::default());
+        for elapsed_ms in (0..DAY_MS as u64).step_by(1000) {
+            let now = MonotonicTime(Duration::from_millis(elapsed_ms));
+            clock.observe_wall_time(START_TIME_MS + elapsed_ms + elapsed_ms / 12, now);
+            assert!(clock.get_time_ms(now) < START_TIME_MS + elapsed_ms + 100);
         }
     }
 

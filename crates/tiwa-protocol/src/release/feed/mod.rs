@@ -16,7 +16,7 @@ pub use page::{
     FeedAttestation, FeedPage, FeedReply, FeedRequest, MAX_FEED_MESSAGE_BYTES,
     MAX_REQUESTED_ENVELOPES, MAX_REQUESTED_PAGES, PageError, VerifiedPage,
 };
-pub use proof::{AdmissionProof, FiringProof};
+pub use proof::{AdmissionProof, FiringProof, FiringSource};
 use serde::{Deserialize, Serialize};
 pub(super) use set::FeedSet;
 use tiwa_crypto::{

@@ -15,18 +15,27 @@ use tiwa_crypto::{
 use super::{FeedId, compute_period};
 use crate::{
     directory::{Directory, PeerId},
-    placement::{Configuration, ConfigurationId, ShardId},
+    placement::{Configuration, ConfigurationId},
 };
 
 const FIRING_DOMAIN: &str = "tiwa/1/release-fired";
 const ADMISSION_DOMAIN: &str = "tiwa/1/feed-admission";
 
+/// The version that fired an envelope. It shows a feed's members the shard, but not the record.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FiringSource {
+    /// The signers' configuration. A proof is valid while they have their seats in its shard.
+    pub configuration: ConfigurationId,
+    /// The hash of the version's header.
+    pub header_hash: Digest,
+}
+
 /// The signatures of 5 members of a record's committee that they have fired an envelope, for one
 /// day's feeds. One of them is honest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FiringProof {
-    /// The record's shard. The proof is valid while the signers have their seats in it.
-    pub shard: ShardId,
+    /// What the signers fired.
+    pub source: FiringSource,
     /// By signer.
     pub signatures: BTreeMap<MemberIndex, Signature>,
 }
@@ -38,18 +47,24 @@ pub struct AdmissionProof(pub BTreeMap<MemberIndex, Signature>);
 
 impl FiringProof {
     /// Signs one member's part, for the feeds of the current day of `directory`.
-    pub fn sign_part(directory: &Directory, envelope_hash: Digest, key: &SigningKey) -> Signature {
+    pub fn sign_part(
+        directory: &Directory,
+        source: FiringSource,
+        envelope_hash: Digest,
+        key: &SigningKey,
+    ) -> Signature {
         let period = compute_period(directory.log_time_ms());
-        key.sign_value(FIRING_DOMAIN, &(directory.network_id(), period, envelope_hash))
+        key.sign_value(FIRING_DOMAIN, &(directory.network_id(), source, period, envelope_hash))
     }
 
     pub(in crate::release) fn is_valid_part(
         directory: &Directory,
+        source: FiringSource,
         (period, envelope_hash): (u32, Digest),
         key: &VerifyingKey,
         signature: &Signature,
     ) -> bool {
-        let value = (directory.network_id(), period, envelope_hash);
+        let value = (directory.network_id(), source, period, envelope_hash);
         key.verify_value(FIRING_DOMAIN, &value, signature).is_ok()
     }
 
@@ -60,16 +75,17 @@ impl FiringProof {
         sender: PeerId,
         period_and_hash: (u32, Digest),
     ) -> bool {
-        if self.shard.0 >= directory.shard_count() || self.signatures.len() != THRESHOLD {
+        let shard = self.source.configuration.shard;
+        if shard.0 >= directory.shard_count() || self.signatures.len() != THRESHOLD {
             return false;
         }
-        let committee = directory.get_configuration(self.shard);
+        let committee = directory.get_configuration(shard);
         committee
             .find_member_index(sender)
             .is_some_and(|index| self.signatures.contains_key(&index))
             && self.signatures.iter().all(|(&index, signature)| {
                 let key = &committee.get_seat(index).identity_key;
-                Self::is_valid_part(directory, period_and_hash, key, signature)
+                Self::is_valid_part(directory, self.source, period_and_hash, key, signature)
             })
     }
 }

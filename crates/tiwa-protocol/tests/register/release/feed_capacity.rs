@@ -5,7 +5,7 @@ use tiwa_protocol::{
     directory::PeerId,
     release::{
         ReleaseMessage,
-        feed::{AdmissionProof, FeedCursor, FeedId, FiringProof},
+        feed::{AdmissionProof, FeedCursor, FeedId, FiringProof, FiringSource},
     },
 };
 
@@ -22,19 +22,17 @@ fn inject_entry(
     let (directory, hash) = (&network.directory, envelope.compute_hash());
     let configuration = feed.get_configuration(directory).id;
     let get_key = |peer_id: &PeerId| &network.peers[peer_id.0 as usize].key;
-    let firings =
-        firing_signers.iter().map(|id| FiringProof::sign_part(directory, hash, get_key(id)));
+    let source = FiringSource { configuration, header_hash: hash };
+    let firings = firing_signers
+        .iter()
+        .map(|id| FiringProof::sign_part(directory, source, hash, get_key(id)));
     let admissions = admission_signers.iter().map(|id| {
         AdmissionProof::sign_part(directory.network_id(), configuration, (feed, hash), get_key(id))
     });
     let signatures = MemberIndex::ALL.into_iter().zip(firings).collect();
     let admission = AdmissionProof(MemberIndex::ALL.into_iter().zip(admissions).collect());
     let messages = vec![
-        ReleaseMessage::Deliver(
-            feed,
-            envelope,
-            FiringProof { shard: configuration.shard, signatures },
-        ),
+        ReleaseMessage::Deliver(feed, envelope, FiringProof { source, signatures }),
         ReleaseMessage::Certify(feed, hash, admission),
     ];
     network.inject_batch(firing_signers[0], to, configuration, messages);
