@@ -12,5 +12,13 @@ stopped a shard's erasure. The options below were compared by reasoning; none wa
 | When a member is complete | It has the carried shares and its repair queue is idle | No gap at all: any owner can cause a gap, and old shares repair none |
 | One pending record in an old configuration | Encrypt it under a new key, then erase the old key | Keeping the configuration defeats resharing. Erasing and then rewriting loses a share in a crash |
 
+A second model review, of every signature, hash and tally, found three more faults by reading.
+
+| Fault | Chosen | Rejected |
+|---|---|---|
+| A member deals versions that only 4 others hold, and sends no fragment. The first fix gave up after 72 s for each fragment, 2 at a time, and every proposal and audit queued them again | A delay budget for each holder, and failed repairs block nothing. With 20 versions of 2 MiB the shard stayed sealed for 92 s | Counting timeouts: one lost reply expires 500 small requests at once. One limit for the whole queue: a repair after 3 wiped disks takes minutes, and must finish. Waiting for all at once: 2 GB of pieces in memory |
+| A poll got a fresh proof of firing every day, so one member could fill the feeds with repeats | No proof once a manifest carries the delivery | |
+| Audit digests were linear in predictable hashes | A salt for each audit | |
+
 The proof of firing signs the configuration and the header's hash too. It does not name the record ID, which a
 feed's members must not learn.

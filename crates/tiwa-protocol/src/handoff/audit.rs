@@ -3,13 +3,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::RngExt;
-use tiwa_crypto::{keys::RecordId, vss::SHARE_COUNT};
+use tiwa_crypto::{hash::Digest, keys::RecordId, vss::SHARE_COUNT};
 
 use super::{
-    FragmentId, Message, Seal,
+    CommitSummary, FragmentId, Message,
     context::{Context, StepError, StepResult},
     durable::{RECORD_READ_COST_BYTES, RecordScan, Row, Tenure},
-    repair::{get_fragment_bytes, load_fragment, verify_fragment},
+    repair::{VersionStatus, get_fragment_bytes, load_fragment, verify_fragment},
     shard::Shard,
 };
 use crate::{
@@ -23,7 +23,6 @@ const AUDIT_INTERVAL: Duration = Duration::from_secs(120);
 const GAP_CONFIRMATION_DELAY: Duration = Duration::from_secs(25);
 /// Fragment bytes that one audit reads and verifies.
 const SCRUB_BYTES: usize = 256 << 10;
-const BUCKET_COUNT: usize = 64;
 /// More than a member holds, so a full set of reports includes a gap.
 const MAX_REPORTED_RECORDS: usize = SHARE_COUNT * MAX_RECORDS_PER_SHARD + 1;
 const MAX_RESUME_AUDIT_DELAY: Duration = Duration::from_secs(10);
@@ -79,18 +78,6 @@ impl Audit {
     }
 }
 
-fn get_bucket_index(commit: &Commit) -> usize {
-    usize::from(commit.proposal.header.owner_key.0[0]) % BUCKET_COUNT
-}
-
-fn compute_digests(commits: &[Commit]) -> Vec<u64> {
-    let mut digests = vec![0; BUCKET_COUNT];
-    for commit in commits {
-        digests[get_bucket_index(commit)] ^= Seal::hash_item(commit).to_u64();
-    }
-    digests
-}
-
 impl Shard {
     pub fn advance_audit(&mut self, context: &mut Context) -> StepResult {
         if !self.has_served || self.sealed_at.is_some() {
@@ -111,9 +98,9 @@ impl Shard {
         }
         self.audit.due_at = context.now + AUDIT_INTERVAL;
         let mut scan = RecordScan::load(context.store, configuration);
-        let digests = compute_digests(&scan.list_new_commits());
+        let summary = CommitSummary::new(Digest(context.rng.random()), &scan.list_new_commits());
         for _ in 0..std::mem::replace(&mut self.audit.source_count, 1) {
-            self.request_inventory(context, false, digests.clone());
+            self.request_inventory(context, false, Some(summary.clone()));
         }
         self.scrub_fragments(context, &mut scan);
         context.store.sync()?;
@@ -129,14 +116,14 @@ impl Shard {
         &mut self,
         context: &mut Context,
         needs_manifest: bool,
-        digests: Vec<u64>,
+        summary: Option<CommitSummary>,
     ) {
         let members = self.active.seats.iter().map(|seat| seat.peer_id);
         let members: Vec<_> =
             members.filter(|&id| id != context.peer_id && context.is_active(id)).collect();
         self.audit.request_count += 1;
         if let Some(index) = self.audit.request_count.checked_rem(members.len()) {
-            let message = Message::GetInventory { needs_manifest, digests };
+            let message = Message::GetInventory { needs_manifest, summary };
             context.send_message(members[index], self.active.id, &self.signer.skipped, message);
         }
     }
@@ -146,7 +133,7 @@ impl Shard {
         context: &mut Context,
         requester: PeerId,
         needs_manifest: bool,
-        digests: &[u64],
+        summary: Option<&CommitSummary>,
     ) -> StepResult {
         let mut manifest = None;
         if needs_manifest {
@@ -160,11 +147,9 @@ impl Shard {
         let scan = RecordScan::load(context.store, self.active.id);
         context.charge_requester(requester, (scan.states.len() + 1) * RECORD_READ_COST_BYTES);
         let mut commits = scan.list_new_commits();
-        let own_digests = compute_digests(&commits);
-        commits.retain(|commit| {
-            let bucket_index = get_bucket_index(commit);
-            digests.get(bucket_index) != own_digests.get(bucket_index)
-        });
+        if let Some(summary) = summary {
+            summary.retain_differing_commits(&mut commits);
+        }
         context.send_message(
             requester,
             self.active.id,
@@ -202,7 +187,12 @@ impl Shard {
                 held.mark_pieces_lost();
                 state.save(context.store, &RecordKey { configuration: self.active.id, record_id });
             }
-            self.repair.add_fragment(&proposal, id.member_index, &self.active);
+            self.repair.add_fragment(
+                &proposal,
+                id.member_index,
+                &self.active,
+                VersionStatus::Committed,
+            );
         }
     }
 }

@@ -16,7 +16,7 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Complaint, Contribution, Manifest, Seal, SealedPart,
+    CommitSummary, Complaint, Contribution, Manifest, Seal, SealedPart,
     context::{StepResult, ignore_unless},
 };
 use crate::{
@@ -72,8 +72,8 @@ pub enum Message {
     GetInventory {
         /// Whether to include the active manifest.
         needs_manifest: bool,
-        /// The requester's digest of each bucket of records. Empty requests every bucket.
-        digests: Vec<u64>,
+        /// The requester's commits. `None` requests every bucket.
+        summary: Option<CommitSummary>,
     },
     /// What a member knows of its shard.
     Inventory {

@@ -4,6 +4,7 @@
 
 mod attempt;
 mod audit;
+mod commit_summary;
 mod confirmation;
 mod context;
 mod contribution;
@@ -18,12 +19,14 @@ mod message;
 mod message_size;
 mod pacing;
 mod repair;
+mod repair_history;
 mod retirement;
 mod seal_demand;
 mod shard;
 mod signer;
 mod skip;
 
+pub use commit_summary::CommitSummary;
 pub use contribution::{Complaint, Contribution, Seal, SealedPart, SignedSeal};
 pub use durable::is_completeness_proof;
 pub use host::{DEFAULT_REPAIR_BYTES_PER_S, HostAction, ShardHost, ShardStatus};

@@ -15,6 +15,7 @@ use super::{
     FragmentId, Message,
     context::{Context, StepResult},
     durable::{FragmentLedger, RECORD_READ_COST_BYTES, Row, load_ledger},
+    repair_history::RepairHistory,
     shard::Shard,
 };
 use crate::{
@@ -31,9 +32,6 @@ const MAX_REQUESTED_BYTES: usize = 4 << 20;
 const MAX_REPLY_BYTES: usize = 2 << 20;
 /// Each request to one source waits this much longer than the one before, up to 8 steps.
 const TIMEOUT_STEP: Duration = Duration::from_secs(2);
-/// Once 3 members lack a fragment, a source that has ignored this many requests, which take 72 s,
-/// counts as lacking it too. An owner and one member could otherwise keep the shard sealed.
-const MAX_UNANSWERED_REQUESTS: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct RepairQueue {
@@ -42,37 +40,70 @@ pub(super) struct RepairQueue {
     unavailable: BTreeSet<FragmentId>,
     /// Fragments whose owner dealt pieces that are not a codeword.
     undecodable: BTreeMap<FragmentId, PieceCommitment>,
+    history: RepairHistory,
     /// Whether a sealed shard waits for this queue.
     pub is_urgent: bool,
 }
 
+/// How certain it is that the sources of a fragment have received theirs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum VersionStatus {
+    /// One member has listed it, so its write may be in progress.
+    Reported,
+    /// This member or a manifest has its commit.
+    Committed,
+}
+
 struct RepairTask {
+    status: VersionStatus,
     commitment: PieceCommitment,
     holders: [PeerId; SHARE_COUNT],
     sources: BTreeMap<MemberIndex, Source>,
 }
 
 enum Source {
-    Requested { request_count: u32, timeout_at: MonotonicTime },
+    Requested { request_count: u32, requested_at: MonotonicTime, timeout_at: MonotonicTime },
     Received(Vec<VerifiedPiece>),
     Absent,
 }
 
 impl RepairQueue {
+    /// Returns the queue with which the next active configuration starts.
+    pub fn into_successor(self) -> Self {
+        Self { history: self.history, ..Self::default() }
+    }
+
+    /// Forgets repaired fragments and former members, once the gaps of `active` are queued.
+    pub fn prune_history(&mut self, active: &Configuration) {
+        self.history.retain_entries(
+            |id| self.tasks.contains_key(id),
+            |holder| active.find_member_index(holder).is_some(),
+        );
+    }
+
     pub fn add_fragment(
         &mut self,
         proposal: &Proposal,
         member_index: MemberIndex,
         source: &Configuration,
+        status: VersionStatus,
     ) {
         let id = FragmentId::new(proposal, member_index);
-        if let Some((commitment, _)) = proposal.get_commitments()
-            && self.undecodable.get(&id) != Some(&commitment)
-            && self.tasks.get(&id).is_none_or(|task| task.commitment != commitment)
-        {
-            let holders = source.seats.map(|seat| seat.peer_id);
-            self.unavailable.remove(&id);
-            self.tasks.insert(id, RepairTask { commitment, holders, sources: BTreeMap::new() });
+        let Some((commitment, _)) = proposal.get_commitments() else { return };
+        match self.tasks.get_mut(&id) {
+            _ if self.undecodable.get(&id) == Some(&commitment) => {}
+            Some(task) if task.commitment == commitment => {
+                // A source that lacked the fragment during the write may have it now.
+                if (task.status, status) == (VersionStatus::Reported, VersionStatus::Committed) {
+                    task.status = status;
+                    task.sources.retain(|_, source| !matches!(source, Source::Absent));
+                }
+            }
+            _ => {
+                let (holders, sources) = (source.seats.map(|seat| seat.peer_id), BTreeMap::new());
+                self.unavailable.remove(&id);
+                self.tasks.insert(id, RepairTask { status, commitment, holders, sources });
+            }
         }
     }
 
@@ -87,12 +118,13 @@ impl RepairQueue {
             .sum()
     }
 
+    /// Whether only retries of failed repairs remain. Nothing waits for those.
     pub fn is_idle(&self) -> bool {
-        self.tasks.is_empty()
+        self.tasks.iter().all(|(&id, task)| self.history.has_failed(id, &task.commitment))
     }
 
     pub fn is_complete(&self) -> bool {
-        self.is_idle() && self.unavailable.is_empty()
+        self.tasks.is_empty() && self.unavailable.is_empty()
     }
 
     pub fn clear_unavailable(&mut self) {
@@ -101,15 +133,40 @@ impl RepairQueue {
 }
 
 impl RepairTask {
+    /// Whether more members lack the fragment than a saved write leaves out.
+    fn is_scarce(&self, context: &Context, own_index: MemberIndex) -> bool {
+        let absent_count = usize::from(self.holders[own_index.to_usize()] == context.peer_id)
+            + self.sources.values().filter(|source| matches!(source, Source::Absent)).count();
+        absent_count > SHARE_COUNT - QUORUM
+    }
+
+    /// Charges each active holder for its ignored request, if the fragment is scarce.
+    fn record_timeouts(
+        &self,
+        context: &Context,
+        own_index: MemberIndex,
+        history: &mut RepairHistory,
+    ) {
+        for (index, source) in self.sources.iter().filter(|_| self.is_scarce(context, own_index)) {
+            let holder = self.holders[index.to_usize()];
+            if let &Source::Requested { requested_at, timeout_at, .. } = source
+                && timeout_at <= context.now
+                && context.is_active(holder)
+            {
+                history.record_timeout(holder, requested_at, timeout_at);
+            }
+        }
+    }
+
     /// Returns the sources to ask now, or `None` if the remaining ones cannot supply the fragment.
     fn select_sources(
         &self,
         context: &Context,
         own_index: MemberIndex,
+        history: &RepairHistory,
     ) -> Option<Vec<MemberIndex>> {
         let (mut candidates, mut expected_count) = (Vec::new(), 0);
-        let absent_count = usize::from(self.holders[own_index.to_usize()] == context.peer_id)
-            + self.sources.values().filter(|source| matches!(source, Source::Absent)).count();
+        let is_scarce = self.is_scarce(context, own_index);
         for index in MemberIndex::ALL {
             let holder = self.holders[index.to_usize()];
             let status = context.get_peer_status(holder);
@@ -124,8 +181,10 @@ impl RepairTask {
                     }
                     expected_count += 1;
                 }
-                Some(Source::Requested { request_count: MAX_UNANSWERED_REQUESTS.., .. })
-                    if absent_count > SHARE_COUNT - QUORUM && status == PeerStatus::Active => {}
+                Some(Source::Requested { .. })
+                    if is_scarce
+                        && status == PeerStatus::Active
+                        && history.is_withholding(holder) => {}
                 Some(&Source::Requested { request_count, .. }) => {
                     candidates.push((request_count, status, index))
                 }
@@ -233,11 +292,12 @@ impl Shard {
         context: &mut Context,
         member_index: MemberIndex,
         fragments: impl Iterator<Item = (&'a Proposal, &'a Configuration)>,
+        status: VersionStatus,
     ) {
         let ledger = load_ledger(context.store, self.target.id);
         for (proposal, source) in fragments {
             if !self.has_fragment(context, &ledger, proposal, member_index) {
-                self.repair.add_fragment(proposal, member_index, source);
+                self.repair.add_fragment(proposal, member_index, source, status);
             }
         }
     }
@@ -246,8 +306,12 @@ impl Shard {
         let (now, limit) = (context.now, context.shared.repair_limit);
         let mut requests = BTreeMap::<_, Vec<_>>::new();
         let mut window_bytes = 0;
-        let RepairQueue { tasks, unavailable, is_urgent, .. } = &mut self.repair;
+        let may_retry = self.repair.is_idle();
+        let RepairQueue { tasks, unavailable, history, is_urgent, .. } = &mut self.repair;
         for (&id, task) in tasks.iter_mut() {
+            if !may_retry && history.has_failed(id, &task.commitment) {
+                continue;
+            }
             if window_bytes >= WINDOW_BYTES
                 || (context.shared.requested_repair_bytes >= MAX_REQUESTED_BYTES && !*is_urgent)
                 || context.shared.repair_bucket.is_empty(limit, now)
@@ -255,7 +319,11 @@ impl Shard {
             {
                 break;
             }
-            let Some(sources) = task.select_sources(context, id.member_index) else {
+            task.record_timeouts(context, id.member_index, history);
+            let Some(sources) = task.select_sources(context, id.member_index, history) else {
+                if task.status == VersionStatus::Committed {
+                    history.record_failure(id, task.commitment);
+                }
                 unavailable.insert(id);
                 continue;
             };
@@ -267,7 +335,10 @@ impl Shard {
                     _ => 1,
                 };
                 let timeout_at = now + TIMEOUT_STEP * request_count.min(8);
-                task.sources.insert(member_index, Source::Requested { request_count, timeout_at });
+                task.sources.insert(
+                    member_index,
+                    Source::Requested { request_count, requested_at: now, timeout_at },
+                );
                 requests
                     .entry(task.holders[member_index.to_usize()])
                     .or_default()
@@ -320,6 +391,9 @@ impl Shard {
                     continue;
                 };
                 let verified = verify_fragment(&pieces, source_index, &task.commitment);
+                if verified.is_some() {
+                    self.repair.history.record_fragment(from, get_fragment_bytes(&task.commitment));
+                }
                 if id == source_id && verified.is_some() {
                     finished.insert(
                         id,

@@ -22,7 +22,7 @@ use super::{
     durable::{Row, StoredManifest, Tenure, load_ledger},
     manifest::ManifestEntry,
     pacing::QueuePosition,
-    repair::RepairQueue,
+    repair::{RepairQueue, VersionStatus},
     retirement::Retirement,
     seal_demand::SealDemands,
     signer::SignerState,
@@ -56,7 +56,8 @@ enum Step {
     Confirm,
 }
 
-/// Everything but `held` and `non_signers` is reset when the directory activates another configuration.
+/// Everything but `held`, `non_signers` and the histories of retirement and repair is reset when the
+/// directory activates another configuration.
 pub(super) struct Shard {
     /// The numbers of the configurations that have rows in the store.
     pub held: BTreeSet<u64>,
@@ -162,6 +163,7 @@ impl Shard {
                 self.serving_period = period.clamp(MIN_SERVING_PERIOD, MAX_SERVING_PERIOD);
             }
             self.retirement = previous.retirement.into_successor();
+            self.repair = previous.repair.into_successor();
             self.non_signers = previous.non_signers;
             self.non_signers.retain(|&member| self.active.find_member_index(member).is_some());
         } else {
@@ -234,9 +236,9 @@ impl Shard {
                 context.verify_request_rate(from)?;
                 self.send_fragments(context, from, &ids)
             }
-            Message::GetInventory { needs_manifest, digests } if is_old_member || is_new_member => {
+            Message::GetInventory { needs_manifest, summary } if is_old_member || is_new_member => {
                 context.verify_request_rate(from)?;
-                self.send_inventory(context, from, needs_manifest, &digests)?
+                self.send_inventory(context, from, needs_manifest, summary.as_ref())?
             }
             Message::Inventory { manifest, commits } if is_old_member => {
                 self.handle_inventory(context, manifest, commits)?
@@ -395,11 +397,17 @@ impl Shard {
                 if self.has_fragment(context, &ledger, proposal, member_index) {
                     held.mark_pieces_stored();
                 } else {
-                    self.repair.add_fragment(proposal, member_index, &self.active);
+                    self.repair.add_fragment(
+                        proposal,
+                        member_index,
+                        &self.active,
+                        VersionStatus::Committed,
+                    );
                 }
             }
             state.save(context.store, &RecordKey { configuration, record_id });
         }
+        self.repair.prune_history(&self.active);
         manifest.releases.install_feeds(context.store, configuration);
         Row::Tenure.save(
             context.store,

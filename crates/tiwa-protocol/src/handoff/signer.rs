@@ -22,6 +22,7 @@ use super::{
     forwarding::Forwarding,
     manifest::MergePlan,
     message_size::MAX_FAULTY_MEMBERS,
+    repair::VersionStatus,
     shard::Shard,
 };
 use crate::{
@@ -109,7 +110,7 @@ impl Shard {
         let needs_manifest = self.needs_manifest(context);
         if needs_manifest || self.signer.copies.values().any(|is_queued| !is_queued) {
             if self.signer.inventory_timer.start_attempt(INVENTORY_RETRY_STEP, context.now) {
-                self.request_inventory(context, needs_manifest, Vec::new());
+                self.request_inventory(context, needs_manifest, None);
             }
             return Ok(());
         }
@@ -202,7 +203,12 @@ impl Shard {
                     self.find_fragment(context, FragmentId::new(proposal, member_index)).is_none()
                 });
                 let fragments = missing.into_iter().map(|proposal| (proposal, &base.configuration));
-                self.queue_missing_fragments(context, member_index, fragments);
+                self.queue_missing_fragments(
+                    context,
+                    member_index,
+                    fragments,
+                    VersionStatus::Reported,
+                );
                 self.signer.copies.insert(member_index, true);
             }
         }
@@ -375,7 +381,7 @@ impl Shard {
             let source = base.iter_sources().find(|source| source.id.number == reshare.source)?;
             Some((&surviving.commit.proposal, source))
         });
-        self.queue_missing_fragments(context, recipient, fragments);
+        self.queue_missing_fragments(context, recipient, fragments, VersionStatus::Committed);
         self.repair.is_urgent = true;
         Ok(Ok(manifest_hash))
     }

@@ -260,13 +260,16 @@ pub(super) fn list_sync_messages(
     .flatten()
 }
 
-/// Returns the content of this member's `Fired`, if it has fired and holds a share.
+/// Returns the content of this member's `Fired`, if it has fired and holds a share. There is none
+/// once a manifest has carried the delivery, or one member could fill each day's feeds with repeats.
 pub(super) fn sign_firing(
     context: &Context,
     position: &Position,
     state: &RecordState,
 ) -> Option<(Signature, Share)> {
-    let held = state.get_fired_version()?;
+    let held = state
+        .get_fired_version()
+        .filter(|_| state.release.is_opened || !state.release.is_delivered)?;
     let (hash, share) = (held.proposal.policy()?.envelope_hash, held.share.clone()?);
     let source = build_firing_source(position, &held.proposal.header);
     Some((

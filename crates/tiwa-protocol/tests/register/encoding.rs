@@ -14,7 +14,8 @@ use tiwa_crypto::{
 use tiwa_protocol::{
     directory::PeerId,
     handoff::{
-        Contribution, Dependency, Envelope, ManifestProposal, MemberStatus, Message, Offer, Seal,
+        CommitSummary, Contribution, Dependency, Envelope, ManifestProposal, MemberStatus, Message,
+        Offer, Seal,
     },
     register::*,
     release::{Ballot, CheckIn, Evidence, ReleaseMessage, RoundMessage},
@@ -148,6 +149,7 @@ fn build_handoff_messages(
         commitments,
         dealt_commitments: vec![Vec::new()],
     };
+    let summary = CommitSummary { salt: Digest([12; 32]), digests: vec![13, 14] };
     vec![
         ("prepare", Message::Prepare),
         ("copying", Message::Copying),
@@ -157,7 +159,7 @@ fn build_handoff_messages(
         ("propose", Message::Propose(Box::new(proposal))),
         ("signature", Message::Signature(commit.signature)),
         ("invalid_shares", Message::InvalidShares),
-        ("get_inventory", Message::GetInventory { needs_manifest: true, digests: vec![13, 14] }),
+        ("get_inventory", Message::GetInventory { needs_manifest: true, summary: Some(summary) }),
         ("inventory", Message::Inventory { manifest: None, commits: vec![commit] }),
         ("get_fragments", Message::GetFragments(Vec::new())),
         ("fragments", Message::Fragments(Vec::new())),

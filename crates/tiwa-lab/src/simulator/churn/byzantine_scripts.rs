@@ -48,7 +48,7 @@ pub(super) fn replay_inventory(cluster: &mut Cluster) {
         (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
     let encode_message = |message| encode(&Envelope::V1 { active, skipped: Vec::new(), message });
     cluster.set_misbehavior(&[liar], Some(Misbehavior::Scripted));
-    let request = Message::GetInventory { needs_manifest: false, digests: Vec::new() };
+    let request = Message::GetInventory { needs_manifest: false, summary: None };
     cluster.send_message(liar, lagging, encode_message(request));
     cluster.run_for(Duration::from_secs(1));
     let inventory = cluster.intercepted.drain(..).find_map(|(_, message)| {
@@ -201,7 +201,7 @@ pub(super) fn flood_with_requests(cluster: &mut Cluster) {
     let ([liar, victim, ..], active) =
         (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
     cluster.set_misbehavior(&[liar], Some(Misbehavior::Scripted));
-    let message = Message::GetInventory { needs_manifest: false, digests: Vec::new() };
+    let message = Message::GetInventory { needs_manifest: false, summary: None };
     let request = encode(&Envelope::V1 { active, skipped: Vec::new(), message });
     (0..REQUEST_COUNT).for_each(|_| cluster.send_message(liar, victim, request.clone()));
     cluster.run_for(Duration::from_secs(1));

@@ -134,6 +134,8 @@ pub enum ChurnScenario {
     SkewedClocks,
     /// An owner with up to 4 members splices observed fields, writes partially and equivocates.
     SplicedFields,
+    /// An owner commits large records on 5 members, of which one deals them and sends no fragment.
+    WithheldFragments,
 }
 
 impl ChurnScenario {
@@ -204,6 +206,7 @@ impl ChurnScenario {
             Self::DelayedRounds => release_scripts::delay_rounds,
             Self::SkewedClocks => release_scripts::skew_clocks,
             Self::SplicedFields => splicing::splice_fields,
+            Self::WithheldFragments => splicing::withhold_fragments,
         };
         script(&mut cluster);
         cluster.finish_releases();

@@ -87,3 +87,22 @@ fn check_in_that_the_owner_did_not_sign_postpones_nothing() {
     network.run_seconds(7);
     network.assert_released(&draft, Some("notes"));
 }
+
+#[test]
+fn poll_gets_no_proof_of_firing_once_a_manifest_has_carried_the_delivery() {
+    let mut network = Network::start(20);
+    let draft = network.set_release("notes", 3);
+    network.run_seconds(10);
+    network.assert_released(&draft, Some("notes"));
+    for expected in [true, false] {
+        network.sent_messages.clear();
+        let [liar, member, ..] = network.list_members();
+        let poll = ReleaseMessage::Round(network.keys.record_id(), RoundMessage::Poll);
+        network.inject_message(liar, member, poll);
+        network.run_seconds(1);
+        let is_proof =
+            |message| matches!(message, &ReleaseMessage::Round(_, RoundMessage::Fired(..)));
+        assert_eq!(network.sent_messages.iter().any(|(_, message)| is_proof(message)), expected);
+        network.run_handoff();
+    }
+}

@@ -71,8 +71,8 @@ impl Cluster {
         }
     }
 
-    /// Returns what the faulty member `from` sends instead of its host's message.
-    pub fn splice_message(&mut self, from: PeerId, encoded: &[u8]) -> Vec<u8> {
+    /// Returns what the faulty member `from` sends instead of its host's message, if anything.
+    pub fn splice_message(&mut self, from: PeerId, encoded: &[u8]) -> Option<Vec<u8>> {
         let mut envelope = decode(encoded).expect("a host's message decodes");
         let Envelope::V1 { message, .. } = &mut envelope;
         let probabilities = self.releases.party.probabilities;
@@ -89,12 +89,15 @@ impl Cluster {
                 self.splice_seal(contribution);
                 self.sign_message(from, message);
             }
+            Message::Fragments(_) if self.rng.random_bool(probabilities.fragment_omission) => {
+                return None;
+            }
             _ => {}
         }
         if self.rng.random_bool(probabilities.message_splice) {
             self.splice_envelope(from, &mut envelope);
         }
-        encode(&envelope)
+        Some(encode(&envelope))
     }
 
     /// Sends an observed message from a faulty member to a random shard's active configuration.

@@ -19,10 +19,12 @@ use tiwa_crypto::{
     envelope::Grant,
     hash::Digest,
     keys::{RecordId, RecordKeys},
+    vss::THRESHOLD,
 };
 use tiwa_protocol::{
     directory::PeerId,
     placement::{Configuration, ShardId},
+    register::RecordStore,
     release::ReleaseDraft,
 };
 
@@ -36,6 +38,10 @@ use crate::simulator::{
 const UNREACHED_DEADLINE_MS: u64 = 86_400_000;
 /// Longer than the 10 minutes after which 7 complete members allow an erasure.
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(720);
+/// Members fetch 2 of these fragments at a time, so a timeout for each would take 6 minutes.
+const WITHHELD_RECORD_COUNT: usize = 10;
+/// A holder's 72 s, one unanswered request for each fragment, and the handoff itself.
+const WITHHOLDING_DELAY: Duration = Duration::from_secs(150);
 
 #[derive(Default)]
 pub(super) struct FaultyParty {
@@ -65,6 +71,8 @@ struct Probabilities {
     message_splice: f64,
     /// That a member replaces a field of a reply to a client.
     reply_splice: f64,
+    /// That a member ignores a request for fragments.
+    fragment_omission: f64,
 }
 
 impl FaultyParty {
@@ -89,6 +97,7 @@ pub fn splice_fields(cluster: &mut Cluster) {
         seal_splice: choose_value(&[0.0, 0.3, 0.9], rng),
         message_splice: choose_value(&[0.0, 0.03, 0.3], rng),
         reply_splice: choose_value(&[0.0, 0.5, 0.9], rng),
+        fragment_omission: choose_value(&[0.0, 0.0, 1.0], rng),
     };
     cluster.clients.load_probability = choose_value(&[0.0, 0.03], rng);
     for _ in 0..cluster.rng.random_range(20..=40) {
@@ -111,6 +120,32 @@ pub fn splice_fields(cluster: &mut Cluster) {
     for (_, grant) in cluster.releases.party.releases.clone() {
         cluster.start_compared_collection(&grant);
     }
+}
+
+/// The member also restarts every minute, which is less than a holder may delay a repair.
+pub fn withhold_fragments(cluster: &mut Cluster) {
+    cluster.start_faulty_party(1);
+    cluster.releases.party.probabilities.fragment_omission = 1.0;
+    let faulty = cluster.releases.party.members[0];
+    let configuration = cluster.choose_configuration();
+    let mut holders = cluster.shuffle_members().to_vec();
+    holders.sort_by_key(|&member| member != faulty);
+    for _ in 0..WITHHELD_RECORD_COUNT {
+        cluster.commit_large_record(&configuration, &holders[..THRESHOLD]);
+    }
+    let (first_number, started_at) = (configuration.id.number, cluster.scheduler.now());
+    while cluster.scheduler.now() < started_at + ERASURE_TIMEOUT + WITHHOLDING_DELAY {
+        cluster.get_peer(faulty).restart_process();
+        let handoff_count = cluster.metrics.handoff_count;
+        let is_activated = cluster
+            .run_until(WITHHOLDING_DELAY, |cluster| cluster.metrics.handoff_count > handoff_count);
+        cluster.check_expectation(is_activated, "withheld fragments delay a handoff only briefly");
+        cluster.run_for(Duration::from_secs(60));
+    }
+    let mut held = cluster.peers.iter_mut().flat_map(|peer| peer.store.list_configurations());
+    let is_erased = held.all(|id| id.number > first_number);
+    cluster.check_expectation(is_erased, "shares are erased while fragments are withheld");
+    cluster.releases.party.probabilities = Probabilities::default();
 }
 
 fn run_random_step(cluster: &mut Cluster, updated_records: &[RecordId]) {

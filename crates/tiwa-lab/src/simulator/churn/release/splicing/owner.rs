@@ -9,6 +9,7 @@ use tiwa_crypto::{
     signature::SigningKey, vss::MemberIndex,
 };
 use tiwa_protocol::{
+    directory::PeerId,
     placement::{Configuration, ConfigurationId, ShardId, get_shard},
     register::{
         Body, CarriedVersion, Commit, EncodedVersion, IncomingRequest, Proposal, ReadKind,
@@ -79,6 +80,34 @@ impl Cluster {
                     Request::Store(StoreRequest { authorization, part })
                 };
                 self.call_member(&configuration, member_index, |_| request);
+            }
+        }
+    }
+
+    /// Commits a new record of 2 MiB on `holders` only.
+    pub(super) fn commit_large_record(
+        &mut self,
+        configuration: &Configuration,
+        holders: &[PeerId],
+    ) {
+        let keys = SimulatedRecord::generate(&self.directory, &mut self.rng).keys;
+        let plaintext = Plaintext { name: String::new(), content: vec![0; 2 << 20] };
+        let (content, version) = (Some((&plaintext, None)), Version { counter: 1, random: 0 });
+        let encoded = EncodedVersion::deal_with_release(
+            &keys,
+            content,
+            version,
+            None,
+            configuration.id,
+            &mut self.rng,
+        )
+        .expect("the content has at most 2 MiB");
+        let commit = encoded.proposal.clone().sign_commit(&keys.owner_key);
+        for member_index in holders.iter().filter_map(|&id| configuration.find_member_index(id)) {
+            for part in (0..).map_while(|stripe_index| encoded.get_part(stripe_index, member_index))
+            {
+                let request = StoreRequest { authorization: commit.clone(), part: Some(part) };
+                self.call_member(configuration, member_index, |_| Request::Commit(request));
             }
         }
     }
