@@ -89,7 +89,7 @@ pub(crate) struct RequestTracker {
     faulty_members: BTreeSet<MemberIndex>,
     /// Honest members send these too, so they are not listed in `faults`.
     pub capacity_refusals: BTreeMap<MemberIndex, Refusal>,
-    /// The version that each member reports as fired.
+    /// The first version that each member reports as fired, so that a liar cannot undo a tally.
     fired_reports: BTreeMap<MemberIndex, CarriedVersion>,
     tasks: BTreeMap<Task, TaskState>,
     requests: BTreeMap<RequestId, Task>,
@@ -302,7 +302,9 @@ impl RequestTracker {
                 if configuration == self.configuration.id =>
             {
                 if let ReplyBody::Fired { version, .. } = &*body {
-                    self.fired_reports.insert(task.member_index, (**version).clone());
+                    self.fired_reports
+                        .entry(task.member_index)
+                        .or_insert_with(|| (**version).clone());
                 }
                 Ok(*body)
             }

@@ -284,10 +284,13 @@ impl Cluster {
 
     pub fn wait_for_erasure(&mut self) {
         self.run_until(REPAIR_TIMEOUT, Self::is_erased);
-        let is_erased = self
-            .iter_reachable_peers()
-            .flat_map(|peer| peer.store.clone().list_configurations())
-            .all(|held| held >= self.directory.get_configuration(held.shard).id);
+        let is_erased = self.iter_reachable_peers().all(|peer| {
+            let mut store = peer.store.clone();
+            store.list_configurations().into_iter().all(|held| {
+                held >= self.directory.get_configuration(held.shard).id
+                    || self.is_reduced_to_faulty_records(&mut store, held)
+            })
+        });
         self.check_expectation(is_erased, "every earlier configuration is erased");
     }
 }

@@ -9,11 +9,11 @@ use tiwa_crypto::{
     vss::{Commitments, MemberIndex, Polynomial, Share},
 };
 use tiwa_protocol::{
-    placement::get_shard,
-    register::{ReadOperation, ReadOutcome, ReadValue},
+    placement::{ConfigurationId, get_shard},
+    register::{MemoryStore, ReadOperation, ReadOutcome, ReadValue, RecordStore},
 };
 
-use super::knowledge::{Knowledge, list_stored_versions};
+use super::knowledge::{Knowledge, METADATA_PREFIX, list_stored_versions};
 use crate::{
     history::{Action, ReleaseEvent, hash_content},
     simulator::{Failure, churn::cluster::Cluster},
@@ -35,6 +35,23 @@ impl Cluster {
                 }
             }
         });
+    }
+
+    /// Whether `store` has nothing of `configuration` but its member index and records of the
+    /// faulty party, which can leave its own versions waiting for an absent dealer.
+    pub fn is_reduced_to_faulty_records(
+        &self,
+        store: &mut MemoryStore,
+        configuration: ConfigurationId,
+    ) -> bool {
+        let party = &self.releases.party;
+        let (keys, _) = store.list_configuration(configuration);
+        let other_keys = keys.iter().filter(|key| !party.owner_keys.contains_key(&key.record_id));
+        let is_reduced = match Vec::from_iter(other_keys)[..] {
+            [key] => key.record_id.expose_bytes().starts_with(&METADATA_PREFIX),
+            _ => false,
+        };
+        is_reduced && !party.members.is_empty()
     }
 
     /// Reports each secret and envelope of an unfired honest version that the faulty party has.

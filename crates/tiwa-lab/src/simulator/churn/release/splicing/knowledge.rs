@@ -20,7 +20,7 @@ use super::dealings::Dealings;
 use crate::simulator::SeededRng;
 
 /// Starts the record ID of each row that is not a record's state.
-const METADATA_PREFIX: [u8; 16] = [0; 16];
+pub(super) const METADATA_PREFIX: [u8; 16] = [0; 16];
 
 #[derive(Default)]
 pub(super) struct Knowledge {
