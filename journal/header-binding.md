@@ -20,5 +20,18 @@ A second model review, of every signature, hash and tally, found three more faul
 | A poll got a fresh proof of firing every day, so one member could fill the feeds with repeats | No proof once a manifest carries the delivery | |
 | Audit digests were linear in predictable hashes | A salt for each audit | |
 
+A third review, of those fixes, found that the delay budget was wrong in two ways, and two older faults.
+
+| Fault | Fix |
+|---|---|
+| A holder earned credit by repeating one fragment, and a coordinator restarted the wait by alternating 2 headers | One credit for each fragment. A second header makes its fragment block nothing |
+| Requests named no header. An owner could fill an honest holder's replies with larger fragments of another, so that it seemed to withhold a saved record, which was then lost if it departed | A request names the Merkle root |
+| A faulty coordinator left one honest member without shares at each handoff, and with a second liar kept erasure at 6 of 7 reports | After 10 minutes, 5 equal reports. Completeness protects nothing then, since no merge reads a resolved configuration |
+| A firing of format 1 matched any header with its version | The next merge binds it to the carried header |
+
+The splicing adversary found two things in its first 4,000 seeds on the fixed code. In 5 seeds a liar withdrew its
+report of a firing after the tally, and the recipient then named honest members. In 2 the check of erasure was too
+coarse: the old configuration held only the faulty owner's own unconfirmed records, as designed.
+
 The proof of firing signs the configuration and the header's hash too. It does not name the record ID, which a
 feed's members must not learn.

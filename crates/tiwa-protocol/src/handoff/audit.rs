@@ -9,7 +9,8 @@ use super::{
     CommitSummary, FragmentId, Message,
     context::{Context, StepError, StepResult},
     durable::{RECORD_READ_COST_BYTES, RecordScan, Row, Tenure},
-    repair::{VersionStatus, get_fragment_bytes, load_fragment, verify_fragment},
+    repair::{get_fragment_bytes, load_fragment, verify_fragment},
+    repair_task::VersionStatus,
     shard::Shard,
 };
 use crate::{

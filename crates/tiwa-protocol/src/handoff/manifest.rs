@@ -221,6 +221,16 @@ impl Manifest {
             &commits.1,
             context.directory.network_id(),
         );
+        manifest.releases.bind_headers(|record_id, version| {
+            let entry = self.records.get(record_id)?;
+            let pending = entry.pending.iter().map(|pending| &pending.version);
+            let mut headers = entry
+                .surviving
+                .iter()
+                .chain(pending)
+                .map(|carried| &carried.commit.proposal.header);
+            Some(headers.find(|header| header.version == version)?.compute_hash())
+        });
         let (mut reshares, mut weights) = (Vec::new(), BTreeMap::new());
         let mut awaited_sources = BTreeSet::new();
         for (record_id, mut candidates) in candidates {

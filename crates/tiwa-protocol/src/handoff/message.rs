@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
-    erasure::Piece,
+    erasure::{Piece, PieceCommitment},
     hash::{Digest, hash_value},
     keys::RecordId,
     memory_limit::deserialize_within_limit,
@@ -83,7 +83,7 @@ pub enum Message {
         commits: Vec<Commit>,
     },
     /// Answered by `Fragments`.
-    GetFragments(Vec<FragmentId>),
+    GetFragments(Vec<(FragmentId, PieceCommitment)>),
     /// The pieces of each requested fragment, in stripe order. Empty if the sender lacks it.
     Fragments(Vec<(FragmentId, Vec<Piece>)>),
     /// From a holder of an earlier configuration to a member. Answered by `Status`.

@@ -20,6 +20,7 @@ mod message_size;
 mod pacing;
 mod repair;
 mod repair_history;
+mod repair_task;
 mod retirement;
 mod seal_demand;
 mod shard;

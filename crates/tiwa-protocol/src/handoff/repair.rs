@@ -7,8 +7,8 @@ use std::{
 
 use tiwa_crypto::{
     encoding::{decode, encode},
-    erasure::{Codeword, Piece, PieceCommitment, VerifiedPiece},
-    vss::{MemberIndex, SHARE_COUNT, THRESHOLD},
+    erasure::{Piece, PieceCommitment, VerifiedPiece},
+    vss::{MemberIndex, THRESHOLD},
 };
 
 use super::{
@@ -16,11 +16,12 @@ use super::{
     context::{Context, StepResult},
     durable::{FragmentLedger, RECORD_READ_COST_BYTES, Row, load_ledger},
     repair_history::RepairHistory,
+    repair_task::{RepairTask, Source, VersionStatus},
     shard::Shard,
 };
 use crate::{
-    directory::{PeerId, PeerStatus},
-    placement::{Configuration, QUORUM},
+    directory::PeerId,
+    placement::Configuration,
     register::{MAX_RECORDS_PER_SHARD, Proposal, RecordKey, RecordState, RecordStore},
     time::MonotonicTime,
 };
@@ -45,40 +46,15 @@ pub(super) struct RepairQueue {
     pub is_urgent: bool,
 }
 
-/// How certain it is that the sources of a fragment have received theirs.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum VersionStatus {
-    /// One member has listed it, so its write may be in progress.
-    Reported,
-    /// This member or a manifest has its commit.
-    Committed,
-}
-
-struct RepairTask {
-    status: VersionStatus,
-    commitment: PieceCommitment,
-    holders: [PeerId; SHARE_COUNT],
-    sources: BTreeMap<MemberIndex, Source>,
-}
-
-enum Source {
-    Requested { request_count: u32, requested_at: MonotonicTime, timeout_at: MonotonicTime },
-    Received(Vec<VerifiedPiece>),
-    Absent,
-}
-
 impl RepairQueue {
     /// Returns the queue with which the next active configuration starts.
     pub fn into_successor(self) -> Self {
         Self { history: self.history, ..Self::default() }
     }
 
-    /// Forgets repaired fragments and former members, once the gaps of `active` are queued.
-    pub fn prune_history(&mut self, active: &Configuration) {
-        self.history.retain_entries(
-            |id| self.tasks.contains_key(id),
-            |holder| active.find_member_index(holder).is_some(),
-        );
+    /// Must follow the queueing of a new configuration's missing fragments.
+    pub fn prune_history(&mut self, now: MonotonicTime) {
+        self.history.prune_entries(|id| self.tasks.contains_key(id), now);
     }
 
     pub fn add_fragment(
@@ -99,7 +75,11 @@ impl RepairQueue {
                     task.sources.retain(|_, source| !matches!(source, Source::Absent));
                 }
             }
-            _ => {
+            replaced => {
+                // A coordinator could otherwise restart the wait by alternating between 2 headers.
+                if replaced.is_some() {
+                    self.history.record_failure(id);
+                }
                 let (holders, sources) = (source.seats.map(|seat| seat.peer_id), BTreeMap::new());
                 self.unavailable.remove(&id);
                 self.tasks.insert(id, RepairTask { status, commitment, holders, sources });
@@ -120,7 +100,7 @@ impl RepairQueue {
 
     /// Whether only retries of failed repairs remain. Nothing waits for those.
     pub fn is_idle(&self) -> bool {
-        self.tasks.iter().all(|(&id, task)| self.history.has_failed(id, &task.commitment))
+        self.tasks.keys().all(|id| self.history.has_failed(id))
     }
 
     pub fn is_complete(&self) -> bool {
@@ -129,96 +109,6 @@ impl RepairQueue {
 
     pub fn clear_unavailable(&mut self) {
         self.unavailable.clear();
-    }
-}
-
-impl RepairTask {
-    /// Whether more members lack the fragment than a saved write leaves out.
-    fn is_scarce(&self, context: &Context, own_index: MemberIndex) -> bool {
-        let absent_count = usize::from(self.holders[own_index.to_usize()] == context.peer_id)
-            + self.sources.values().filter(|source| matches!(source, Source::Absent)).count();
-        absent_count > SHARE_COUNT - QUORUM
-    }
-
-    /// Charges each active holder for its ignored request, if the fragment is scarce.
-    fn record_timeouts(
-        &self,
-        context: &Context,
-        own_index: MemberIndex,
-        history: &mut RepairHistory,
-    ) {
-        for (index, source) in self.sources.iter().filter(|_| self.is_scarce(context, own_index)) {
-            let holder = self.holders[index.to_usize()];
-            if let &Source::Requested { requested_at, timeout_at, .. } = source
-                && timeout_at <= context.now
-                && context.is_active(holder)
-            {
-                history.record_timeout(holder, requested_at, timeout_at);
-            }
-        }
-    }
-
-    /// Returns the sources to ask now, or `None` if the remaining ones cannot supply the fragment.
-    fn select_sources(
-        &self,
-        context: &Context,
-        own_index: MemberIndex,
-        history: &RepairHistory,
-    ) -> Option<Vec<MemberIndex>> {
-        let (mut candidates, mut expected_count) = (Vec::new(), 0);
-        let is_scarce = self.is_scarce(context, own_index);
-        for index in MemberIndex::ALL {
-            let holder = self.holders[index.to_usize()];
-            let status = context.get_peer_status(holder);
-            match self.sources.get(&index) {
-                Some(Source::Received(_)) => expected_count += 1,
-                Some(Source::Absent) => {}
-                _ if status == PeerStatus::Removed
-                    || (index, holder) == (own_index, context.peer_id) => {}
-                Some(&Source::Requested { timeout_at, .. }) if context.now < timeout_at => {
-                    if index == own_index {
-                        return Some(Vec::new());
-                    }
-                    expected_count += 1;
-                }
-                Some(Source::Requested { .. })
-                    if is_scarce
-                        && status == PeerStatus::Active
-                        && history.is_withholding(holder) => {}
-                Some(&Source::Requested { request_count, .. }) => {
-                    candidates.push((request_count, status, index))
-                }
-                None if index == own_index && status == PeerStatus::Active => {
-                    return Some(vec![index]);
-                }
-                None => candidates.push((0, status, index)),
-            }
-        }
-        let has_direct_source = candidates.iter().any(|&(.., index)| index == own_index);
-        if expected_count + candidates.len() < THRESHOLD && !has_direct_source {
-            return None;
-        }
-        candidates.sort_by_key(|&(request_count, status, index)| {
-            (request_count, status, index < own_index)
-        });
-        candidates.truncate(THRESHOLD.saturating_sub(expected_count));
-        Some(candidates.into_iter().map(|(.., index)| index).collect())
-    }
-
-    fn count_received(&self) -> usize {
-        self.sources.values().filter(|source| matches!(source, Source::Received(_))).count()
-    }
-
-    /// Consumes the received pieces. Returns `None` if they are not a codeword.
-    fn rebuild_fragment(&mut self, member_index: MemberIndex) -> Option<Vec<Piece>> {
-        let received =
-            std::mem::take(&mut self.sources).into_values().flat_map(|source| match source {
-                Source::Received(pieces) => pieces,
-                _ => Vec::new(),
-            });
-        let codeword = Codeword::rebuild(&self.commitment, received).ok()?;
-        let stripes = 0..self.commitment.size_class.stripe_count();
-        Some(stripes.map(|stripe_index| codeword.get_piece(stripe_index, member_index)).collect())
     }
 }
 
@@ -309,7 +199,7 @@ impl Shard {
         let may_retry = self.repair.is_idle();
         let RepairQueue { tasks, unavailable, history, is_urgent, .. } = &mut self.repair;
         for (&id, task) in tasks.iter_mut() {
-            if !may_retry && history.has_failed(id, &task.commitment) {
+            if !may_retry && history.has_failed(&id) {
                 continue;
             }
             if window_bytes >= WINDOW_BYTES
@@ -322,7 +212,7 @@ impl Shard {
             task.record_timeouts(context, id.member_index, history);
             let Some(sources) = task.select_sources(context, id.member_index, history) else {
                 if task.status == VersionStatus::Committed {
-                    history.record_failure(id, task.commitment);
+                    history.record_failure(id);
                 }
                 unavailable.insert(id);
                 continue;
@@ -342,26 +232,32 @@ impl Shard {
                 requests
                     .entry(task.holders[member_index.to_usize()])
                     .or_default()
-                    .push(FragmentId { member_index, ..id });
+                    .push((FragmentId { member_index, ..id }, task.commitment));
                 context.shared.requested_repair_bytes += fragment_bytes;
                 context.shared.repair_bucket.consume_bytes(fragment_bytes, limit, now);
             }
         }
         tasks.retain(|id, _| !unavailable.contains(id));
-        for (holder, ids) in requests {
+        for (holder, fragments) in requests {
             context.send_message(
                 holder,
                 self.active.id,
                 &self.signer.skipped,
-                Message::GetFragments(ids),
+                Message::GetFragments(fragments),
             );
         }
     }
 
-    pub fn send_fragments(&self, context: &mut Context, requester: PeerId, ids: &[FragmentId]) {
+    pub fn send_fragments(
+        &self,
+        context: &mut Context,
+        requester: PeerId,
+        requests: &[(FragmentId, PieceCommitment)],
+    ) {
         let (mut fragments, mut reply_bytes) = (Vec::new(), 0);
-        for &id in ids.iter().take(MAX_RECORDS_PER_SHARD) {
-            let commitment = self.find_fragment(context, id);
+        for &(id, requested) in requests.iter().take(MAX_RECORDS_PER_SHARD) {
+            // Larger fragments of another header would truncate the reply, which looks like withholding.
+            let commitment = self.find_fragment(context, id).filter(|&held| held == requested);
             reply_bytes += commitment.as_ref().map_or(0, get_fragment_bytes);
             if reply_bytes > MAX_REPLY_BYTES {
                 break;
@@ -392,7 +288,8 @@ impl Shard {
                 };
                 let verified = verify_fragment(&pieces, source_index, &task.commitment);
                 if verified.is_some() {
-                    self.repair.history.record_fragment(from, get_fragment_bytes(&task.commitment));
+                    let fragment_bytes = get_fragment_bytes(&task.commitment);
+                    self.repair.history.record_fragment(from, source_id, fragment_bytes);
                 }
                 if id == source_id && verified.is_some() {
                     finished.insert(

@@ -5,7 +5,10 @@ use std::{
     time::Duration,
 };
 
-use tiwa_crypto::hash::{Digest, hash_value};
+use tiwa_crypto::{
+    hash::{Digest, hash_value},
+    vss::THRESHOLD,
+};
 
 use super::{
     Dependency, Manifest, MemberStatus, Message,
@@ -21,7 +24,8 @@ use crate::{
 };
 
 const STATUS_RETRY_STEP: Duration = Duration::from_millis(500);
-/// After this long 7 confirmations are enough, so that one liar cannot prevent erasure.
+/// After this long 5 equal reports are enough, complete or not, so that 4 liars cannot prevent
+/// erasure. One is honest, and no merge uses shares on which the active manifest does not depend.
 const UNANIMITY_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
@@ -39,8 +43,9 @@ pub(super) struct Retirement {
 struct SupersededConfiguration {
     /// Later handoffs do not restart this time, since one member can cause them.
     superseded_at: MonotonicTime,
-    /// The hash of the dependency that each complete member of the active configuration reports.
-    reports: BTreeMap<PeerId, Digest>,
+    /// For each member of the active configuration, the hash of the dependency that it reports,
+    /// and whether it is complete.
+    reports: BTreeMap<PeerId, (Digest, bool)>,
     /// The hash of the dependency to which the stored rows are already reduced.
     reduced_to: Option<Digest>,
 }
@@ -129,20 +134,19 @@ impl Shard {
         let members = self.active.seats.map(|seat| seat.peer_id);
         let mut confirmed = Vec::new();
         for (&number, superseded) in &mut self.retirement.superseded {
-            if !status.is_complete {
-                superseded.reports.remove(&from);
-                continue;
-            }
             let hash = hash_value("tiwa/1/dependency", &status.unresolved.get(&number));
-            superseded.reports.insert(from, hash);
-            let has_confirmed = |id: &PeerId| superseded.reports.get(id) == Some(&hash);
+            superseded.reports.insert(from, (hash, status.is_complete));
+            let has_confirmed = |id: &PeerId| superseded.reports.get(id) == Some(&(hash, true));
             let is_unanimous = members
                 .iter()
                 .all(|id| has_confirmed(id) || context.get_peer_status(*id) == PeerStatus::Removed);
-            if members.into_iter().filter(has_confirmed).count() >= QUORUM
-                && (is_unanimous || context.now >= superseded.superseded_at + UNANIMITY_TIMEOUT)
-                && superseded.reduced_to != Some(hash)
-            {
+            let is_confirmed = if context.now < superseded.superseded_at + UNANIMITY_TIMEOUT {
+                is_unanimous && members.into_iter().filter(has_confirmed).count() >= QUORUM
+            } else {
+                superseded.reports.values().filter(|&&(other, _)| other == hash).count()
+                    >= THRESHOLD
+            };
+            if is_confirmed && superseded.reduced_to != Some(hash) {
                 confirmed.push((number, hash));
             }
         }

@@ -22,7 +22,8 @@ use super::{
     durable::{Row, StoredManifest, Tenure, load_ledger},
     manifest::ManifestEntry,
     pacing::QueuePosition,
-    repair::{RepairQueue, VersionStatus},
+    repair::RepairQueue,
+    repair_task::VersionStatus,
     retirement::Retirement,
     seal_demand::SealDemands,
     signer::SignerState,
@@ -232,9 +233,9 @@ impl Shard {
             Message::ProbeReply => self.handle_probe_reply(from, context.now),
             Message::GetStatus { sealable } => self.send_status(context, from, &sealable),
             Message::Fragments(fragments) => self.handle_fragments(context, from, fragments)?,
-            Message::GetFragments(ids) if is_old_member || is_new_member => {
+            Message::GetFragments(requests) if is_old_member || is_new_member => {
                 context.verify_request_rate(from)?;
-                self.send_fragments(context, from, &ids)
+                self.send_fragments(context, from, &requests)
             }
             Message::GetInventory { needs_manifest, summary } if is_old_member || is_new_member => {
                 context.verify_request_rate(from)?;
@@ -407,7 +408,7 @@ impl Shard {
             }
             state.save(context.store, &RecordKey { configuration, record_id });
         }
-        self.repair.prune_history(&self.active);
+        self.repair.prune_history(context.now);
         manifest.releases.install_feeds(context.store, configuration);
         Row::Tenure.save(
             context.store,

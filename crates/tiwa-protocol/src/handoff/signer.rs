@@ -22,7 +22,7 @@ use super::{
     forwarding::Forwarding,
     manifest::MergePlan,
     message_size::MAX_FAULTY_MEMBERS,
-    repair::VersionStatus,
+    repair_task::VersionStatus,
     shard::Shard,
 };
 use crate::{

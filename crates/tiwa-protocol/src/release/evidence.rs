@@ -282,6 +282,20 @@ impl ReleaseManifest {
         merged
     }
 
+    /// Binds each firing of format 1 to the header whose hash `find_header_hash` returns.
+    pub fn bind_headers(
+        &mut self,
+        find_header_hash: impl Fn(&RecordId, Version) -> Option<Digest>,
+    ) {
+        for (record_id, carried) in &mut self.records {
+            if let Firing::V1(version) = carried.firing
+                && let Some(header_hash) = find_header_hash(record_id, version)
+            {
+                carried.firing = Firing::V2(version, header_hash);
+            }
+        }
+    }
+
     /// Returns the only version of the record that counts, if a merge has accepted a certificate.
     pub fn get_certified_version(&self, record_id: &RecordId) -> Option<CertifiedVersion> {
         let carried = self.records.get(record_id)?;
@@ -338,6 +352,24 @@ mod tests {
         let version = Version { counter: 300, random: 7 };
         assert_eq!(encode(&Firing::None), encode(&None::<Version>));
         assert_eq!(encode(&Firing::V1(version)), encode(&Some(version)));
+    }
+
+    #[test]
+    fn only_a_firing_of_format_1_takes_the_carried_header() {
+        let (record_id, version) =
+            (RecordId::from_bytes([1; 32]), Version { counter: 1, random: 0 });
+        let [carried_hash, other_hash] = [2, 3].map(|byte| Digest([byte; 32]));
+        for (firing, expected) in
+            [(Firing::V1(version), carried_hash), (Firing::V2(version, other_hash), other_hash)]
+        {
+            let mut manifest = ReleaseManifest::default();
+            manifest.records.entry(record_id).or_default().firing = firing;
+            manifest.bind_headers(|_, _| Some(carried_hash));
+            assert_eq!(
+                manifest.get_certified_version(&record_id).unwrap().header_hash,
+                Some(expected)
+            );
+        }
     }
 
     #[test]

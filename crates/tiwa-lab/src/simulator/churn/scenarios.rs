@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use tiwa_protocol::{directory::PeerId, handoff::ShardHost, register::RecordStore};
+use tiwa_protocol::{
+    directory::{Directory, PeerId},
+    handoff::ShardHost,
+    register::RecordStore,
+};
 
 use super::{
     accusation_scripts,
@@ -284,10 +288,15 @@ impl Cluster {
 
     pub fn wait_for_erasure(&mut self) {
         self.run_until(REPAIR_TIMEOUT, Self::is_erased);
+        self.check_erasure(&self.directory.clone());
+    }
+
+    /// Checks the stores for configurations before the active ones of `directory`.
+    pub fn check_erasure(&mut self, directory: &Directory) {
         let is_erased = self.iter_reachable_peers().all(|peer| {
             let mut store = peer.store.clone();
             store.list_configurations().into_iter().all(|held| {
-                held >= self.directory.get_configuration(held.shard).id
+                held >= directory.get_configuration(held.shard).id
                     || self.is_reduced_to_faulty_records(&mut store, held)
             })
         });

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiwa_crypto::{
+    encoding::decode,
     envelope::Grant,
     hash::Digest,
     secret::Secret,
@@ -48,7 +49,10 @@ impl Cluster {
         let (keys, _) = store.list_configuration(configuration);
         let other_keys = keys.iter().filter(|key| !party.owner_keys.contains_key(&key.record_id));
         let is_reduced = match Vec::from_iter(other_keys)[..] {
-            [key] => key.record_id.expose_bytes().starts_with(&METADATA_PREFIX),
+            [key] => {
+                key.record_id.expose_bytes().starts_with(&METADATA_PREFIX)
+                    && matches!(store.get_record(key), Ok(Some(row)) if decode::<MemberIndex>(&row).is_ok())
+            }
             _ => false,
         };
         is_reduced && !party.members.is_empty()

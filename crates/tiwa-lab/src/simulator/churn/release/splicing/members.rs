@@ -89,6 +89,9 @@ impl Cluster {
                 self.splice_seal(contribution);
                 self.sign_message(from, message);
             }
+            Message::Status(_) if self.rng.random_bool(probabilities.status_omission) => {
+                return None;
+            }
             Message::Fragments(_) if self.rng.random_bool(probabilities.fragment_omission) => {
                 return None;
             }

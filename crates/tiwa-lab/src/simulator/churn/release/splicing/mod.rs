@@ -36,7 +36,7 @@ use crate::simulator::{
 
 /// No run reaches this deadline.
 const UNREACHED_DEADLINE_MS: u64 = 86_400_000;
-/// Longer than the 10 minutes after which 7 complete members allow an erasure.
+/// Longer than the 10 minutes after which 5 members allow an erasure.
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(720);
 /// Members fetch 2 of these fragments at a time, so a timeout for each would take 6 minutes.
 const WITHHELD_RECORD_COUNT: usize = 10;
@@ -73,6 +73,8 @@ struct Probabilities {
     reply_splice: f64,
     /// That a member ignores a request for fragments.
     fragment_omission: f64,
+    /// That a member does not tell an earlier holder that it may erase.
+    status_omission: f64,
 }
 
 impl FaultyParty {
@@ -98,6 +100,7 @@ pub fn splice_fields(cluster: &mut Cluster) {
         message_splice: choose_value(&[0.0, 0.03, 0.3], rng),
         reply_splice: choose_value(&[0.0, 0.5, 0.9], rng),
         fragment_omission: choose_value(&[0.0, 0.0, 1.0], rng),
+        status_omission: choose_value(&[0.0, 0.0, 0.0, 1.0], rng),
     };
     cluster.clients.load_probability = choose_value(&[0.0, 0.03], rng);
     for _ in 0..cluster.rng.random_range(20..=40) {
@@ -107,7 +110,9 @@ pub fn splice_fields(cluster: &mut Cluster) {
         cluster.run_for(duration);
     }
 
-    cluster.releases.party.probabilities = Probabilities::default();
+    let status_omission = cluster.releases.party.probabilities.status_omission;
+    cluster.releases.party.probabilities =
+        Probabilities { status_omission, ..Probabilities::default() };
     cluster.finish_operations();
     cluster.finish_release_operations();
     for record in cluster.releases.records.values_mut() {
@@ -116,7 +121,10 @@ pub fn splice_fields(cluster: &mut Cluster) {
     let [member, ..] = cluster.shuffle_members();
     cluster.get_peer(member).restart_process();
     cluster.wait_for_handoff();
+    let directory = cluster.directory.clone();
     cluster.run_until(ERASURE_TIMEOUT, |cluster| cluster.is_repaired() && cluster.is_erased());
+    cluster.check_erasure(&directory);
+    cluster.releases.party.probabilities = Probabilities::default();
     for (_, grant) in cluster.releases.party.releases.clone() {
         cluster.start_compared_collection(&grant);
     }

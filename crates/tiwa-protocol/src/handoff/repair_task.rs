@@ -1,0 +1,127 @@
+//! The repair of one fragment: which holders to ask, and what they have answered.
+
+use std::collections::BTreeMap;
+
+use tiwa_crypto::{
+    erasure::{Codeword, Piece, PieceCommitment, VerifiedPiece},
+    vss::{MemberIndex, SHARE_COUNT, THRESHOLD},
+};
+
+use super::{context::Context, repair_history::RepairHistory};
+use crate::{
+    directory::{PeerId, PeerStatus},
+    placement::QUORUM,
+    time::MonotonicTime,
+};
+
+/// How certain it is that the sources of a fragment have received theirs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum VersionStatus {
+    /// One member has listed it, so its write may be in progress.
+    Reported,
+    /// This member or a manifest has its commit.
+    Committed,
+}
+
+pub(super) struct RepairTask {
+    pub status: VersionStatus,
+    pub commitment: PieceCommitment,
+    pub holders: [PeerId; SHARE_COUNT],
+    pub sources: BTreeMap<MemberIndex, Source>,
+}
+
+pub(super) enum Source {
+    Requested { request_count: u32, requested_at: MonotonicTime, timeout_at: MonotonicTime },
+    Received(Vec<VerifiedPiece>),
+    Absent,
+}
+
+impl RepairTask {
+    /// Whether more members lack the fragment than a saved write leaves out.
+    fn is_scarce(&self, context: &Context, own_index: MemberIndex) -> bool {
+        let absent_count = usize::from(self.holders[own_index.to_usize()] == context.peer_id)
+            + self.sources.values().filter(|source| matches!(source, Source::Absent)).count();
+        absent_count > SHARE_COUNT - QUORUM
+    }
+
+    /// Charges each active holder for its ignored request, if the fragment is scarce.
+    pub fn record_timeouts(
+        &self,
+        context: &Context,
+        own_index: MemberIndex,
+        history: &mut RepairHistory,
+    ) {
+        for (index, source) in self.sources.iter().filter(|_| self.is_scarce(context, own_index)) {
+            let holder = self.holders[index.to_usize()];
+            if let &Source::Requested { requested_at, timeout_at, .. } = source
+                && timeout_at <= context.now
+                && context.is_active(holder)
+            {
+                history.record_timeout(holder, requested_at, timeout_at);
+            }
+        }
+    }
+
+    /// Returns the sources to ask now, or `None` if the remaining ones cannot supply the fragment.
+    pub fn select_sources(
+        &self,
+        context: &Context,
+        own_index: MemberIndex,
+        history: &RepairHistory,
+    ) -> Option<Vec<MemberIndex>> {
+        let (mut candidates, mut expected_count) = (Vec::new(), 0);
+        let is_scarce = self.is_scarce(context, own_index);
+        for index in MemberIndex::ALL {
+            let holder = self.holders[index.to_usize()];
+            let status = context.get_peer_status(holder);
+            match self.sources.get(&index) {
+                Some(Source::Received(_)) => expected_count += 1,
+                Some(Source::Absent) => {}
+                _ if status == PeerStatus::Removed
+                    || (index, holder) == (own_index, context.peer_id) => {}
+                Some(&Source::Requested { timeout_at, .. }) if context.now < timeout_at => {
+                    if index == own_index {
+                        return Some(Vec::new());
+                    }
+                    expected_count += 1;
+                }
+                Some(Source::Requested { .. })
+                    if is_scarce
+                        && status == PeerStatus::Active
+                        && history.is_withholding(holder) => {}
+                Some(&Source::Requested { request_count, .. }) => {
+                    candidates.push((request_count, status, index))
+                }
+                None if index == own_index && status == PeerStatus::Active => {
+                    return Some(vec![index]);
+                }
+                None => candidates.push((0, status, index)),
+            }
+        }
+        let has_direct_source = candidates.iter().any(|&(.., index)| index == own_index);
+        if expected_count + candidates.len() < THRESHOLD && !has_direct_source {
+            return None;
+        }
+        candidates.sort_by_key(|&(request_count, status, index)| {
+            (request_count, status, index < own_index)
+        });
+        candidates.truncate(THRESHOLD.saturating_sub(expected_count));
+        Some(candidates.into_iter().map(|(.., index)| index).collect())
+    }
+
+    pub fn count_received(&self) -> usize {
+        self.sources.values().filter(|source| matches!(source, Source::Received(_))).count()
+    }
+
+    /// Consumes the received pieces. Returns `None` if they are not a codeword.
+    pub fn rebuild_fragment(&mut self, member_index: MemberIndex) -> Option<Vec<Piece>> {
+        let received =
+            std::mem::take(&mut self.sources).into_values().flat_map(|source| match source {
+                Source::Received(pieces) => pieces,
+                _ => Vec::new(),
+            });
+        let codeword = Codeword::rebuild(&self.commitment, received).ok()?;
+        let stripes = 0..self.commitment.size_class.stripe_count();
+        Some(stripes.map(|stripe_index| codeword.get_piece(stripe_index, member_index)).collect())
+    }
+}
