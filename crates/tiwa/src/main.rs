@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
 use tiwa::{
     commands::{
+        check_in::{self, CheckInArguments},
         cluster::{self, ClusterCommand},
         contacts::{self, ContactCommand},
         demo,
@@ -21,7 +22,7 @@ use tiwa::{
         },
         output::{Report, print_outcome},
         records::{self, GetArguments, ListArguments, PutArguments, RemoveArguments},
-        release::{self, CheckInArguments, ReleaseCommand},
+        release::{self, ReleaseCommand},
         session::Session,
         tokens::{self, TokensArguments},
     },
@@ -135,7 +136,7 @@ async fn run_client_command(command: ClientCommand, session: &mut Session) -> Re
         ClientCommand::Ls(arguments) => records::list_records(arguments, session).await,
         ClientCommand::Rm(arguments) => records::remove_record(arguments, session).await,
         ClientCommand::Release(command) => release::run_command(command, session).await,
-        ClientCommand::CheckIn(arguments) => release::check_in(arguments, session).await,
+        ClientCommand::CheckIn(arguments) => check_in::check_in(arguments, session).await,
         ClientCommand::Tokens(arguments) => tokens::run_command(arguments, session).await,
         ClientCommand::Address => inbox::show_address(session),
         ClientCommand::Inbox(arguments) => inbox::collect_releases(arguments, session).await,

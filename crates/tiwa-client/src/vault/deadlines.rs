@@ -44,7 +44,7 @@ pub fn draw_check_in_delay(
 
 /// Limits `requested_spread` to 1% of the time until the earliest deadline, because the caller learns
 /// of a failure only after the last check-in.
-pub fn limit_spread(deadlines: &[ApproachingDeadline], requested_spread: Duration) -> Duration {
+fn limit_spread(deadlines: &[ApproachingDeadline], requested_spread: Duration) -> Duration {
     let min_remaining_ms = deadlines.iter().map(|deadline| deadline.remaining_ms).min();
     requested_spread.min(Duration::from_millis(min_remaining_ms.unwrap_or(0) / 100))
 }

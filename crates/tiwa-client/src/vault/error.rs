@@ -11,6 +11,7 @@ use tiwa_protocol::directory::GenesisError;
 use super::{
     Hazard,
     listing::{MAX_ENTRY_COUNT, MAX_PATH_BYTES, MAX_PATH_DEPTH},
+    release_index::MAX_RELEASE_COUNT,
     state::MIN_PASSPHRASE_CHARACTERS,
 };
 use crate::{ClientError, OperationError, Version};
@@ -57,6 +58,12 @@ pub enum VaultError {
     /// A release has this many distinct recipients.
     #[error("a release needs 1 to {MAX_RECIPIENTS} recipients, not {0}")]
     InvalidRecipientCount(usize),
+    /// The release index is full.
+    #[error(
+        "an owner can have at most {MAX_RELEASE_COUNT} releases, fired ones included; \
+         cancel one, or release several files as one directory"
+    )]
+    TooManyReleases,
     /// A [`super::ReleaseChange`] lacks a term, and there is no release to take it from.
     #[error("a new release needs both its recipients and a deadline")]
     IncompleteTerms,

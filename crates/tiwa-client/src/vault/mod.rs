@@ -1,7 +1,8 @@
 //! Named records for one owner, on any number of devices.
 //!
 //! A name determines its record's keys, so each name is one linearizable register. The catalog
-//! lists the names for a device that does not know them. The local index is only a cache.
+//! lists the names for a device that does not know them, and the release index lists the releases.
+//! The local index is only a cache.
 
 // The hidden modules are public for the fuzzer only.
 #[doc(hidden)]
@@ -27,11 +28,17 @@ mod ledger_file;
 #[doc(hidden)]
 pub mod listing;
 mod names;
+mod outage;
 #[doc(hidden)]
 pub mod partial_file;
 mod phrase;
 mod release;
+mod release_discovery;
+mod release_index;
 mod release_plan;
+mod release_report;
+mod release_scan;
+mod release_visit;
 mod remote;
 mod retry;
 #[doc(hidden)]
@@ -55,7 +62,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-pub use check_in::{ReleaseInfo, ReleaseReport, ReleaseState};
+pub use check_in::{CheckInOptions, CheckInProgress};
 use consent::ConsentHandler;
 pub use consent::Hazard;
 pub use deadlines::ApproachingDeadline;
@@ -71,6 +78,7 @@ pub use phrase::{
     split_recovery_words,
 };
 pub use release_plan::{Deadline, ReleaseChange, ReleasePlan};
+pub use release_report::{ReleaseInfo, ReleaseReport, ReleaseState};
 pub use seen_releases::{ExternalChange, ReleaseTerms};
 use serde::{Deserialize, Serialize};
 pub use source::stream_reader;

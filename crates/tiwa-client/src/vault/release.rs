@@ -8,15 +8,18 @@ use super::{
     MAX_WRITE_ATTEMPTS, RecordInfo, ReleasePlan, ReleaseTerms, Vault, VaultError, check_name,
     export::format_release_id,
     index::{CachedRecord, CachedRelease, Intent, derive_record_index, normalize_name},
+    release_index::ReleaseEntry,
     root::StructuredContent,
 };
 use crate::{
     Fingerprint, Plaintext, ReadHint, Recipient, RecordKeys, ReleaseDraft, ReleaseNote,
-    ReleaseStatus, Secret,
+    ReleaseStatus, Secret, stopwatch::Stopwatch,
 };
 
 /// The deadline of an older plan is checked again before it is set.
 const MAX_PLAN_AGE: Duration = Duration::from_secs(1);
+/// So is that of a plan whose entry in the release index took longer to save.
+const MAX_ENTRY_DELAY: Duration = Duration::from_secs(20);
 /// A rehearsal fires this long after it is requested.
 const REHEARSAL_INTERVAL_MS: u64 = 10_000;
 
@@ -27,14 +30,23 @@ impl Vault {
     }
 
     /// Saves the planned release as a new version, and returns once 7 members have signed receipts.
+    /// A new release is first added to the release index, whose creation takes a storage token. See
+    /// also [`Self::build_release_index`].
     ///
     /// The new version and this device drop the owner keys of any chunks, so nobody can delete those.
     pub async fn set_release(&self, mut plan: ReleasePlan) -> Result<RecordInfo, VaultError> {
         let record_index = derive_record_index(&self.seed, &plan.plaintext.name);
-        if !plan.age.is_within(MAX_PLAN_AGE)
-            && self.query_status(record_index).await?.time_ms >= plan.deadline_ms
-        {
-            return Err(VaultError::DeadlinePassed);
+        if !plan.age.is_within(MAX_PLAN_AGE) {
+            self.check_deadline(record_index, plan.deadline_ms).await?;
+        }
+        if !plan.record.has_release {
+            let (base_version, interval_ms) = (plan.record.version, plan.interval_ms());
+            let (entry, stopwatch) =
+                (ReleaseEntry { base_version, interval_ms }, Stopwatch::start());
+            self.add_release_entry(&plan.record.name, entry).await?;
+            if !stopwatch.is_within(MAX_ENTRY_DELAY) {
+                self.check_deadline(record_index, plan.deadline_ms).await?;
+            }
         }
         if let Some(root) = &plan.root {
             plan.plaintext.content = root.to_content(true);
@@ -65,12 +77,13 @@ impl Vault {
             let hazard = self.find_unseen_release(record_index, &record)?;
             self.require_consent(record_index, Vec::from_iter(hazard))?;
             let is_seen = record.as_content().is_some_and(|summary| summary.is_seen);
-            let content = Some((plaintext, None));
+            let (name, content) = (plaintext.name.clone(), Some((plaintext, None)));
             match self.write_version(record_index, content, Some(record.version), is_seen).await {
                 Err(error) if error.get_conflicting_version().is_some() => {}
                 Err(error) => return Err(error),
-                Ok(_) => {
+                Ok(cancellation) => {
                     self.remove_seen_terms(record_index);
+                    self.remove_release_entry(&name, &cancellation).await;
                     return Ok(record.as_release().is_some());
                 }
             }
@@ -117,6 +130,11 @@ impl Vault {
             policy.first_deadline_ms,
             policy.interval_ms,
         )
+    }
+
+    async fn check_deadline(&self, record_index: u64, deadline_ms: u64) -> Result<(), VaultError> {
+        let is_passed = self.query_status(record_index).await?.time_ms >= deadline_ms;
+        if is_passed { Err(VaultError::DeadlinePassed) } else { Ok(()) }
     }
 
     pub(super) async fn query_status(

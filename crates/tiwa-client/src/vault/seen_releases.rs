@@ -97,6 +97,12 @@ impl Vault {
         Ok(find_unseen_terms(record, &seen_terms).map(Hazard::UnseenRelease))
     }
 
+    /// Returns the interval that this device last set or showed for a record.
+    pub(super) fn find_seen_interval_ms(&self, record_index: u64) -> Option<u64> {
+        let seen: SeenReleases = self.state.load_cache(SEEN_RELEASES_FILE_NAME).ok()?;
+        Some(seen.get(&record_index)?.terms.last()?.interval_ms)
+    }
+
     /// Adds the releases that this device saved, which a state without the file has only in `index`.
     pub(super) fn store_own_terms(&self, index: &Index) {
         let own_records = index.records.values().filter(|record| record.proof.is_some());

@@ -19,6 +19,7 @@ use tokio::{
 use super::{
     Vault, VaultError,
     index::hash_content,
+    outage::Outage,
     root::{CHUNK_BYTES, ChunkReference, ChunkSecret},
 };
 use crate::{
@@ -35,9 +36,6 @@ const MAX_WINDOW: usize = 20;
 /// The window grows after a faster chunk and shrinks after a slower one. That keeps the queue on a
 /// slow link far below the 20 s after which an operation stalls.
 const TARGET_LATENCY: Duration = Duration::from_secs(5);
-const RETRY_DELAY: Duration = Duration::from_secs(2);
-/// A transfer ends when its chunks have only failed for this long.
-const OUTAGE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// How far an upload, a download or a deletion of chunks has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,12 +77,6 @@ pub enum ChunkJob {
     Delete(ChunkSecret),
 }
 
-/// Decides whether to retry after consecutive failures.
-#[derive(Default)]
-pub struct Outage {
-    started_at: Option<Instant>,
-}
-
 /// The chunk jobs of one call. `Key` identifies a job. Jobs start in the order of their failure
 /// counts and then their keys, so that an unavailable chunk does not block the others.
 pub struct Transfer<'a, Key> {
@@ -101,23 +93,6 @@ pub struct Transfer<'a, Key> {
     retry_at: Instant,
     check_in_lock: Option<File>,
     paused_at: Option<Instant>,
-}
-
-impl Outage {
-    /// Returns the delay before a retry, or `error` unless a retry may succeed.
-    pub fn record_failure(&mut self, error: VaultError) -> Result<Duration, VaultError> {
-        let is_transient = matches!(error, VaultError::Client(_))
-            && error.is_retryable()
-            && !matches!(
-                error.as_operation_error(),
-                Some(
-                    OperationError::NoCapacity(Refusal::ShardFull | Refusal::StoreFull)
-                        | OperationError::Unconfirmed(_)
-                )
-            );
-        let duration = self.started_at.get_or_insert_with(Instant::now).elapsed();
-        if is_transient && duration < OUTAGE_TIMEOUT { Ok(RETRY_DELAY) } else { Err(error) }
-    }
 }
 
 impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {

@@ -16,12 +16,13 @@ use super::{
     index::{derive_record_index, hash_content, normalize_name},
     ledger_file::LedgerFile,
     listing::{encode_listing, sum_file_sizes},
+    outage::Outage,
     retry::UnknownOutcomes,
     root::{
         CHUNK_BYTES, ChunkSecret, MAX_TOTAL_BYTES, Root, STRUCTURED_PREFIX, locate_listing_copy,
     },
     source::{ConsistentReader, DirectoryReader, list_directory, run_blocking, stream_reader},
-    transfer::{ChunkJob, Outage, Transfer},
+    transfer::{ChunkJob, Transfer},
     write::{Change, ContentKind},
 };
 

@@ -161,6 +161,10 @@ impl Vault {
                     self.state.update_index(|index| index.intents.retain(|other| *other != intent));
             }
             self.store_seen_terms(release.map(|release| (name, release.to_terms())));
+            if latest.and_then(CachedRecord::as_release).is_some() && record.as_release().is_none()
+            {
+                self.remove_release_entry(name, &record).await;
+            }
             return Ok(record);
         }
         Err(VaultError::Contention)

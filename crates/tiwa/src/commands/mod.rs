@@ -1,5 +1,6 @@
 //! The subcommands, and the input and output that they share.
 
+pub mod check_in;
 pub mod cluster;
 pub mod consent;
 pub mod contacts;

@@ -1,6 +1,4 @@
-//! `tiwa release rehearse`, `list` and `cancel`, and `tiwa check-in`.
-
-use std::{path::PathBuf, time::Duration};
+//! `tiwa release rehearse`, `list` and `cancel`, and the report that a check-in shares.
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
@@ -11,13 +9,11 @@ use tiwa_client::{
 
 use super::{
     contacts::resolve_recipients,
-    deadline::{format_duration, format_time, format_utc, parse_duration},
+    deadline::{format_duration, format_time, format_utc},
     failure::UsageError,
-    init::read_network,
-    input::read_recovery_phrase,
     output::{PartialReport, Report, escape_controls, print_progress},
     release_terms::{SetArguments, set_release},
-    session::{Session, get_state_directory},
+    session::Session,
 };
 
 #[derive(clap::Subcommand)]
@@ -49,20 +45,6 @@ pub struct RehearseArguments {
     anonymous: bool,
 }
 
-#[derive(clap::Args)]
-pub struct CheckInArguments {
-    /// Write nothing to disk; without a state, read the recovery phrase from standard input
-    #[arg(long)]
-    ephemeral: bool,
-    /// The network file, for use with the recovery phrase [default: network.toml]
-    #[arg(long, value_name = "FILE", requires = "ephemeral")]
-    network: Option<PathBuf>,
-    /// Keep running for up to this long, such as 1h, so that peers need more check-ins to relate your records;
-    /// do not use it after another device has set a deadline or brought one forward
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration, conflicts_with = "network")]
-    spread: Option<Duration>,
-}
-
 pub async fn run_command(command: ReleaseCommand, session: &mut Session) -> Result<Report> {
     match command {
         ReleaseCommand::Set(arguments) => set_release(arguments, session).await,
@@ -72,7 +54,7 @@ pub async fn run_command(command: ReleaseCommand, session: &mut Session) -> Resu
             let report = vault.list_releases().await?;
             let changes = take_external_changes(vault);
             vault.mark_releases_seen(&report);
-            report_releases(report, changes, false, session)
+            report_releases(report, changes, false, session).into_result(session)
         }
         ReleaseCommand::Cancel { name } => {
             let had_release = cancel_release(session.open_vault()?, &name).await?;
@@ -109,31 +91,18 @@ pub fn describe_external_changes(changes: &[ExternalChange]) -> Value {
         .collect()
 }
 
-pub async fn check_in(arguments: CheckInArguments, session: &mut Session) -> Result<Report> {
-    const FAILURE: &str = "the check-in is NOT saved";
-    let vault = if arguments.ephemeral {
-        open_ephemeral_vault(arguments.network, session)
-    } else {
-        session.open_vault()
-    };
-    let vault = vault.context(FAILURE)?;
-    if arguments.spread.is_some() {
-        print_progress(
-            "Keep this command running and the device awake; the check-in is NOT saved until it says so.",
-        );
-    }
-    let report = vault.check_in_over(arguments.spread.unwrap_or_default()).await;
-    report_releases(report.context(FAILURE)?, take_external_changes(vault), true, session)
-}
-
-fn report_releases(
+/// Prints the warnings, and returns the result.
+pub fn report_releases(
     report: ReleaseReport,
     changes: Vec<ExternalChange>,
     is_check_in: bool,
     session: &mut Session,
-) -> Result<Report> {
-    if report.releases.is_empty() && is_report_complete(&report) {
+) -> PartialReport {
+    if report.releases.is_empty() && report.is_complete() {
         print_progress("No record has a release.");
+    }
+    if let Some(error) = report.index_error.as_ref().filter(|_| report.is_complete()) {
+        warn_of_outdated_index(error);
     }
     for ExternalChange { name, is_cancelled } in &changes {
         print_progress(&if *is_cancelled {
@@ -149,23 +118,13 @@ fn report_releases(
     let mut outcome = describe_releases(report, is_check_in);
     outcome.report.json["changes"] = describe_external_changes(&changes);
     session.shows_deadlines = outcome.error.is_none();
-    outcome.into_result(session)
+    outcome
 }
 
-/// Uses the recovery phrase if there is a `network_path` or no state, and otherwise that state's seed.
-fn open_ephemeral_vault(network_path: Option<PathBuf>, session: &mut Session) -> Result<&Vault> {
-    let has_state = get_state_directory().is_ok_and(|directory| Vault::exists(&directory));
-    let vault = if has_state && network_path.is_none() {
-        session.open_vault()?.clone().into_ephemeral()
-    } else if has_state && session.proxy.is_none() {
-        let message = "with --network, a proxy that this device has stored would be ignored; \
-                       omit --network, or pass --proxy ADDRESS or --proxy none";
-        return Err(UsageError(message.to_owned()).into());
-    } else {
-        let genesis = read_network(&network_path.unwrap_or("network.toml".into()))?;
-        Vault::create_ephemeral(&genesis, read_recovery_phrase()?)?
-    };
-    Ok(session.set_vault(vault))
+pub fn warn_of_outdated_index(error: &VaultError) {
+    print_progress(&format!(
+        "warning: the release index is not up to date, so the next check-in may read every record: {error}"
+    ));
 }
 
 async fn rehearse_release(arguments: RehearseArguments, session: &mut Session) -> Result<Report> {
@@ -193,33 +152,29 @@ pub fn list_addresses(recipients: &[Recipient]) -> Vec<String> {
     recipients.iter().map(Recipient::to_string).collect()
 }
 
-fn is_report_complete(report: &ReleaseReport) -> bool {
-    report.catalog_error.is_none() && !report.has_lost_entries
-}
-
 pub fn describe_releases(report: ReleaseReport, is_check_in: bool) -> PartialReport {
-    let is_complete = is_report_complete(&report);
-    let ReleaseReport { releases, catalog_error, has_lost_entries } = report;
+    let is_complete = report.is_complete();
+    let ReleaseReport { releases, discovery_error, has_lost_entries, .. } = report;
     let (text, rows): (String, Vec<_>) =
         releases.iter().map(|release| describe_release(release, is_check_in)).unzip();
     let loss_error = has_lost_entries.then(|| {
         anyhow::anyhow!(
             "the list of names lost entries, so a release that this device never saw may be \
-             missing; `tiwa ls --repair` on the device that set it adds it again, and \
+             missing; `tiwa check-in` on the device that set it adds it again, and \
              `tiwa ls --acknowledge-loss` ends this error"
         )
     });
     let json = json!({ "releases": rows, "complete": is_complete });
     PartialReport {
         report: Report { text, json },
-        error: find_failure(releases, catalog_error, is_check_in).or(loss_error),
+        error: find_failure(releases, discovery_error, is_check_in).or(loss_error),
     }
 }
 
 /// A failure that a retry can cure outranks a firing, since another release may still be stopped.
 fn find_failure(
     releases: Vec<ReleaseInfo>,
-    catalog_error: Option<VaultError>,
+    discovery_error: Option<VaultError>,
     is_check_in: bool,
 ) -> Option<anyhow::Error> {
     let (states, errors): (Vec<_>, Vec<_>) =
@@ -231,13 +186,13 @@ fn find_failure(
         let failure =
             if is_check_in { "the check-in is NOT saved" } else { "the state is unknown" };
         let total_count = error_count + states.len();
-        let others = if catalog_error.is_some() { ", and others may be missing" } else { "" };
-        let context = format!("{failure} for {error_count} of {total_count} records{others}");
+        let others = if discovery_error.is_some() { ", and others may be missing" } else { "" };
+        let context = format!("{failure} for {error_count} of {total_count} releases{others}");
         return Some(anyhow::Error::from(error).context(context));
     }
-    if let Some(error) = catalog_error {
+    if let Some(error) = discovery_error {
         let effect = if is_check_in { "NOT be postponed" } else { "be missing" };
-        let context = format!("cannot read the list of names, so other releases may {effect}");
+        let context = format!("cannot find all releases, so some may {effect}");
         return Some(anyhow::Error::from(error).context(context));
     }
     let count_fired = |was_reported| {
@@ -251,7 +206,7 @@ fn find_failure(
     (is_check_in && is_too_late).then(|| VaultError::Fired.into())
 }
 
-fn describe_release(release: &ReleaseInfo, is_check_in: bool) -> (String, Value) {
+pub fn describe_release(release: &ReleaseInfo, is_check_in: bool) -> (String, Value) {
     let mut json = json!({ "name": release.name });
     let (state, detail) = match release.state {
         Ok(ReleaseState::Pending { deadline_ms, remaining_ms }) => {
@@ -300,7 +255,7 @@ mod tests {
         const SAVED: Result<ReleaseState, VaultError> =
             Ok(Pending { deadline_ms: 1, remaining_ms: 1 });
         let fired = |was_reported| Ok(Fired { was_reported });
-        for (states, catalog_error, expected) in [
+        for (states, discovery_error, expected) in [
             (vec![], None, 0),
             (vec![SAVED, fired(true)], None, 0),
             (vec![SAVED, fired(false)], None, 5),
@@ -310,7 +265,7 @@ mod tests {
         ] {
             let build_info = |state| ReleaseInfo { name: String::new(), terms: None, state };
             let error =
-                find_failure(states.into_iter().map(build_info).collect(), catalog_error, true);
+                find_failure(states.into_iter().map(build_info).collect(), discovery_error, true);
             assert_eq!(error.map_or(0, |error| classify_error(&error).exit_code), expected);
         }
     }

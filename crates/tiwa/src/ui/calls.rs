@@ -9,6 +9,7 @@ use tiwa_client::{
 };
 
 use super::{
+    check_in::run_check_in,
     consent::{attach_consent, request_missing_consent},
     desktop::open_with_default_application,
     inbox::mark_read,
@@ -142,8 +143,7 @@ async fn dispatch_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Valu
             return Ok(describe_report(report, false));
         }
         VaultCall::CheckIn => {
-            let report = vault.check_in().await.context("the check-in is NOT saved")?;
-            let mut json = describe_report(report, true);
+            let mut json = describe_report(run_check_in(unlocked).await?, true);
             json["changes"] = describe_external_changes(&take_external_changes(vault));
             return Ok(json);
         }
@@ -240,7 +240,11 @@ async fn set_release(unlocked: &UnlockedVault, plan_id: u32) -> Result<()> {
     match unlocked.vault.set_release(plan).await {
         Err(error) if error.is_retryable() => Err(error)
             .context("the release may or may not be set; go back and set it again, or cancel it"),
-        result => Ok(result.map(drop)?),
+        result => {
+ result?;
+ unlocked.index_request.notify_one();
+ Ok(())
+ }
     }
 }
 

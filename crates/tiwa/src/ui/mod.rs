@@ -3,6 +3,7 @@
 mod access;
 mod assets;
 mod calls;
+mod check_in;
 mod consent;
 mod desktop;
 mod device;

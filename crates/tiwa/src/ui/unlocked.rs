@@ -24,6 +24,8 @@ pub struct UnlockedVault {
     pub output_directory: PathBuf,
     /// Notified after each save and removal.
     pub cleanup_request: Notify,
+    /// Notified after each release is set.
+    pub index_request: Notify,
     operations: Mutex<Operations>,
     status: watch::Sender<Value>,
     /// Each running task holds a receiver.
@@ -53,6 +55,7 @@ impl UnlockedVault {
             vault,
             output_directory,
             cleanup_request: Notify::new(),
+            index_request: Notify::new(),
             operations: Mutex::default(),
             status,
             is_locked: watch::Sender::new(false),
@@ -61,6 +64,7 @@ impl UnlockedVault {
         unlocked.status.send_replace(json!({ "state": "unlocked", "profile": profile }));
         unlocked.spawn_task(watch_inbox);
         unlocked.spawn_task(delete_unused_chunks);
+        unlocked.spawn_task(build_release_index);
         unlocked
     }
 
@@ -132,6 +136,14 @@ impl UnlockedVault {
             "approaching_names": approaching_names,
             "tokens": vault.get_token_balance().ok(),
         })
+    }
+}
+
+async fn build_release_index(unlocked: Arc<UnlockedVault>) -> Result<()> {
+    loop {
+        unlocked.index_request.notified().await;
+        // After an error, the next check-in builds the index.
+        let _ = unlocked.vault.build_release_index(|| {}).await;
     }
 }
 

@@ -353,7 +353,10 @@ defineStep("after a wipe, the phrase recovers the records and the release", asyn
 defineStep("an outage is never shown as a saved check-in or a complete inbox", async () => {
   runCommand(owner, "cluster", "down", "--dir", path.dirname(NETWORK_FILE));
   await owner.clickButtons("Check in");
-  await owner.page.getByRole("alert").filter({ hasText: /NOT/ }).waitFor();
+  await owner.page
+    .getByRole("alert")
+    .filter({ hasText: /NOT.*Still trying/ })
+    .waitFor();
   await lawyer.waitForText("A release may be missing");
   await owner.checkLayout("outage");
 });
@@ -363,7 +366,8 @@ defineStep(
   async () => {
     runCommand(lawyer, "wipe", "--yes");
     await lawyer.waitForText("Welcome");
-    await owner.clickButtons("Quit");
+    // The check-in is still retrying, so Quit asks first.
+    await owner.clickButtons("Quit", "Quit");
     await owner.waitForText("Tiwa has stopped");
     assert.ok(!(await owner.page.content()).includes(MARKER));
   },

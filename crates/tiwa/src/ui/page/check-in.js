@@ -4,10 +4,10 @@ import { createButton } from "./controls.js";
 import { createElement, createHint, createIcon, createNotice, replaceContent } from "./dom.js";
 import { formatCount, formatDuration, formatFailure, formatName, formatTime } from "./format.js";
 import { getRemainingMs, hasUnknownDeadline, refreshReleases } from "./refresh.js";
-import { profile, releases } from "./store.js";
+import { checkInProgress, profile, releases } from "./store.js";
 
 /** @import { Severity } from "./dom.js" */
-/** @import { ReleaseReport } from "./types.js" */
+/** @import { CheckInProgress, ReleaseReport } from "./types.js" */
 
 const CACHE_NOTE =
   "Changes from other devices appear within 10 minutes, or with Refresh in Releases.";
@@ -52,13 +52,35 @@ function describeOutcome(report) {
   return saved ? ["success", saved] : ["neutral", "You have no release to postpone."];
 }
 
+/** @param {CheckInProgress} progress */
+function createProgressNotices(progress) {
+  const { saved_names, retry_timeout_ms, is_scanning, is_still_trying, last_error } = progress;
+  const sentences = [
+    last_error && "The check-in is NOT complete.",
+    is_still_trying &&
+      `Still trying, for up to ${formatDuration(retry_timeout_ms)} after a failure.`,
+    is_scanning && "Reading every record, to find the releases of your other devices.",
+    saved_names.length && `Saved so far: ${saved_names.map(formatName).join(", ")}.`,
+    last_error && `Last error: ${last_error}`,
+  ];
+  const text = sentences.filter(Boolean).join(" ");
+  return text ? [createNotice(last_error ? "danger" : "neutral", text)] : [];
+}
+
 export function createCheckInBar() {
   const headline = createElement("p", { className: "headline", role: "timer" });
   const detail = createHint();
   const outcome = createElement("div", { className: "outcome", ariaLive: "polite" });
+  let isRunning = false;
+  checkInProgress.subscribe(() => {
+    const progress = checkInProgress.value;
+    if (isRunning && progress) replaceContent(outcome, ...createProgressNotices(progress));
+  });
   const checkIn = async () => {
     replaceContent(outcome);
+    isRunning = true;
     const report = await refreshReleases("check_in");
+    isRunning = false;
     const dismissButton = createButton("Dismiss", () => replaceContent(outcome), "quiet");
     const [severity, text] = describeOutcome(report);
     const datedText = `${text} (${formatTime(Date.now())})`;

@@ -5,6 +5,7 @@ import { createSetupScreen, createStoppedScreen, createUnlockScreen } from "./se
 import { createShell } from "./shell.js";
 import {
   activeTaskCount,
+  checkInProgress,
   hasUnconfirmedPhrase,
   inboxScan,
   invitationFailure,
@@ -48,6 +49,7 @@ function applyStatus(status) {
   );
   inboxScan.setValue(status.scan);
   invitationFailure.setValue(status.invitation_failure ?? null);
+  checkInProgress.setValue(status.check_in ?? null);
   transferProgress.setValue(status.transfers ?? {});
   if (status.state !== shownState) replaceScreen(SCREEN_BUILDERS[status.state]());
   shownState = status.state;

@@ -1,6 +1,7 @@
 // The page's state. It exists only in memory, and locking discards it by reloading the page.
 
 /** @import { Failure, InboxScan, Profile, Progress, Release, StoredRecord } from "./types.js" */
+/** @import { CheckInProgress } from "./types.js" */
 
 /**
  * A JSON value that notifies its subscribers when it changes.
@@ -46,6 +47,8 @@ export const invitationFailure = new Store(/** @type {Failure | null} */ (null))
 
 export const transferProgress = new Store(/** @type {Record<string, Progress>} */ ({}));
 
+export const checkInProgress = new Store(/** @type {CheckInProgress | null} */ (null));
+
 export const records = new Store({
   items: /** @type {StoredRecord[]} */ ([]),
   failure: /** @type {Failure | null} */ (null),
@@ -80,6 +83,7 @@ export async function runActiveTask(task) {
 
 /** Discards the names and stops the countdowns. A page without a server cannot reload. */
 export function resetStores() {
+  checkInProgress.setValue(null);
   records.updateFields({ items: [] });
   releases.updateFields({ items: [], failure: null });
   profile.updateFields({ contacts: [], received_releases: [], approaching_names: [] });

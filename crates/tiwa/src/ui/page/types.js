@@ -77,6 +77,15 @@
 /** @typedef {{completed_bytes: number, state: "running" | "paused" | "retrying"}} Progress */
 
 /**
+ * @typedef {object} CheckInProgress
+ * @property {string[]} saved_names
+ * @property {number} retry_timeout_ms
+ * @property {boolean} [is_scanning]
+ * @property {boolean} [is_still_trying]
+ * @property {string | null} [last_error]
+ */
+
+/**
  * @typedef {object} Status
  * @property {"uninitialized" | "locked" | "unlocked"} state
  * @property {boolean} [has_unconfirmed_phrase] Only while locked.
@@ -84,6 +93,7 @@
  * @property {InboxScan} [scan]
  * @property {Failure | null} [invitation_failure] Of the invitation that was given at set-up.
  * @property {Record<string, Progress>} [transfers] By transfer ID.
+ * @property {CheckInProgress | null} [check_in] While a check-in runs.
  */
 
 export {};

@@ -16,6 +16,7 @@ use fixture::Fixture;
 use serde_json::{Value, json};
 
 use crate::command_line::{
+    release_index::SCAN_NOTICE,
     releases::list_states,
     reporter::read_tree,
     support::{CommandAssertions, lock_clusters},
@@ -85,6 +86,13 @@ fn verify_offline_state(fixture: &Fixture) {
 }
 
 fn check_in_during_grace_period(fixture: &Fixture) {
+    // An ephemeral state has no token with which to create the release index.
+    let output = fixture.build_command("late", "check-in --ephemeral").expect_exit(0);
+    assert!(output.stdout.starts_with(b"postponed-in-grace: saved"), "{output:?}");
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("needs a storage token"),
+        "{output:?}"
+    );
     let result = fixture.run_command("late", "check-in");
     assert_eq!(list_states(&result), [("postponed-in-grace", "saved")]);
 }
@@ -103,6 +111,8 @@ fn verify_reporter_devices(fixture: &Fixture) {
         verify_records(fixture, device, "reporter");
         fixture.build_command(device, "get removed").expect_exit(3);
     }
+    let output = fixture.build_command("reporter-blank", "check-in").expect_exit(0);
+    assert!(!String::from_utf8_lossy(&output.stderr).contains(SCAN_NOTICE));
 }
 
 fn verify_new_writes(fixture: &Fixture) {

@@ -5,7 +5,10 @@ use std::fs;
 use tiwa_peer::read_network_file;
 use tiwa_protocol::placement::ShardId;
 
-use super::support::{CommandAssertions, TestNetwork, wait_until_settled};
+use super::{
+    release_index::SCAN_NOTICE,
+    support::{CommandAssertions, TestNetwork, wait_until_settled},
+};
 
 #[tokio::test]
 async fn update_reconnects_a_device_after_all_its_bootstrap_peers_have_left() {
@@ -77,5 +80,9 @@ fn unconfirmed_record_is_refused_until_it_is_accepted_or_overwritten() {
     assert_eq!(network.recover_device(&phrase).list_names(), ["notes", "other"]);
     device.build_command("check-in").expect_error(1, "lost entries");
     device.build_command("ls --acknowledge-loss").expect_exit(0);
-    device.build_command("check-in --ephemeral").expect_exit(0);
+    // The first scan replaces the unconfirmed release index, and the second completes it.
+    for is_scan_expected in [true, true, false] {
+        let output = device.build_command("check-in --ephemeral").expect_exit(0);
+        assert_eq!(String::from_utf8_lossy(&output.stderr).contains(SCAN_NOTICE), is_scan_expected);
+    }
 }

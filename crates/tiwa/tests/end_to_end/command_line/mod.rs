@@ -9,6 +9,7 @@ mod local_state;
 mod lost_chunks;
 mod membership;
 mod records;
+pub mod release_index;
 pub mod releases;
 pub mod reporter;
 mod resource_limits;

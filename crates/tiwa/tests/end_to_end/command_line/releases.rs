@@ -14,7 +14,12 @@ use tiwa_client::{
     vault::{ReleaseReport, ReleaseState},
 };
 
-use super::support::{CommandAssertions, Device, TestNetwork, generate_content};
+use super::{
+    release_index::{
+        check_in_costs_the_same_with_more_names, concurrent_devices_keep_every_release_in_the_index,
+    },
+    support::{CommandAssertions, Device, TestNetwork, generate_content},
+};
 
 /// The test vector of the `age` crate.
 const AGE_IDENTITY: &str =
@@ -166,12 +171,19 @@ async fn find_release_of_other_device(device: &Device, expected_ms: u64) {
 fn release_fires_without_its_owner_and_stays_collectable_after_a_restart() {
     let mut network = TestNetwork::start();
     let (recipient, phrase) = network.create_owner();
-    let release = fire_and_collect(&network, &recipient);
-    change_from_two_devices(&network, &recipient);
+    let release = thread::scope(|scope| {
+        scope.spawn(|| {
+            check_in_costs_the_same_with_more_names(&network);
+            concurrent_devices_keep_every_release_in_the_index(&network);
+        });
+        let release = fire_and_collect(&network, &recipient);
+        change_from_two_devices(&network, &recipient);
+        release
+    });
 
     network.cluster.stop().unwrap();
     recipient.build_command("inbox").expect_exit(4);
-    recipient.build_command("check-in").expect_error(4, "may NOT be postponed");
+    recipient.build_command("check-in --retry-for 1s").expect_error(4, "may NOT be postponed");
     network.cluster.start().unwrap();
     let again = wait_for_inbox(&network.recover_device(&phrase), "inbox");
     assert_eq!(again, release);

@@ -147,9 +147,14 @@ fn store_and_release_directory(network: &TestNetwork) {
     download_with_interruptions(&laptop, &proxy);
 
     proxy.lock_state().is_refusing = true;
-    for arguments in
-        ["ls", "get notes", "put story --name other", "check-in", "check-in --ephemeral", "inbox"]
-    {
+    for arguments in [
+        "ls",
+        "get notes",
+        "put story --name other",
+        "check-in --retry-for 1s",
+        "check-in --ephemeral --retry-for 1s",
+        "inbox",
+    ] {
         let result = laptop.build_command(arguments).expect_json(4);
         assert!(result["error"]["message"].as_str().unwrap().contains("SOCKS5"), "{result}");
     }

@@ -1,0 +1,211 @@
+//! The release index: one record of each owner that lists the records with a release.
+//!
+//! Once a scan has made it complete, two invariants keep it so:
+//!
+//! - A release is set over a version only after 7 members have saved an entry with at least that
+//!   `base_version`. A change or an overwrite of a release keeps its entry.
+//! - An entry is removed only if a version above its `base_version` is saved without a release. That
+//!   version makes every such write conflict. A version that was only read can still be replaced.
+
+use std::{collections::BTreeMap, future::ready};
+
+use serde::{Deserialize, Serialize};
+use tiwa_crypto::encoding::{decode, encode};
+
+use super::{MAX_WRITE_ATTEMPTS, Vault, VaultError, index::CachedRecord};
+use crate::{OperationError, Plaintext, ReadHint, ReadValue, RecordKeys, Version};
+
+/// Most releases of one owner, fired ones included. With the longest names they fill 1.2 MB.
+pub const MAX_RELEASE_COUNT: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+enum EncodedIndex {
+    V1(ReleaseIndex),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ReleaseIndex {
+    /// By name.
+    pub entries: ReleaseEntries,
+    /// Whether a scan has added the releases that were set without an entry, or whose entry was lost.
+    pub is_complete: bool,
+    /// Changes whenever entries may have been lost. A scan counts only within one generation.
+    pub generation: u64,
+}
+
+pub type ReleaseEntries = BTreeMap<String, ReleaseEntry>;
+
+/// A record that has a release, or whose release is being set.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReleaseEntry {
+    /// The version that the release replaces, or one that has it.
+    pub base_version: Version,
+    /// Scales the random extension of a check-in whose record is unreadable. It may be out of date.
+    pub interval_ms: u64,
+}
+
+/// The result of reading the index. An absent index is empty and incomplete.
+pub struct StoredIndex {
+    pub index: ReleaseIndex,
+    version: Option<Version>,
+    is_confirmed: bool,
+}
+
+impl ReleaseEntry {
+    /// Whether `record` is a saved cancellation of every release that this entry stands for.
+    pub fn is_cancelled_by(&self, record: &CachedRecord) -> bool {
+        record.proof.is_some()
+            && record.as_release().is_none()
+            && record.version > self.base_version
+    }
+}
+
+impl ReleaseIndex {
+    /// Keeps the higher `base_version`, since devices finish in any order.
+    pub fn merge_entry(&mut self, name: &str, entry: ReleaseEntry) {
+        let listed = self.entries.entry(name.to_owned()).or_insert(entry);
+        if entry.base_version >= listed.base_version {
+            *listed = entry;
+        }
+    }
+
+    /// Removes the entry of `name` if `record` cancels it, and returns whether it did.
+    pub fn remove_cancelled_entry(&mut self, name: &str, record: &CachedRecord) -> bool {
+        self.entries.get(name).is_some_and(|entry| entry.is_cancelled_by(record))
+            && self.entries.remove(name).is_some()
+    }
+}
+
+impl Vault {
+    /// Saves `entry`, even if the index has it: only receipts prove that no write will replace it.
+    pub(super) async fn add_release_entry(
+        &self,
+        name: &str,
+        entry: ReleaseEntry,
+    ) -> Result<(), VaultError> {
+        let add_entry = |index: &mut ReleaseIndex| {
+            if index.entries.len() >= MAX_RELEASE_COUNT && !index.entries.contains_key(name) {
+                return Err(VaultError::TooManyReleases);
+            }
+            index.merge_entry(name, entry);
+            Ok(true)
+        };
+        self.update_release_index(add_entry).await
+    }
+
+    /// Ignores a failure, which must not hide that `cancellation` is saved. The next check-in on this
+    /// device then removes the entry.
+    pub(super) async fn remove_release_entry(&self, name: &str, cancellation: &CachedRecord) {
+        let remove_entry =
+            |index: &mut ReleaseIndex| Ok(index.remove_cancelled_entry(name, cancellation));
+        let _ = self.update_release_index(remove_entry).await;
+    }
+
+    /// Applies `update` to the latest index, and saves the result if `update` returns true.
+    pub(super) async fn update_release_index(
+        &self,
+        update: impl Fn(&mut ReleaseIndex) -> Result<bool, VaultError>,
+    ) -> Result<(), VaultError> {
+        let (keys, mut conflicting_version) = (self.derive_release_index_keys(), None);
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            let StoredIndex { mut index, version, is_confirmed } =
+                self.read_release_index().await?;
+            if !update(&mut index)? {
+                return Ok(());
+            }
+            // If the index is still unconfirmed after a conflict, that version is unreadable.
+            let base_version = version.max(conflicting_version.filter(|_| !is_confirmed));
+            let content = encode(&EncodedIndex::V1(index));
+            let content = Some((Plaintext { name: String::new(), content }, None));
+            match self.save_version(&keys, content, base_version, ready(())).await {
+                Err(error) if error.may_be_contention() => {
+                    conflicting_version = error.get_conflicting_version();
+                }
+                result => return result.map(drop),
+            }
+        }
+        Err(VaultError::Contention)
+    }
+
+    /// An unconfirmed index gives its surviving entries, as an incomplete index of a new generation.
+    pub(super) async fn read_release_index(&self) -> Result<StoredIndex, VaultError> {
+        let keys = self.derive_release_index_keys();
+        let result = self.client.read(&keys, ReadHint::None).await;
+        let result = self.collect_faults(result, |read| &read.faults).map_err(VaultError::from);
+        let is_confirmed = !result.as_ref().is_err_and(|error| {
+            matches!(error.as_operation_error(), Some(OperationError::Unconfirmed(_)))
+        });
+        let read = if is_confirmed {
+            result?
+        } else {
+            self.collect_faults(self.client.read_unconfirmed(&keys).await, |read| &read.faults)?
+        };
+        let EncodedIndex::V1(mut index) = match read.value {
+            ReadValue::Found(plaintext) => {
+                decode(&plaintext.content).map_err(|_| VaultError::UnexpectedRecord)?
+            }
+            _ => EncodedIndex::V1(ReleaseIndex::default()),
+        };
+        if !is_confirmed {
+            (index.is_complete, index.generation) = (false, rand::random());
+        }
+        Ok(StoredIndex { index, version: read.version, is_confirmed })
+    }
+
+    fn derive_release_index_keys(&self) -> RecordKeys {
+        let seed = self.seed.derive_secret("tiwa/1/release-index", &());
+        RecordKeys::derive(&seed, &self.network().directory().network_id(), 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use tiwa_crypto::size_class::{MAX_CONTENT_BYTES, MAX_NAME_BYTES};
+
+    use super::{super::state::StateDirectory, *};
+
+    fn build_entry(counter: u64) -> ReleaseEntry {
+        ReleaseEntry { base_version: Version { counter, random: 3 }, interval_ms: 4 }
+    }
+
+    #[test]
+    fn entry_is_removed_only_below_a_saved_cancellation() {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/vault/fixtures/v1");
+        let cache = StateDirectory::open(&path, "fixture").unwrap().0.load_index().unwrap();
+        let saved = cache.records.into_values().find(|record| record.to_info().is_some()).unwrap();
+        let saved = CachedRecord { version: build_entry(5).base_version, ..saved };
+        let read = CachedRecord { proof: None, ..saved.clone() };
+        // Entry 5 is that of a release that another device sets over the cancellation.
+        for (counters, record, is_removed) in [
+            (&[4][..], &saved, true),
+            (&[4], &read, false),
+            (&[4, 5], &saved, false),
+            (&[5, 4], &saved, false),
+        ] {
+            let mut index = ReleaseIndex::default();
+            counters.iter().for_each(|&counter| index.merge_entry("a", build_entry(counter)));
+            assert_eq!(index.remove_cancelled_entry("a", record), is_removed);
+            assert_eq!(index.entries.is_empty(), is_removed);
+        }
+    }
+
+    #[test]
+    fn version_1_encoding_is_stable() {
+        let entries = [("a".to_owned(), build_entry(2))].into();
+        let index = ReleaseIndex { entries, is_complete: true, generation: 5 };
+        assert_eq!(encode(&EncodedIndex::V1(index)), [0, 1, 1, b'a', 2, 3, 4, 1, 5]);
+    }
+
+    #[test]
+    fn largest_index_fits_in_a_record() {
+        let base_version = Version { counter: u64::MAX, random: u64::MAX };
+        let entry = ReleaseEntry { base_version, interval_ms: u64::MAX };
+        let entries = (0..MAX_RELEASE_COUNT)
+            .map(|number| (format!("{number:0MAX_NAME_BYTES$}"), entry))
+            .collect();
+        let index = ReleaseIndex { entries, is_complete: true, generation: u64::MAX };
+        assert!(encode(&EncodedIndex::V1(index)).len() < MAX_CONTENT_BYTES);
+    }
+}

@@ -1,0 +1,164 @@
+//! Reads one record's release, and in a check-in postpones it.
+
+use std::time::{Duration, Instant};
+
+use tokio::{sync::SemaphorePermit, time::sleep};
+
+use super::{
+    ReleaseInfo, ReleaseState, Vault, VaultError,
+    check_in::{CheckInProgress, Pass},
+    deadlines::draw_check_in_delay,
+    index::{CachedRecord, Intent, derive_record_index},
+    release_index::ReleaseEntry,
+    remote::delay_read,
+};
+use crate::{ClientError, Policy, ReadHint, Version};
+
+/// A record that has a release, according to the cache or the release index.
+pub struct Target {
+    pub name: String,
+    /// The number of releases that are visited together.
+    pub release_count: usize,
+    /// Every request waits for it. Without it, the deadline is read first.
+    pub scheduled_delay: Option<Duration>,
+    /// Scales the random extension if no policy is readable or cached.
+    pub interval_ms: u64,
+}
+
+/// What one record's committee answered.
+#[derive(Default)]
+pub struct Visit {
+    pub name: String,
+    pub record_index: u64,
+    /// The latest version, if it was read.
+    pub version: Option<Version>,
+    /// The policy of that version.
+    pub policy: Option<Policy>,
+    pub check_in_ms: Option<u64>,
+    /// When this call saved a check-in.
+    pub saved_at: Option<Instant>,
+    /// `None` if a quorum confirmed that there is no release.
+    pub state: Option<Result<ReleaseState, VaultError>>,
+}
+
+impl Target {
+    pub fn new(name: String, release_count: usize) -> Self {
+        Self { name, release_count, scheduled_delay: None, interval_ms: 0 }
+    }
+}
+
+impl Visit {
+    /// Returns the entry that the release index needs, if a release was read.
+    pub fn to_entry(&self) -> Option<(String, ReleaseEntry)> {
+        let (base_version, interval_ms) = (self.version?, self.policy?.interval_ms);
+        Some((self.name.clone(), ReleaseEntry { base_version, interval_ms }))
+    }
+}
+
+impl Vault {
+    /// Retries as `pass` allows, and reports a saved check-in at once.
+    pub(super) async fn visit_until_answered(&self, pass: &Pass<'_>, target: Target) -> Visit {
+        if let Some(delay) = target.scheduled_delay.filter(|delay| !delay.is_zero()) {
+            sleep(delay).await;
+        }
+        let mut outage = pass.create_outage();
+        loop {
+            let mut visit = self.visit_record(pass, &target).await;
+            visit.state = match visit.state.take() {
+                Some(Err(error)) => match pass.wait_for_retry(&mut outage, error).await {
+                    Ok(()) => continue,
+                    Err(error) => Some(Err(error)),
+                },
+                state => state,
+            };
+            if let (Some(Ok(state)), Some(_)) = (&visit.state, visit.saved_at) {
+                let release = ReleaseInfo { name: target.name, terms: None, state: Ok(*state) };
+                pass.report_progress(CheckInProgress::Saved(Box::new(release)));
+            }
+            return visit;
+        }
+    }
+
+    async fn visit_record(&self, pass: &Pass<'_>, target: &Target) -> Visit {
+        let record_index = derive_record_index(&self.seed, &target.name);
+        let cached = pass.cache.records.get(&record_index);
+        let cached_policy = cached.and_then(CachedRecord::as_release).map(|release| release.policy);
+        let mut visit = Visit { name: target.name.clone(), record_index, ..Visit::default() };
+        if let Some(fired) = cached.filter(|record| record.is_fired()) {
+            let (version, state) = (Some(fired.version), Some(Err(VaultError::Fired)));
+            return Visit { version, policy: cached_policy, state, ..visit };
+        }
+        let permit = pass.read_permits.acquire().await.expect("the semaphore is never closed");
+        let spread_count = if target.scheduled_delay.is_some() { 1 } else { target.release_count };
+        delay_read(spread_count).await;
+        let header = self.read_checked(record_index, cached, ReadHint::HeaderOnly).await;
+        if let Ok(header) = &header {
+            visit.version = header.version;
+            visit.policy = header.release.as_ref().map(|release| release.policy);
+        }
+        let is_set_unresolved = pass.cache.intents.contains(&Intent::for_release(record_index));
+        let state = match header.map(|header| header.release) {
+            Ok(Some(release)) if release.is_fired => Err(VaultError::Fired),
+            Ok(Some(release)) => {
+                let spread_count = pass.is_check_in.then_some(spread_count);
+                self.visit_policy(&mut visit, &release.policy, spread_count, permit).await
+            }
+            Ok(None) if !(pass.is_check_in && is_set_unresolved) => return visit,
+            Err(error @ VaultError::Client(ClientError::GuardUnreachable(_))) => Err(error),
+            Err(error) if !pass.is_check_in => Err(error),
+            // A check-in names no version, so it needs no read.
+            _ => {
+                drop(permit);
+                let interval_ms =
+                    cached_policy.map_or(target.interval_ms, |policy| policy.interval_ms);
+                let result = self.save_check_in(&mut visit, interval_ms, 0).await;
+                result.map(|()| ReleaseState::Postponed)
+            }
+        };
+        Visit { state: Some(state), ..visit }
+    }
+
+    /// With a `spread_count` it checks in, delayed as one of that many releases.
+    async fn visit_policy(
+        &self,
+        visit: &mut Visit,
+        policy: &Policy,
+        spread_count: Option<usize>,
+        read_permit: SemaphorePermit<'_>,
+    ) -> Result<ReleaseState, VaultError> {
+        let status = match self.query_status(visit.record_index).await {
+            Err(error) if error.is_retryable() && spread_count.is_some() => {
+                self.save_check_in(visit, policy.interval_ms, 0).await?;
+                return Ok(ReleaseState::Postponed);
+            }
+            result => result?,
+        };
+        drop(read_permit);
+        let mut time_ms = status.time_ms;
+        visit.check_in_ms = status.check_in_ms;
+        if let Some(spread_count) = spread_count {
+            let remaining_ms =
+                policy.compute_deadline_ms(visit.check_in_ms).saturating_sub(time_ms);
+            let delay = draw_check_in_delay(spread_count, remaining_ms, &mut rand::rng());
+            sleep(delay).await;
+            time_ms += delay.as_millis() as u64;
+            self.save_check_in(visit, policy.interval_ms, time_ms).await?;
+        }
+        let deadline_ms = policy.compute_deadline_ms(visit.check_in_ms);
+        Ok(ReleaseState::Pending { deadline_ms, remaining_ms: deadline_ms.saturating_sub(time_ms) })
+    }
+
+    async fn save_check_in(
+        &self,
+        visit: &mut Visit,
+        interval_ms: u64,
+        min_time_ms: u64,
+    ) -> Result<(), VaultError> {
+        let keys = self.derive_keys(visit.record_index);
+        let result = self.client.check_in_at(&keys, interval_ms, min_time_ms).await;
+        let saved = self.collect_faults(result, |completed| &completed.faults)?.saved;
+        visit.check_in_ms = visit.check_in_ms.max(Some(saved.check_in.time_ms));
+        visit.saved_at = Some(Instant::now());
+        Ok(())
+    }
+}
