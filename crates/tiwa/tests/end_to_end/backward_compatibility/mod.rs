@@ -118,7 +118,7 @@ fn verify_reporter_devices(fixture: &Fixture) {
 fn verify_new_writes(fixture: &Fixture) {
     let reporter = &fixture.manifest.owners["reporter"];
     for name in ["new", "removed", "notes", "story"] {
-        let mut command = fixture.build_command("reporter", "put - --overwrite --name");
+        let mut command = fixture.build_command("reporter", "put - --overwrite --yes --name");
         command.arg(name).set_input(name).expect_exit(0);
         assert_eq!(fixture.run_command("reporter-stale", &format!("get {name}"))["content"], name);
     }
