@@ -58,14 +58,15 @@ pub fn check_in_costs_the_same_with_more_names(network: &TestNetwork) {
         assert_eq!(run_check_in(&mut command), (vec!["will".into()], is_scan_expected));
         std::mem::take(&mut proxy.lock_state().byte_counts)[0]
     };
-    check_in(true);
+    let scan_bytes = check_in(true);
     // The lower of two runs excludes a cover read or a repeated request.
     let one_name_bytes = check_in(false).min(check_in(false));
     for number in 0..OTHER_NAME_COUNT {
         laptop.build_put(&number.to_string(), "").expect_exit(0);
     }
     let more_names_bytes = check_in(false).min(check_in(false));
-    assert!(2 * more_names_bytes <= 3 * one_name_bytes, "{more_names_bytes}, {one_name_bytes}");
+    println!("sent bytes: scan {scan_bytes}, one name {one_name_bytes}, more {more_names_bytes}");
+    assert!(2 * more_names_bytes <= 3 * one_name_bytes);
 
     proxy.lock_state().is_refusing = true;
     let build_check_in = |options: &str| {
