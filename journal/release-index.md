@@ -51,3 +51,15 @@ the entry at its next check-in.
 
 ## Numbers
 
+Bytes that a blank device sends in `check-in --ephemeral` with one release, on 16 local peers, from one run of
+`check_in_costs_the_same_with_more_names`. The figures with an index are each the lower of two check-ins.
+
+| Names | Index | Bytes sent |
+|---|---|---|
+| 1 | Incomplete: the check-in scans, and saves it | 145,501 |
+| 1 | Complete | 57,066 |
+| 7 | Complete | 57,066 |
+
+Times, received bytes and 5,000 names are not measured. With other clusters on the same 2 cores (load 45 to 90),
+the test failed three times because committees refused requests, twice in `plan_release`, which does not use the
+index. The cause was not established.
