@@ -1,0 +1,133 @@
+"""Runs users' commands on their devices, and records each one."""
+
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from .history import Command, Recorder, get_time
+from .markers import describe_content
+from .process import Executable
+
+
+@dataclass(frozen=True)
+class User:
+    name: str
+    recovery_phrase: str
+    address: str
+    fingerprint: str
+
+
+@dataclass(frozen=True)
+class Device:
+    """One `TIWA_HOME`, which one thread uses. `is_final` marks the reads that end a run."""
+
+    executable: Executable
+    recorder: Recorder
+    user: User
+    name: str
+    is_final: bool = False
+
+    def get_scratch_path(self, suffix: str) -> Path:
+        return self.executable.work_directory / "files" / f"{self.name}.{suffix}"
+
+    def run_command(self, action: str, name: str, arguments: list[str]) -> Command:
+        start_s = get_time()
+        result = self.executable.run_command(self.name, arguments)
+        return Command(
+            user=self.user.name,
+            device=self.name,
+            action=action,
+            start_s=start_s,
+            end_s=get_time(),
+            exit_code=result.exit_code,
+            output=result.output,
+            name=name,
+            is_final=self.is_final,
+            arguments=arguments,
+            stderr=result.stderr,
+        )
+
+    def record_command(self, command: Command) -> Command:
+        self.recorder.record_event(command)
+        return command
+
+    def put_record(self, name: str, data: bytes, is_overwrite: bool = False) -> Command:
+        path = self.get_scratch_path("input")
+        path.write_bytes(data)
+        action, options = ("overwrite", ["--overwrite"]) if is_overwrite else ("put", [])
+        command = self.run_command(action, name, ["put", str(path), "--name", name, *options])
+        return self.record_command(replace(command, contents={name: describe_content(data)}))
+
+    def get_record(self, name: str) -> Command:
+        path = self.get_scratch_path("output")
+        path.unlink(missing_ok=True)
+        command = self.run_command("get", name, ["get", name, "-o", str(path)])
+        contents = {name: describe_content(path.read_bytes())} if path.exists() else {}
+        return self.record_command(replace(command, contents=contents))
+
+    def remove_record(self, name: str) -> Command:
+        return self.record_command(self.run_command("rm", name, ["rm", name]))
+
+    def list_records(self) -> Command:
+        return self.record_command(self.run_command("ls", "", ["ls", "--long"]))
+
+    def set_release(self, name: str, recipients: list[User], interval_s: int) -> Command:
+        # `--yes` skips the confirmation of the recovery phrase.
+        arguments = ["release", "set", name, "--yes", "--after", f"{interval_s}s"]
+        for recipient in recipients:
+            arguments += ["--to", recipient.address]
+        command = self.run_command("set", name, arguments)
+        names = [recipient.name for recipient in recipients]
+        return self.record_command(replace(command, recipients=names, interval_s=interval_s))
+
+    def cancel_release(self, name: str) -> Command:
+        return self.record_command(self.run_command("cancel", name, ["release", "cancel", name]))
+
+    def list_releases(self) -> Command:
+        return self.record_command(self.run_command("list", "", ["release", "list"]))
+
+    def check_in(self) -> Command:
+        return self.record_command(self.run_command("check-in", "", ["check-in"]))
+
+    def scan_inbox(self) -> Command:
+        directory = self.get_scratch_path("inbox")
+        command = self.run_command("inbox", "", ["inbox", "-o", str(directory)])
+        contents = {
+            release["name"]: describe_content(Path(release["path"]).read_bytes())
+            for release in command.output.get("releases", [])
+            if release["state"] == "collected"
+        }
+        return self.record_command(replace(command, contents=contents))
+
+
+class DeviceFactory:
+    """Initializes the users and devices of the network in `network_path`."""
+
+    def __init__(self, executable: Executable, recorder: Recorder, network_path: Path) -> None:
+        self.executable = executable
+        self.recorder = recorder
+        self.init_arguments = ["init", "--network", str(network_path)]
+        self.users: list[User] = []
+        (executable.work_directory / "files").mkdir()
+
+    def create_user(self, name: str) -> Device:
+        """Returns the first device of a new user."""
+        phrase = self.executable.require_output(name, self.init_arguments)["recovery_phrase"]
+        identity = self.executable.require_output(name, ["address"])
+        user = User(name, phrase, identity["address"], identity["fingerprint"])
+        self.users.append(user)
+        return Device(self.executable, self.recorder, user, name)
+
+    def recover_device(self, user: User, suffix: str, is_final: bool = False) -> Device:
+        name = f"{user.name}-{suffix}"
+        arguments = [*self.init_arguments, "--recover"]
+        self.executable.require_output(name, arguments, user.recovery_phrase)
+        return Device(self.executable, self.recorder, user, name, is_final)
+
+    def list_identifiers(self) -> dict[str, str]:
+        """Returns, by label, the texts that identify a user."""
+        identifiers = {}
+        for user in self.users:
+            identifiers[f"address of {user.name}"] = user.address
+            identifiers[f"fingerprint of {user.name}"] = user.fingerprint
+            identifiers[f"recovery phrase of {user.name}"] = user.recovery_phrase
+        return identifiers

@@ -1,0 +1,1 @@
+"""Shows that each checker fails on a planted fault."""

@@ -1,0 +1,105 @@
+"""The clients. Each runs in one thread until `stop_event` is set."""
+
+from dataclasses import dataclass
+from itertools import count
+from random import Random
+from threading import Event
+
+from .driver import Device, User
+from .history import ExitCode, get_time
+from .markers import NAME_MARKER, generate_content
+
+RECORD_NAMES = [f"{NAME_MARKER}-record-{index}" for index in range(5)]
+# A Zipf distribution: the first name has 57% of the operations.
+NAME_WEIGHTS = [1 / rank**1.5 for rank in range(1, len(RECORD_NAMES) + 1)]
+ACTION_WEIGHTS = {"get": 6, "update": 6, "put": 2, "overwrite": 2, "rm": 2, "ls": 1}
+CHUNKED_PROBABILITY = 0.08
+MAX_THINK_TIME_S = 0.5
+RELEASE_INTERVAL_RANGE_S = (15, 25)
+# A racing command starts at most this long before the deadline.
+MAX_RACE_LEAD_S = 2
+INBOX_POLL_INTERVAL_S = 2
+
+
+def run_record_client(device: Device, random: Random, stop_event: Event) -> None:
+    """Reads and writes names that the user's other devices also use."""
+    device.put_record(f"{NAME_MARKER}-{device.name}", generate_content(random, is_chunked=False))
+    while not stop_event.wait(random.uniform(0, MAX_THINK_TIME_S)):
+        [name] = random.choices(RECORD_NAMES, NAME_WEIGHTS)
+        [action] = random.choices(list(ACTION_WEIGHTS), list(ACTION_WEIGHTS.values()))
+        data = generate_content(random, random.random() < CHUNKED_PROBABILITY)
+        match action:
+            case "get":
+                device.get_record(name)
+            case "update":
+                is_absent = device.get_record(name).exit_code == ExitCode.NOT_FOUND
+                device.put_record(name, data, is_overwrite=not is_absent)
+            case "put" | "overwrite":
+                device.put_record(name, data, is_overwrite=action == "overwrite")
+            case "rm":
+                device.get_record(name)
+                device.remove_record(name)
+            case "ls":
+                device.list_records()
+
+
+def run_recipient(device: Device, stop_event: Event) -> None:
+    while not stop_event.wait(INBOX_POLL_INTERVAL_S):
+        device.scan_inbox()
+
+
+@dataclass(frozen=True)
+class ReleaseOwner:
+    """Sets one release after another, each on a new name, and runs a scenario on it.
+
+    A check-in postpones all releases of a user, so each owner is a separate user.
+    """
+
+    device: Device
+    second_device: Device
+    recipients: list[User]
+    scenarios: list[str]
+    random: Random
+    stop_event: Event
+
+    def run_scenarios(self) -> None:
+        for index in count():
+            if self.stop_event.is_set():
+                return
+            name = f"{NAME_MARKER}-{self.device.name}-{index}"
+            self.run_scenario(self.scenarios[index % len(self.scenarios)], name)
+
+    def run_scenario(self, scenario: str, name: str) -> None:
+        random = self.random
+        interval_s = random.randint(*RELEASE_INTERVAL_RANGE_S)
+        recipients = self.recipients
+        if scenario != "expire":
+            recipients = random.sample(recipients, random.randint(1, len(recipients)))
+        data = generate_content(random, is_chunked=scenario == "expire")
+        if not self.device.put_record(name, data).is_successful:
+            return
+        if not self.device.set_release(name, recipients, interval_s).is_successful:
+            return
+        deadline_s = get_time() + interval_s
+        match scenario:
+            case "overwrite":
+                self.device.put_record(name, generate_content(random, False), is_overwrite=True)
+            case "cancel":
+                self.device.cancel_release(name)
+                self.second_device.list_releases()
+                return
+            case "remove":
+                self.device.remove_record(name)
+                return
+            case "postpone":
+                self.stop_event.wait(interval_s * 0.6)
+                self.second_device.check_in()
+                self.device.list_releases()
+                deadline_s = get_time() + interval_s
+            case "race-check-in" | "race-cancel":
+                self.stop_event.wait(interval_s - random.uniform(0, MAX_RACE_LEAD_S))
+                if scenario == "race-cancel":
+                    self.device.cancel_release(name)
+                elif self.device.check_in().is_successful:
+                    deadline_s = get_time() + interval_s
+        self.stop_event.wait(deadline_s - get_time())
