@@ -1,99 +1,80 @@
-"""Controls a local cluster with `tiwa cluster`, signals and file operations."""
+"""Starts, signals and stops the peers' processes. A peer is named by its machine."""
 
-import os
 import signal
+import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
 
+from .operators import COORDINATOR, Operators
 from .polling import wait_until
 from .process import Executable
 
-# `cluster remove` requires that 12 peers remain.
-PEER_COUNT = 13
 RECOVERY_TIMEOUT_S = 300
-OPERATOR_DEVICE = "operator"
-
-
-@dataclass(frozen=True)
-class Peer:
-    index: int
-    pid: int | None
-    role: str | None
-    state: str
-    data_directory: Path
 
 
 class Cluster:
     def __init__(self, executable: Executable) -> None:
         self.executable = executable
-        self.directory = executable.work_directory / "cluster"
-        self.network_path = self.directory / "network.toml"
-
-    def run_subcommand(self, *arguments: str) -> dict[str, Any]:
-        return self.executable.require_output(
-            OPERATOR_DEVICE, ["cluster", *arguments, "--dir", str(self.directory)]
-        )
+        self.operators = Operators(executable)
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
     @contextmanager
     def run_peers(self) -> Iterator[None]:
         try:
-            self.run_subcommand("up", "--detach", "--peers", str(PEER_COUNT))
+            self.start_peers(self.operators.found_network())
             self.wait_until_healthy()
+            self.operators.configure_network()
             yield
         finally:
-            if self.directory.exists():
-                self.run_subcommand("down")
+            self.kill_peers(self.list_peers())
 
-    def restart_stopped_peers(self) -> None:
-        self.run_subcommand("up", "--detach")
+    def list_peers(self) -> list[str]:
+        return sorted(self.processes)
 
-    def list_peers(self) -> list[Peer]:
-        return [
-            Peer(peer["index"], peer["pid"], peer["role"], peer["state"], Path(peer["data_dir"]))
-            for peer in self.run_subcommand("status")["peers"]
-        ]
+    def list_peer_directories(self) -> list[Path]:
+        """Includes those of departed peers."""
+        return [self.operators.get_directory(peer) for peer in self.operators.peer_groups]
+
+    def get_data_directory(self, peer: str) -> Path:
+        return self.operators.get_directory(peer) / "data"
+
+    def start_peers(self, peers: list[str]) -> None:
+        for peer in peers:
+            self.processes[peer] = self.executable.start_peer(peer)
+
+    def send_signal(self, peers: list[str], signal_number: signal.Signals) -> None:
+        for peer in peers:
+            self.processes[peer].send_signal(signal_number)
+
+    def kill_peers(self, peers: list[str]) -> None:
+        self.send_signal(peers, signal.SIGKILL)
+        for peer in peers:
+            self.processes.pop(peer).wait()
+
+    @contextmanager
+    def pause_peers(self, peers: list[str]) -> Iterator[None]:
+        try:
+            self.send_signal(peers, signal.SIGSTOP)
+            yield
+        finally:
+            self.send_signal(peers, signal.SIGCONT)
 
     def is_healthy(self) -> bool:
-        """Raises an error if a peer is down, since nothing would restart it."""
-        peers = self.list_peers()
-        if stopped_indexes := [peer.index for peer in peers if peer.state == "down"]:
-            raise RuntimeError(f"peers {stopped_indexes} exited without an injected fault")
-        if any(peer.state != "running" for peer in peers):
-            return False
-        arguments = ["network", "status", "--network", str(self.network_path)]
-        status = self.executable.run_command(OPERATOR_DEVICE, arguments).output
-        return status.get("state") == "healthy"
+        """Raises an error if a peer has exited, since nothing would restart it."""
+        for peer, process in self.processes.items():
+            if process.poll() is not None:
+                raise RuntimeError(f"{peer} exited with code {process.returncode} without a fault")
+        return (
+            all(self.get_state(peer, "peer") == "running" for peer in self.processes)
+            and self.get_state(COORDINATOR, "network") == "healthy"
+        )
+
+    def get_state(self, machine: str, subject: str) -> str:
+        return str(self.executable.run_command(machine, [subject, "status"]).output.get("state"))
 
     def wait_until_healthy(self) -> None:
         if not wait_until(self.is_healthy, RECOVERY_TIMEOUT_S):
-            states = {peer.index: peer.state for peer in self.list_peers()}
+            states = {peer: self.get_state(peer, "peer") for peer in self.processes}
+            states["network"] = self.get_state(COORDINATOR, "network")
             raise TimeoutError(f"the cluster is unhealthy after {RECOVERY_TIMEOUT_S} s: {states}")
-
-    def kill_peers(self, peers: list[Peer]) -> None:
-        indexes = {peer.index for peer in peers}
-
-        def have_exited() -> bool:
-            return all(peer.state == "down" for peer in self.list_peers() if peer.index in indexes)
-
-        send_signal(peers, signal.SIGKILL)
-        if not wait_until(have_exited, RECOVERY_TIMEOUT_S):
-            raise TimeoutError(f"peers {indexes} run {RECOVERY_TIMEOUT_S} s after SIGKILL")
-
-
-def send_signal(peers: list[Peer], signal_number: signal.Signals) -> None:
-    for peer in peers:
-        if peer.pid is not None:
-            with suppress(ProcessLookupError):
-                os.kill(peer.pid, signal_number)
-
-
-@contextmanager
-def pause_peers(peers: list[Peer]) -> Iterator[None]:
-    try:
-        send_signal(peers, signal.SIGSTOP)
-        yield
-    finally:
-        send_signal(peers, signal.SIGCONT)

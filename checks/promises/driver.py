@@ -5,6 +5,7 @@ from pathlib import Path
 
 from .history import Command, Recorder, get_time
 from .markers import describe_content
+from .operators import Operators
 from .process import Executable
 
 
@@ -18,16 +19,17 @@ class User:
 
 @dataclass(frozen=True)
 class Device:
-    """One `TIWA_HOME`, which one thread uses. `is_final` marks the reads that end a run."""
+    """One `TIWA_HOME`. `is_final` marks the reads that end a run."""
 
     executable: Executable
+    operators: Operators
     recorder: Recorder
     user: User
     name: str
     is_final: bool = False
 
-    def get_scratch_path(self, suffix: str) -> Path:
-        return self.executable.work_directory / "files" / f"{self.name}.{suffix}"
+    def get_scratch_path(self, file_name: str) -> Path:
+        return self.executable.ensure_directory(self.name) / file_name
 
     def run_command(self, action: str, name: str, arguments: list[str]) -> Command:
         start_s = get_time()
@@ -50,15 +52,22 @@ class Device:
         self.recorder.record_event(command)
         return command
 
+    def add_tokens(self) -> None:
+        """This fails while the issuer is faulty. The next write without tokens repeats it."""
+        arguments = ["tokens", "add", self.operators.create_invitation()]
+        self.executable.run_command(self.name, arguments)
+
     def put_record(self, name: str, data: bytes, is_overwrite: bool = False) -> Command:
         path = self.get_scratch_path("input")
         path.write_bytes(data)
         action, options = ("overwrite", ["--overwrite"]) if is_overwrite else ("put", [])
         command = self.run_command(action, name, ["put", str(path), "--name", name, *options])
+        if command.error_kind == "no_tokens":
+            self.add_tokens()
         return self.record_command(replace(command, contents={name: describe_content(data)}))
 
     def get_record(self, name: str) -> Command:
-        path = self.get_scratch_path("output")
+        path = self.get_scratch_path(f"output-{name}")
         path.unlink(missing_ok=True)
         command = self.run_command("get", name, ["get", name, "-o", str(path)])
         contents = {name: describe_content(path.read_bytes())} if path.exists() else {}
@@ -100,14 +109,14 @@ class Device:
 
 
 class DeviceFactory:
-    """Initializes the users and devices of the network in `network_path`."""
+    """Initializes the users and devices of the network of `operators`."""
 
-    def __init__(self, executable: Executable, recorder: Recorder, network_path: Path) -> None:
+    def __init__(self, executable: Executable, operators: Operators, recorder: Recorder) -> None:
         self.executable = executable
+        self.operators = operators
         self.recorder = recorder
-        self.init_arguments = ["init", "--network", str(network_path)]
+        self.init_arguments = ["init", "--network", str(operators.network_path)]
         self.users: list[User] = []
-        (executable.work_directory / "files").mkdir()
 
     def create_user(self, name: str) -> Device:
         """Returns the first device of a new user."""
@@ -115,13 +124,13 @@ class DeviceFactory:
         identity = self.executable.require_output(name, ["address"])
         user = User(name, phrase, identity["address"], identity["fingerprint"])
         self.users.append(user)
-        return Device(self.executable, self.recorder, user, name)
+        return Device(self.executable, self.operators, self.recorder, user, name)
 
     def recover_device(self, user: User, suffix: str, is_final: bool = False) -> Device:
         name = f"{user.name}-{suffix}"
         arguments = [*self.init_arguments, "--recover"]
         self.executable.require_output(name, arguments, user.recovery_phrase)
-        return Device(self.executable, self.recorder, user, name, is_final)
+        return Device(self.executable, self.operators, self.recorder, user, name, is_final)
 
     def list_identifiers(self) -> dict[str, str]:
         """Returns, by label, the texts that identify a user."""

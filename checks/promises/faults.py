@@ -1,13 +1,13 @@
-"""A seeded fault schedule. At most 2 peers are faulty at a time, except in a restart of all."""
+"""Injects faults. At most 2 peers are faulty at a time, except in a restart of all."""
 
 import shutil
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 from tempfile import TemporaryDirectory
 
-from .cluster import Cluster, Peer, pause_peers
+from .cluster import Cluster
 from .history import Fault, Recorder, get_time
 from .polling import wait_until
 
@@ -19,40 +19,37 @@ WRITES_PER_FAULT = 2
 WRITE_TIMEOUT_S = 60
 
 
-def generate_fault_kinds(random: Random, kinds: list[str]) -> Iterator[str]:
-    """Yields all of `kinds` in a random order, repeatedly."""
-    while True:
-        yield from random.sample(kinds, len(kinds))
-
-
 @dataclass(frozen=True)
 class FaultInjector:
     cluster: Cluster
     recorder: Recorder
     random: Random
-    # Searches the peers' files. It is called before a fault destroys any.
-    scan_disks: Callable[[], None]
+    # Searches directories for markers, before a fault erases them.
+    scan_disks: Callable[[list[Path]], None]
 
     def inject_fault(self, kind: str) -> None:
         """Injects one fault, ends it, and waits until the cluster is healthy."""
         peers = self.cluster.list_peers()
         selected_peers = self.random.sample(peers, FAULTY_PEER_COUNT)
+        # Replacing an issuer would need a decision of the groups.
+        departing_peer = self.random.choice(
+            [peer for peer in peers if peer not in self.cluster.operators.issuers]
+        )
         inject, faulty_peers = {
             "kill": (self.inject_crash, selected_peers),
             "pause": (self.inject_pause, selected_peers),
             "empty-disk": (self.inject_empty_disk, selected_peers),
             "old-disk": (self.inject_old_disk, selected_peers),
-            "replace": (self.inject_replacement, selected_peers[:1]),
+            "replace": (self.inject_replacement, [departing_peer]),
             "restart-all": (self.inject_restart, peers),
         }[kind]
-        indexes = [peer.index for peer in faulty_peers]
-        print(f"fault: {kind} of peers {indexes}", flush=True)
+        print(f"fault: {kind} of {' '.join(faulty_peers)}", flush=True)
         start_s = get_time()
         try:
             inject(faulty_peers)
             self.cluster.wait_until_healthy()
         finally:
-            self.recorder.record_event(Fault(kind, indexes, start_s, get_time()))
+            self.recorder.record_event(Fault(kind, faulty_peers, start_s, get_time()))
 
     def wait_for_writes(self) -> None:
         """Keeps the cluster as it is for a random duration, and until clients have saved writes."""
@@ -66,45 +63,45 @@ class FaultInjector:
 
         wait_until(is_complete, WRITE_TIMEOUT_S)
 
-    def inject_crash(self, peers: list[Peer]) -> None:
+    def inject_crash(self, peers: list[str]) -> None:
         self.cluster.kill_peers(peers)
         self.wait_for_writes()
-        self.cluster.restart_stopped_peers()
+        self.cluster.start_peers(peers)
 
-    def inject_pause(self, peers: list[Peer]) -> None:
-        with pause_peers(peers):
+    def inject_pause(self, peers: list[str]) -> None:
+        with self.cluster.pause_peers(peers):
             self.wait_for_writes()
 
-    def inject_empty_disk(self, peers: list[Peer]) -> None:
-        self.scan_disks()
+    def inject_empty_disk(self, peers: list[str]) -> None:
         self.cluster.kill_peers(peers)
+        self.erase_disks(peers)
         for peer in peers:
-            shutil.rmtree(peer.data_directory)
-            peer.data_directory.mkdir(mode=0o700)
-        self.cluster.restart_stopped_peers()
+            self.cluster.get_data_directory(peer).mkdir(mode=0o700)
+        self.cluster.start_peers(peers)
 
-    def inject_old_disk(self, peers: list[Peer]) -> None:
+    def inject_old_disk(self, peers: list[str]) -> None:
         with TemporaryDirectory(dir=self.cluster.executable.work_directory) as directory:
-            snapshots = {peer: Path(directory) / str(peer.index) for peer in peers}
-            with pause_peers(peers):
-                for peer, snapshot in snapshots.items():
-                    shutil.copytree(peer.data_directory, snapshot)
+            with self.cluster.pause_peers(peers):
+                for peer in peers:
+                    shutil.copytree(self.cluster.get_data_directory(peer), Path(directory, peer))
             self.wait_for_writes()
-            self.scan_disks()
             self.cluster.kill_peers(peers)
-            for peer, snapshot in snapshots.items():
-                shutil.rmtree(peer.data_directory)
-                snapshot.rename(peer.data_directory)
-        self.cluster.restart_stopped_peers()
+            self.erase_disks(peers)
+            for peer in peers:
+                Path(directory, peer).rename(self.cluster.get_data_directory(peer))
+        self.cluster.start_peers(peers)
 
-    def inject_replacement(self, peers: list[Peer]) -> None:
-        self.scan_disks()
-        for peer in peers:
-            options = self.random.choice([[], ["--kill"]])
-            self.cluster.run_subcommand("remove", str(peer.index), *options)
-            self.wait_for_writes()
-            self.cluster.run_subcommand("add")
-
-    def inject_restart(self, peers: list[Peer]) -> None:
+    def inject_replacement(self, peers: list[str]) -> None:
         self.cluster.kill_peers(peers)
-        self.cluster.restart_stopped_peers()
+        self.wait_for_writes()
+        self.cluster.start_peers([self.cluster.operators.admit_successor(peer) for peer in peers])
+
+    def inject_restart(self, peers: list[str]) -> None:
+        self.cluster.kill_peers(peers)
+        self.cluster.start_peers(peers)
+
+    def erase_disks(self, peers: list[str]) -> None:
+        directories = [self.cluster.get_data_directory(peer) for peer in peers]
+        self.scan_disks(directories)
+        for directory in directories:
+            shutil.rmtree(directory)

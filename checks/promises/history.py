@@ -11,7 +11,7 @@ from typing import Any
 
 MONOTONIC_TO_UNIX_S = time.time() - time.monotonic()
 # The kinds of exit code 1 after which a write has no effect.
-REJECTION_KINDS = ("already_exists", "conflict", "needs_consent")
+REJECTION_KINDS = ("already_exists", "conflict", "needs_consent", "no_tokens")
 
 
 class ExitCode(IntEnum):
@@ -59,10 +59,14 @@ class Command:
         return self.exit_code == ExitCode.DONE
 
     @property
+    def error_kind(self) -> str:
+        return str(self.output.get("error", {}).get("kind", ""))
+
+    @property
     def is_rejected(self) -> bool:
         """Whether the command reported that it changed nothing."""
         if self.exit_code == ExitCode.ERROR:
-            return self.output.get("error", {}).get("kind") in REJECTION_KINDS
+            return self.error_kind in REJECTION_KINDS
         return self.exit_code in (ExitCode.NOT_FOUND, ExitCode.FIRED)
 
 
@@ -71,7 +75,7 @@ class Fault:
     """An injected fault, from its start until the cluster was healthy again."""
 
     kind: str
-    peer_indexes: list[int]
+    peers: list[str]
     start_s: float
     end_s: float
 

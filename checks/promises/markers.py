@@ -1,7 +1,6 @@
 """Puts markers in every name and content, and searches peers' files for them."""
 
 import hashlib
-from contextlib import suppress
 from pathlib import Path
 from random import Random
 
@@ -30,21 +29,20 @@ def describe_content(data: bytes) -> Content:
     return Content(hashlib.sha256(data).hexdigest()[:32], len(data))
 
 
-def scan_directory(directory: Path, identifiers: dict[str, str]) -> DiskScan:
+def scan_directories(directories: list[Path], identifiers: dict[str, str]) -> DiskScan:
     """Searches each file for the markers and `identifiers`, as they are and in hexadecimal."""
     markers = {"content": CONTENT_MARKER, "name": NAME_MARKER.encode()}
     markers |= {label: identifier.encode() for label, identifier in identifiers.items()}
     scanned_bytes = 0
     matches = {}
-    for path in filter(Path.is_file, directory.rglob("*")):
-        # A running peer can delete a file after it was listed.
-        with suppress(FileNotFoundError):
-            data = path.read_bytes().strip(b"\0")
-            scanned_bytes += len(data)
-            if labels := [
-                label
-                for label, marker in markers.items()
-                if marker in data or marker.hex().encode() in data
-            ]:
-                matches[str(path.relative_to(directory))] = labels
+    paths = (path for directory in directories for path in directory.rglob("*"))
+    for path in filter(Path.is_file, paths):
+        data = path.read_bytes().strip(b"\0")
+        scanned_bytes += len(data)
+        if labels := [
+            label
+            for label, marker in markers.items()
+            if marker in data or marker.hex().encode() in data
+        ]:
+            matches[str(path)] = labels
     return DiskScan(scanned_bytes, matches)

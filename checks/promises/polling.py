@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable
 
-POLL_INTERVAL_S = 0.5
+POLL_INTERVAL_S = 1
 
 
 def wait_until(condition: Callable[[], bool], timeout_s: float) -> bool:

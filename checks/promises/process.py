@@ -20,24 +20,42 @@ class Result:
 
 
 class Executable:
-    """Runs the binary at `path` with all state below `work_directory`."""
+    """Runs the binary at `path`. Each machine is a subdirectory of `work_directory`."""
 
     def __init__(self, path: Path, work_directory: Path) -> None:
         self.path = path
         self.work_directory = work_directory
-        self.passphrase_path = work_directory / "passphrase"
-        self.passphrase_path.write_text("promise check passphrase\n")
+        self.environment = {
+            "PATH": os.environ["PATH"],
+            "TIWA_HOME": "home",
+            "TIWA_PASSPHRASE_FILE": "../passphrase",
+            "TIWA_PEER_CONFIG": "peer.toml",
+        }
+        (work_directory / "passphrase").write_text("promise check passphrase\n")
 
-    def run_command(self, device: str, arguments: list[str], input_text: str = "") -> Result:
+    def ensure_directory(self, machine: str) -> Path:
+        directory = self.work_directory / machine
+        directory.mkdir(exist_ok=True)
+        return directory
+
+    def start_peer(self, machine: str) -> subprocess.Popen[bytes]:
+        directory = self.ensure_directory(machine)
+        with (directory / "peer.log").open("ab") as log:
+            return subprocess.Popen(
+                [self.path, "peer", "run"],
+                cwd=directory,
+                env=self.environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+            )
+
+    def run_command(self, machine: str, arguments: list[str], input_text: str = "") -> Result:
         try:
             process = subprocess.run(
                 [self.path, "--json", *arguments],
-                cwd=self.work_directory,
-                env={
-                    "PATH": os.environ["PATH"],
-                    "TIWA_HOME": str(self.work_directory / "homes" / device),
-                    "TIWA_PASSPHRASE_FILE": str(self.passphrase_path),
-                },
+                cwd=self.ensure_directory(machine),
+                env=self.environment,
                 input=input_text,
                 capture_output=True,
                 text=True,
@@ -56,10 +74,10 @@ class Executable:
         return Result(process.returncode, {}, process.stdout + process.stderr)
 
     def require_output(
-        self, device: str, arguments: list[str], input_text: str = ""
+        self, machine: str, arguments: list[str], input_text: str = ""
     ) -> dict[str, Any]:
         """Returns the output of a command that must succeed."""
-        result = self.run_command(device, arguments, input_text)
+        result = self.run_command(machine, arguments, input_text)
         if result.exit_code != 0:
-            raise RuntimeError(f"`tiwa {' '.join(arguments)}` failed on {device}: {result}")
+            raise RuntimeError(f"`tiwa {' '.join(arguments)}` failed on {machine}: {result}")
         return result.output

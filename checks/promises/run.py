@@ -5,28 +5,33 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
+from pathlib import Path
 from random import Random
 from threading import Event, Thread
 
 from .checkers.coverage import has_enough_load
 from .checkers.release_model import build_releases
 from .cluster import Cluster
-from .driver import DeviceFactory, User
-from .faults import FaultInjector, generate_fault_kinds
+from .driver import Device, DeviceFactory, User
+from .faults import FaultInjector
 from .history import Abort, Command, ExitCode, Recorder, get_time
-from .markers import scan_directory
+from .markers import scan_directories
 from .polling import wait_until
 from .process import Executable
+from .schedule import generate_permutations
 from .workload import ReleaseOwner, run_recipient, run_record_client
 
-RECIPIENT_COUNT = 2
-WRITER_DEVICE_COUNT = 3
-OWNER_SCENARIOS = (
-    ["cancel", "expire", "remove", "overwrite", "race-cancel"],
-    ["postpone", "race-check-in"],
+WRITER_NAME = "writer"
+RECIPIENT_NAMES = ("recipient-a", "recipient-b")
+OWNER_SCENARIOS = {
+    "owner-a": ["cancel", "expire", "remove", "overwrite", "race-cancel"],
+    "owner-b": ["postpone", "race-check-in"],
+}
+DEVICE_COUNTS = (
+    {WRITER_NAME: 3} | dict.fromkeys(RECIPIENT_NAMES, 1) | dict.fromkeys(OWNER_SCENARIOS, 2)
 )
 # How long the load may continue after the last fault to reach its minimum counts.
-LOAD_TIMEOUT_S = 180
+LOAD_TIMEOUT_S = 300
 # How long recipients poll after the deadline of a release that need not fire.
 OBSERVATION_TIME_S = 5
 DELIVERY_TIMEOUT_S = 1200
@@ -39,7 +44,7 @@ class Run:
         self.recorder = recorder
         self.seed = seed
         self.cluster = Cluster(executable)
-        self.factory = DeviceFactory(executable, recorder, self.cluster.network_path)
+        self.factory = DeviceFactory(executable, self.cluster.operators, recorder)
         self.injector = FaultInjector(
             self.cluster, recorder, self.create_random("faults"), self.scan_disks
         )
@@ -73,48 +78,53 @@ class Run:
     def run_phases(self, duration_s: float, fault_kinds: list[str]) -> None:
         with self.cluster.run_peers():
             self.print_phase("creating users")
-            devices = [
-                self.factory.create_user(f"recipient-{index}") for index in range(RECIPIENT_COUNT)
-            ]
-            recipients = [device.user for device in devices]
+            devices = self.create_devices()
             stop_event = Event()
             clients: list[Callable[[], None]] = [
-                partial(run_recipient, device, stop_event) for device in devices
+                partial(run_recipient, devices[name][0], stop_event) for name in RECIPIENT_NAMES
             ]
             with self.run_clients(clients, stop_event):
-                self.run_load(recipients, duration_s, fault_kinds)
+                self.print_phase("running clients")
+                self.run_load(devices, duration_s, fault_kinds)
                 self.print_phase("waiting for releases")
                 wait_until(self.are_releases_settled, DELIVERY_TIMEOUT_S)
             self.injector.inject_fault("restart-all")
             self.print_phase("reading everything on new devices")
-            self.run_final_reads(recipients)
-        self.scan_disks()
+            with ThreadPoolExecutor(len(self.factory.users)) as executor:
+                list(executor.map(self.run_final_reads, self.factory.users))
+        self.scan_disks(self.cluster.list_peer_directories())
         self.print_phase("the cluster is stopped")
 
-    def create_clients(self, recipients: list[User], stop_event: Event) -> list[Callable[[], None]]:
-        writer = self.factory.create_user("writer")
-        devices = [writer] + [
-            self.factory.recover_device(writer.user, str(index))
-            for index in range(1, WRITER_DEVICE_COUNT)
-        ]
+    def create_devices(self) -> dict[str, list[Device]]:
+        """Returns the devices of each user."""
+
+        def create_user_devices(name: str) -> list[Device]:
+            first_device = self.factory.create_user(name)
+            recover_device = partial(self.factory.recover_device, first_device.user)
+            suffixes = map(str, range(1, DEVICE_COUNTS[name]))
+            return [first_device, *executor.map(recover_device, suffixes)]
+
+        with ThreadPoolExecutor(sum(DEVICE_COUNTS.values())) as executor:
+            user_devices = executor.map(create_user_devices, DEVICE_COUNTS)
+            return dict(zip(DEVICE_COUNTS, user_devices, strict=True))
+
+    def run_load(
+        self, devices: dict[str, list[Device]], duration_s: float, fault_kinds: list[str]
+    ) -> None:
+        stop_event = Event()
         clients: list[Callable[[], None]] = [
             partial(run_record_client, device, self.create_random(device.name), stop_event)
-            for device in devices
+            for device in devices[WRITER_NAME]
         ]
-        for index, scenarios in enumerate(OWNER_SCENARIOS):
-            device = self.factory.create_user(f"owner-{index}")
-            second_device = self.factory.recover_device(device.user, "second")
-            random = self.create_random(device.name)
+        recipients = [devices[name][0].user for name in RECIPIENT_NAMES]
+        for name, scenarios in OWNER_SCENARIOS.items():
+            device, second_device = devices[name]
+            random = self.create_random(name)
             owner = ReleaseOwner(device, second_device, recipients, scenarios, random, stop_event)
             clients.append(owner.run_scenarios)
-        return clients
-
-    def run_load(self, recipients: list[User], duration_s: float, fault_kinds: list[str]) -> None:
-        stop_event = Event()
-        with self.run_clients(self.create_clients(recipients, stop_event), stop_event):
-            self.print_phase("running clients")
+        with self.run_clients(clients, stop_event):
             end_s = get_time() + duration_s
-            for kind in generate_fault_kinds(self.create_random("schedule"), fault_kinds):
+            for kind in generate_permutations(self.create_random("schedule"), fault_kinds):
                 self.injector.inject_fault(kind)
                 if get_time() > end_s:
                     break
@@ -130,23 +140,19 @@ class Run:
                 return False
         return True
 
-    def run_final_reads(self, recipients: list[User]) -> None:
+    def run_final_reads(self, user: User) -> None:
+        device = self.factory.recover_device(user, "final", is_final=True)
+        if user.name in RECIPIENT_NAMES:
+            repeat_until_answered(device.scan_inbox)
+            return
         commands = self.recorder.get_history().select_commands("put", "overwrite", "rm", "get")
-
-        def read_everything(user: User) -> None:
-            device = self.factory.recover_device(user, "final", is_final=True)
-            if user in recipients:
-                repeat_until_answered(device.scan_inbox)
-                return
-            repeat_until_answered(device.list_records)
-            for name in sorted({command.name for command in commands if command.user == user.name}):
-                repeat_until_answered(partial(device.get_record, name))
-
+        names = sorted({command.name for command in commands if command.user == user.name})
+        reads = [device.list_records, *(partial(device.get_record, name) for name in names)]
         with ThreadPoolExecutor(FINAL_READ_THREAD_COUNT) as executor:
-            list(executor.map(read_everything, self.factory.users))
+            list(executor.map(repeat_until_answered, reads))
 
-    def scan_disks(self) -> None:
-        scan = scan_directory(self.cluster.directory, self.factory.list_identifiers())
+    def scan_disks(self, directories: list[Path]) -> None:
+        scan = scan_directories(directories, self.factory.list_identifiers())
         self.recorder.record_event(scan)
 
 

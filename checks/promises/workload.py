@@ -8,14 +8,19 @@ from threading import Event
 from .driver import Device, User
 from .history import ExitCode, get_time
 from .markers import NAME_MARKER, generate_content
+from .schedule import generate_permutations
 
 RECORD_NAMES = [f"{NAME_MARKER}-record-{index}" for index in range(5)]
 # A Zipf distribution: the first name has 57% of the operations.
 NAME_WEIGHTS = [1 / rank**1.5 for rank in range(1, len(RECORD_NAMES) + 1)]
-ACTION_WEIGHTS = {"get": 6, "update": 6, "put": 2, "overwrite": 2, "rm": 2, "ls": 1}
+# `update` and `rm` read first. `put` and `overwrite` do not, so they often conflict.
+ACTIONS = ["get"] * 3 + ["update"] * 3 + ["put", "overwrite", "rm", "ls"]
 CHUNKED_PROBABILITY = 0.08
 MAX_THINK_TIME_S = 0.5
 RELEASE_INTERVAL_RANGE_S = (15, 25)
+# A slow machine gets longer intervals, so that its owners can act before the deadline.
+WRITE_DURATIONS_PER_INTERVAL = 3
+MAX_INTERVAL_S = 90
 # A racing command starts at most this long before the deadline.
 MAX_RACE_LEAD_S = 2
 INBOX_POLL_INTERVAL_S = 2
@@ -23,10 +28,12 @@ INBOX_POLL_INTERVAL_S = 2
 
 def run_record_client(device: Device, random: Random, stop_event: Event) -> None:
     """Reads and writes names that the user's other devices also use."""
+    device.add_tokens()
     device.put_record(f"{NAME_MARKER}-{device.name}", generate_content(random, is_chunked=False))
-    while not stop_event.wait(random.uniform(0, MAX_THINK_TIME_S)):
+    for action in generate_permutations(random, ACTIONS):
+        if stop_event.wait(random.uniform(0, MAX_THINK_TIME_S)):
+            return
         [name] = random.choices(RECORD_NAMES, NAME_WEIGHTS)
-        [action] = random.choices(list(ACTION_WEIGHTS), list(ACTION_WEIGHTS.values()))
         data = generate_content(random, random.random() < CHUNKED_PROBABILITY)
         match action:
             case "get":
@@ -37,7 +44,8 @@ def run_record_client(device: Device, random: Random, stop_event: Event) -> None
             case "put" | "overwrite":
                 device.put_record(name, data, is_overwrite=action == "overwrite")
             case "rm":
-                device.get_record(name)
+                if device.get_record(name).exit_code == ExitCode.NOT_FOUND:
+                    device.put_record(name, data)
                 device.remove_record(name)
             case "ls":
                 device.list_records()
@@ -63,6 +71,7 @@ class ReleaseOwner:
     stop_event: Event
 
     def run_scenarios(self) -> None:
+        self.device.add_tokens()
         for index in count():
             if self.stop_event.is_set():
                 return
@@ -71,13 +80,17 @@ class ReleaseOwner:
 
     def run_scenario(self, scenario: str, name: str) -> None:
         random = self.random
-        interval_s = random.randint(*RELEASE_INTERVAL_RANGE_S)
         recipients = self.recipients
         if scenario != "expire":
             recipients = random.sample(recipients, random.randint(1, len(recipients)))
         data = generate_content(random, is_chunked=scenario == "expire")
-        if not self.device.put_record(name, data).is_successful:
+        write = self.device.put_record(name, data)
+        if not write.is_successful:
             return
+        interval_s = max(
+            random.randint(*RELEASE_INTERVAL_RANGE_S),
+            min(int(WRITE_DURATIONS_PER_INTERVAL * (write.end_s - write.start_s)), MAX_INTERVAL_S),
+        )
         if not self.device.set_release(name, recipients, interval_s).is_successful:
             return
         deadline_s = get_time() + interval_s
@@ -92,7 +105,7 @@ class ReleaseOwner:
                 self.device.remove_record(name)
                 return
             case "postpone":
-                self.stop_event.wait(interval_s * 0.6)
+                self.stop_event.wait(interval_s * 0.3)
                 self.second_device.check_in()
                 self.device.list_releases()
                 deadline_s = get_time() + interval_s

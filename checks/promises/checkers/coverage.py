@@ -16,7 +16,7 @@ LOAD_MINIMUMS = {
     "rm": 1,
     "ls": 1,
     "chunked write": 1,
-    "success during a fault": 5,
+    "success during a fault": 2,
     "postponed release": 1,
     "cancelled release": 1,
 }

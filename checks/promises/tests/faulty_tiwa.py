@@ -1,7 +1,7 @@
 """Usage: faulty_tiwa.py BINARY ARGUMENT...
 
-Runs the `tiwa` at BINARY, with a planted fault for each promise. Its state is in the working
-directory, which is the directory of the run.
+Runs the `tiwa` at BINARY, with a planted fault for each promise. Its state is in the parent of
+the working directory, which is the directory of the run.
 """
 
 import json
@@ -14,7 +14,7 @@ from pathlib import Path
 def run_with_stale_read(command: list[str], name: str, output_path: Path) -> int:
     """P1 and P2: `get` returns the first content that any device read under `name`."""
     exit_code = subprocess.run(command, check=False).returncode
-    cache_path = Path(f"cache-{name}")
+    cache_path = Path(f"../cache-{name}")
     if exit_code == 0 and cache_path.exists():
         shutil.copy(cache_path, output_path)
     elif exit_code == 0:
@@ -34,7 +34,7 @@ def run_with_faults(command: list[str]) -> int:
             return 0
         case ["release", "set", name, *_]:
             # P3: a name is written among the peers' files.
-            Path("cluster/planted.log").write_text(name)
+            Path("../peer-0/planted.log").write_text(name)
         case ["release", "cancel", name]:
             # P4: a cancellation is reported as saved, and is not sent.
             print(json.dumps({"name": name, "cancelled": True}))

@@ -13,6 +13,11 @@ from ..run import Run
 
 EXPECTED_KINDS = {"stale_read", "lost_write", "plaintext_on_peer", "fired_after_cancel"}
 DURATION_S = 30
+# Peers bypass the Python script, so that signals reach them.
+WRAPPER = """#!/bin/sh
+[ "$1" = --json ] || exec {real} "$@"
+exec {faulty} "$@"
+"""
 
 
 def main() -> int:
@@ -24,7 +29,9 @@ def main() -> int:
     with TemporaryDirectory() as directory:
         work_directory = Path(directory)
         wrapper_path = work_directory / "tiwa"
-        wrapper_path.write_text(f'#!/bin/sh\nexec {command} "$@"\n')
+        wrapper_path.write_text(
+            WRAPPER.format(real=shlex.quote(str(executable_path)), faulty=command)
+        )
         wrapper_path.chmod(0o700)
         recorder = Recorder(work_directory / "history.jsonl")
         Run(Executable(wrapper_path, work_directory), recorder, 1).run_phases(DURATION_S, ["kill"])

@@ -7,7 +7,7 @@ from .builders import FIRST, CheckerTestCase, build_get, build_write, fail_comma
 
 
 class CoverageTest(CheckerTestCase):
-    checker = check_coverage
+    checker = staticmethod(check_coverage)
 
     def test_empty_history_fails(self) -> None:
         self.assertTrue(check_history(History([])))
@@ -15,7 +15,7 @@ class CoverageTest(CheckerTestCase):
 
     def test_refusals_do_not_count(self) -> None:
         commands = [build_write(1, FIRST, "put"), build_get(2, FIRST)]
-        fault = Fault("kill", [0, 1], 0, 10)
+        fault = Fault("kill", ["peer-0"], 0, 10)
         counts = count_successes(History([fault, *commands]))
         self.assertEqual(+counts, {"put": 1, "get": 1, "success during a fault": 2})
         self.assertEqual(count_successes(History([fault, *map(fail_command, commands)])).total(), 0)
@@ -26,7 +26,7 @@ class CoverageTest(CheckerTestCase):
     def test_history_file_keeps_every_event(self) -> None:
         events: list[Event] = [
             build_write(0, FIRST),
-            Fault("kill", [0, 1], 0, 10),
+            Fault("kill", ["peer-0"], 0, 10),
             DiskScan(1, {"peer.log": ["name"]}),
             Abort("planted"),
         ]

@@ -25,7 +25,7 @@ def build_history(final_content: Content | None, *commands: Command) -> list[Com
 
 
 class RecordTest(CheckerTestCase):
-    checker = check_records
+    checker = staticmethod(check_records)
 
     def test_sequential_commands_pass(self) -> None:
         commands = [OVERWRITE, build_get(20, SECOND), build_ls(30, SECOND), build_rm(40)]

@@ -35,7 +35,7 @@ def build_delivery(
 
 
 class ReleaseTest(CheckerTestCase):
-    checker = check_releases
+    checker = staticmethod(check_releases)
 
     def test_timely_postponed_and_cancelled_releases_pass(self) -> None:
         self.assert_kinds([*SETUP, *build_delivery(112)])
@@ -81,7 +81,7 @@ class ReleaseTest(CheckerTestCase):
     def test_late_release_fails_unless_an_outage_explains_it(self) -> None:
         commands = [*SETUP, build_scan("alice", 720), *build_delivery(730)]
         self.assert_kinds(commands, "late_release")
-        self.assert_kinds([*commands, Fault("kill", [0, 1], 100, 130)], "late_release")
+        self.assert_kinds([*commands, Fault("kill", ["peer-0"], 100, 130)], "late_release")
         self.assert_kinds([*commands, Fault("restart-all", [], 100, 130)])
 
     def test_release_missing_on_a_new_device_fails(self) -> None:

@@ -19,7 +19,7 @@ WRITE = build_write(0, FIRST)
 
 
 class ReportTest(CheckerTestCase):
-    checker = check_reports
+    checker = staticmethod(check_reports)
 
     def test_consistent_commands_pass(self) -> None:
         failures = [fail_command(WRITE), fail_command(WRITE, 1, "conflict"), build_get(0, None)]

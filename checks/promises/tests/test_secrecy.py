@@ -6,7 +6,7 @@ from tempfile import TemporaryDirectory
 
 from ..checkers.secrecy import check_secrecy
 from ..history import DiskScan
-from ..markers import NAME_MARKER, generate_content, scan_directory
+from ..markers import NAME_MARKER, generate_content, scan_directories
 from .builders import CheckerTestCase
 
 
@@ -15,11 +15,11 @@ def scan_file(data: bytes) -> DiskScan:
         path = Path(directory) / "peer-0" / "store"
         path.parent.mkdir()
         path.write_bytes(data)
-        return scan_directory(Path(directory), {"address": "age1example"})
+        return scan_directories([Path(directory)], {"address": "age1example"})
 
 
 class SecrecyTest(CheckerTestCase):
-    checker = check_secrecy
+    checker = staticmethod(check_secrecy)
 
     def test_random_bytes_pass(self) -> None:
         self.assert_kinds([scan_file(Random(1).randbytes(10_000))])
