@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from .history import Command, Recorder, get_time
+from .history import Command, ExitCode, Recorder, get_time
 from .markers import describe_content
 from .operators import Operators
 from .process import Executable
@@ -52,10 +52,13 @@ class Device:
         self.recorder.record_event(command)
         return command
 
-    def add_tokens(self) -> None:
-        """This fails while the issuer is faulty. The next write without tokens repeats it."""
-        arguments = ["tokens", "add", self.operators.create_invitation()]
-        self.executable.run_command(self.name, arguments)
+    def fetch_tokens(self) -> bool:
+        """Returns whether the device has tokens, which it cannot get while the issuer is faulty."""
+        result = self.executable.run_command(self.name, ["tokens", "refill"])
+        if result.exit_code != ExitCode.REFUSED and not result.output.get("available_count"):
+            arguments = ["tokens", "add", self.operators.create_invitation()]
+            result = self.executable.run_command(self.name, arguments)
+        return bool(result.output.get("available_count"))
 
     def put_record(self, name: str, data: bytes, is_overwrite: bool = False) -> Command:
         path = self.get_scratch_path("input")
@@ -63,7 +66,7 @@ class Device:
         action, options = ("overwrite", ["--overwrite"]) if is_overwrite else ("put", [])
         command = self.run_command(action, name, ["put", str(path), "--name", name, *options])
         if command.error_kind == "no_tokens":
-            self.add_tokens()
+            self.fetch_tokens()
         return self.record_command(replace(command, contents={name: describe_content(data)}))
 
     def get_record(self, name: str) -> Command:

@@ -21,7 +21,8 @@ PORT_RANGE = range(8100, 9000)
 MAX_LINK_RATE_MBIT_S = 15
 # One issuer is left while 2 peers are faulty.
 ISSUER_COUNT = 3
-TOKEN_QUOTA = 50
+# A starved issuer must sign a whole invitation within the client's timeout of 20 s.
+TOKEN_QUOTA = 24
 
 
 class Operators:

@@ -9,7 +9,7 @@ from pathlib import Path
 from random import Random
 from threading import Event, Thread
 
-from .checkers.coverage import has_enough_load
+from .checkers.coverage import FAULT_MINIMUMS, LOAD_MINIMUMS, meets_minimums
 from .checkers.release_model import build_releases
 from .cluster import Cluster
 from .driver import Device, DeviceFactory, User
@@ -30,10 +30,11 @@ OWNER_SCENARIOS = {
 DEVICE_COUNTS = (
     {WRITER_NAME: 3} | dict.fromkeys(RECIPIENT_NAMES, 1) | dict.fromkeys(OWNER_SCENARIOS, 2)
 )
-# How long the load may continue after the last fault to reach its minimum counts.
+# How much longer the faults, and then the clients, may continue to reach their minimum counts.
 LOAD_TIMEOUT_S = 300
 # How long recipients poll after the deadline of a release that need not fire.
 OBSERVATION_TIME_S = 5
+TOKEN_TIMEOUT_S = 120
 DELIVERY_TIMEOUT_S = 1200
 FINAL_READ_TIMEOUT_S = 120
 FINAL_READ_THREAD_COUNT = 4
@@ -79,6 +80,9 @@ class Run:
         with self.cluster.run_peers():
             self.print_phase("creating users")
             devices = self.create_devices()
+            for device in devices[WRITER_NAME] + [devices[name][0] for name in OWNER_SCENARIOS]:
+                if not wait_until(device.fetch_tokens, TOKEN_TIMEOUT_S):
+                    raise TimeoutError(f"{device.name} has no token after {TOKEN_TIMEOUT_S} s")
             stop_event = Event()
             clients: list[Callable[[], None]] = [
                 partial(run_recipient, devices[name][0], stop_event) for name in RECIPIENT_NAMES
@@ -126,9 +130,12 @@ class Run:
             end_s = get_time() + duration_s
             for kind in generate_permutations(self.create_random("schedule"), fault_kinds):
                 self.injector.inject_fault(kind)
-                if get_time() > end_s:
+                is_sufficient = meets_minimums(self.recorder.get_history(), FAULT_MINIMUMS)
+                if get_time() > end_s + (0 if is_sufficient else LOAD_TIMEOUT_S):
                     break
-            wait_until(lambda: has_enough_load(self.recorder.get_history()), LOAD_TIMEOUT_S)
+            wait_until(
+                lambda: meets_minimums(self.recorder.get_history(), LOAD_MINIMUMS), LOAD_TIMEOUT_S
+            )
 
     def are_releases_settled(self) -> bool:
         history = self.recorder.get_history()

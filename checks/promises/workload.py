@@ -28,7 +28,6 @@ INBOX_POLL_INTERVAL_S = 2
 
 def run_record_client(device: Device, random: Random, stop_event: Event) -> None:
     """Reads and writes names that the user's other devices also use."""
-    device.add_tokens()
     device.put_record(f"{NAME_MARKER}-{device.name}", generate_content(random, is_chunked=False))
     for action in generate_permutations(random, ACTIONS):
         if stop_event.wait(random.uniform(0, MAX_THINK_TIME_S)):
@@ -71,7 +70,6 @@ class ReleaseOwner:
     stop_event: Event
 
     def run_scenarios(self) -> None:
-        self.device.add_tokens()
         for index in count():
             if self.stop_event.is_set():
                 return

@@ -8,15 +8,15 @@ from .release_model import build_releases
 from .violation import Violation
 
 CHUNKING_THRESHOLD_BYTES = 2 << 20
-# What the clients must achieve before they stop.
-LOAD_MINIMUMS = {
+# The counts to reach before the faults stop, before the clients stop, and in the whole run.
+FAULT_MINIMUMS = {"success during a fault": 5}
+LOAD_MINIMUMS = FAULT_MINIMUMS | {
     "put": 5,
     "overwrite": 3,
     "get": 10,
     "rm": 1,
     "ls": 1,
     "chunked write": 1,
-    "success during a fault": 2,
     "postponed release": 1,
     "cancelled release": 1,
 }
@@ -55,8 +55,8 @@ def count_successes(history: History) -> Counter[str]:
     return counts
 
 
-def has_enough_load(history: History) -> bool:
-    return count_successes(history) >= Counter(LOAD_MINIMUMS)
+def meets_minimums(history: History, minimums: dict[str, int]) -> bool:
+    return count_successes(history) >= Counter(minimums)
 
 
 def check_coverage(history: History) -> Iterator[Violation]:
