@@ -26,7 +26,7 @@ def run_with_faults(command: list[str]) -> int:
     match command[2:]:
         case ["get", name, "-o", output_path]:
             return run_with_stale_read(command, name, Path(output_path))
-        case ["put", _, "--name", name] if name.endswith("-writer"):
+        case ["put", _, "--name", name] if name.endswith("-unsent"):
             # P1: a write is reported as saved, and is not sent.
             size_bytes = Path(command[3]).stat().st_size
             receipts = [{"peer_id": index} for index in range(7)]
@@ -34,7 +34,7 @@ def run_with_faults(command: list[str]) -> int:
             return 0
         case ["release", "set", name, *_]:
             # P3: a name is written among the peers' files.
-            Path("../peer-0/planted.log").write_text(name)
+            Path("../coordinator/peer-0/planted.log").write_text(name)
         case ["release", "cancel", name]:
             # P4: a cancellation is reported as saved, and is not sent.
             print(json.dumps({"name": name, "cancelled": True}))
