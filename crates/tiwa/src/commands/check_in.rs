@@ -71,7 +71,9 @@ fn print_check_in_progress(progress: CheckInProgress, options: CheckInOptions, i
         CheckInProgress::Saved(release) => {
             let (text, _) = describe_release(&release, true);
             // A failure to print must not stop the other releases' check-ins.
-            if is_json || (Report { text: text.clone(), ..Report::default() }).print_as(false).is_err() {
+            if is_json
+                || (Report { text: text.clone(), ..Report::default() }).print_as(false).is_err()
+            {
                 print_progress(text.trim_end());
             }
         }

@@ -89,7 +89,9 @@ pub async fn set_release(arguments: SetArguments, session: &mut Session) -> Resu
     result.with_context(describe_error)?;
     print_progress("The release is set. Run `tiwa check-in` before the deadline to postpone it.");
     let on_scan = || {
-        print_progress("Reading every record once, to build the release index. Interrupting this is safe.");
+        print_progress(
+            "Reading every record once, to build the release index. Interrupting this is safe.",
+        );
     };
     if let Err(error) = vault.build_release_index(on_scan).await {
         warn_of_outdated_index(&error);

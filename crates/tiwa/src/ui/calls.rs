@@ -241,10 +241,10 @@ async fn set_release(unlocked: &UnlockedVault, plan_id: u32) -> Result<()> {
         Err(error) if error.is_retryable() => Err(error)
             .context("the release may or may not be set; go back and set it again, or cancel it"),
         result => {
- result?;
- unlocked.index_request.notify_one();
- Ok(())
- }
+            result?;
+            unlocked.index_request.notify_one();
+            Ok(())
+        }
     }
 }
 

@@ -78,13 +78,14 @@ pub fn join_and_leave(coordinator: &Machine, administrator: &Machine, load: &Loa
 fn assert_group_changes_designation(administrator: &Machine, identity_key: &str) {
     let peers = administrator.follow_guide("tiwa group peers").expect_json(0);
     assert_eq!(peers["peers"][0]["is_designated"], false);
+    let issued = administrator.follow_guide("tiwa group admit --designate").expect_json(0);
+    assert_eq!(issued["credential"]["is_designated"], true);
     for (prefix, expected) in [("tiwa group designate", true), ("tiwa group undesignate", false)] {
         let peer =
             administrator.follow_guide(prefix).env("IDENTITY_KEY", identity_key).expect_json(0);
         assert_eq!(peer["is_designated"], expected);
     }
-    let issued = administrator.follow_guide("tiwa group admit --designate").expect_json(0);
-    assert_eq!(issued["credential"]["is_designated"], true);
+    administrator.follow_guide("tiwa group admit --designate").expect_error(1, "has undesignated");
 }
 
 fn assert_init_detects_wrong_port(volunteer: &Machine) {
