@@ -7,7 +7,8 @@ use rand::{
 use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{
     directory::PeerId,
-    handoff::{Contribution, Envelope, Message, Seal},
+    handoff::{Contribution, Envelope, Message, Offer, Seal},
+    placement::compute_target_configuration,
     register::{Commit, Receipt, Reply, ReplyBody, Request},
     release::{Evidence, ReleaseMessage, RoundMessage},
 };
@@ -74,14 +75,18 @@ impl Cluster {
     /// Returns what the faulty member `from` sends instead of its host's message, if anything.
     pub fn splice_message(&mut self, from: PeerId, encoded: &[u8]) -> Option<Vec<u8>> {
         let mut envelope = decode(encoded).expect("a host's message decodes");
-        let Envelope::V1 { message, .. } = &mut envelope;
+        let Envelope::V1 { active, skipped, message } = &mut envelope;
         let probabilities = self.releases.party.probabilities;
         match message {
-            Message::Offer(offer) => {
-                let dealings = &mut self.releases.party.knowledge.dealings;
-                let is_known =
-                    dealings.recover_offer_keys(offer, &self.peers[from.0 as usize], &self.rng);
-                self.check_expectation(is_known, "the faulty party knows the keys that it offers");
+            Message::Offer(offer) => self.learn_offer_keys(from, offer),
+            // A coordinator's own offer first leaves its host here.
+            Message::Seal(offers) => {
+                let target = compute_target_configuration(&self.directory, active.shard, skipped);
+                if let Some(offer) =
+                    target.find_member_index(from).and_then(|index| offers.get(&index))
+                {
+                    self.learn_offer_keys(from, offer);
+                }
             }
             Message::Contribution(contribution) | Message::DemandedSeal(contribution)
                 if self.rng.random_bool(probabilities.seal_splice) =>
@@ -173,6 +178,13 @@ impl Cluster {
                 party.knowledge.build_part(&proposal, member_index, original.stripe_index, rng)
             });
         }
+    }
+
+    fn learn_offer_keys(&mut self, member: PeerId, offer: &Offer) {
+        let dealings = &mut self.releases.party.knowledge.dealings;
+        let is_known =
+            dealings.recover_offer_keys(offer, &self.peers[member.0 as usize], &self.rng);
+        self.check_expectation(is_known, "the faulty party knows the keys that it offers");
     }
 
     fn splice_envelope(&mut self, from: PeerId, envelope: &mut Envelope) {
