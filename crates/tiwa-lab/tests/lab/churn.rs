@@ -11,12 +11,12 @@ use tiwa_lab::{
 #[test]
 fn every_churn_scenario_keeps_the_promises() {
     for &scenario in ChurnScenario::value_variants() {
-        let seed_count =
-            if matches!(scenario, ChurnScenario::RandomChurn | ChurnScenario::LateSeals) {
-                5
-            } else {
-                1
-            };
+        let seed_count = match scenario {
+            ChurnScenario::RandomChurn | ChurnScenario::LateSeals => 5,
+            // These include a failing seed for each defence in `docs/checking.md`.
+            ChurnScenario::SplicedFields => 14,
+            _ => 1,
+        };
         for seed in 1..=seed_count {
             let (report, metrics) = run_churn_scenario(scenario, seed);
             assert_eq!(report.failures, [], "{scenario:?}, seed {seed}");

@@ -170,6 +170,13 @@ export async function editRelease(name) {
   }
 }
 
+/** @param {string} name */
+export async function rehearseCurrentRelease(name) {
+  const release = await readCurrentRelease(name);
+  if (release?.recipients) await rehearseRelease(release.recipients, release.anonymous ?? false);
+  else await showMessage("No release to rehearse", "Another device has cancelled this release.");
+}
+
 /**
  * @param {string[]} recipients
  * @param {boolean} anonymous

@@ -23,7 +23,7 @@ import {
   formatTime,
 } from "./format.js";
 import { getRemainingMs, refreshAfterChange, refreshReleases } from "./refresh.js";
-import { editRelease, rehearseRelease } from "./release-dialogs.js";
+import { editRelease, rehearseCurrentRelease } from "./release-dialogs.js";
 import { profile, releases } from "./store.js";
 
 /** @import { Release } from "./types.js" */
@@ -59,7 +59,7 @@ function createReleaseRow(release, countdown) {
   const { name, recipients, anonymous = false, deadline_unix_ms, interval_ms } = release;
   const recipientText = recipients && formatRecipients(recipients, profile.value.contacts);
   const buttons = [
-    recipients && createButton("Rehearse", () => rehearseRelease(recipients, anonymous)),
+    recipients && createButton("Rehearse", () => rehearseCurrentRelease(name)),
     createButton("Change", () => editRelease(name)),
     createButton("Cancel release", () => cancelRelease(name), "destructive"),
   ];
