@@ -131,8 +131,9 @@ mod tests {
     fn drift_is_cancelled_while_a_small_lead_is_ignored() {
         for drift_ppm in [-100, 100] {
             let mut machine = Machine::new(drift_ppm);
-            assert!(machine.run_days(365, 5_000) < 10);
-            assert_eq!(machine.run_days(1, 0), 0);
+            // A step includes the 6 ms of drift since the previous reading.
+            assert!(machine.run_days(365, 5_000) <= 6);
+            assert!(machine.run_days(1, 0) <= 2 * 6);
         }
     }
 
