@@ -51,7 +51,10 @@ impl RepairTask {
         own_index: MemberIndex,
         history: &mut RepairHistory,
     ) {
-        for (index, source) in self.sources.iter().filter(|_| self.is_scarce(context, own_index)) {
+        if !self.is_scarce(context, own_index) {
+            return;
+        }
+        for (index, source) in &self.sources {
             let holder = self.holders[index.to_usize()];
             if let &Source::Requested { requested_at, timeout_at, .. } = source
                 && timeout_at <= context.now
