@@ -28,6 +28,30 @@ and leaves the name in the download history. So the server writes into the downl
 `tiwa get` keeps a hidden partial file to resume from. The page deletes it on cancellation or lock, because
 its user would never find that plaintext. The cost is that such a download starts again.
 
+## Suspension
+
+Chromium drops the status stream before the device suspends, and the server took that for a closed tab.
+
+| Option | Outcome |
+|---|---|
+| Only reconnect | Not enough. Over 10 s can pass between the drop and the suspension. |
+| Detect the suspension by a clock step | Rejected for the same reason: the step comes too late. |
+| The page announces that it closes; otherwise the server waits 2 minutes | Chosen. A crashed browser leaves the vault unlocked that long. |
+
+A page that reconnects could send a passphrase to another user who took the port. It therefore compares a secret
+that only the server sends.
+
+## Changes by other devices
+
+The page did not poll, because periodic reads can link records, so an open tab showed an old deadline as current. Polling
+every record was rejected. It polls the pending releases and the release index, which each check-in already sends
+together, and the end of the catalog. What that adds to a member's ability to link them is not measured.
+
+## A file that changes during an upload
+
+Hashing in the page needs a streaming hash that browsers lack, and a modification time misses some writes. The request
+body has each file twice, and the server compares the passes, as `put` does.
+
 ## Wrong guesses
 
 - The first version listed releases every 10 s while one was unreadable. A model review noted that each

@@ -11,6 +11,7 @@ use futures_util::future::join_all;
 use tiwa_crypto::{
     encoding::{decode, encode},
     envelope::{Envelope, Identity},
+    hash::Digest,
 };
 use tiwa_protocol::{
     directory::{PeerInfo, PeerStatus},
@@ -48,6 +49,8 @@ pub struct FeedScan {
     pub cursor: FeedCursor,
     /// The new envelopes for the caller. One that was delivered on two days occurs in two scans.
     pub opened: Vec<OpenedEnvelope>,
+    /// The feed of each new envelope, by its hash.
+    pub source_feeds: BTreeMap<Digest, FeedId>,
     /// The number of new envelopes, for anyone.
     pub envelope_count: usize,
     /// The feeds that no guard proved to be complete and to have capacity. Unless this is 0, an
@@ -157,6 +160,7 @@ impl Scanner<'_> {
                     && self.scan.cursor.insert_envelope(feed, hash)
                 {
                     new_envelopes.push(envelope.clone());
+                    self.scan.source_feeds.entry(hash).or_insert(feed);
                 }
             }
             self.scan.envelope_count += new_envelopes.len();

@@ -18,7 +18,8 @@ use crate::{case::Case, fixture::*};
 /// Stands for the random token in an input.
 const TOKEN_PLACEHOLDER: &str = "$T";
 const UPLOAD_BODY: &str = concat!(
-    r#"{"transfer_id":"1","name":"a","overwrite":true,"entries":[{"path":"b","size_bytes":2}]}"#,
+    r#"{"transfer_id":"1","name":"a","overwrite":true,"size_bytes":2,"#,
+    r#""entries":[{"path":"b","size_bytes":2}]}"#,
     "\nc\n"
 );
 

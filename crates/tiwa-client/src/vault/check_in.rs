@@ -61,7 +61,7 @@ type ProgressHandler<'a> = &'a (dyn Fn(CheckInProgress) + Sync);
 
 /// What the tasks of one check-in or listing share.
 pub struct Pass<'a> {
-    /// As of the start.
+    /// As of the start. It may lack the records that have no release.
     pub cache: Index,
     pub is_check_in: bool,
     /// Bounds the concurrent reads. A delayed check-in holds no permit.
@@ -144,7 +144,8 @@ impl Vault {
         options: CheckInOptions,
         on_progress: impl Fn(CheckInProgress) + Sync,
     ) -> Result<ReleaseReport, VaultError> {
-        let pass = Pass::new(self.state.load_index()?, true, options.retry_timeout, &on_progress);
+        let cache = self.state.load_releases([])?;
+        let pass = Pass::new(cache, true, options.retry_timeout, &on_progress);
         let vault = self.fork_connection();
         let report = tokio::select! {
             biased;

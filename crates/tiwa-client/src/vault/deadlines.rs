@@ -1,9 +1,6 @@
 //! The deadlines that this device last learned, and the order of check-ins that follows from them.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, RngExt};
 
@@ -24,7 +21,7 @@ pub struct ApproachingDeadline {
     pub name: String,
     /// The Unix time of the deadline.
     pub deadline_ms: u64,
-    /// By the later of the device's clock and the network's. It is 0 after the deadline.
+    /// By this device's estimate of the network's clock. It is 0 after the deadline.
     pub remaining_ms: u64,
     interval_ms: u64,
 }
@@ -73,7 +70,7 @@ impl Vault {
     /// Lists the deadlines within 24 hours or the last quarter of their interval, earliest first,
     /// without using the network.
     pub fn list_approaching_deadlines(&self) -> Result<Vec<ApproachingDeadline>, VaultError> {
-        let mut deadlines = self.list_cached_deadlines(&self.state.load_index()?);
+        let mut deadlines = self.list_cached_deadlines(&self.state.load_releases([])?);
         deadlines.retain(|due| due.remaining_ms <= WARNING_PERIOD_MS.max(due.interval_ms / 4));
         deadlines.sort_by_key(|deadline| deadline.deadline_ms);
         Ok(deadlines)
@@ -84,8 +81,7 @@ impl Vault {
         // A damaged file only makes deadlines seem earlier, so it must not stop a check-in.
         let check_in_times: BTreeMap<u64, u64> =
             self.state.load_cache(CHECK_IN_FILE_NAME).unwrap_or_default();
-        let device_time_ms = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
-        let time_ms = device_time_ms.max(self.network().estimate_time_ms());
+        let time_ms = self.estimate_network_time_ms();
         let pending = index.records.iter().filter(|(_, record)| !record.is_fired());
         let deadlines = pending.filter_map(|(record_index, record)| {
             let policy = record.as_release()?.policy;
@@ -102,7 +98,7 @@ impl Vault {
 
     /// Merges `(record_index, check_in_ms)` pairs, and drops the records that have no release.
     pub(super) fn cache_check_in_times(&self, times: &[(u64, u64)]) -> Result<(), VaultError> {
-        let records = self.state.load_index()?.records;
+        let records = self.state.load_releases([])?.records;
         let update = |cached: &mut BTreeMap<u64, u64>| {
             for &(record_index, time_ms) in times {
                 let cached_ms = cached.entry(record_index).or_default();

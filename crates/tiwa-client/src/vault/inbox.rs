@@ -5,9 +5,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Vault, VaultError};
-use crate::{CollectedRelease, FeedCursor, Identity, OpenedEnvelope, Recipient};
+use crate::{CollectedRelease, FeedCursor, FeedScan, Identity, OpenedEnvelope, Recipient};
 
 const INBOX_FILE_NAME: &str = "inbox";
+/// Holds the result of [`Vault::load_release_times_ms`].
+const TIMES_FILE_NAME: &str = "inbox-times";
+/// The log time that one feed covers.
+const FEED_PERIOD_MS: u64 = 24 * 3_600_000;
 
 /// Everything that was released to a user.
 #[derive(Clone, Debug)]
@@ -52,6 +56,13 @@ pub fn parse_identities(text: &str) -> Result<Vec<Identity>, IdentityFileError> 
     if identities.is_empty() { Err(IdentityFileError::NoKey) } else { Ok(identities) }
 }
 
+/// Returns the latest Unix time at which a feed of `period` can have taken an envelope, given the
+/// current Unix time and log time. Log time omits outages, which can only make the result later.
+fn compute_latest_delivery_ms(period: u32, time_ms: u64, log_time_ms: u64) -> u64 {
+    let period_end_ms = (u64::from(period) + 1) * FEED_PERIOD_MS;
+    time_ms.saturating_sub(log_time_ms.saturating_sub(period_end_ms))
+}
+
 impl Vault {
     /// Returns the `age` recipient that owners name in order to release to this user.
     pub fn get_address(&self) -> Recipient {
@@ -68,6 +79,7 @@ impl Vault {
         let mut file: InboxFile = self.state.load_cache(INBOX_FILE_NAME)?;
         let cursor = file.remove(&addresses).unwrap_or_default().cursor;
         let scan = self.client.scan_feeds(cursor, &identities).await?;
+        self.store_release_times(&scan);
         // A concurrent scan can set the cursor back, but envelopes are only added.
         let mut file = self.state.update_cache(INBOX_FILE_NAME, |file: &mut InboxFile| {
             let mailbox = file.entry(addresses.clone()).or_default();
@@ -85,10 +97,47 @@ impl Vault {
         })
     }
 
+    /// Maps each [`OpenedEnvelope::get_id`] to a Unix time by which it was released. Feeds record only
+    /// the day, so the release can be 24 hours earlier. The sender cannot choose this time.
+    ///
+    /// It lacks the envelopes that an older version of Tiwa found, and is empty after a disk error.
+    pub fn load_release_times_ms(&self) -> BTreeMap<String, u64> {
+        self.state.load_cache(TIMES_FILE_NAME).unwrap_or_default()
+    }
+
+    /// Ignores a disk error, which must not hide a release.
+    fn store_release_times(&self, scan: &FeedScan) {
+        let network = self.network();
+        let (time_ms, log_time_ms) =
+            (network.estimate_time_ms(), network.directory().log_time_ms());
+        let _ = self.state.update_cache(TIMES_FILE_NAME, |times: &mut BTreeMap<String, u64>| {
+            for envelope in &scan.opened {
+                let period = scan.source_feeds[&envelope.hash].period;
+                let delivery_ms = compute_latest_delivery_ms(period, time_ms, log_time_ms);
+                times.entry(envelope.get_id()).or_insert(delivery_ms);
+            }
+        });
+    }
+
     /// Downloads the record that `envelope` releases. Unlike [`Self::open_release`], it does not
     /// interpret the root of chunked content or a rehearsal.
     pub async fn collect(&self, envelope: &OpenedEnvelope) -> Result<CollectedRelease, VaultError> {
         let result = self.client.collect(envelope).await;
         Ok(self.collect_faults(result, |collected| &collected.faults)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_scan_dates_an_envelope_by_the_end_of_its_feed() {
+        const GENESIS_MS: u64 = 1_800_000_000_000;
+        let compute_ms = |period, log_time_ms| {
+            compute_latest_delivery_ms(period, GENESIS_MS + log_time_ms, log_time_ms) - GENESIS_MS
+        };
+        assert_eq!(compute_ms(2, 90 * FEED_PERIOD_MS), 3 * FEED_PERIOD_MS);
+        assert_eq!(compute_ms(2, 2 * FEED_PERIOD_MS + 7), 2 * FEED_PERIOD_MS + 7);
     }
 }

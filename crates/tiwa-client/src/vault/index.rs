@@ -70,7 +70,8 @@ pub struct CachedRelease {
 pub enum Firing {
     NotSeen,
     Seen,
-    ReportedByCheckIn,
+    /// A check-in has reported it, or the owner has dismissed its notice.
+    Acknowledged,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -209,6 +210,18 @@ impl Index {
             self.intents.push(intent);
             self.intents.drain(..self.intents.len().saturating_sub(MAX_INTENT_COUNT));
         }
+    }
+
+    /// Keeps the records that have or may have a release, and what [`Self::has_lost_entries`] needs.
+    pub fn summarize_releases(&self) -> Self {
+        let mut intents = self.intents.clone();
+        intents.retain(|intent| *intent == Intent::for_release(intent.record_index));
+        let records = self.records.iter().filter(|&(&record_index, record)| {
+            record.as_release().is_some()
+                || record.is_catalog_end()
+                || intents.contains(&Intent::for_release(record_index))
+        });
+        Self { records: records.map(|(key, record)| (*key, record.clone())).collect(), intents }
     }
 
     /// Iterates over the catalog's records, deleted ones included.

@@ -12,6 +12,7 @@ mod check_in;
 mod checkpoint;
 #[doc(hidden)]
 pub mod chunk_ledger;
+mod clock_offset;
 mod consent;
 mod creation;
 mod deadlines;
@@ -73,6 +74,7 @@ pub use file_name::{REHEARSAL_FILE_NAME, RENAME_LIST_FILE_NAME, Rename};
 pub use inbox::{IdentityFileError, Inbox, parse_identities};
 use index::{CachedRecord, ContentSummary, Index, derive_record_index};
 pub use listing::DirectoryEntry;
+pub use outage::is_transient;
 pub use phrase::{
     PhraseError, RECOVERY_WORD_COUNT, format_recovery_phrase, parse_recovery_phrase,
     split_recovery_words,
@@ -81,7 +83,7 @@ pub use release_plan::{Deadline, ReleaseChange, ReleasePlan};
 pub use release_report::{ReleaseInfo, ReleaseReport, ReleaseState};
 pub use seen_releases::{ExternalChange, ReleaseTerms};
 use serde::{Deserialize, Serialize};
-pub use source::stream_reader;
+pub use source::{stream_reader, verify_second_pass};
 use state::{Identity, StateDirectory};
 pub use tiwa_fs::write_private_file;
 pub use tiwa_protocol::directory::SignedGenesis;

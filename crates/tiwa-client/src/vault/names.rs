@@ -12,6 +12,13 @@ use super::{
 use crate::Secret;
 
 impl Vault {
+    /// Whether the catalog has an entry that this device has not read. It takes one read.
+    pub async fn has_new_names(&self) -> Result<bool, VaultError> {
+        let index = self.state.load_index()?;
+        let entry = self.read_latest_version(&index, index.find_catalog_end()).await?;
+        Ok(entry.is_some_and(|(_, entry)| !entry.is_catalog_end()))
+    }
+
     /// Lists the name of every record, in order. Unlike [`Self::list`], it may include a name whose
     /// removal another device has started and not completed.
     pub async fn list_names(&self) -> Result<Vec<String>, VaultError> {

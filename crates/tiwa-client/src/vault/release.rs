@@ -142,7 +142,9 @@ impl Vault {
         record_index: u64,
     ) -> Result<ReleaseStatus, VaultError> {
         let result = self.client.get_release_status(&self.derive_keys(record_index)).await;
-        Ok(self.collect_faults(result, |status| &status.faults)?)
+        let status = self.collect_faults(result, |status| &status.faults)?;
+        self.store_clock_offset(status.time_ms);
+        Ok(status)
     }
 
     pub(super) fn draft_release(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{
     Vault, VaultError,
     check_in::{CheckInProgress, Pass},
-    index::{Index, derive_record_index},
+    index::derive_record_index,
     release_index::{ReleaseEntries, ReleaseIndex},
     release_scan::{FoundCallback, ReleaseScan},
 };
@@ -44,10 +44,19 @@ impl Vault {
                 on_scan();
             }
         };
-        let pass = Pass::new(self.state.load_index()?, false, Duration::ZERO, &on_progress);
+        let pass = Pass::new(self.state.load_releases([])?, false, Duration::ZERO, &on_progress);
         let mut discovery = self.discover_releases(&pass, &|_| {}).await;
         let result = self.reconcile_release_index(&mut discovery, ReleaseEntries::new()).await;
         discovery.error.map_or(result, Err)
+    }
+
+    /// Lists the names in the release index with one read, so that an application can poll for the
+    /// releases that other devices set. [`Self::refresh_record`] tells whether each has a release.
+    pub async fn list_indexed_names(&self) -> Result<Vec<String>, VaultError> {
+        let mut stored = self.read_release_index().await?;
+        self.remove_cancelled_entries(&mut stored.index);
+        let names = stored.index.entries.into_keys().collect();
+        if stored.is_confirmed { Ok(names) } else { Err(VaultError::Unconfirmed) }
     }
 
     /// Passes each release to `on_found` as soon as it is known, and retries as `pass` allows.
@@ -75,7 +84,7 @@ impl Vault {
             Ok(stored) => {
                 (discovery.index_error, discovery.index_failure_count) = (None, 0);
                 let mut uncancelled = stored.index.clone();
-                self.remove_cancelled_entries(&mut uncancelled, &pass.cache);
+                self.remove_cancelled_entries(&mut uncancelled);
                 on_found(uncancelled.entries);
                 if discovery.index.insert(stored.index).is_complete {
                     (discovery.scan, discovery.scan_generation) = (None, None);
@@ -111,13 +120,12 @@ impl Vault {
         let is_finished = discovery.error.is_none() && !discovery.has_lost_entries();
         let scanned_generation = discovery.scan_generation.filter(|_| is_finished);
         let scanned = discovery.scan.as_ref().map(|scan| scan.entries.clone()).unwrap_or_default();
-        let cache = self.state.load_index()?;
         let update = |index: &mut ReleaseIndex| -> Result<bool, VaultError> {
             let previous = index.clone();
             for (name, entry) in scanned.iter().chain(&visited) {
                 index.merge_entry(name, *entry);
             }
-            self.remove_cancelled_entries(index, &cache);
+            self.remove_cancelled_entries(index);
             index.is_complete |= scanned_generation == Some(index.generation);
             // An unconfirmed index is saved as incomplete, so that the next scan counts.
             Ok((scanned_generation.is_some() && !previous.is_complete)
@@ -126,7 +134,10 @@ impl Vault {
         if update(&mut index)? { self.update_release_index(update).await } else { Ok(()) }
     }
 
-    fn remove_cancelled_entries(&self, index: &mut ReleaseIndex, cache: &Index) {
+    /// An unreadable cache removes nothing, which only costs a read of each cancelled record.
+    fn remove_cancelled_entries(&self, index: &mut ReleaseIndex) {
+        let record_indexes = index.entries.keys().map(|name| derive_record_index(&self.seed, name));
+        let cache = self.state.load_releases(record_indexes).unwrap_or_default();
         index.entries.retain(|name, entry| {
             let cached = cache.records.get(&derive_record_index(&self.seed, name));
             !cached.is_some_and(|record| entry.is_cancelled_by(record))

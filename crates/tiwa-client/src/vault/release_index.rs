@@ -48,7 +48,7 @@ pub struct ReleaseEntry {
 pub struct StoredIndex {
     pub index: ReleaseIndex,
     version: Option<Version>,
-    is_confirmed: bool,
+    pub is_confirmed: bool,
 }
 
 impl ReleaseEntry {

@@ -1,13 +1,13 @@
 //! Lists an owner's releases, and describes the outcome of a check-in.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use futures_util::{StreamExt, future::join_all, stream};
+use futures_util::{StreamExt, stream};
 
 use super::{
     Vault, VaultError,
     check_in::Pass,
-    index::{CachedRecord, Firing, Index, derive_record_index, normalize_name},
+    index::{CachedRecord, Firing, Index, Intent, derive_record_index, normalize_name},
     release_visit::{Target, Visit},
     remote::MAX_CONCURRENT_READS,
 };
@@ -52,12 +52,19 @@ pub enum ReleaseState {
     Postponed,
     /// The release has fired.
     Fired {
-        /// Whether an earlier check-in on this device has said so.
-        was_reported: bool,
+        /// Whether neither an earlier check-in nor [`Vault::acknowledge_firing`] has reported it.
+        /// It is false in a check-in that cannot store that, because each later one would repeat it.
+        is_new: bool,
     },
 }
 
 impl ReleaseReport {
+    fn new(mut releases: Vec<ReleaseInfo>, index: &Index) -> Self {
+        releases.sort_by(|left, right| left.name.cmp(&right.name));
+        let has_lost_entries = index.has_lost_entries();
+        Self { releases, discovery_error: None, has_lost_entries, index_error: None }
+    }
+
     /// Whether no release can be missing.
     pub fn is_complete(&self) -> bool {
         self.discovery_error.is_none() && !self.has_lost_entries
@@ -73,104 +80,128 @@ impl std::fmt::Debug for ReleaseInfo {
 impl Vault {
     /// Lists the releases with their deadlines. This is not a check-in.
     pub async fn list_releases(&self) -> Result<ReleaseReport, VaultError> {
-        let pass = Pass::for_listing(self.state.load_index()?);
+        let pass = Pass::for_listing(self.state.load_releases([])?);
         Ok(self.visit_releases(&pass, Duration::ZERO).await)
     }
 
-    /// Lists the releases as this device last saw them, and reads only those that seem overdue.
-    /// Another device may since have set one, or brought a deadline forward.
-    pub async fn list_cached_releases(&self) -> Result<ReleaseReport, VaultError> {
-        let pass = Pass::for_listing(self.state.load_index()?);
-        let index = &pass.cache;
-        let records = index.records.values().filter(|record| record.as_release().is_some());
-        let mut names: BTreeSet<_> =
-            records.filter_map(|record| Some(record.get_name()?.to_owned())).collect();
-        let mut visits = Vec::new();
-        for due in self.list_cached_deadlines(index) {
-            let (name, deadline_ms, remaining_ms) = (due.name, due.deadline_ms, due.remaining_ms);
-            if remaining_ms > 0 && names.remove(&name) {
-                let record_index = derive_record_index(&self.seed, &name);
-                let version = index.records.get(&record_index).map(|record| record.version);
-                let state = Some(Ok(ReleaseState::Pending { deadline_ms, remaining_ms }));
-                visits.push(Visit { name, record_index, version, state, ..Visit::default() });
-            }
-        }
-        let release_count = names.len();
-        let visit_name =
-            |name: String| self.visit_until_answered(&pass, Target::new(name, release_count));
-        visits.extend(join_all(names.into_iter().map(visit_name)).await);
-        Ok(self.build_report(index, visits, false).await)
+    /// Lists the releases as this device last saw them, without using the network. One may since have
+    /// fired, and another device may have set, changed or cancelled one.
+    pub fn list_cached_releases(&self) -> Result<ReleaseReport, VaultError> {
+        let index = self.state.load_releases([])?;
+        let deadlines = self.list_cached_deadlines(&index).into_iter();
+        let deadlines = BTreeMap::from_iter(deadlines.map(|due| (due.name.clone(), due)));
+        let releases = index.records.values().filter_map(|record| {
+            let (name, release) = (record.get_name()?.to_owned(), record.as_release()?.clone());
+            let state = match deadlines.get(&name) {
+                Some(due) => ReleaseState::Pending {
+                    deadline_ms: due.deadline_ms,
+                    remaining_ms: due.remaining_ms,
+                },
+                None => ReleaseState::Fired { is_new: release.firing < Firing::Acknowledged },
+            };
+            Some(ReleaseInfo {
+                name,
+                terms: Some((release.policy, release.note)),
+                state: Ok(state),
+            })
+        });
+        Ok(ReleaseReport::new(releases.collect(), &index))
     }
 
     /// Brings one record up to date in the cache, and lists its release, if any. It first waits up to
     /// 1 s, because a browser aligns the timers of a hidden page to seconds.
+    ///
+    /// An unreadable record that is not known to have a release gives only a `discovery_error`.
     pub async fn refresh_record(&self, name: &str) -> Result<ReleaseReport, VaultError> {
-        let pass = Pass::for_listing(self.state.load_index()?);
-        let visit = self.visit_until_answered(&pass, Target::new(normalize_name(name)?, 2)).await;
-        if visit.version > pass.cache.records.get(&visit.record_index).map(|record| record.version)
-        {
+        let name = normalize_name(name)?;
+        let record_index = derive_record_index(&self.seed, &name);
+        let pass = Pass::for_listing(self.state.load_releases([record_index])?);
+        let mut visit = self.visit_until_answered(&pass, Target::new(name, 2)).await;
+        if visit.version > pass.cache.records.get(&record_index).map(|record| record.version) {
             // A failed download must not hide the deadline that was read.
-            let _ = self.refresh_records(vec![visit.record_index]).await;
+            let _ = self.refresh_records(vec![record_index]).await;
         }
-        Ok(self.build_report(&self.state.load_index()?, vec![visit], false).await)
+        let index = self.state.load_releases([])?;
+        let may_have_release = visit.policy.is_some()
+            || index.records.get(&record_index).and_then(CachedRecord::as_release).is_some()
+            || index.intents.contains(&Intent::for_release(record_index));
+        let discovery_error = visit.state.take_if(|_| !may_have_release).and_then(Result::err);
+        Ok(ReleaseReport { discovery_error, ..self.build_report(&index, vec![visit], false).await })
     }
 
+    /// Records that the owner knows that the release of `name` has fired, if this device knows it.
+    pub fn acknowledge_firing(&self, name: &str) -> Result<(), VaultError> {
+        let record_index = derive_record_index(&self.seed, &normalize_name(name)?);
+        let update = |index: &mut Index| {
+            let fired = index.records.get_mut(&record_index).filter(|record| record.is_fired());
+            fired.into_iter().for_each(|record| record.record_firing(Firing::Acknowledged));
+        };
+        self.state.update_index(update).map(drop)
+    }
+
+    /// Stores what `visits` found, with one update of the index if it differs from `index`.
     pub(super) async fn build_report(
         &self,
         index: &Index,
         visits: Vec<Visit>,
         is_check_in: bool,
     ) -> ReleaseReport {
-        let check_in_times: Vec<_> = visits
-            .iter()
-            .filter_map(|visit| Some((visit.record_index, visit.check_in_ms?)))
-            .collect();
-        let descriptions =
-            stream::iter(visits).map(|visit| self.describe_visit(index, visit, is_check_in));
-        let mut releases: Vec<_> = descriptions
-            .buffer_unordered(MAX_CONCURRENT_READS)
-            .flat_map(stream::iter)
-            .collect()
-            .await;
-        releases.sort_by(|left, right| left.name.cmp(&right.name));
+        let reads = stream::iter(visits)
+            .map(|visit: Visit| async { (self.read_visited_version(index, &visit).await, visit) });
+        let visits: Vec<_> = reads.buffer_unordered(MAX_CONCURRENT_READS).collect().await;
+        let (mut changed_records, mut check_in_times) = (Vec::new(), Vec::new());
+        for (record, visit) in &visits {
+            check_in_times.extend(visit.check_in_ms.map(|time_ms| (visit.record_index, time_ms)));
+            let Some(mut record) = record.clone() else { continue };
+            if matches!(visit.state, Some(Err(VaultError::Fired))) {
+                record.record_firing(if is_check_in { Firing::Acknowledged } else { Firing::Seen });
+            }
+            if index.records.get(&visit.record_index) != Some(&record) {
+                changed_records.push((visit.record_index, record));
+            }
+        }
+        // These are only caches, and a full disk must not hide the outcome.
+        let is_stored = changed_records.is_empty() || self.cache_records(&changed_records).is_ok();
         let _ = self.cache_check_in_times(&check_in_times);
-        let has_lost_entries = index.has_lost_entries();
-        ReleaseReport { releases, discovery_error: None, has_lost_entries, index_error: None }
+        let reports_new_firings = !is_check_in || (is_stored && !self.state.is_in_memory());
+        let releases = (visits.into_iter())
+            .filter_map(|(record, visit)| describe_visit(visit, record, reports_new_firings));
+        ReleaseReport::new(releases.collect(), index)
     }
 
-    /// Updates the cache, and adds the recipients. It downloads a record that has or had a release
-    /// if `index` lacks its latest version.
-    async fn describe_visit(
-        &self,
-        index: &Index,
-        visit: Visit,
-        is_check_in: bool,
-    ) -> Option<ReleaseInfo> {
-        let Visit { name, record_index, version, saved_at, mut state, .. } = visit;
-        let cached = index.records.get(&record_index);
-        if state.is_none() {
+    /// Returns the visited version of a record that has or had a release. It downloads that version
+    /// if `index` lacks it.
+    async fn read_visited_version(&self, index: &Index, visit: &Visit) -> Option<CachedRecord> {
+        let (cached, version) = (index.records.get(&visit.record_index), visit.version?);
+        if visit.state.is_none() {
             cached?.as_release()?;
         }
-        let mut record = cached.filter(|record| Some(record.version) == version).cloned();
-        if record.is_none() && version.is_some() {
-            let latest = self.read_latest_version(index, record_index).await;
-            record = latest.ok().flatten().map(|(_, record)| record);
+        match cached.filter(|record| record.version == version) {
+            Some(record) => Some(record.clone()),
+            None => Some(self.read_latest_version(index, visit.record_index).await.ok()??.1),
         }
-        let release = record.as_ref().and_then(CachedRecord::as_release).cloned();
-        if matches!(state, Some(Err(VaultError::Fired))) {
-            let firing = release.as_ref().map(|release| release.firing);
-            let was_reported = firing == Some(Firing::ReportedByCheckIn);
-            state = Some(Ok(ReleaseState::Fired { was_reported }));
-            let firing = if is_check_in { Firing::ReportedByCheckIn } else { Firing::Seen };
-            record.iter_mut().for_each(|record| record.record_firing(firing));
-        }
-        if let Some(Ok(ReleaseState::Pending { remaining_ms, .. })) = &mut state {
-            let age_ms = saved_at.map_or(0, |time| time.elapsed().as_millis() as u64);
-            *remaining_ms = remaining_ms.saturating_sub(age_ms);
-        }
-        // The index is only a cache, and a full disk must not hide the outcome.
-        let _ = self.cache_records(record.map(|record| (record_index, record)).as_slice());
-        let terms = release.map(|release| (release.policy, release.note));
-        Some(ReleaseInfo { name, terms, state: state? })
     }
+}
+
+/// Adds the terms in `record`, the visited version. Returns `None` if it has no release.
+fn describe_visit(
+    visit: Visit,
+    record: Option<CachedRecord>,
+    reports_new_firings: bool,
+) -> Option<ReleaseInfo> {
+    let release = record.as_ref().and_then(CachedRecord::as_release);
+    let state = match visit.state? {
+        Err(VaultError::Fired) => {
+            let is_new = release.is_none_or(|release| release.firing < Firing::Acknowledged);
+            Ok(ReleaseState::Fired { is_new: is_new && reports_new_firings })
+        }
+        Ok(ReleaseState::Pending { deadline_ms, remaining_ms }) => {
+            let age_ms = visit.saved_at.map_or(0, |time| time.elapsed().as_millis() as u64);
+            let remaining_ms = remaining_ms.saturating_sub(age_ms);
+            Ok(ReleaseState::Pending { deadline_ms, remaining_ms })
+        }
+        state => state,
+    };
+    let terms = release.map(|release| (release.policy, release.note.clone()));
+    Some(ReleaseInfo { name: visit.name, terms, state })
 }

@@ -71,7 +71,7 @@ impl Vault {
     /// returns a cancellation once, and other terms until [`Self::mark_releases_seen`].
     pub fn take_external_changes(&self) -> Result<Vec<ExternalChange>, VaultError> {
         let seen: SeenReleases = self.state.load_cache(SEEN_RELEASES_FILE_NAME)?;
-        let (index, mut changes) = (self.state.load_index()?, Vec::new());
+        let (index, mut changes) = (self.state.load_releases(seen.keys().copied())?, Vec::new());
         for (record_index, SeenRelease { name, terms }) in seen {
             let Some(record) = index.records.get(&record_index) else { continue };
             let is_cancelled = record.as_release().is_none()

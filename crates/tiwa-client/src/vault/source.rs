@@ -7,10 +7,13 @@ use std::{
     time::SystemTime,
 };
 
-use futures_util::{Stream, stream};
+use futures_util::{Stream, TryStreamExt, stream};
 use walkdir::WalkDir;
 
 use super::{DirectoryEntry, VaultError, listing::MAX_ENTRY_COUNT, root::CHUNK_BYTES};
+
+const CHANGED_FILE_MESSAGE: &str = "the file changed during the upload, so nothing was saved; \
+                                    stop the program that writes it, or save a copy";
 
 /// Reads a regular file, and fails at its end unless the bytes were one version of it.
 ///
@@ -45,6 +48,29 @@ pub fn stream_reader(
             let byte_count = reader.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut bytes)?;
             Ok((byte_count > 0).then_some((bytes, reader)))
         })
+    })
+}
+
+/// Adapts files that another program reads, for [`super::Vault::put_stream`]. `passes` has their
+/// `size_bytes` bytes twice. The result has the first pass, and fails unless the second is equal.
+pub fn verify_second_pass(
+    passes: impl Stream<Item = io::Result<Vec<u8>>> + Send + Unpin,
+    size_bytes: u64,
+) -> impl Stream<Item = io::Result<Vec<u8>>> + Send {
+    let hashers = Box::new([blake3::Hasher::new(), blake3::Hasher::new()]);
+    stream::try_unfold((passes, hashers), move |(mut passes, mut hashers)| async move {
+        let [first, second] = &mut *hashers;
+        while let Some(mut bytes) = passes.try_next().await? {
+            let first_length = (size_bytes - first.count()).min(bytes.len() as u64) as usize;
+            second.update(&bytes[first_length..]);
+            if first_length > 0 {
+                bytes.truncate(first_length);
+                first.update(&bytes);
+                return Ok(Some((bytes, (passes, hashers))));
+            }
+        }
+        let is_equal = second.count() == size_bytes && first.finalize() == second.finalize();
+        if is_equal { Ok(None) } else { Err(io::Error::other(CHANGED_FILE_MESSAGE)) }
     })
 }
 
@@ -85,10 +111,7 @@ impl Read for ConsistentReader {
             if blake3::Hasher::new().update_reader(second_pass)?.finalize() != hasher.finalize()
                 || self.file.metadata()?.modified()? != self.modified_at
             {
-                return Err(io::Error::other(
-                    "the file changed during the upload, so nothing was saved; \
-                     stop the program that writes it, or save a copy",
-                ));
+                return Err(io::Error::other(CHANGED_FILE_MESSAGE));
             }
             self.hasher = None;
         }
@@ -137,7 +160,22 @@ impl Read for DirectoryReader {
 mod tests {
     use std::fs;
 
+    use futures_util::FutureExt;
+
     use super::*;
+
+    #[test]
+    fn stream_fails_unless_its_second_pass_equals_the_first() {
+        let verify_text = |text: &str, size_bytes| {
+            let passes = stream::iter(text.as_bytes().chunks(3).map(|bytes| Ok(bytes.to_vec())));
+            verify_second_pass(passes, size_bytes).try_concat().now_or_never().unwrap()
+        };
+        assert_eq!(verify_text("abcdabcd", 4).unwrap(), b"abcd");
+        assert_eq!(verify_text("", 0).unwrap(), b"");
+        for text in ["AABBBBBB", "abcd", "abcdabc", "abcdabcde", "abab", ""] {
+            assert!(verify_text(text, 4).unwrap_err().to_string().contains("changed"), "{text}");
+        }
+    }
 
     #[test]
     fn resized_file_and_symbolic_link_are_errors() {

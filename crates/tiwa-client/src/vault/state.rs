@@ -7,7 +7,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File, Permissions},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Read},
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::{Mutex, MutexGuard, PoisonError},
@@ -15,6 +15,7 @@ use std::{
 
 use argon2::{Algorithm, Argon2, Block, Params};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_bytes::ByteBuf;
 use tiwa_crypto::{
     aead::AeadKey,
     encoding::{decode, encode},
@@ -33,6 +34,8 @@ use crate::Secret;
 
 pub const IDENTITY_FILE_NAME: &str = "identity";
 pub const INDEX_FILE_NAME: &str = "index";
+/// The associated data of the index's summary.
+const SUMMARY_LABEL: &str = "index/summary";
 pub const INDEX_LOCK_FILE_NAME: &str = "index.lock";
 /// RFC 9106's second recommended option: 64 MiB, 3 passes, 4 lanes.
 const ARGON2_MEMORY_KIB: u32 = 64 << 10;
@@ -53,7 +56,14 @@ enum EncodedIdentity {
 /// padding. The associated data is the file name.
 #[derive(Serialize, Deserialize)]
 enum EncodedCache {
-    V1 { ciphertext: Vec<u8> },
+    V1 {
+        ciphertext: ByteBuf,
+    },
+    /// The index, after its [`Index::summarize_releases`], which is readable without the rest.
+    V2 {
+        summary: ByteBuf,
+        ciphertext: ByteBuf,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,6 +102,23 @@ fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>, VaultError> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some).map_err(VaultError::for_path(path)),
     }
+}
+
+/// Reads only the `summary` of an [`EncodedCache::V2`].
+fn read_summary(mut reader: impl Read) -> Option<Vec<u8>> {
+    let mut prefix = [0; 6];
+    reader.read_exact(&mut prefix).ok()?;
+    let decode_header = |length| Some((decode::<(u8, u32)>(&prefix[..length]).ok()?, length));
+    let ((1, summary_bytes), header_bytes) = (2..=prefix.len()).find_map(decode_header)? else {
+        return None;
+    };
+    let mut summary = Vec::new();
+    prefix[header_bytes..]
+        .chain(reader)
+        .take(summary_bytes.into())
+        .read_to_end(&mut summary)
+        .ok()?;
+    Some(summary)
 }
 
 fn prepare_state_directory(path: &Path) -> io::Result<()> {
@@ -147,6 +174,10 @@ impl StateDirectory {
         Self { memory: Some(Mutex::default()), ..Self::new(Path::new(""), seed) }
     }
 
+    pub fn is_in_memory(&self) -> bool {
+        self.memory.is_some()
+    }
+
     /// Copies a cache file of `source`, which has the same seed, if it is readable.
     pub fn copy_into_memory(&self, source: &Self, file_name: &str) {
         let bytes = source.memory.is_none().then(|| fs::read(source.path.join(file_name)));
@@ -165,7 +196,27 @@ impl StateDirectory {
     }
 
     pub fn update_index(&self, update: impl Fn(&mut Index)) -> Result<Index, VaultError> {
-        self.update_cache(INDEX_FILE_NAME, update)
+        self.update_file(INDEX_FILE_NAME, update, |index| EncodedCache::V2 {
+            summary: self.encrypt_value(SUMMARY_LABEL, &index.summarize_releases()),
+            ciphertext: self.encrypt_value(INDEX_FILE_NAME, index),
+        })
+    }
+
+    /// Returns a part of the index that has [`Index::summarize_releases`] and whatever is cached of
+    /// `record_indexes`. If those have releases, the cost does not depend on the other records.
+    pub fn load_releases(
+        &self,
+        record_indexes: impl IntoIterator<Item = u64>,
+    ) -> Result<Index, VaultError> {
+        let ciphertext = match self.lock_memory() {
+            Some(files) => files.get(INDEX_FILE_NAME).and_then(|bytes| read_summary(&bytes[..])),
+            None => File::open(self.path.join(INDEX_FILE_NAME)).ok().and_then(read_summary),
+        };
+        let summary = ciphertext.and_then(|bytes| self.decrypt_value(SUMMARY_LABEL, &bytes));
+        let has_all_records = |summary: &Index| {
+            record_indexes.into_iter().all(|key| summary.records.contains_key(&key))
+        };
+        summary.filter(has_all_records).map_or_else(|| self.load_index(), Ok)
     }
 
     pub fn load_cache<T: Default + DeserializeOwned>(
@@ -213,6 +264,15 @@ impl StateDirectory {
         file_name: &str,
         update: impl Fn(&mut T),
     ) -> Result<T, VaultError> {
+        self.update_file(file_name, update, |value| self.encrypt_cache(file_name, value))
+    }
+
+    fn update_file<T: Clone + Default + PartialEq + DeserializeOwned>(
+        &self,
+        file_name: &str,
+        update: impl Fn(&mut T),
+        encrypt: impl Fn(&T) -> EncodedCache,
+    ) -> Result<T, VaultError> {
         let previous: T = self.load_cache(file_name)?;
         let mut value = previous.clone();
         update(&mut value);
@@ -220,7 +280,7 @@ impl StateDirectory {
             let _lock = self.memory.is_none().then(|| self.lock_index()).transpose()?;
             value = self.load_cache(file_name)?;
             update(&mut value);
-            self.store_cache(file_name, &value)?;
+            self.write_file(file_name, &encrypt(&value))?;
         }
         Ok(value)
     }
@@ -257,20 +317,27 @@ impl StateDirectory {
     }
 
     fn encrypt_cache(&self, file_name: &str, value: &impl Serialize) -> EncodedCache {
+        EncodedCache::V1 { ciphertext: self.encrypt_value(file_name, value) }
+    }
+
+    fn encrypt_value(&self, label: &str, value: &impl Serialize) -> ByteBuf {
         let encoded = Zeroizing::new(encode(value));
         let length = (encoded.len() as u64).to_le_bytes();
         let used_bytes = length.len() + encoded.len();
         let padding = vec![0; used_bytes.next_power_of_two().max(MIN_INDEX_BYTES) - used_bytes];
         let plaintext = Zeroizing::new([&length[..], &encoded, &padding].concat());
-        let ciphertext =
-            self.index_key.seal_message(file_name.as_bytes(), &plaintext, &mut rand::rng());
-        EncodedCache::V1 { ciphertext }
+        self.index_key.seal_message(label.as_bytes(), &plaintext, &mut rand::rng()).into()
     }
 
     fn decrypt_cache<T: DeserializeOwned>(&self, file_name: &str, bytes: &[u8]) -> Option<T> {
-        let EncodedCache::V1 { ciphertext } = decode(bytes).ok()?;
+        let (EncodedCache::V1 { ciphertext } | EncodedCache::V2 { ciphertext, .. }) =
+            decode(bytes).ok()?;
+        self.decrypt_value(file_name, &ciphertext)
+    }
+
+    fn decrypt_value<T: DeserializeOwned>(&self, label: &str, ciphertext: &[u8]) -> Option<T> {
         let plaintext =
-            Zeroizing::new(self.index_key.open_message(file_name.as_bytes(), &ciphertext).ok()?);
+            Zeroizing::new(self.index_key.open_message(label.as_bytes(), ciphertext).ok()?);
         let (length, padded) = plaintext.split_first_chunk()?;
         decode(padded.get(..usize::try_from(u64::from_le_bytes(*length)).ok()?)?).ok()
     }
@@ -310,6 +377,24 @@ mod tests {
         assert_eq!(proof.save_proof.verify(&proof.configuration), Ok(()));
         let genesis = super::super::SignedGenesis::from_toml(&identity.network_toml).unwrap();
         assert!(state.load_network(genesis).unwrap().directory().epoch() > 0);
+    }
+
+    #[test]
+    fn releases_load_without_the_other_records() {
+        let fixture_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/vault/fixtures/v1");
+        let (fixture, identity) = StateDirectory::open(&fixture_path, "fixture").unwrap();
+        let (mut index, record_index) =
+            (fixture.load_releases([]).unwrap(), derive_record_index(&identity.seed, "notes.txt"));
+        index.add_intent(Intent::for_release(record_index));
+        let directory = tempfile::tempdir().unwrap();
+        let state = create_state(directory.path(), 1).unwrap();
+        state.update_index(|stored| index.clone_into(stored)).unwrap();
+        assert!(state.load_releases([record_index, 1]).unwrap() == index);
+
+        let file = File::options().write(true).open(state.path.join(INDEX_FILE_NAME)).unwrap();
+        file.set_len(MIN_INDEX_BYTES as u64 + 100).unwrap();
+        assert!(state.load_releases([record_index]).unwrap().records.keys().eq([&record_index]));
+        assert!(matches!(state.load_releases([1]), Err(VaultError::UnreadableIndex(_))));
     }
 
     #[test]

@@ -17,13 +17,15 @@ use super::{
 };
 
 /// With or without `.lock`.
-const STATE_FILE_STEMS: [&str; 12] = [
+const STATE_FILE_STEMS: &[&str] = &[
     "application",
     "catalog",
     "check-in",
     "checkpoint",
+    "clock",
     "identity",
     "inbox",
+    "inbox-times",
     "index",
     "phrase-unconfirmed",
     "recovered",

@@ -112,6 +112,11 @@ impl ContactList {
         contact.map_or(recipient.to_string(), |contact| format!("{} ({recipient})", contact.name))
     }
 
+    /// Iterates over the addresses, each with the name of its contact.
+    pub fn iter_addresses(&self) -> impl Iterator<Item = (Recipient, String)> {
+        self.0.iter().filter_map(|contact| Some((contact.address?, contact.name.clone())))
+    }
+
     pub fn to_json(&self) -> Value {
         let describe_contact = |Contact { name, address, fingerprint }: &Contact| {
             let address = address.as_ref().map(Recipient::to_string);

@@ -21,6 +21,7 @@ use zeroize::Zeroizing;
 use super::{
     cluster::listen_for_termination,
     contacts::ContactList,
+    deadline::{format_time, format_utc},
     output::{PartialReport, Report, escape_controls, print_progress},
     profile::Profile,
     progress::create_progress_display,
@@ -145,11 +146,18 @@ impl Collector<'_> {
         let results: Vec<_> = collections.buffered(MAX_CONCURRENT_COLLECTIONS).collect().await;
         let (mut report, mut rows) = (Report::default(), Vec::new());
         let mut error: Option<anyhow::Error> = None;
+        let release_times_ms = self.vault.load_release_times_ms();
         for (envelope, result) in inbox.envelopes.iter().zip(results) {
             let id = envelope.get_id();
             match result {
-                Ok((text, mut json)) => {
+                Ok((mut text, mut json)) => {
                     json["id"] = json!(id);
+                    if let Some(&time_ms) = release_times_ms.get(&id) {
+                        json["released_by"] = json!(format_utc(time_ms));
+                        json["released_by_unix_ms"] = json!(time_ms);
+                        text +=
+                            &format!("; released in the 24 hours before {}", format_time(time_ms));
+                    }
                     report.text += &(escape_controls(&text, &[]) + "\n");
                     if json["state"] == "deferred" {
                         error.get_or_insert_with(|| anyhow!("release {id} was not downloaded"));

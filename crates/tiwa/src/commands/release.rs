@@ -195,14 +195,10 @@ fn find_failure(
         let context = format!("cannot find all releases, so some may {effect}");
         return Some(anyhow::Error::from(error).context(context));
     }
-    let count_fired = |was_reported| {
-        states
-            .iter()
-            .flatten()
-            .filter(|&&state| state == ReleaseState::Fired { was_reported })
-            .count()
+    let count_fired = |is_new| {
+        states.iter().flatten().filter(|&&state| state == ReleaseState::Fired { is_new }).count()
     };
-    let is_too_late = count_fired(false) > 0 || count_fired(true) == states.len().max(1);
+    let is_too_late = count_fired(true) > 0 || count_fired(false) == states.len().max(1);
     (is_check_in && is_too_late).then(|| VaultError::Fired.into())
 }
 
@@ -224,6 +220,8 @@ pub fn describe_release(release: &ReleaseInfo, is_check_in: bool) -> (String, Va
             ("saved", "any release of it is postponed, but no deadline could be read".to_owned())
         }
         Ok(ReleaseState::Fired { .. }) | Err(VaultError::Fired) => {
+            let is_new = matches!(release.state, Ok(ReleaseState::Fired { is_new: true }));
+            json["newly_fired"] = json!(is_new);
             ("fired", "its recipients can collect it".to_owned())
         }
         Err(ref error) => {
@@ -254,13 +252,13 @@ mod tests {
     fn check_in_succeeds_only_if_every_release_that_can_be_postponed_is() {
         const SAVED: Result<ReleaseState, VaultError> =
             Ok(Pending { deadline_ms: 1, remaining_ms: 1 });
-        let fired = |was_reported| Ok(Fired { was_reported });
+        let fired = |is_new| Ok(Fired { is_new });
         for (states, discovery_error, expected) in [
             (vec![], None, 0),
-            (vec![SAVED, fired(true)], None, 0),
-            (vec![SAVED, fired(false)], None, 5),
-            (vec![fired(true)], None, 5),
-            (vec![fired(false), Err(VaultError::Fired), Err(VaultError::Contention)], None, 4),
+            (vec![SAVED, fired(false)], None, 0),
+            (vec![SAVED, fired(true)], None, 5),
+            (vec![fired(false)], None, 5),
+            (vec![fired(true), Err(VaultError::Fired), Err(VaultError::Contention)], None, 4),
             (vec![SAVED], Some(VaultError::UnconfirmedCatalog), 4),
         ] {
             let build_info = |state| ReleaseInfo { name: String::new(), terms: None, state };

@@ -7,11 +7,12 @@ use serde_json::json;
 use tiwa_client::vault::{Deadline, ReleaseChange, ReleasePlan, VaultError};
 
 use super::{
-    contacts::{ContactList, load_contacts_for_display, resolve_recipients},
+    contacts::resolve_recipients,
     deadline::{format_duration, format_time, format_utc, parse_duration, parse_time},
     device::confirm_phrase,
     input::ask_confirmation,
     output::{Report, print_progress},
+    profile::Profile,
     progress::create_progress_display,
     release::{list_addresses, warn_of_outdated_index},
     session::Session,
@@ -66,7 +67,7 @@ pub async fn set_release(arguments: SetArguments, session: &mut Session) -> Resu
     let anonymous = plan.note().is_anonymous;
     let sender =
         if anonymous { "unverified".to_owned() } else { vault.get_fingerprint().to_string() };
-    print_progress(&describe_plan(&plan, &sender, &load_contacts_for_display(vault)));
+    print_progress(&describe_plan(&plan, &sender, &Profile::load(vault).unwrap_or_default()));
     if !is_confirmed {
         ask_confirmation("Set this release?")?;
     }
@@ -99,13 +100,16 @@ pub async fn set_release(arguments: SetArguments, session: &mut Session) -> Resu
     Ok(Report::from_json(json))
 }
 
-fn describe_plan(plan: &ReleasePlan, sender: &str, contacts: &ContactList) -> String {
-    let record = &plan.record;
+fn describe_plan(plan: &ReleasePlan, sender: &str, profile: &Profile) -> String {
+    let (record, contacts) = (&plan.record, &profile.contacts);
     let kind = if record.is_directory { "a directory with all its files" } else { "a file" };
     let mut text = format!("Content:    {:?}, {} bytes, {kind}\n", record.name, record.size_bytes);
     let recipients = &plan.note().recipients;
     for recipient in recipients {
         text += &format!("Recipient:  {}\n", contacts.describe_recipient(recipient));
+        if let Some(name) = profile.former_addresses.get(recipient) {
+            text += &format!("            This is a FORMER address of {name}; --to replaces it.\n");
+        }
     }
     for removed in plan.replaced_recipients.iter().filter(|old| !recipients.contains(old)) {
         text += &format!("No longer:  {}\n", contacts.describe_recipient(removed));

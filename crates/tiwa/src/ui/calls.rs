@@ -5,28 +5,25 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tiwa_client::{
     Vault,
-    vault::{Deadline, ReleaseChange, ReleaseReport, SignedGenesis, parse_recovery_phrase},
+    vault::{Deadline, ReleaseChange, SignedGenesis, parse_recovery_phrase},
 };
 
 use super::{
-    check_in::run_check_in,
+    check_in::{dismiss_outcome, run_check_in},
     consent::{attach_consent, request_missing_consent},
     desktop::open_with_default_application,
     inbox::mark_read,
+    releases::{describe_cached_releases, dismiss_change, publish_report},
     transfers::{ContentSource, read_text},
-    unlocked::{UnlockedVault, describe_failure},
+    unlocked::UnlockedVault,
 };
 use crate::commands::{
     contacts::{Contact, resolve_recipients},
     deadline::{parse_duration, parse_time},
     failure::UsageError,
-    output::PartialReport,
     profile::{Profile, SecretText},
     records::describe_record,
-    release::{
-        cancel_release, describe_external_changes, describe_releases, list_addresses,
-        take_external_changes,
-    },
+    release::{cancel_release, list_addresses},
     tokens::redeem_invitation,
 };
 
@@ -36,15 +33,20 @@ pub enum VaultCall {
     GetUnconfirmedPhrase,
     ConfirmPhrase { phrase: SecretText },
     ListRecords { listing: Listing },
+    HasNewNames,
     ReadText { source: ContentSource },
     RemoveRecord(RecordRequest),
     CancelTransfer { transfer_id: String },
     OpenOutputDirectory,
     ListReleases,
     ListCachedReleases,
+    ListIndexedNames,
     RefreshRecord { name: String },
     ReviewRelease { name: String },
     CheckIn,
+    DismissCheckIn,
+    DismissChange { name: String },
+    AcknowledgeFiring { name: String },
     PlanRelease(PlanRequest),
     SetRelease { plan_id: u32 },
     CancelRelease(RecordRequest),
@@ -117,9 +119,11 @@ async fn dispatch_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Valu
             vault.confirm_phrase(&parse_recovery_phrase(&phrase.0)?)?
         }
         VaultCall::ListRecords { listing } => return list_records(vault, listing).await,
+        VaultCall::HasNewNames => return Ok(json!(vault.has_new_names().await?)),
         VaultCall::ReadText { source } => return read_text(vault, &source).await,
         VaultCall::RemoveRecord(RecordRequest { name, accepted_warnings }) => {
             attach_consent(vault, accepted_warnings).remove(&name).await?;
+            dismiss_change(unlocked, &name);
             unlocked.cleanup_request.notify_one();
         }
         VaultCall::CancelTransfer { transfer_id } => {
@@ -130,27 +134,32 @@ async fn dispatch_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Valu
         VaultCall::OpenOutputDirectory => {
             open_with_default_application(&unlocked.output_directory)?
         }
-        VaultCall::ListReleases => return Ok(describe_report(vault.list_releases().await?, false)),
-        VaultCall::ListCachedReleases => {
-            return Ok(describe_report(vault.list_cached_releases().await?, false));
+        VaultCall::ListReleases => {
+            return Ok(publish_report(unlocked, vault.list_releases().await?, false));
+        }
+        VaultCall::ListCachedReleases => return describe_cached_releases(vault),
+        VaultCall::ListIndexedNames => {
+            let names = vault.list_indexed_names().await;
+            return Ok(json!(names.context("cannot find the releases of your other devices")?));
         }
         VaultCall::RefreshRecord { name } => {
-            return Ok(describe_report(vault.refresh_record(&name).await?, false));
+            return Ok(publish_report(unlocked, vault.refresh_record(&name).await?, false));
         }
         VaultCall::ReviewRelease { name } => {
             let report = vault.refresh_record(&name).await?;
             vault.mark_releases_seen(&report);
-            return Ok(describe_report(report, false));
+            dismiss_change(unlocked, &name);
+            return Ok(publish_report(unlocked, report, false));
         }
-        VaultCall::CheckIn => {
-            let mut json = describe_report(run_check_in(unlocked).await?, true);
-            json["changes"] = describe_external_changes(&take_external_changes(vault));
-            return Ok(json);
-        }
+        VaultCall::CheckIn => return run_check_in(unlocked).await,
+        VaultCall::DismissCheckIn => dismiss_outcome(unlocked),
+        VaultCall::DismissChange { name } => dismiss_change(unlocked, &name),
+        VaultCall::AcknowledgeFiring { name } => vault.acknowledge_firing(&name)?,
         VaultCall::PlanRelease(request) => return plan_release(unlocked, request).await,
         VaultCall::SetRelease { plan_id } => set_release(unlocked, plan_id).await?,
         VaultCall::CancelRelease(RecordRequest { name, accepted_warnings }) => {
             cancel_release(&attach_consent(vault, accepted_warnings), &name).await?;
+            dismiss_change(unlocked, &name);
         }
         VaultCall::RehearseRelease { recipients, anonymous } => {
             vault.rehearse_release(&resolve_recipients(vault, &recipients)?, anonymous).await?;
@@ -168,9 +177,13 @@ async fn dispatch_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Valu
             Ok(())
         })?,
         VaultCall::AddInvitation { code } => {
-            return Ok(json!(redeem_invitation(vault, &code.0).await?));
+            redeem_invitation(vault, &code.0).await?;
+            unlocked.publish_invitation_failure(None);
         }
-        VaultCall::RefillTokens => return Ok(json!(vault.refill_tokens().await?)),
+        VaultCall::RefillTokens => {
+            vault.refill_tokens().await?;
+            unlocked.publish_invitation_failure(None);
+        }
         VaultCall::UpdateNetwork { text } => {
             vault.update_bootstrap_peers(&SignedGenesis::from_toml(&text)?)?
         }
@@ -199,12 +212,6 @@ async fn list_records(vault: &Vault, listing: Listing) -> Result<Value> {
             })
             .collect(),
     })
-}
-
-fn describe_report(report: ReleaseReport, is_check_in: bool) -> Value {
-    let PartialReport { mut report, error } = describe_releases(report, is_check_in);
-    report.json["failure"] = json!(error.as_ref().map(describe_failure));
-    report.json
 }
 
 async fn plan_release(unlocked: &UnlockedVault, request: PlanRequest) -> Result<Value> {

@@ -1,14 +1,19 @@
-//! Runs a check-in, and publishes its progress in the status.
+//! Runs a check-in, and publishes its progress and its outcome in the status, which a reload keeps.
 
 use anyhow::{Context, Result};
+use jiff::Timestamp;
 use serde_json::{Value, json};
-use tiwa_client::vault::{CheckInOptions, CheckInProgress, ReleaseReport};
+use tiwa_client::vault::{CheckInOptions, CheckInProgress};
 
-use super::unlocked::UnlockedVault;
+use super::{
+    releases::publish_report,
+    unlocked::{UnlockedVault, describe_failure},
+};
 
 const STATUS_FIELD: &str = "check_in";
+const OUTCOME_FIELD: &str = "check_in_outcome";
 
-pub async fn run_check_in(unlocked: &UnlockedVault) -> Result<ReleaseReport> {
+pub async fn run_check_in(unlocked: &UnlockedVault) -> Result<Value> {
     let options = CheckInOptions::default();
     let retry_timeout_ms = options.retry_timeout.as_millis() as u64;
     let initial = json!({ "saved_names": [], "retry_timeout_ms": retry_timeout_ms });
@@ -17,8 +22,24 @@ pub async fn run_check_in(unlocked: &UnlockedVault) -> Result<ReleaseReport> {
         unlocked.update_status(|status| apply_progress(&mut status[STATUS_FIELD], progress));
     };
     let result = unlocked.vault.check_in_with(options, on_progress).await;
+    let result = (result.map(|report| publish_report(unlocked, report, true)))
+        .context("the check-in is NOT saved");
+    unlocked.publish_field(OUTCOME_FIELD, describe_outcome(&result));
     unlocked.publish_field(STATUS_FIELD, Value::Null);
-    result.context("the check-in is NOT saved")
+    result
+}
+
+pub fn dismiss_outcome(unlocked: &UnlockedVault) {
+    unlocked.publish_field(OUTCOME_FIELD, Value::Null);
+}
+
+fn describe_outcome(result: &Result<Value>) -> Value {
+    let rows = result.iter().filter_map(|report| report["releases"].as_array()).flatten();
+    json!({
+        "time_unix_ms": Timestamp::now().as_millisecond(),
+        "saved_count": rows.filter(|row| row["state"] == "saved").count(),
+        "failure": result.as_ref().map_or_else(describe_failure, |report| report["failure"].clone()),
+    })
 }
 
 fn apply_progress(json: &mut Value, progress: CheckInProgress) {

@@ -11,16 +11,22 @@ use tiwa_client::{
 };
 use tokio::{
     sync::{Mutex, Notify, watch},
-    task::spawn_blocking,
+    task::{JoinSet, spawn_blocking},
+    time::timeout,
 };
 
-use super::unlocked::{LockedError, UnlockedVault, describe_failure};
+use super::{
+    presence::PagePresence,
+    unlocked::{LockedError, UnlockedVault},
+};
 use crate::commands::{
     profile::SecretText,
     tokens::{check_invitation, redeem_invitation},
 };
 
 const WIPE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A stopping server waits this long for the pages to read its last status.
+const LAST_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize)]
 #[serde(tag = "method", rename_all = "snake_case")]
@@ -30,6 +36,7 @@ pub enum DeviceCall {
     Lock,
     Wipe,
     Quit,
+    ClosePage,
 }
 
 #[derive(Deserialize)]
@@ -52,7 +59,11 @@ pub struct Device {
     unlocked: Mutex<Option<Arc<UnlockedVault>>>,
     /// What every open page shows: `Status` in `page/types.js`.
     pub status: watch::Sender<Value>,
-    pub page_count: watch::Sender<usize>,
+    /// Locked vaults that still wait for the network. They must not delay an unlock or a wipe.
+    closing_vaults: Mutex<JoinSet<()>>,
+    pub pages: PagePresence,
+    /// A secret that pages only receive. It tells them that no other program has taken the port.
+    pub server_id: String,
     pub quit_request: Notify,
 }
 
@@ -68,7 +79,9 @@ impl Device {
             proxy_argument,
             unlocked: Mutex::default(),
             status: watch::Sender::default(),
-            page_count: watch::Sender::default(),
+            closing_vaults: Mutex::default(),
+            pages: PagePresence::default(),
+            server_id: hex::encode(rand::random::<[u8; 16]>()),
             quit_request: Notify::new(),
         };
         device.publish_locked_status();
@@ -80,15 +93,16 @@ impl Device {
     }
 
     pub async fn lock_vault(&self) {
-        self.close_vault(&mut *self.unlocked.lock().await).await;
+        self.run_call(DeviceCall::Lock).await.expect("locking cannot fail");
     }
 
-    /// Publishes no new state, because a page would then reload from a stopped server.
     pub async fn shut_down(&self) {
-        if let Some(unlocked) = self.unlocked.lock().await.as_ref() {
-            unlocked.stop_tasks().await;
-            let _ = unlocked.vault.close().await;
-        }
+        let mut unlocked = self.unlocked.lock().await;
+        self.close_vault(&mut unlocked).await;
+        self.status.send_replace(json!({ "state": "stopped" }));
+        let _ = timeout(LAST_STATUS_TIMEOUT, self.pages.wait_until_disconnected()).await;
+        let mut closing_vaults = self.closing_vaults.lock().await;
+        while closing_vaults.join_next().await.is_some() {}
     }
 
     pub async fn run_call(&self, call: DeviceCall) -> Result<()> {
@@ -119,13 +133,14 @@ impl Device {
             }
             DeviceCall::Lock => self.close_vault(unlocked).await,
             DeviceCall::Wipe => {
-                // Unlike locking, this does not wait for the network.
                 if let Some(unlocked) = unlocked.take() {
                     unlocked.stop_tasks().await;
                 }
+                self.closing_vaults.lock().await.shutdown().await;
                 Vault::wipe(&self.state_directory)?;
             }
             DeviceCall::Quit => self.quit_request.notify_one(),
+            DeviceCall::ClosePage => self.pages.record_closing(),
         }
         Ok(())
     }
@@ -155,8 +170,7 @@ impl Device {
         if let Some(code) = invitation {
             unlocked.spawn_task(|unlocked| async move {
                 let result = redeem_invitation(&unlocked.vault, &code.0).await;
-                let failure = result.err().map(|error| describe_failure(&error));
-                unlocked.publish_field("invitation_failure", json!(failure));
+                unlocked.publish_invitation_failure(result.err());
                 Ok(())
             });
         }
@@ -177,9 +191,10 @@ impl Device {
     async fn close_vault(&self, unlocked: &mut Option<Arc<UnlockedVault>>) {
         let Some(unlocked) = unlocked.take() else { return };
         unlocked.stop_tasks().await;
-        self.publish_locked_status();
+        let mut closing_vaults = self.closing_vaults.lock().await;
+        while closing_vaults.try_join_next().is_some() {}
         // An error only loses the directory checkpoint, which is a cache.
-        let _ = unlocked.vault.close().await;
+        closing_vaults.spawn(async move { drop(unlocked.vault.close().await) });
     }
 
     fn publish_locked_status(&self) {

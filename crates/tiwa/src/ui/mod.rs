@@ -9,11 +9,13 @@ mod desktop;
 mod device;
 mod inbox;
 mod listener;
+mod presence;
+mod releases;
 mod routes;
 mod transfers;
 mod unlocked;
 
-use std::{net::Ipv4Addr, path::PathBuf, sync::Arc, time::Duration};
+use std::{net::Ipv4Addr, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use serde_json::json;
@@ -31,9 +33,6 @@ use crate::commands::{
     output::{Report, print_progress},
     session::{Session, get_state_directory},
 };
-
-/// The vault stays unlocked this long after the last page has closed, which allows a reload.
-const RECONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct UiArguments {
@@ -84,17 +83,11 @@ pub async fn serve_page(arguments: UiArguments, session: &Session) -> Result<Rep
 
 /// Locks the vault when the last page has closed, and returns then unless `is_persistent`.
 async fn lock_after_last_page(device: &Device, is_persistent: bool) {
-    let mut page_count = device.page_count.subscribe();
     loop {
-        let _ = page_count.changed().await;
-        while *page_count.borrow_and_update() == 0 {
-            if tokio::time::timeout(RECONNECT_TIMEOUT, page_count.changed()).await.is_err() {
-                device.lock_vault().await;
-                if is_persistent {
-                    break;
-                }
-                return;
-            }
+        device.pages.wait_until_absent().await;
+        device.lock_vault().await;
+        if !is_persistent {
+            return;
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The HTTP routes. A failure is status 400 with `{"kind", "message"}`.
+//! The HTTP routes. A failure is status 400 with `{"kind", "message", "is_transient"}`.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
@@ -7,7 +7,7 @@ use axum::{
     Json, Router,
     body::Body,
     extract::State,
-    http::{StatusCode, header},
+    http::StatusCode,
     middleware,
     response::{IntoResponse, Response},
     routing::{get, post},
@@ -44,22 +44,6 @@ impl IntoResponse for ApiError {
     }
 }
 
-/// Counts as one open page until it is dropped.
-struct PageRegistration(Arc<Device>);
-
-impl PageRegistration {
-    fn new(device: Arc<Device>) -> Self {
-        device.page_count.send_modify(|count| *count += 1);
-        Self(device)
-    }
-}
-
-impl Drop for PageRegistration {
-    fn drop(&mut self) {
-        self.0.page_count.send_modify(|count| *count -= 1);
-    }
-}
-
 pub fn build_router(device: Arc<Device>, policy: Arc<AccessPolicy>) -> Router {
     Router::new()
         .route(SESSION_PATH, post(get_token).with_state(policy.clone()))
@@ -86,27 +70,32 @@ async fn get_token(State(policy): State<Arc<AccessPolicy>>) -> Json<Value> {
 async fn stream_status(State(device): State<Arc<Device>>) -> Response {
     let mut receiver = device.status.subscribe();
     receiver.mark_changed();
-    let state = (receiver, PageRegistration::new(device), Duration::ZERO);
+    let state = (receiver, device.pages.register_stream(), Duration::ZERO);
     let lines = futures_util::stream::unfold(state, |(mut receiver, page, delay)| async move {
         tokio::time::sleep(delay).await;
         receiver.changed().await.ok()?;
         let line = format!("{}\n", *receiver.borrow_and_update());
         Some((Ok::<_, Infallible>(line), (receiver, page, MIN_STATUS_INTERVAL)))
     });
-    ([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
+    let headers = [("content-type", "application/x-ndjson"), ("tiwa-server-id", &device.server_id)];
+    (headers, Body::from_stream(lines)).into_response()
 }
 
 /// Calls run as their own tasks, so that a reload cannot interrupt a wipe or a check-in.
 async fn handle_device_call(State(device): State<Arc<Device>>, body: Body) -> ApiResult {
-    let (call, page) = (read_json(body).await?, PageRegistration::new(device));
-    // An unlock that outlasts its page must also start the timeout that locks the vault.
-    tokio::spawn(async move { page.0.run_call(call).await }).await??;
+    let (call, page) = (read_json(body).await?, device.pages.register_call());
+    let task = async move {
+        // An unlock that outlasts its page must also start the timeout that locks the vault.
+        let _page = page;
+        device.run_call(call).await
+    };
+    tokio::spawn(task).await??;
     Ok(Json(Value::Null))
 }
 
 async fn handle_vault_call(State(device): State<Arc<Device>>, body: Body) -> ApiResult {
     let (call, unlocked) = (read_json(body).await?, device.get_unlocked().await?);
-    let page = PageRegistration::new(device);
+    let page = device.pages.register_call();
     let task = async move {
         // Closing the tab must not lock the vault before a check-in or a cancellation has ended.
         let _page = page;

@@ -13,7 +13,9 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tiwa_client::{
     Vault,
-    vault::{Content, DirectoryEntry, Progress, PutMode, TransferState, VaultError},
+    vault::{
+        Content, DirectoryEntry, Progress, PutMode, TransferState, VaultError, verify_second_pass,
+    },
 };
 
 use super::{
@@ -48,13 +50,16 @@ pub struct UploadHeader {
     transfer_id: String,
     name: String,
     overwrite: bool,
+    /// The length of the file, or the total of the directory's files.
+    size_bytes: u64,
     /// `None` for a file.
     entries: Option<Vec<DirectoryEntry>>,
     #[serde(default)]
     accepted_warnings: Vec<String>,
 }
 
-/// One line with an [`UploadHeader`], and then the content. A truncated body yields an error.
+/// One line with an [`UploadHeader`], and then the content twice, because a browser does not
+/// notice that a file changes while it is read. A truncated body yields an error.
 pub struct UploadBody(Fuse<BodyDataStream>);
 
 /// Lists a transfer in the status, and keeps it cancellable, until it is dropped.
@@ -118,11 +123,7 @@ impl<'a> ActiveTransfer<'a> {
 impl Drop for ActiveTransfer<'_> {
     fn drop(&mut self) {
         self.unlocked.lock_operations().transfers.remove(&self.id);
-        self.unlocked.update_status(|status| {
-            if let Some(transfers) = status["transfers"].as_object_mut() {
-                transfers.remove(&self.id);
-            }
-        });
+        self.unlocked.remove_status_entry("transfers", &self.id);
     }
 }
 
@@ -144,11 +145,13 @@ impl ContentSource {
 
 pub async fn upload_content(unlocked: &UnlockedVault, body: &mut UploadBody) -> Result<Value> {
     let (header, first_bytes) = body.read_header().await?;
-    let UploadHeader { transfer_id, name, overwrite, entries, accepted_warnings } = header;
+    let UploadHeader { transfer_id, name, overwrite, size_bytes, entries, accepted_warnings } =
+        header;
     let vault = attach_consent(&unlocked.vault, accepted_warnings);
     let (transfer, registration) = ActiveTransfer::register(unlocked, transfer_id)?;
     let remainder = (&mut body.0).map_ok(Vec::from).map_err(io::Error::other);
-    let content = stream::iter([Ok(first_bytes)]).chain(remainder).boxed();
+    let passes = stream::iter([Ok(first_bytes)]).chain(remainder).boxed();
+    let content = verify_second_pass(passes, size_bytes).boxed();
     let mode = if overwrite { PutMode::Overwrite } else { PutMode::Create };
     let on_progress = |progress| transfer.publish_progress(progress);
     let upload = vault.put_stream(&name, entries.as_deref(), content, mode, &on_progress);

@@ -9,7 +9,10 @@ use std::{
 use anyhow::Result;
 use futures_util::future::AbortHandle;
 use serde_json::{Value, json};
-use tiwa_client::{Recipient, Vault, vault::ReleasePlan};
+use tiwa_client::{
+    Recipient, Vault,
+    vault::{ReleasePlan, is_transient},
+};
 use tokio::sync::{Notify, watch};
 
 use super::inbox::watch_inbox;
@@ -42,7 +45,11 @@ pub struct Operations {
 }
 
 pub fn describe_failure(error: &anyhow::Error) -> Value {
-    json!({ "kind": classify_error(error).kind, "message": format!("{error:#}") })
+    json!({
+        "kind": classify_error(error).kind,
+        "message": format!("{error:#}"),
+        "is_transient": error.downcast_ref().is_some_and(is_transient),
+    })
 }
 
 impl UnlockedVault {
@@ -109,6 +116,19 @@ impl UnlockedVault {
         self.update_status(|status| status[name] = value);
     }
 
+    /// Removes `key` from the object in the status field `name`.
+    pub fn remove_status_entry(&self, name: &str, key: &str) {
+        self.update_status(|status| {
+            if let Some(entries) = status[name].as_object_mut() {
+                entries.remove(key);
+            }
+        });
+    }
+
+    pub fn publish_invitation_failure(&self, error: Option<anyhow::Error>) {
+        self.publish_field("invitation_failure", json!(error.as_ref().map(describe_failure)));
+    }
+
     pub fn publish_profile(&self) {
         self.publish_field("profile", self.describe_profile());
     }
@@ -117,9 +137,11 @@ impl UnlockedVault {
     /// inbox scan that need the file report the error.
     fn describe_profile(&self) -> Value {
         let (vault, network) = (&self.vault, self.vault.network());
-        let Profile { contacts, identities, received_releases } =
+        let Profile { contacts, identities, received_releases, former_addresses } =
             Profile::load(vault).unwrap_or_default();
         let identity_addresses: Vec<_> = identities.keys().map(Recipient::to_string).collect();
+        let former_addresses: BTreeMap<_, _> =
+            former_addresses.iter().map(|(address, name)| (address.to_string(), name)).collect();
         let summaries: Vec<_> = received_releases.iter().map(|release| &release.summary).collect();
         let deadlines = vault.list_approaching_deadlines().unwrap_or_default();
         let approaching_names: Vec<_> = deadlines.iter().map(|deadline| &deadline.name).collect();
@@ -131,8 +153,10 @@ impl UnlockedVault {
             "output_directory": self.output_directory.to_string_lossy(),
             "is_phrase_confirmed": vault.is_phrase_confirmed().unwrap_or_default(),
             "contacts": contacts.to_json(),
+            "former_addresses": former_addresses,
             "identity_addresses": identity_addresses,
             "received_releases": summaries,
+            "release_times_ms": vault.load_release_times_ms(),
             "approaching_names": approaching_names,
             "tokens": vault.get_token_balance().ok(),
         })

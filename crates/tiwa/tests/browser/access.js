@@ -73,7 +73,8 @@ export function checkOtherLocalUser(device) {
  * @param {Device} device
  */
 export async function sendTruncatedUpload(device) {
-  const body = `${JSON.stringify({ transfer_id: "1", name: "truncated", overwrite: false })}\ntext`;
+  const header = { transfer_id: "1", name: "truncated", overwrite: false, size_bytes: 4 };
+  const body = `${JSON.stringify(header)}\ntexttext`;
   const headers = {
     ...getAuthorization(device.url),
     "Content-Length": body.length + 1,

@@ -64,6 +64,7 @@ export async function launchBrowser(directory) {
     env: { ...process.env, TMPDIR: directory },
     permissions: ["notifications"],
     reducedMotion: "reduce",
+    timezoneId: "Asia/Tokyo",
     viewport: WIDE_VIEWPORT,
   });
   browser.setDefaultTimeout(TIMEOUT_MS);
@@ -89,8 +90,9 @@ export class Device {
   /**
    * @param {Page} page
    * @param {string} directory
+   * @param {string} stateDirectory
    */
-  constructor(page, directory) {
+  constructor(page, directory, stateDirectory = path.join(directory, "home")) {
     this.page = page;
     this.directory = directory;
     this.outputDirectory = path.join(directory, "downloads");
@@ -101,7 +103,8 @@ export class Device {
     fs.writeFileSync(path.join(directory, "xdg-open"), script, { mode: 0o755 });
     this.environment = {
       PATH: `${directory}:${process.env.PATH}`,
-      TIWA_HOME: path.join(directory, "home"),
+      TIWA_HOME: stateDirectory,
+      TZ: "UTC",
       TMPDIR: directory,
     };
     this.server = spawn(getVariable("TIWA_TEST_EXECUTABLE"), ["ui", "-o", this.outputDirectory], {
@@ -122,9 +125,10 @@ export class Device {
    * Opens the URL that `tiwa ui` passes to the browser.
    * @param {BrowserContext} browser
    * @param {string} directory
+   * @param {string} [stateDirectory]
    */
-  static async start(browser, directory) {
-    const device = new Device(await browser.newPage(), directory);
+  static async start(browser, directory, stateDirectory) {
+    const device = new Device(await browser.newPage(), directory, stateDirectory);
     process.on("exit", () => device.server.kill());
     [device.url] = await once(createInterface(device.server.stdout), "line", {
       signal: AbortSignal.timeout(TIMEOUT_MS),
@@ -208,11 +212,15 @@ export class Device {
 
   /**
    * @param {string} route
-   * @param {object} body
+   * @param {object | string} body
    */
   async callApi(route, body) {
     const headers = { Authorization: `Bearer ${new URL(this.url).hash.slice(1)}` };
-    const request = { method: "POST", headers, body: JSON.stringify(body) };
+    const request = {
+      method: "POST",
+      headers,
+      body: typeof body === "string" ? body : JSON.stringify(body),
+    };
     return (await fetch(new URL(`/api/${route}`, this.url), request)).json();
   }
 }

@@ -4,12 +4,21 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import fs from "node:fs";
-import os from "node:os";
 import path from "node:path";
-import { after, test } from "node:test";
+import { test } from "node:test";
 
 import { checkCredentialsAndOrigins, checkOtherLocalUser, sendTruncatedUpload } from "./access.js";
-import { Device, getVariable, launchBrowser, readTree, waitUntil } from "./device.js";
+import { getVariable, readTree, waitUntil } from "./device.js";
+import {
+  browser,
+  defineStep,
+  inputDirectory,
+  rootDirectory,
+  startDevice,
+  writeInput,
+} from "./scenario.js";
+
+/** @import { Device } from "./device.js" */
 
 const NETWORK_FILE = getVariable("TIWA_TEST_NETWORK_FILE");
 /** Part of every name, content and passphrase, so that a search finds any copy on disk. */
@@ -22,51 +31,9 @@ const PAGE_TEXT = `<img src="/x" onerror="document.title='executed'"><h1>${MARKE
 const AGE_IDENTITY = "AGE-SECRET-KEY-1GFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPQ4EGAEX";
 const AGE_ADDRESS = "age1zvkyg2lqzraa2lnjvqej32nkuu0ues2s82hzrye869xeexvn73equnujwj";
 
-const rootDirectory = fs.mkdtempSync(path.join(os.tmpdir(), "tiwa-"));
-const inputDirectory = path.join(rootDirectory, "input");
-const browser = await launchBrowser(rootDirectory);
-const owner = await Device.start(browser, path.join(rootDirectory, "owner"));
-const lawyer = await Device.start(browser, path.join(rootDirectory, "lawyer"));
+const owner = await startDevice("owner");
+const lawyer = await startDevice("lawyer");
 let recoveryPhrase = "";
-let hasFailed = false;
-
-after(async () => {
-  await browser.close();
-  for (const device of [owner, lawyer]) device.server.kill("SIGKILL");
-  fs.rmSync(rootDirectory, { recursive: true, maxRetries: 5 });
-});
-
-/**
- * Defines a test that is skipped once an earlier one has failed.
- * @param {string} name
- * @param {() => Promise<unknown>} runStep
- */
-function defineStep(name, runStep) {
-  test(name, async (context) => {
-    if (hasFailed) return context.skip("an earlier step failed");
-    try {
-      await runStep();
-      assert.deepEqual([...owner.problems, ...lawyer.problems], []);
-    } catch (error) {
-      hasFailed = true;
-      for (const { page, problems } of [owner, lawyer]) {
-        if (!page.isClosed()) console.error(await page.locator("body").ariaSnapshot(), problems);
-      }
-      throw error;
-    }
-  });
-}
-
-/**
- * @param {string} name
- * @param {string | Buffer} content
- */
-function writeInput(name, content) {
-  const inputPath = path.join(inputDirectory, name);
-  fs.mkdirSync(path.dirname(inputPath), { recursive: true });
-  fs.writeFileSync(inputPath, content);
-  return inputPath;
-}
 
 /**
  * @param {Device} device
@@ -205,6 +172,25 @@ defineStep("a change keeps the latest value of each term that was not edited", a
   runCommand(owner, "release", "set", "will.txt", "--signed");
 });
 
+defineStep("a change uses the browser's time zone, and a contact's new address", async () => {
+  await owner.clickButtons("Contacts", `Edit: ${LAWYER_NAME}`);
+  const address = await owner.findField("Address").inputValue();
+  await owner.fillFields({ Address: AGE_ADDRESS });
+  await owner.clickButtons("Save the contact", "Releases");
+  await owner.waitForText(`To the FORMER address of ${LAWYER_NAME}`);
+  await owner.clickButtons("Change: will.txt");
+  await owner.findField("On a date").check();
+  const year = new Date().getFullYear() + 1;
+  await owner.fillFields({ "First deadline": `${year}-03-14T09:07` });
+  await owner.clickButtons("Review");
+  await owner.waitForText(`14 Mar ${year}, 09:07 GMT+9`);
+  const terms = await owner.getActiveArea().locator("dd").allTextContents();
+  assert.deepEqual(terms.slice(1, 3), [LAWYER_NAME, `the FORMER address of ${LAWYER_NAME}`]);
+  await owner.clickButtons("Back", "Cancel", "Contacts", `Edit: ${LAWYER_NAME}`);
+  await owner.fillFields({ Address: address });
+  await owner.clickButtons("Save the contact", "Records");
+});
+
 defineStep("the owner sets releases that will fire, and sends a rehearsal", async () => {
   await owner.clickButtons(`Set release: ${PAGE_NAME}`);
   await owner.fillFields({
@@ -242,6 +228,7 @@ defineStep("the recipient is notified, and sees released HTML only as text", asy
     ["Rehearsal", "Nothing was released"],
     [DIRECTORY_NAME, `From ${OWNER_NAME}, verified`],
     [PAGE_NAME, "Anonymous sender"],
+    [PAGE_NAME, "Released in the 24 hours before"],
   ]) {
     const rowText = await lawyer.page.getByRole("listitem").filter({ hasText: title }).innerText();
     assert.ok(rowText.includes(expected), rowText);
@@ -286,7 +273,8 @@ defineStep("a download is identical, and a cancelled one leaves no file and resu
 
 defineStep("a check-in by keyboard reports a firing, and works during an upload", async () => {
   await owner.page.reload();
-  await owner.findButton("Check in").waitFor();
+  await owner.page.locator(".check-in.danger").getByText("2 releases fired").waitFor();
+  await owner.checkLayout("fired");
   for (let index = 0; index < 8; index++) await owner.page.keyboard.press("Tab");
   await owner.page.keyboard.press("Enter");
   await owner.waitForText("Too late: the release has fired");
@@ -341,7 +329,8 @@ defineStep("after a wipe, the phrase recovers the records and the release", asyn
   await owner.waitForText("a release that this device has not shown you");
   await owner.checkLayout("consent");
   await owner.clickButtons("Continue");
-  await owner.waitForText(/No release is pending|knows of no pending release/);
+  await owner.clickButtons("Dismiss");
+  await owner.waitForText(/^(No other release is pending|This device knows of no other)/);
   await owner.clickButtons("Records", "Delete: will.txt", "Delete");
   await owner.findButton("Choose files").waitFor();
   const names = runCommand(owner, "ls").records.map(
@@ -351,12 +340,20 @@ defineStep("after a wipe, the phrase recovers the records and the release", asyn
 });
 
 defineStep("an outage is never shown as a saved check-in or a complete inbox", async () => {
+  await waitUntil(() => fs.existsSync(getVariable("TIWA_TEST_OUTAGE_PERMIT")));
   runCommand(owner, "cluster", "down", "--dir", path.dirname(NETWORK_FILE));
   await owner.clickButtons("Check in");
   await owner.page
     .getByRole("alert")
     .filter({ hasText: /NOT.*Still trying/ })
     .waitFor();
+  owner.page.once("dialog", (dialog) => dialog.accept());
+  await owner.page.reload();
+  await owner.waitForText(/NOT.*Still trying/);
+  await owner.dropPaths(writeInput("first", MARKER), writeInput("second", MARKER));
+  await owner.waitForText("1 waiting for the connection, 1 queued");
+  const report = await owner.callApi("vault", { method: "refresh_record", name: "will.txt" });
+  assert.deepEqual([report.releases, report.failure.kind], [[], "unavailable"]);
   await lawyer.waitForText("A release may be missing");
   await owner.checkLayout("outage");
 });
@@ -373,11 +370,12 @@ defineStep(
   },
 );
 
-defineStep("closing the browser stops the server, and leaves no plaintext on disk", async () => {
+defineStep("closing the tab stops the server, and leaves no plaintext on disk", async () => {
   const plantedText = "PlantedLeak";
   await lawyer.page.evaluate((text) => localStorage.setItem("key", text), plantedText);
-  await browser.close();
+  await lawyer.page.close({ runBeforeUnload: true });
   await waitUntil(() => owner.server.exitCode === 0 && lawyer.server.exitCode === 0);
+  await browser.close();
   const files = [...readTree(rootDirectory)].filter(
     ([name]) => !/^(input|\w+\/downloads)/.test(name),
   );

@@ -1,5 +1,6 @@
 // Requests to the local server. Names and secrets go in request bodies, never in URLs.
 
+import { sleep } from "./clock.js";
 import { runActiveTask } from "./store.js";
 
 /** @import { Failure, Status } from "./types.js" */
@@ -10,21 +11,30 @@ const TOKEN_KEY = "token";
  * another free for `URGENT_METHODS`.
  */
 const MAX_ORDINARY_REQUESTS = 4;
-const URGENT_METHODS = [
-  "check_in",
-  "set_release",
-  "cancel_release",
-  "remove_record",
+const URGENT_METHODS = ["check_in", "set_release", "cancel_release", "remove_record"];
+/** These do not use the network, and must not queue behind requests that do. */
+const LOCAL_METHODS = [
+  "acknowledge_firing",
   "cancel_transfer",
+  "dismiss_change",
+  "dismiss_check_in",
+  "list_cached_releases",
 ];
+/** A browser has a separate pool of 6 connections for requests without credentials. */
+const LOCAL_POOL = /** @type {const} */ ({ credentials: "omit" });
+/** Together these exceed the time for which the server waits for a disconnected page. */
+const MAX_RECONNECT_ATTEMPTS = 150;
+const RECONNECT_DELAY_MS = 1000;
 
+/** While this is set, another program may have the server's port, so no call is sent. */
+let isConnectionLost = false;
 const limitOrdinaryRequests = createLimiter(MAX_ORDINARY_REQUESTS);
 
 export class ApiError extends Error {
   /** @param {Failure} failure */
-  constructor({ kind, message }) {
-    super(message);
-    this.kind = kind;
+  constructor(failure) {
+    super(failure.message);
+    this.failure = failure;
   }
 }
 
@@ -33,8 +43,8 @@ export class ApiError extends Error {
  * @returns {Failure}
  */
 export function toFailure(error) {
-  const kind = error instanceof ApiError ? error.kind : "error";
-  return { kind, message: error instanceof Error ? error.message : String(error) };
+  if (error instanceof ApiError) return error.failure;
+  return { kind: "error", message: error instanceof Error ? error.message : String(error) };
 }
 
 /**
@@ -60,16 +70,19 @@ export function createLimiter(maxTaskCount) {
 /**
  * @param {string} route
  * @param {object} body
- * @param {string | null} token
+ * @param {RequestInit} options
  */
-async function sendRequest(route, body = {}, token = sessionStorage.getItem(TOKEN_KEY)) {
+async function sendRequest(route, body = {}, options = {}) {
+  const failure = { kind: "disconnected", message: "the request to Tiwa was interrupted" };
+  if (isConnectionLost && route !== "status") throw new ApiError(failure);
   const response = await fetch(`/api/${route}`, {
     method: "POST",
     cache: "no-store",
-    headers: { Authorization: `Bearer ${token}` },
+    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     body: body instanceof Blob ? body : JSON.stringify(body),
+    ...options,
   }).catch(() => {
-    throw new ApiError({ kind: "disconnected", message: "the request to Tiwa was interrupted" });
+    throw new ApiError(failure);
   });
   if (!response.ok) throw new ApiError(await response.json());
   return response;
@@ -80,7 +93,11 @@ export async function openSession() {
   const secret = location.hash.slice(1);
   if (!secret) return;
   history.replaceState(null, "", "/");
-  const response = await sendRequest("session", {}, secret);
+  const response = await sendRequest(
+    "session",
+    {},
+    { headers: { Authorization: `Bearer ${secret}` } },
+  );
   sessionStorage.setItem(TOKEN_KEY, (await response.json()).token);
 }
 
@@ -90,7 +107,14 @@ export async function openSession() {
  * @param {object} [parameters]
  */
 export async function callDevice(method, parameters) {
-  await sendRequest("device", { method, ...parameters });
+  await sendRequest("device", { method, ...parameters }, LOCAL_POOL);
+}
+
+/** Tells the server that the end of the status stream is no suspension of the device. */
+export function announceClosing() {
+  sendRequest("device", { method: "close_page" }, { ...LOCAL_POOL, keepalive: true }).catch(
+    () => {},
+  );
 }
 
 /**
@@ -98,7 +122,9 @@ export async function callDevice(method, parameters) {
  * @param {object} [parameters]
  */
 export function callVault(method, parameters) {
-  const sendCall = async () => (await sendRequest("vault", { method, ...parameters })).json();
+  const sendCall = async (options = {}) =>
+    (await sendRequest("vault", { method, ...parameters }, options)).json();
+  if (LOCAL_METHODS.includes(method)) return sendCall(LOCAL_POOL);
   return URGENT_METHODS.includes(method)
     ? runActiveTask(sendCall)
     : limitOrdinaryRequests(sendCall);
@@ -113,17 +139,48 @@ export function sendTransfer(route, body) {
 }
 
 /**
- * Calls `onStatus` at each change, until the server stops. Unlike a timer, the stream is not
- * throttled in a background tab.
+ * Returns whether the server announced that it stops.
+ * @param {Response} response
  * @param {(status: Status) => void} onStatus
  */
-export async function watchStatus(onStatus) {
-  const { body } = await sendRequest("status");
+async function readStatusStream({ body }, onStatus) {
   const reader = body?.pipeThrough(new TextDecoderStream()).getReader();
   let partialLine = "";
-  for (let chunk; (chunk = (await reader?.read())?.value) !== undefined;) {
+  for (let chunk; (chunk = (await reader?.read().catch(() => null))?.value) !== undefined;) {
     const lines = (partialLine + chunk).split("\n");
     partialLine = lines.pop() ?? "";
-    lines.forEach((line) => onStatus(JSON.parse(line)));
+    for (const status of lines.map((line) => JSON.parse(line))) {
+      if (status.state === "stopped") {
+        reader?.cancel().catch(() => {});
+        return true;
+      }
+      onStatus(status);
+    }
+  }
+  return false;
+}
+
+/**
+ * Calls `onStatus` at each change, until the server stops. Unlike a timer, the stream is not
+ * throttled in a background tab. A suspension of the device ends the stream, so this reconnects.
+ * @param {(status: Status) => void} onStatus
+ * @param {(isConnected: boolean) => void} onConnection
+ */
+export async function watchStatus(onStatus, onConnection) {
+  /** @type {Response | null} */
+  let response = await sendRequest("status");
+  const serverId = response.headers.get("tiwa-server-id");
+  while (response && response.headers.get("tiwa-server-id") === serverId) {
+    isConnectionLost = false;
+    onConnection(true);
+    const hasStopped = await readStatusStream(response, onStatus);
+    isConnectionLost = true;
+    if (hasStopped) return;
+    onConnection(false);
+    response = null;
+    for (let count = 0; !response && count < MAX_RECONNECT_ATTEMPTS; count++) {
+      await sleep(RECONNECT_DELAY_MS);
+      response = await sendRequest("status").catch(() => null);
+    }
   }
 }

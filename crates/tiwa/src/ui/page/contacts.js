@@ -29,7 +29,7 @@ export function editContact(contact) {
   const address = createElement("input", { value: contact.address ?? "" });
   const fingerprint = createElement("input", { value: contact.fingerprint ?? "" });
   const addressHint = contact.address
-    ? "Releases that are already set keep the old address until you change them."
+    ? "Releases that are already set keep the old address until you choose Change on each."
     : "Needed to release records to this person. It starts with age1.";
   return showDialog({
     title: contact.name ? "Edit the contact" : "New contact",

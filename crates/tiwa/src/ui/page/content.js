@@ -5,7 +5,7 @@ import { callVault, sendTransfer, toFailure } from "./api.js";
 import { createButton, showDialog, showMessage } from "./controls.js";
 import { createElement, createParagraph } from "./dom.js";
 import { formatName } from "./format.js";
-import { enqueueTransfer } from "./transfers.js";
+import { transferQueue } from "./transfers.js";
 
 /** @import { ContentSource, ContentSummary } from "./types.js" */
 
@@ -51,12 +51,20 @@ export function createContentButtons(contentSource, content) {
       sendTransfer("download", { transfer_id, source }),
     );
     const button = createButton("Open folder", () => callVault("open_output_directory"));
-    const note = rename_list_path ? `. Some names were changed; see ${rename_list_path}` : "";
-    return { text: `Downloaded, unencrypted, to ${path}${note}`, button };
+    const warning = rename_list_path && `Some names were changed; see ${rename_list_path}`;
+    return { text: `Downloaded, unencrypted, to ${path}`, warning, button };
   };
   const isText = !content.is_directory && TEXT_NAME_PATTERN.test(content.name);
   return [
     isText && createButton("View", viewText),
-    createButton("Download", () => void enqueueTransfer("download", content, downloadContent)),
+    createButton(
+      "Download",
+      () =>
+        void transferQueue.addTransfer({
+          direction: "download",
+          content,
+          runAttempt: downloadContent,
+        }),
+    ),
   ];
 }

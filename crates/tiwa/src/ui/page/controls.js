@@ -13,6 +13,14 @@ import { formatFailure, formatSize } from "./format.js";
 /** @import { Child } from "./dom.js" */
 
 const MAX_TEXT_FILE_BYTES = 1_000_000;
+/** A dialog whose action takes longer shows the emergency buttons. */
+const EMERGENCY_DELAY_MS = 500;
+
+/**
+ * The unlocked screen adds Lock and Wipe, because a modal dialog disables the rest of the page.
+ * @type {(() => HTMLElement)[]}
+ */
+export const emergencyButtonBuilders = [];
 
 /**
  * Runs `action` unless `button` is busy. A disabled button would lose the keyboard focus.
@@ -125,18 +133,24 @@ export async function showDialog({ title, cancelLabel = "Cancel", ...options }) 
   const opener = document.activeElement;
   const dialog = createElement("dialog", { ariaLabel: title }, createElement("h2", {}, title));
   const { promise, resolve } = Promise.withResolvers();
+  const emergencyActions = createActions();
   let isSubmitting = false;
   const onSubmit = async () => {
     isSubmitting = true;
+    const timer = setTimeout(
+      () => emergencyActions.replaceChildren(...emergencyButtonBuilders.map((build) => build())),
+      EMERGENCY_DELAY_MS,
+    );
     try {
       await options.onSubmit?.();
       dialog.close("submitted");
     } finally {
       isSubmitting = false;
+      clearTimeout(timer);
     }
   };
   const cancelButton = cancelLabel && createButton(cancelLabel, () => dialog.close());
-  dialog.append(createForm({ ...options, onSubmit }, cancelButton));
+  dialog.append(createForm({ ...options, onSubmit }, cancelButton), emergencyActions);
   dialog.onclose = () => (isSubmitting ? dialog.showModal() : resolve(undefined));
   document.body.appendChild(dialog).showModal();
   await promise;

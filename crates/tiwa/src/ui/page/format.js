@@ -1,6 +1,6 @@
 // Text for sizes, times, keys and errors.
 
-/** @import { Contact, ContentSummary, Failure } from "./types.js" */
+/** @import { ContentSummary, Failure, Profile } from "./types.js" */
 
 /** @type {[string, number][]} */
 const UNIT_SECONDS = [
@@ -10,14 +10,16 @@ const UNIT_SECONDS = [
   ["second", 1],
 ];
 const SIZE_UNITS = ["kB", "MB", "GB", "TB"];
+const MAX_LISTED_NAMES = 5;
 
 /**
  * The next step for each `Failure.kind`.
  * @type {Record<string, string>}
  */
 const HINTS = {
+  already_exists: "Choose Retry to replace it.",
   conflict: "Download the current version and check it, then try again.",
-  disconnected: "Check that Tiwa is running and that no chosen file has changed, then try again.",
+  disconnected: "Check that Tiwa is running, then try again.",
   fired: "Assume that the recipients have the content.",
   unavailable: "Check your internet connection and any proxy. It is safe to try again.",
   unconfirmed: "Try again later, in case the missing peers return.",
@@ -86,14 +88,23 @@ export function formatName(name) {
   );
 }
 
+/** @param {string[]} names */
+export function formatNames(names) {
+  const listed = names.slice(0, MAX_LISTED_NAMES).map((name) => `“${formatName(name)}”`);
+  const omittedCount = names.length - listed.length;
+  return listed.join(", ") + (omittedCount ? ` and ${omittedCount} more` : "");
+}
+
 /**
  * @param {string[]} addresses
- * @param {Contact[]} contacts
+ * @param {Pick<Profile, "contacts" | "former_addresses">} profile
  */
-export function formatRecipients(addresses, contacts) {
-  return addresses
-    .map((address) => contacts.find((contact) => contact.address === address)?.name ?? address)
-    .join(", ");
+export function formatRecipients(addresses, { contacts, former_addresses }) {
+  const formatAddress = (/** @type {string} */ address) =>
+    address in former_addresses
+      ? `the FORMER address of ${former_addresses[address]}`
+      : (contacts.find((contact) => contact.address === address)?.name ?? address);
+  return addresses.map(formatAddress).join(", ");
 }
 
 /** @param {Failure} failure */

@@ -25,6 +25,7 @@ import { inboxScan, profile, Store } from "./store.js";
 /** @param {ReceivedRelease} release */
 function createInboxRow(release) {
   const { id, sender, is_rehearsal } = release;
+  const releaseTimeMs = profile.value.release_times_ms[id];
   const contact = sender && profile.value.contacts.find((item) => item.fingerprint === sender);
   return createRow({
     icon: is_rehearsal ? "check" : release.is_directory ? "directory" : "file",
@@ -47,7 +48,11 @@ function createInboxRow(release) {
           ? "Nothing was released. Tell the sender that this test arrived."
           : describeContent(release),
       ),
-      createHint(`First seen ${formatTime(release.received_unix_ms)}`),
+      createHint(
+        releaseTimeMs
+          ? `Released in the 24 hours before ${formatTime(releaseTimeMs)}`
+          : `First seen ${formatTime(release.received_unix_ms)}`,
+      ),
       !contact && !is_rehearsal && createHint("Anyone can send you a file. Open it with care."),
     ],
     buttons: [

@@ -1,11 +1,18 @@
 // Selects the screen for the server's state.
 
-import { openSession, toFailure, watchStatus } from "./api.js";
-import { createSetupScreen, createStoppedScreen, createUnlockScreen } from "./setup.js";
+import { announceClosing, openSession, toFailure, watchStatus } from "./api.js";
+import {
+  createReconnectScreen,
+  createSetupScreen,
+  createStoppedScreen,
+  createUnlockScreen,
+} from "./setup.js";
 import { createShell } from "./shell.js";
 import {
   activeTaskCount,
+  checkInOutcome,
   checkInProgress,
+  externalChanges,
   hasUnconfirmedPhrase,
   inboxScan,
   invitationFailure,
@@ -24,6 +31,7 @@ const SCREEN_BUILDERS = {
 
 /** @type {Status["state"] | undefined} */
 let shownState;
+const reconnectScreen = createReconnectScreen();
 
 /** @param {HTMLElement[]} elements */
 function replaceScreen(...elements) {
@@ -49,12 +57,24 @@ function applyStatus(status) {
   );
   inboxScan.setValue(status.scan);
   invitationFailure.setValue(status.invitation_failure ?? null);
+  checkInOutcome.setValue(status.check_in_outcome ?? null);
+  externalChanges.setValue(status.external_changes ?? {});
   checkInProgress.setValue(status.check_in ?? null);
   transferProgress.setValue(status.transfers ?? {});
   if (status.state !== shownState) replaceScreen(SCREEN_BUILDERS[status.state]());
   shownState = status.state;
 }
 
+/**
+ * Covers the page while Lock cannot work, and keeps its dialogs and transfers.
+ * @param {boolean} isConnected
+ */
+function showConnection(isConnected) {
+  if (isConnected) reconnectScreen.remove();
+  else document.body.append(reconnectScreen);
+}
+
+window.onpagehide = announceClosing;
 window.onbeforeunload = (event) => {
   if (activeTaskCount.value > 0) event.preventDefault();
 };
@@ -75,11 +95,14 @@ let isUnauthorized = false;
 try {
   await openSession();
   // Browsers do not freeze a background tab that holds a Web Lock.
-  await navigator.locks.request("status", { mode: "shared" }, () => watchStatus(applyStatus));
+  await navigator.locks.request("status", { mode: "shared" }, () =>
+    watchStatus(applyStatus, showConnection),
+  );
 } catch (error) {
   isUnauthorized = toFailure(error).kind === "unauthorized";
 }
 window.onbeforeunload = null;
+reconnectScreen.remove();
 resetStores();
 document.title = "Tiwa (not running)";
 replaceScreen(createStoppedScreen(isUnauthorized));

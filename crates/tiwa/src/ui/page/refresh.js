@@ -1,46 +1,26 @@
-// Loads the lists of records and releases. They are not polled while all is well, because
-// periodic reads of one set of records could link those records to each other.
+// Loads the lists of records and releases. Each read has its own random time, because reads that
+// arrive together could link an owner's records to each other.
 
 import { callVault, toFailure } from "./api.js";
-import { records, releases } from "./store.js";
+import { readClockMs, sleep } from "./clock.js";
+import { getRemainingMs, MAX_CURRENT_AGE_MS } from "./deadline-summary.js";
+import { checkInOutcome, records, releases } from "./store.js";
 
-/** @import { Release, ReleaseReport } from "./types.js" */
+/** @import { ReleaseReport } from "./types.js" */
 
 /** While a release is overdue or unreadable, retries follow at random, doubling delays. */
 const MIN_RETRY_DELAY_MS = 10_000;
 const MAX_RETRY_COUNT = 5;
-/** An older list is reloaded when the user returns, since another device may have changed it. */
-const MAX_LIST_AGE_MS = 600_000;
 /** Opening the page reads each record within this time, or 1% of its release's remaining time. */
 const GRADUAL_REFRESH_MS = 600_000;
+/** Each poll has a random time in each period, so two are less than `MAX_CURRENT_AGE_MS` apart. */
+const POLL_PERIOD_MS = 270_000;
 
-const clock = { elapsedMs: 0, wallMs: Date.now(), monotonicMs: performance.now() };
 /** Only the latest request of each list may update it. */
 const latestRequestIds = { records: 0, releases: 0 };
 /** @type {Map<string, number>} The same for each record, by name. */
 const recordRequestIds = new Map();
-
-/** Returns a time that advances during suspend, and that setting the device's clock cannot delay. */
-function readClockMs() {
-  const [wallMs, monotonicMs] = [Date.now(), performance.now()];
-  const [wallStepMs, monotonicStepMs] = [wallMs - clock.wallMs, monotonicMs - clock.monotonicMs];
-  const wasSuspended = wallStepMs > monotonicStepMs + 1000;
-  const elapsedMs = clock.elapsedMs + (wasSuspended ? wallStepMs : monotonicStepMs);
-  return Object.assign(clock, { elapsedMs, wallMs, monotonicMs }).elapsedMs;
-}
-
-/**
- * Returns the time until the deadline by the network's clock, or `Infinity` if none is known.
- * @param {Release & {requestTimeMs: number}} release
- */
-export function getRemainingMs(release) {
-  return (release.remaining_ms ?? Infinity) - (readClockMs() - release.requestTimeMs);
-}
-
-/** @param {Release} release */
-export function hasUnknownDeadline(release) {
-  return release.state !== "fired" && release.remaining_ms === undefined;
-}
+let gradualRefreshTimeMs = 0;
 
 /** @param {"cached" | "cached_and_new" | "confirmed" | "surviving"} listing */
 export async function refreshRecords(listing = "confirmed") {
@@ -63,30 +43,37 @@ export async function refreshRecords(listing = "confirmed") {
  * @returns {Promise<ReleaseReport>}
  */
 function requestReport(method, parameters) {
-  return callVault(method, parameters).catch((error) => {
-    return { releases: [], complete: false, failure: toFailure(error) };
-  });
+  return callVault(method, parameters).catch((error) => ({ failure: toFailure(error) }));
 }
 
 /**
- * Returns the listed releases, updated by `report`.
+ * Returns the listed releases, updated by `report`. Even in an outage, a report has every release
+ * that this device knows, with its last known deadline.
  * @param {ReleaseReport} report
  * @param {number} requestTimeMs
- * @param {string} [name] The only record that `report` covers.
+ * @param {string} [name] The only record to update.
  */
 function mergeReport(report, requestTimeMs, name) {
-  // An outage must not hide a countdown, so an unreadable release keeps its last known deadline.
-  const known = new Map(releases.value.items.map((release) => [release.name, release]));
-  const updated = new Map(report.complete && name === undefined ? [] : known);
-  if (report.complete && name !== undefined && report.releases.length === 0) updated.delete(name);
-  for (const release of report.releases) {
-    const previous = hasUnknownDeadline(release) ? known.get(release.name) : undefined;
-    updated.set(release.name, { requestTimeMs, ...previous, error: undefined, ...release });
-  }
-  return [...updated.values()];
+  const { items } = releases.value;
+  const isUpdated = (/** @type {{name: string}} */ item) => (name ?? item.name) === item.name;
+  const updated = report.releases?.filter(isUpdated).map((item) => ({ ...item, requestTimeMs }));
+  if (!updated) return items;
+  const merged = [...items.filter((item) => !isUpdated(item)), ...updated];
+  return merged.sort((left, right) => (left.name < right.name ? -1 : 1));
 }
 
-/** @param {"list_releases" | "list_cached_releases" | "check_in"} method */
+/**
+ * Shows what this device knows, without waiting for the network.
+ * @param {string} [name] The only record to update.
+ */
+async function showCachedReleases(name) {
+  const requestTimeMs = readClockMs();
+  const report = await requestReport("list_cached_releases");
+  const failure = report.failure ?? releases.value.failure;
+  releases.updateFields({ items: mergeReport(report, requestTimeMs, name), failure });
+}
+
+/** @param {"list_releases" | "check_in"} method */
 export async function refreshReleases(method = "list_releases") {
   const [requestId, requestTimeMs] = [++latestRequestIds.releases, readClockMs()];
   releases.updateFields({ isLoading: true });
@@ -94,16 +81,14 @@ export async function refreshReleases(method = "list_releases") {
   if (requestId !== latestRequestIds.releases) {
     // The later listing may have been read before this check-in was saved.
     if (method === "check_in") refreshReleases();
-    return report;
+    return;
   }
   releases.setValue({
     items: mergeReport(report, requestTimeMs),
     failure: report.failure?.kind === "fired" ? null : report.failure,
     isLoading: false,
-    isCached: method === "list_cached_releases",
     checkedUnixMs: Date.now(),
   });
-  return report;
 }
 
 /**
@@ -129,37 +114,87 @@ async function refreshRecord(name) {
  * @param {string} name
  */
 export async function refreshAfterChange(name) {
+  await showCachedReleases(name);
+  refreshRecords("cached");
   if (releases.value.isLoading || releases.value.failure) refreshReleases();
   else refreshRecord(name);
-  await refreshRecords("cached");
+}
+
+/** @param {string[]} names */
+export async function acknowledgeFirings(names) {
+  for (const name of names) {
+    await callVault("acknowledge_firing", { name });
+    await showCachedReleases(name);
+  }
 }
 
 /** Shows the cached lists, and then reads each record at its own random time. */
 async function refreshGradually() {
-  const cachedReport = refreshReleases("list_cached_releases");
   const requestId = latestRequestIds.releases;
-  await refreshRecords("cached");
-  await Promise.all([cachedReport, refreshRecords("cached_and_new")]);
+  gradualRefreshTimeMs = readClockMs();
+  await Promise.all([showCachedReleases(), refreshRecords("cached")]);
+  if (requestId === latestRequestIds.releases) releases.updateFields({ isLoading: false });
+  await refreshRecords("cached_and_new");
   const refreshes = records.value.items.map(async ({ name, has_release }) => {
     const release = releases.value.items.find((item) => item.name === name);
     // A new record's release has no known deadline, so it is read at once.
     const remainingMs = release ? getRemainingMs(release) : has_release ? 0 : Infinity;
-    const delayMs = Math.random() * Math.min(GRADUAL_REFRESH_MS, remainingMs / 100);
-    await new Promise((resolve) => setTimeout(resolve, delayMs));
+    await sleep(Math.random() * Math.min(GRADUAL_REFRESH_MS, Math.max(0, remainingMs) / 100));
     await refreshRecord(name);
   });
   // Without the catalog, only a full listing finds another device's releases or reports the failure.
   if (records.value.failure && requestId === latestRequestIds.releases) refreshReleases();
   await Promise.all(refreshes);
-  if (requestId === latestRequestIds.releases) releases.updateFields({ isCached: false });
+  releases.updateFields({ checkedUnixMs: Date.now() });
+}
+
+/** Reads the release index, and the releases in it that are new to this page. */
+async function pollReleaseIndex() {
+  try {
+    /** @type {string[]} */
+    const names = await callVault("list_indexed_names");
+    const { items, failure, isLoading, checkedUnixMs } = releases.value;
+    if (failure?.is_transient && !isLoading) return await refreshReleases();
+    const newNames = names.filter((name) => items.every((item) => item.name !== name));
+    await Promise.all(newNames.map(refreshRecord));
+    // Until every record was read once, a release that predates the index may be missing.
+    if (checkedUnixMs !== null) releases.updateFields({ checkedUnixMs: Date.now() });
+  } catch (error) {
+    releases.updateFields({ failure: toFailure(error) });
+  }
+}
+
+async function pollCatalog() {
+  try {
+    const hasNewNames = await callVault("has_new_names");
+    if (hasNewNames || records.value.failure?.is_transient) await refreshRecords("cached_and_new");
+  } catch (error) {
+    records.updateFields({ failure: toFailure(error) });
+  }
+}
+
+/** Looks for the changes of other devices. It reads no known record that has no pending release. */
+function schedulePolls() {
+  const pending = releases.value.items.filter((release) => release.state !== "fired");
+  const drawDelayMs = () => Math.random() * POLL_PERIOD_MS;
+  for (const { name } of pending) setTimeout(() => refreshRecord(name), drawDelayMs());
+  setTimeout(pollReleaseIndex, drawDelayMs());
+  setTimeout(pollCatalog, drawDelayMs());
 }
 
 export function startRefresh() {
   refreshGradually();
-  window.addEventListener("focus", () => {
-    const { isLoading, checkedUnixMs } = releases.value;
-    if (!isLoading && Date.now() - checkedUnixMs > MAX_LIST_AGE_MS) refreshGradually();
+  addEventListener("focus", () => {
+    const isOutdated = readClockMs() - gradualRefreshTimeMs > MAX_CURRENT_AGE_MS;
+    if (isOutdated && !releases.value.isLoading) refreshGradually();
   });
+  // This page gets no report of a check-in that began in another tab or before a reload.
+  checkInOutcome.subscribe(() => {
+    const { isLoading, checkedUnixMs } = releases.value;
+    const isUnreported = (checkInOutcome.value?.time_unix_ms ?? 0) > (checkedUnixMs ?? 0);
+    if (isUnreported && !isLoading) showCachedReleases();
+  });
+  setInterval(schedulePolls, POLL_PERIOD_MS);
   scheduleRetry(0);
 }
 
@@ -168,7 +203,7 @@ function scheduleRetry(retryCount) {
   const retryIfUnresolved = async () => {
     const { items, failure, isLoading } = releases.value;
     const unresolved = items.filter(
-      (item) => hasUnknownDeadline(item) || getRemainingMs(item) <= 0,
+      (item) => item.state !== "fired" && (!item.remaining_ms || getRemainingMs(item) <= 0),
     );
     if (failure?.kind !== "unavailable" && unresolved.length === 0) return scheduleRetry(0);
     if (isLoading || retryCount === MAX_RETRY_COUNT) return scheduleRetry(retryCount);

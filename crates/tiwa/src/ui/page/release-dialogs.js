@@ -12,39 +12,13 @@ import {
   formatTime,
 } from "./format.js";
 import { confirmPhrase } from "./phrase.js";
+import { createRecipientFields } from "./recipients.js";
 import { refreshAfterChange } from "./refresh.js";
 import { profile, records } from "./store.js";
 
 /** @import { ReleasePlan, ReleaseReport } from "./types.js" */
 
 const DEFAULT_INTERVAL_MS = 7 * 86_400_000;
-
-/** @param {string[]} selectedAddresses */
-function createRecipientFields(selectedAddresses) {
-  const choices = profile.value.contacts.flatMap(({ name, address }) => {
-    if (!address) return [];
-    const checked = selectedAddresses.includes(address);
-    return [{ name, input: createElement("input", { type: "checkbox", value: address, checked }) }];
-  });
-  const otherAddresses = selectedAddresses.filter((address) =>
-    choices.every(({ input }) => input.value !== address),
-  );
-  const others = createElement("textarea", { rows: 2, value: otherAddresses.join("\n") });
-  return {
-    element: createElement(
-      "fieldset",
-      {},
-      createElement("legend", {}, "Recipients"),
-      ...choices.map(({ name, input }) => createChoice(name, input)),
-      createField("Addresses that are not in your contacts", others, "One on each line."),
-    ),
-    getAddresses: () => [
-      ...choices.filter(({ input }) => input.checked).map(({ input }) => input.value),
-      // A line break inside an address comes from line wrapping, and the server ignores it.
-      ...others.value.split(/[,;]|\s(?=age1)/i).filter((text) => text.trim()),
-    ],
-  };
-}
 
 /** @param {number} [currentIntervalMs] Of the release that is being changed. */
 function createDeadlineFields(currentIntervalMs) {
@@ -86,15 +60,14 @@ function createDeadlineFields(currentIntervalMs) {
 
 /** @param {ReleasePlan} plan */
 function reviewPlan(plan) {
-  const { contacts } = profile.value;
   const removed = plan.replaced_recipients.filter((address) => !plan.recipients.includes(address));
   return showDialog({
     title: "Review the release",
     content: [
       createDefinitions({
         Record: `${formatName(plan.record.name)} (${describeContent(plan.record)})`,
-        Recipients: formatRecipients(plan.recipients, contacts),
-        "No longer to": formatRecipients(removed, contacts),
+        Recipients: formatRecipients(plan.recipients, profile.value),
+        "No longer to": formatRecipients(removed, profile.value),
         Sender: plan.anonymous ? "Anonymous" : "Signed with your fingerprint",
         "First deadline": formatTime(plan.deadline_unix_ms),
         "Check in every": formatDuration(plan.interval_ms),
@@ -117,8 +90,9 @@ function reviewPlan(plan) {
 async function readCurrentRelease(name) {
   /** @type {ReleaseReport} */
   const report = await callVault("review_release", { name });
-  const release = report.releases.at(0);
-  if (release && !release.recipients) {
+  const release = report.releases?.at(0);
+  const isUnreadable = ["unavailable", "unconfirmed"].includes(report.failure?.kind ?? "");
+  if (release ? !(release.is_confirmed && release.recipients) : isUnreadable) {
     throw new ApiError({ kind: "unavailable", message: "the current terms could not be read" });
   }
   return release;
@@ -139,7 +113,7 @@ export async function editRelease(name) {
   const recipients = createRecipientFields(current?.recipients ?? []);
   const deadline = createDeadlineFields(current?.interval_ms);
   const anonymous = createElement("input", { type: "checkbox", checked: current?.anonymous });
-  const initialAddresses = recipients.getAddresses().join();
+  const initialAddresses = current?.recipients?.toSorted().join();
   /** @type {ReleasePlan | undefined} */
   let plan;
   const termsDialog = {
@@ -156,7 +130,7 @@ export async function editRelease(name) {
       // A term that was not edited is null, so that the server keeps its latest value.
       const change = {
         name: recordSelect.value,
-        recipients: current && addresses.join() === initialAddresses ? null : addresses,
+        recipients: addresses.toSorted().join() === initialAddresses ? null : addresses,
         deadline: deadline.getDeadline(),
         anonymous: anonymous.checked === Boolean(current?.anonymous) ? null : anonymous.checked,
       };
@@ -182,7 +156,7 @@ export async function rehearseCurrentRelease(name) {
  * @param {boolean} anonymous
  */
 export async function rehearseRelease(recipients, anonymous) {
-  const names = formatRecipients(recipients, profile.value.contacts);
+  const names = formatRecipients(recipients, profile.value);
   const isSent = await showDialog({
     title: "Rehearse a release",
     content: [

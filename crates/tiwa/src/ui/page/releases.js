@@ -3,6 +3,7 @@
 import { callVault } from "./api.js";
 import { runWithConsent } from "./consent.js";
 import { createButton, showDialog } from "./controls.js";
+import { getRemainingMs, isListCurrent, isReleaseCurrent } from "./deadline-summary.js";
 import {
   createBadge,
   createDynamicContent,
@@ -22,11 +23,11 @@ import {
   formatRecipients,
   formatTime,
 } from "./format.js";
-import { getRemainingMs, refreshAfterChange, refreshReleases } from "./refresh.js";
+import { refreshAfterChange, refreshReleases } from "./refresh.js";
 import { editRelease, rehearseCurrentRelease } from "./release-dialogs.js";
 import { profile, releases } from "./store.js";
 
-/** @import { Release } from "./types.js" */
+/** @import { ListedRelease, Release } from "./types.js" */
 
 /** @param {string} name */
 function cancelRelease(name) {
@@ -57,7 +58,7 @@ function createStateBadge({ name, state }) {
  */
 function createReleaseRow(release, countdown) {
   const { name, recipients, anonymous = false, deadline_unix_ms, interval_ms } = release;
-  const recipientText = recipients && formatRecipients(recipients, profile.value.contacts);
+  const recipientText = recipients && formatRecipients(recipients, profile.value);
   const buttons = [
     recipients && createButton("Rehearse", () => rehearseCurrentRelease(name)),
     createButton("Change", () => editRelease(name)),
@@ -81,10 +82,12 @@ function createReleaseRow(release, countdown) {
   });
 }
 
-/** @param {number} remainingMs */
-function formatCountdown(remainingMs) {
+/** @param {ListedRelease} release */
+function formatCountdown(release) {
+  const remainingMs = getRemainingMs(release);
   if (remainingMs === Infinity) return "";
-  return remainingMs > 0 ? `${formatDuration(remainingMs)} left` : "Overdue";
+  const text = remainingMs > 0 ? `${formatDuration(remainingMs)} left` : "Overdue";
+  return isReleaseCurrent(release) ? text : `${text}, as last known`;
 }
 
 export function createReleasesView() {
@@ -92,13 +95,15 @@ export function createReleasesView() {
   let countdowns = [];
   const updateCountdowns = () =>
     releases.value.items.forEach((release, index) => {
-      countdowns[index].textContent = formatCountdown(getRemainingMs(release));
+      countdowns[index].textContent = formatCountdown(release);
     });
   const content = createDynamicContent([releases, profile], () => {
-    const { items, failure, isLoading, isCached } = releases.value;
+    const { items, failure, isLoading } = releases.value;
     countdowns = items.map(() => createElement("p", { className: "countdown", role: "timer" }));
     updateCountdowns();
-    const absentText = isCached ? "This device knows of no release." : "You have set no release.";
+    const absentText = isListCurrent(releases.value)
+      ? "You have set no release."
+      : "This device knows of no release.";
     const emptyText = isLoading ? "Looking for your releases…" : absentText;
     const rows = items.map((release, index) => createReleaseRow(release, countdowns[index]));
     return [

@@ -78,12 +78,12 @@ function addInvitation() {
   });
 }
 
-/** Returns a notice if the user cannot save a new record for lack of tokens. */
+/** Returns a notice if the device has no tokens, or fetching them failed at set-up. */
 export function createTokenNotice() {
   const { tokens } = profile.value;
-  if (!tokens?.is_required || tokens.available_count > 0) return null;
+  if (!tokens?.is_required || (tokens.available_count > 0 && !invitationFailure.value)) return null;
   const text = invitationFailure.value
-    ? `Your invitation gave no tokens. ${formatFailure(invitationFailure.value)}`
+    ? `The tokens of your invitation were not all fetched. ${formatFailure(invitationFailure.value)}`
     : "Saving a new record needs storage tokens, and this device has none.";
   return createNotice("warning", text, ...createTokenButtons());
 }

@@ -106,6 +106,15 @@ export function createUnlockScreen() {
   );
 }
 
+export function createReconnectScreen() {
+  const screen = createScreen(
+    "Reconnecting to Tiwa…",
+    "If Tiwa has stopped, open it again from your applications menu, or run “tiwa ui”.",
+    createHint("Deadlines keep running."),
+  );
+  return Object.assign(screen, { id: "reconnect" });
+}
+
 /** @param {boolean} isUnauthorized */
 export function createStoppedScreen(isUnauthorized) {
   return createScreen(

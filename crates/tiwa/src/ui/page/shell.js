@@ -3,7 +3,7 @@
 import { callDevice } from "./api.js";
 import { createCheckInBar } from "./check-in.js";
 import { createContactsView } from "./contacts.js";
-import { createButton, showDialog } from "./controls.js";
+import { createButton, emergencyButtonBuilders, showDialog } from "./controls.js";
 import {
   createActions,
   createDynamicContent,
@@ -19,9 +19,9 @@ import { confirmPhrase } from "./phrase.js";
 import { createRecordsView } from "./records.js";
 import { startRefresh } from "./refresh.js";
 import { createReleasesView } from "./releases.js";
-import { createSettingsView } from "./settings.js";
+import { createSettingsView, createWipeButton } from "./settings.js";
 import { activeTaskCount, profile } from "./store.js";
-import { transferList } from "./transfers.js";
+import { transferPanel } from "./transfers.js";
 import { acceptDroppedFiles } from "./uploads.js";
 
 /** @import { IconName } from "./dom.js" */
@@ -80,6 +80,10 @@ export function createShell() {
   ]);
   if (!profile.value.is_phrase_confirmed) phraseButton.click();
 
+  emergencyButtonBuilders.push(
+    () => createExitButton("Lock", "lock"),
+    () => createWipeButton("destructive"),
+  );
   selectView("Inbox");
   acceptDroppedFiles(() => selectView("Records"));
   startRefresh();
@@ -94,7 +98,6 @@ export function createShell() {
   );
   const elements = views.map((view) => view.element);
   const main = createElement("main", "stack", phraseNotice, ...elements);
-  const transfers = createElement("aside", "transfers", transferList);
-  const workspace = createElement("div", "workspace", createCheckInBar(), main, transfers);
+  const workspace = createElement("div", "workspace", createCheckInBar(), main, transferPanel);
   return createElement("div", "shell", sidebar, workspace);
 }

@@ -1,7 +1,7 @@
 // The page's state. It exists only in memory, and locking discards it by reloading the page.
 
-/** @import { Failure, InboxScan, Profile, Progress, Release, StoredRecord } from "./types.js" */
-/** @import { CheckInProgress } from "./types.js" */
+/** @import { Failure, InboxScan, Profile, Progress, StoredRecord } from "./types.js" */
+/** @import { CheckInOutcome, CheckInProgress, ReleaseList } from "./types.js" */
 
 /**
  * A JSON value that notifies its subscribers when it changes.
@@ -49,21 +49,19 @@ export const transferProgress = new Store(/** @type {Record<string, Progress>} *
 
 export const checkInProgress = new Store(/** @type {CheckInProgress | null} */ (null));
 
+export const checkInOutcome = new Store(/** @type {CheckInOutcome | null} */ (null));
+
+export const externalChanges = new Store(/** @type {Record<string, boolean>} */ ({}));
+
 export const records = new Store({
   items: /** @type {StoredRecord[]} */ ([]),
   failure: /** @type {Failure | null} */ (null),
   isLoading: true,
 });
 
-export const releases = new Store({
-  /** `requestTimeMs` is the `readClockMs()` from which `remaining_ms` counts. */
-  items: /** @type {(Release & {requestTimeMs: number})[]} */ ([]),
-  failure: /** @type {Failure | null} */ (null),
-  isLoading: true,
-  /** Whether some records have not been read yet, so another device's change may be missing. */
-  isCached: false,
-  checkedUnixMs: 0,
-});
+export const releases = new Store(
+  /** @type {ReleaseList} */ ({ items: [], failure: null, isLoading: true, checkedUnixMs: null }),
+);
 
 /** The transfers, check-ins and changes that locking or closing the page would interrupt. */
 export const activeTaskCount = new Store(0);
@@ -84,7 +82,13 @@ export async function runActiveTask(task) {
 /** Discards the names and stops the countdowns. A page without a server cannot reload. */
 export function resetStores() {
   checkInProgress.setValue(null);
+  externalChanges.setValue({});
   records.updateFields({ items: [] });
   releases.updateFields({ items: [], failure: null });
-  profile.updateFields({ contacts: [], received_releases: [], approaching_names: [] });
+  profile.updateFields({
+    contacts: [],
+    former_addresses: {},
+    received_releases: [],
+    approaching_names: [],
+  });
 }

@@ -1,104 +1,131 @@
-// The queue of uploads and downloads, with their progress and outcomes.
+// The panel of uploads and downloads: a summary, and then one row each, with failures first.
 
-import { callVault, createLimiter, toFailure } from "./api.js";
 import { createButton } from "./controls.js";
-import { createElement, createHint, createList, createRow, restoreFocus } from "./dom.js";
-import { formatFailure, formatName, formatSize } from "./format.js";
-import { runActiveTask, transferProgress } from "./store.js";
+import {
+  createElement,
+  createHint,
+  createList,
+  createNotice,
+  createRow,
+  replaceContent,
+  restoreFocus,
+} from "./dom.js";
+import { formatName, formatSize } from "./format.js";
+import { transferProgress } from "./store.js";
+import { isActive, TransferQueue } from "./transfer-queue.js";
 
-/** @import { ContentSummary, Progress } from "./types.js" */
+/** @import { Transfer } from "./transfer-queue.js" */
 
-const STATE_SUFFIXES = {
+const PROGRESS_SUFFIXES = {
   running: "",
   paused: ", paused for a check-in",
   retrying: ", waiting for the connection",
 };
+/** @type {Record<string, string>} */
+const ACTIVE_TEXTS = {
+  queued: "Queued",
+  running: "Starting…",
+  retrying: "Waiting for the connection…",
+};
 
-const limiters = { upload: createLimiter(1), download: createLimiter(1) };
-/** @type {Map<string, (progress: Progress) => void>} By transfer ID. */
-const progressHandlers = new Map();
+const summary = createElement("div");
+const list = createList("Transfers", []);
+/** @type {WeakMap<Transfer, HTMLElement>} */
+const rows = new WeakMap();
 
-export const transferList = createList("Transfers", []);
+export const transferQueue = new TransferQueue(updatePanel);
+export const transferPanel = createElement(
+  "aside",
+  { className: "transfers", hidden: true },
+  summary,
+  list,
+);
 
 transferProgress.subscribe(() => {
-  for (const [id, progress] of Object.entries(transferProgress.value)) {
-    progressHandlers.get(id)?.(progress);
+  for (const transfer of transferQueue.transfers.filter(isActive)) {
+    const progress = transferProgress.value[transfer.id];
+    if (!progress) continue;
+    transferQueue.recordProgress(transfer);
+    const amount = `${formatSize(progress.completed_bytes)} of ${formatSize(transfer.content.size_bytes)}`;
+    const row = rows.get(transfer);
+    row?.querySelector("progress")?.setAttribute("value", String(progress.completed_bytes));
+    row?.querySelector(".hint")?.replaceChildren(amount + PROGRESS_SUFFIXES[progress.state]);
   }
 });
 
 /**
- * @param {HTMLElement} row
- * @param {HTMLElement[]} replacements
+ * Creates the buttons that apply to at least one of `transfers`.
+ * @param {Transfer[]} transfers
+ * @param {[string, string, string]} labels To retry, to cancel and to dismiss.
  */
-function replaceRow(row, ...replacements) {
-  const focusedElement = document.activeElement;
-  row.replaceWith(...replacements);
-  restoreFocus(focusedElement);
+function createButtons(transfers, labels) {
+  /** @type {[Transfer[], (transfer: Transfer) => unknown][]} */
+  const actions = [
+    [
+      transfers.filter(({ state }) => state === "failed"),
+      (item) => void transferQueue.retryTransfer(item),
+    ],
+    [transfers.filter(isActive), (item) => transferQueue.cancelTransfer(item)],
+    [transfers.some(isActive) ? [] : transfers, (item) => transferQueue.removeTransfer(item)],
+  ];
+  return actions.map(
+    ([targets, applyAction], index) =>
+      targets.length > 0 &&
+      createButton(
+        labels[index],
+        () => Promise.all(targets.map(applyAction)),
+        index ? "quiet" : "",
+      ),
+  );
 }
 
-/**
- * Runs one transfer in each direction at a time. A failure stays listed until it is dismissed, and
- * a success until the next one.
- * @param {"upload" | "download"} direction
- * @param {ContentSummary} content
- * @param {(transferId: string) => Promise<{text: string, button?: HTMLElement}>} runTransfer
- */
-export async function enqueueTransfer(direction, { name, size_bytes }, runTransfer) {
-  const id = crypto.randomUUID();
-  const heading = { icon: direction, title: formatName(name) };
-  const detail = createHint("Queued");
-  const bar = createElement("progress", {
-    value: 0,
-    max: size_bytes || 1,
-    ariaLabel: heading.title,
+/** @param {Transfer} transfer */
+function createTransferRow(transfer) {
+  const { direction, content, state, result } = transfer;
+  const title = formatName(content.name);
+  const row = createRow({
+    icon: direction,
+    title,
+    details: [
+      state === "running" &&
+        createElement("progress", { value: 0, max: content.size_bytes || 1, ariaLabel: title }),
+      result
+        ? createElement("p", { role: state === "failed" ? "alert" : "status" }, result.text)
+        : createHint(ACTIVE_TEXTS[state]),
+      result?.warning && createElement("p", {}, createElement("strong", {}, result.warning)),
+    ],
+    buttons: [result?.button, ...createButtons([transfer], ["Retry", "Cancel", "Dismiss"])],
   });
-  let isCancelled = false;
-  /** @type {() => unknown} */
-  const cancelTransfer = () => {
-    isCancelled = true;
-    if (!progressHandlers.has(id)) return replaceRow(row);
-    return callVault("cancel_transfer", { transfer_id: id });
-  };
-  const buttons = [createButton("Cancel", cancelTransfer, "quiet")];
-  const row = transferList.appendChild(createRow({ ...heading, details: [detail], buttons }));
+  row.classList.add(state);
+  return row;
+}
 
-  /** @param {Progress} progress */
-  function showProgress({ completed_bytes, state }) {
-    // The first cancellation may have reached the server before the transfer did.
-    if (isCancelled) cancelTransfer();
-    bar.value = completed_bytes;
-    const amount = `${formatSize(completed_bytes)} of ${formatSize(size_bytes)}`;
-    detail.textContent = amount + STATE_SUFFIXES[state];
+/** @param {Transfer} transfer */
+function getRank({ state, result }) {
+  if (state === "failed") return 0;
+  if (result?.warning) return 1;
+  return { running: 2, retrying: 2, queued: 3, succeeded: 4, skipped: 4 }[state];
+}
+
+/** @param {Transfer} transfer The one that has changed. */
+function updatePanel(transfer) {
+  const { transfers } = transferQueue;
+  const focusedElement = document.activeElement;
+  rows.get(transfer)?.remove();
+  const index = transfers
+    .toSorted((left, right) => getRank(left) - getRank(right))
+    .indexOf(transfer);
+  if (index >= 0) {
+    rows.set(transfer, list.insertBefore(createTransferRow(transfer), list.children.item(index)));
   }
-
-  /**
-   * @param {"succeeded" | "failed"} outcome
-   * @param {{text: string, button?: HTMLElement}} result
-   */
-  function showOutcome(outcome, { text, button }) {
-    const message = createElement("p", { role: outcome === "failed" ? "alert" : "status" }, text);
-    const dismissButton = createButton("Dismiss", () => replaceRow(finalRow), "quiet");
-    const finalRow = createRow({
-      ...heading,
-      details: [message],
-      buttons: [button, dismissButton],
-    });
-    finalRow.classList.add(outcome);
-    if (outcome === "succeeded") transferList.querySelector(".succeeded")?.remove();
-    replaceRow(row, finalRow);
-  }
-
-  const startTransfer = async () => {
-    if (isCancelled) return;
-    progressHandlers.set(id, showProgress);
-    detail.textContent = "Starting…";
-    detail.before(bar);
-    try {
-      showOutcome("succeeded", await runTransfer(id));
-    } catch (error) {
-      showOutcome("failed", { text: formatFailure(toFailure(error)) });
-    }
-    progressHandlers.delete(id);
-  };
-  await runActiveTask(() => limiters[direction](startTransfer));
+  const severity = transfers.some(({ state }) => state === "failed") ? "danger" : "neutral";
+  const buttons = createButtons(transfers, ["Retry all", "Cancel all", "Dismiss all"]);
+  const notice = createNotice(
+    severity,
+    `Transfers: ${transferQueue.describeStates()}.`,
+    ...buttons,
+  );
+  transferPanel.hidden = transfers.length === 0;
+  replaceContent(summary, transfers.length > 1 && notice);
+  restoreFocus(focusedElement);
 }

@@ -1,6 +1,6 @@
 // The JSON that the server sends. Only the type checker reads this file.
 
-/** @typedef {{kind: string, message: string}} Failure */
+/** @typedef {{kind: string, message: string, is_transient?: boolean}} Failure */
 
 /** @typedef {{name: string, size_bytes: number, is_directory: boolean}} ContentSummary */
 
@@ -30,15 +30,28 @@
  * @property {number} [interval_ms]
  * @property {number} [deadline_unix_ms]
  * @property {number} [remaining_ms]
+ * @property {boolean} [newly_fired] Whether the owner has not acknowledged the firing.
+ * @property {boolean} [is_confirmed] Whether the deadline is from the network, not from the cache.
  * @property {string} [error]
  */
 
 /**
- * @typedef {object} ReleaseReport
- * @property {Release[]} releases
- * @property {boolean} complete
+ * `requestTimeMs` is the `readClockMs()` from which `remaining_ms` counts.
+ * @typedef {Release & {requestTimeMs: number}} ListedRelease
+ */
+
+/**
+ * @typedef {object} ReleaseList
+ * @property {ListedRelease[]} items
  * @property {Failure | null} failure
- * @property {{name: string, cancelled: boolean}[]} [changes] By other devices, after a check-in.
+ * @property {boolean} isLoading
+ * @property {number | null} checkedUnixMs When the page last looked for other devices' releases.
+ */
+
+/**
+ * @typedef {object} ReleaseReport
+ * @property {Release[]} [releases] Absent if the request itself failed.
+ * @property {Failure | null} failure
  */
 
 /**
@@ -61,8 +74,10 @@
  * @property {string} output_directory
  * @property {boolean} is_phrase_confirmed
  * @property {Contact[]} contacts
+ * @property {Record<string, string>} former_addresses The name of the contact that had each one.
  * @property {string[]} identity_addresses
  * @property {ReceivedRelease[]} received_releases
+ * @property {Record<string, number | undefined>} release_times_ms By the ID of a received release.
  * @property {string[]} approaching_names The records whose release needs a check-in soon.
  * @property {{is_required: boolean, available_count: number, unclaimed_count: number}?} tokens
  */
@@ -85,6 +100,8 @@
  * @property {string | null} [last_error]
  */
 
+/** @typedef {{time_unix_ms: number, saved_count: number, failure: Failure?}} CheckInOutcome */
+
 /**
  * @typedef {object} Status
  * @property {"uninitialized" | "locked" | "unlocked"} state
@@ -94,6 +111,8 @@
  * @property {Failure | null} [invitation_failure] Of the invitation that was given at set-up.
  * @property {Record<string, Progress>} [transfers] By transfer ID.
  * @property {CheckInProgress | null} [check_in] While a check-in runs.
+ * @property {CheckInOutcome | null} [check_in_outcome] Until it is dismissed.
+ * @property {Record<string, boolean> | null} [external_changes] Whether each is a cancellation.
  */
 
 export {};

@@ -4,78 +4,142 @@ import { sendTransfer, toFailure } from "./api.js";
 import { runWithConsent } from "./consent.js";
 import { createButton, showDialog, showMessage } from "./controls.js";
 import { createElement, createNotice, createParagraph } from "./dom.js";
-import { formatFailure, formatName } from "./format.js";
+import { formatFailure, formatName, formatNames } from "./format.js";
 import { refreshRecords } from "./refresh.js";
+import { getChosenPath, listDroppedItem } from "./selection.js";
 import { records } from "./store.js";
-import { enqueueTransfer } from "./transfers.js";
+import { transferQueue } from "./transfers.js";
 
+/** @import { UploadEntry } from "./selection.js" */
 /** @import { StoredRecord } from "./types.js" */
 
-/**
- * A file, or without `file` a directory. The first component of `path` names the record.
- * @typedef {{path: string[], file?: File}} UploadEntry
- */
-
 const MAX_RECORDS_PER_SELECTION = 200;
+const CHOOSER_WARNING =
+  "The browser's folder chooser omits empty subfolders, and splits a folder's name at each \\. " +
+  "If this folder has either, drop it here instead.";
+
+/** @type {{names: string[], answer: Promise<boolean>} | undefined} Until its dialog opens. */
+let overwriteQuestion;
 
 /** @param {string} name */
 function findRecord(name) {
   return records.value.items.find((record) => record.name === name.normalize("NFC"));
 }
 
-/** @param {string} name */
-function confirmOverwrite(name) {
-  const warning = "This record has a release. Its recipients would get the new content.";
+/** @param {string[]} names */
+function showOverwriteDialog(names) {
+  const releasedNames = names.filter((name) => findRecord(name)?.has_release);
+  const warning = `Recipients would get the new content of ${formatNames(releasedNames)}.`;
   return showDialog({
-    title: "Replace this record?",
+    title: names.length > 1 ? `Replace ${names.length} records?` : "Replace this record?",
     content: [
-      createParagraph(`“${formatName(name)}” already exists. Its current content would be lost.`),
-      findRecord(name)?.has_release && createNotice("warning", warning),
+      createParagraph(`You would lose the current content of ${formatNames(names)}.`),
+      releasedNames.length > 0 && createNotice("warning", warning),
     ],
     submitLabel: "Replace",
+    cancelLabel: "Skip",
     isDestructive: true,
   });
 }
 
 /**
+ * The calls that one selection or one retry makes share a dialog.
+ * @param {string} name
+ */
+function confirmOverwrite(name) {
+  if (!overwriteQuestion) {
+    /** @type {string[]} */
+    const names = [];
+    const answer = Promise.resolve().then(() => {
+      overwriteQuestion = undefined;
+      return showOverwriteDialog(names);
+    });
+    overwriteQuestion = { names, answer };
+  }
+  overwriteQuestion.names.push(name);
+  return overwriteQuestion.answer;
+}
+
+/**
+ * Fails if the browser refuses to read one of `files`, which a request reports only as interrupted.
+ * @param {File[]} files
+ */
+async function checkFilesReadable(files) {
+  for (const file of files) {
+    await file
+      .slice(0, 1)
+      .arrayBuffer()
+      .catch(() => {
+        throw new Error(
+          `not saved: “${formatName(file.name)}” has changed or is unreadable; choose it again`,
+        );
+      });
+  }
+}
+
+/**
  * @param {string} name
  * @param {UploadEntry[]} entries
+ * @param {{answers?: Map<string, boolean>, warning?: string}} selection
  */
-function uploadRecord(name, entries) {
+function uploadRecord(name, entries, { answers, warning }) {
   const files = entries.flatMap((entry) => entry.file ?? []);
   const is_directory = entries.some(({ path, file }) => path.length > 1 || !file);
   const size_bytes = files.reduce((total, file) => total + file.size, 0);
   const listing = entries
     .filter(({ path }) => path.length > 1)
     .map(({ path, file }) => ({ path: path.slice(1).join("/"), size_bytes: file?.size }));
-  enqueueTransfer("upload", { name, size_bytes, is_directory }, async (transfer_id) => {
-    /** @type {(overwrite: boolean) => Promise<StoredRecord>} */
-    const sendRecord = async (overwrite) => {
-      if (overwrite && !(await confirmOverwrite(name))) {
-        throw new Error("not saved; the existing record is unchanged");
-      }
-      const header = { transfer_id, name, overwrite, entries: is_directory ? listing : null };
-      return runWithConsent(name, (accepted_warnings) => {
-        const headerLine = `${JSON.stringify({ ...header, accepted_warnings })}\n`;
-        return sendTransfer("upload", new Blob([headerLine, ...files]));
-      });
+  let [overwrite, hasConflicted] = [false, false];
+
+  async function confirmStart() {
+    // A retry asks again, since the user may have declined.
+    answers?.clear();
+    overwrite = hasConflicted || findRecord(name) !== undefined;
+    return !overwrite || confirmOverwrite(name);
+  }
+
+  /** @param {string} transfer_id */
+  async function runAttempt(transfer_id) {
+    const hadRelease = findRecord(name)?.has_release;
+    const header = {
+      transfer_id,
+      name,
+      overwrite,
+      size_bytes,
+      entries: is_directory ? listing : null,
     };
-    const existing = findRecord(name);
-    const saved = await sendRecord(existing !== undefined)
-      .finally(() => refreshRecords("cached"))
-      .catch((error) => {
-        if (toFailure(error).kind !== "already_exists") throw error;
-        return sendRecord(true).finally(() => refreshRecords("cached"));
-      });
-    if (existing?.has_release && !saved.has_release) {
-      throw new Error("saved, but the record no longer has a release; set one again");
-    }
-    return { text: "Saved on the network." };
-  });
+    /** @type {(accepted_warnings: string[]) => Promise<StoredRecord>} */
+    const sendRecord = async (accepted_warnings) => {
+      const headerLine = `${JSON.stringify({ ...header, accepted_warnings })}\n`;
+      try {
+        // The server compares the two passes, to detect a file that changes while it is read.
+        return await sendTransfer("upload", new Blob([headerLine, ...files, ...files]));
+      } catch (error) {
+        const { kind } = toFailure(error);
+        hasConflicted = kind === "already_exists";
+        if (kind === "disconnected") await checkFilesReadable(files);
+        throw error;
+      }
+    };
+    const saved = await runWithConsent(name, sendRecord, answers).finally(() =>
+      refreshRecords("cached"),
+    );
+    const releaseWarning = "The record no longer has a release. Set one again.";
+    return {
+      text: "Saved on the network.",
+      warning: hadRelease && !saved.has_release ? releaseWarning : warning,
+    };
+  }
+
+  const content = { name, size_bytes, is_directory };
+  transferQueue.addTransfer({ direction: "upload", content, confirmStart, runAttempt });
 }
 
-/** @param {UploadEntry[]} entries */
-function uploadEntries(entries) {
+/**
+ * @param {UploadEntry[]} entries
+ * @param {string} [warning] Shown with each saved record.
+ */
+function uploadEntries(entries, warning) {
   // A fixed order gives a repeated upload the same chunks, so that it resumes.
   entries.sort((left, right) => (left.path.join("\0") < right.path.join("\0") ? -1 : 1));
   const entriesByName = Map.groupBy(entries, (entry) => entry.path[0]);
@@ -89,38 +153,8 @@ function uploadEntries(entries) {
       throw new Error(`two items are named “${formatName(name)}”; rename one of them`);
     }
   }
-  entriesByName.forEach((group, name) => uploadRecord(name, group));
-}
-
-/**
- * @param {FileSystemEntry} entry
- * @param {string[]} parentPath
- * @returns {Promise<UploadEntry[]>}
- */
-async function listEntries(entry, parentPath) {
-  const path = [...parentPath, entry.name];
-  if (entry.isFile) {
-    const fileEntry = /** @type {FileSystemFileEntry} */ (entry);
-    return [
-      { path, file: await new Promise((resolve, reject) => fileEntry.file(resolve, reject)) },
-    ];
-  }
-  const reader = /** @type {FileSystemDirectoryEntry} */ (entry).createReader();
-  /** @type {UploadEntry[][]} */
-  const listings = [[{ path }]];
-  for (;;) {
-    /** @type {FileSystemEntry[]} Each call returns at most 100 entries. */
-    const batch = await new Promise((resolve, reject) => reader.readEntries(resolve, reject));
-    if (batch.length === 0) return listings.flat();
-    listings.push(...(await Promise.all(batch.map((child) => listEntries(child, path)))));
-  }
-}
-
-/** @param {DataTransferItem} item */
-async function listDroppedItem(item) {
-  const entry = item.webkitGetAsEntry();
-  if (!entry) throw new Error("a dropped item is not a file on this device; save it to disk first");
-  return listEntries(entry, []);
+  const answers = entriesByName.size > 1 ? new Map() : undefined;
+  entriesByName.forEach((group, name) => uploadRecord(name, group, { answers, warning }));
 }
 
 /**
@@ -153,11 +187,15 @@ export function acceptDroppedFiles(onDrop) {
 export function createUploadButton(label, properties) {
   return createButton(label, async () => {
     const input = createElement("input", { type: "file", ...properties });
-    await new Promise((resolve) => {
+    /** @type {Event} */
+    const event = await new Promise((resolve) => {
       input.onchange = input.oncancel = resolve;
       input.click();
     });
-    const getPath = (/** @type {File} */ file) => (file.webkitRelativePath || file.name).split("/");
-    uploadEntries([...(input.files ?? [])].map((file) => ({ path: getPath(file), file })));
+    const entries = [...(input.files ?? [])].map((file) => ({ path: getChosenPath(file), file }));
+    if (event.type === "change" && entries.length === 0) {
+      throw new Error("nothing was saved, because the browser found no file");
+    }
+    uploadEntries(entries, input.webkitdirectory ? CHOOSER_WARNING : undefined);
   });
 }

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::command_line::support::{CommandAssertions, EXECUTABLE};
+use crate::command_line::support::{CommandAssertions, EXECUTABLE, compile_clock_library};
 
 const SOURCE_DIRECTORY: &str = "tests/end_to_end/backward_compatibility";
 /// The wall-clock time between the archived peers' stop and their restart, on any real date.
@@ -62,9 +62,7 @@ impl Fixture {
         let mut tar = Command::new("tar");
         tar.arg("-xmJf").arg(source_directory.join(archive_name));
         tar.arg("-C").arg(directory.path()).expect_exit(0);
-        let mut compiler = Command::new("cc");
-        compiler.args(["-shared", "-fPIC", "-o"]).arg(directory.path().join("clock_offset.so"));
-        compiler.arg(source_directory.join("clock_offset.c")).arg("-ldl").expect_exit(0);
+        compile_clock_library(&directory.path().join("clock_offset.so"));
 
         let manifest_bytes = fs::read(directory.path().join("manifest.json")).unwrap();
         let manifest: Manifest = serde_json::from_slice(&manifest_bytes).unwrap();

@@ -20,11 +20,32 @@ const CHUNK_BYTES: usize = 512 << 10;
 /// The size, the listing's length, the chunks and the upload secret.
 type Root = (u64, Option<u64>, Vec<(RecordId, Secret, Digest)>, Option<Secret>);
 
-/// Derives the owner keys of the chunks of `name` from the stored format, which this also pins.
-async fn derive_chunk_keys(client: &Client, seed: &Secret, name: &str) -> Vec<RecordKeys> {
+pub fn derive_record_keys(client: &Client, seed: &Secret, name: &str) -> RecordKeys {
     let name_hash = Digest(*seed.derive_secret("tiwa/1/record-name", name).expose_bytes());
     let network_id = client.network().directory().network_id();
-    let root_keys = RecordKeys::derive(seed, &network_id, name_hash.to_u64() | 1 << 63);
+    RecordKeys::derive(seed, &network_id, name_hash.to_u64() | 1 << 63)
+}
+
+/// Saves the directory `story`. Its chunk 1 holds the end of `b`, then `d/e` and the listing. Chunk 2
+/// is the listing's copy.
+pub fn save_directory(device: &Device) {
+    fs::create_dir_all(device.get_path("story/d")).unwrap();
+    for (name, byte_count) in [("a", 1000), ("b", CHUNK_BYTES), ("c", 0), ("d/e", 10)] {
+        fs::write(device.get_path("story").join(name), generate_content(byte_count)).unwrap();
+    }
+    device.build_command("put story").expect_exit(0);
+}
+
+/// Returns a client of the owner of `device`, and that owner's seed.
+pub fn create_client(device: &Device, phrase: &str) -> (Client, Secret) {
+    let seed = parse_recovery_phrase(phrase).unwrap();
+    let view = Vault::open(&device.get_path("home"), "test passphrase").unwrap().network();
+    (Client::new(view, &seed), seed)
+}
+
+/// Derives the owner keys of the chunks of `name` from the stored format, which this also pins.
+pub async fn derive_chunk_keys(client: &Client, seed: &Secret, name: &str) -> Vec<RecordKeys> {
+    let root_keys = derive_record_keys(client, seed, name);
     let ReadValue::Found(root) = client.read(&root_keys, ReadHint::None).await.unwrap().value
     else {
         panic!("the root of {name:?} is missing");
@@ -42,15 +63,8 @@ async fn derive_chunk_keys(client: &Client, seed: &Secret, name: &str) -> Vec<Re
 #[tokio::main(flavor = "current_thread")]
 pub async fn recover_directory_with_lost_chunks(network: &TestNetwork) {
     let ((laptop, phrase), (lawyer, _)) = (network.create_owner(), network.create_owner());
-    fs::create_dir_all(laptop.get_path("story/d")).unwrap();
-    // Chunk 1 holds the end of `b`, then `d/e` and the listing. Chunk 2 is the listing's copy.
-    for (name, byte_count) in [("a", 1000), ("b", CHUNK_BYTES), ("c", 0), ("d/e", 10)] {
-        fs::write(laptop.get_path("story").join(name), generate_content(byte_count)).unwrap();
-    }
-    laptop.build_command("put story").expect_exit(0);
-    let seed = parse_recovery_phrase(&phrase).unwrap();
-    let view = Vault::open(&laptop.get_path("home"), "test passphrase").unwrap().network();
-    let client = Client::new(view, &seed);
+    save_directory(&laptop);
+    let (client, seed) = create_client(&laptop, &phrase);
     let keys = &derive_chunk_keys(&client, &seed, "story").await[1];
     let set = format!("release set story --yes --after 5s --to {}", get_address(&lawyer));
     let read = client.read(keys, ReadHint::None).await.unwrap();

@@ -6,7 +6,7 @@ mod faults;
 mod full_disk;
 mod large_directory;
 mod local_state;
-mod lost_chunks;
+pub mod lost_chunks;
 mod membership;
 mod records;
 pub mod release_index;

@@ -18,7 +18,7 @@ use super::{
     release_index::{
         check_in_costs_the_same_with_more_names, concurrent_devices_keep_every_release_in_the_index,
     },
-    support::{CommandAssertions, Device, TestNetwork, generate_content},
+    support::{CommandAssertions, Device, TestNetwork, compile_clock_library, generate_content},
 };
 
 /// The test vector of the `age` crate.
@@ -59,12 +59,17 @@ fn fire_and_collect(network: &TestNetwork, recipient: &Device) -> Value {
         format!("release set ../evidence -y --to {} --to {lawyer} --after", get_address(recipient));
     owner.build_command(&set).arg("1h").expect_exit(0);
     assert_eq!(recipient.build_command("inbox").expect_json(0)["releases"], json!([]));
-    owner.build_command(&set).arg("5s").expect_exit(0);
+    let terms = owner.build_command(&set).arg("5s").expect_json(0);
     let fingerprint = owner.build_command("address").expect_json(0)["fingerprint"].clone();
     drop(owner);
 
     let release = wait_for_inbox(recipient, "inbox");
     assert_eq!((&release["name"], &release["sender"]), (&json!("../evidence"), &fingerprint));
+    // The directory's time, which dates the release, lags by up to one epoch.
+    let earliest_ms = terms["deadline_unix_ms"].as_i64().unwrap() - 10_000;
+    let latest_ms = jiff::Timestamp::now().as_millisecond() + 5000;
+    let released_by_ms = release["released_by_unix_ms"].as_i64().unwrap();
+    assert!((earliest_ms..latest_ms).contains(&released_by_ms), "{terms} {release}");
     let path = format!("inbox/{}/_._evidence", release["id"].as_str().unwrap());
     assert_eq!(fs::read(recipient.get_path(&path)).unwrap(), content);
     fs::write(recipient.get_path(&path), "annotated").unwrap();
@@ -76,6 +81,7 @@ fn fire_and_collect(network: &TestNetwork, recipient: &Device) -> Value {
         list_states(&owner.build_command("check-in").expect_json(5)),
         [("../evidence", "fired")]
     );
+    check_in_beside_an_old_firing(network, &owner, &phrase);
     for arguments in ["release cancel ../evidence", "rm ../evidence"] {
         owner.build_command(arguments).expect_error(5, "too late");
     }
@@ -90,6 +96,30 @@ fn fire_and_collect(network: &TestNetwork, recipient: &Device) -> Value {
     assert!(line.unwrap().unwrap().contains(fingerprint.as_str().unwrap()));
     assert_eq!(fs::read(owner.get_path(&path)).unwrap(), content);
     release
+}
+
+/// Neither a device without a state nor a fast clock makes a saved check-in seem too late.
+fn check_in_beside_an_old_firing(network: &TestNetwork, owner: &Device, phrase: &str) {
+    owner.build_put("will", "text").expect_exit(0);
+    owner
+        .build_command("release set will -y --after 2h --to")
+        .arg(get_address(owner))
+        .expect_exit(0);
+    let blank_device = network.create_blank_device();
+    let result =
+        blank_device.build_command("check-in --ephemeral").set_input(phrase).expect_json(0);
+    assert_eq!(list_states(&result), [("../evidence", "fired"), ("will", "saved")]);
+
+    compile_clock_library(&owner.get_path("clock_offset.so"));
+    let run_with_fast_clock = |arguments| {
+        let mut command = owner.build_command(arguments);
+        command.env("LD_PRELOAD", "./clock_offset.so").env("CLOCK_OFFSET_S", "86400");
+        String::from_utf8(command.expect_exit(0).stderr).unwrap()
+    };
+    assert!(run_with_fast_clock("ls --cached").contains("was due"));
+    run_with_fast_clock("check-in");
+    let warning = run_with_fast_clock("ls --cached");
+    assert!(warning.contains("fires in"), "{warning}");
 }
 
 fn change_from_two_devices(network: &TestNetwork, recipient: &Device) {
@@ -147,7 +177,8 @@ fn change_from_two_devices(network: &TestNetwork, recipient: &Device) {
     let third = set(format!("--to {kept} --after 4h")).expect_json(0);
     find_release_of_other_device(&desktop, third["deadline_unix_ms"].as_u64().unwrap());
     desktop.build_command("release list").expect_exit(0);
-    set("--after 5h".to_owned()).expect_exit(0);
+    laptop.build_command("contact rm Bisi").expect_exit(0);
+    set("--after 5h".to_owned()).expect_error(0, "FORMER address of Bisi");
     assert_eq!(list_changes(), json!([{ "name": "notes", "cancelled": false }]));
     desktop.build_command("release list").expect_exit(0);
     desktop.build_put("notes --overwrite", "fourth").expect_exit(0);
@@ -162,9 +193,9 @@ async fn find_release_of_other_device(device: &Device, expected_ms: u64) {
             state => panic!("the release is {state:?}"),
         }))
     };
-    assert!(vault.list_cached_releases().await.unwrap().releases.is_empty());
+    assert!(vault.list_cached_releases().unwrap().releases.is_empty());
     assert_eq!(list_deadlines(vault.refresh_record("notes").await.unwrap()), [expected_ms]);
-    assert_eq!(list_deadlines(vault.list_cached_releases().await.unwrap()), [expected_ms]);
+    assert_eq!(list_deadlines(vault.list_cached_releases().unwrap()), [expected_ms]);
 }
 
 #[test]
@@ -185,7 +216,11 @@ fn release_fires_without_its_owner_and_stays_collectable_after_a_restart() {
     recipient.build_command("inbox").expect_exit(4);
     recipient.build_command("check-in --retry-for 1s").expect_error(4, "may NOT be postponed");
     network.cluster.start().unwrap();
-    let again = wait_for_inbox(&network.recover_device(&phrase), "inbox");
+    let mut again = wait_for_inbox(&network.recover_device(&phrase), "inbox");
+    // On the day of a release, each device dates it by its own first scan.
+    for key in ["released_by", "released_by_unix_ms"] {
+        again[key] = release[key].clone();
+    }
     assert_eq!(again, release);
 }
 

@@ -34,6 +34,15 @@ pub fn generate_content(byte_count: usize) -> Vec<u8> {
     content
 }
 
+/// Builds the library that adds `CLOCK_OFFSET_S` to the wall clock of a process that preloads it.
+pub fn compile_clock_library(output_path: &Path) {
+    let source_path = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/end_to_end/backward_compatibility/clock_offset.c");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o"]).arg(output_path);
+    compiler.arg(source_path).arg("-ldl").expect_exit(0);
+}
+
 /// Waits until no handoff is pending, and every old configuration is erased.
 pub async fn wait_until_settled(cluster: &LocalCluster) {
     let deadline = Instant::now() + Duration::from_secs(180);
