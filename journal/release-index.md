@@ -42,6 +42,20 @@ the entry at its next check-in.
 | Unavailable index | Scan after two consecutive failures of its committee | Never, which lets one committee hide every release from a blank device. At once, which makes each cut link relate all records |
 | Unreadable record in a scan | The report is incomplete, with no row for it and no check-in on it | Calling the check-in complete, which could be false |
 
+## The local cache
+
+A check-in still decrypted the whole cache at least 5 times, and once more for each further release. At 5,000 names
+that file has 16.8 MB.
+
+| Option | Outcome |
+|---|---|
+| Load it once | Rejected: still linear in the names. |
+| A second file with the releases | Rejected: a second sync for each write, and a crash between the two hides a release. |
+| A separately encrypted copy of the releases at the start of the same file | Chosen. One atomic write, 64 KiB larger. A record outside the copy falls back to the whole file. |
+
+`docs/performance.md` has the result. The old code was not timed at that size, so the gain is not measured. Saving
+5,000 real names was not attempted: 100 took 142 s, because one device appends to its catalog serially.
+
 ## Wrong guesses
 
 - `PROTOCOL_VERSION` was assumed to exclude older clients. It covers only peers' statements in the
@@ -60,6 +74,6 @@ Bytes that a blank device sends in `check-in --ephemeral` with one release, on 1
 | 1 | Complete | 57,066 |
 | 7 | Complete | 57,066 |
 
-Times, received bytes and 5,000 names are not measured. With other clusters on the same 2 cores (load 45 to 90),
+With other clusters on the same 2 cores (load 45 to 90),
 the test failed three times because committees refused requests, twice in `plan_release`, which does not use the
 index. The cause was not established.

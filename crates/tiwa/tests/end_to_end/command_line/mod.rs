@@ -1,5 +1,6 @@
 //! Tests that run the `tiwa` binary as a user does.
 
+mod check_in_cost;
 mod cluster;
 mod devices;
 mod faults;
