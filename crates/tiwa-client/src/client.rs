@@ -20,7 +20,7 @@ use tokio::{
 use crate::{
     ClientError, MemoryWalletStore, NetworkView, WalletStore,
     feed_scan::ScanClock,
-    guard_link::GuardFinder,
+    guard_finder::GuardFinder,
     operation_driver::OperationDriver,
     record_activity::{ActiveRecords, Download},
     session::{Command, Session},
@@ -43,10 +43,18 @@ pub struct Client {
     pub(crate) wallet_store: Arc<dyn WalletStore>,
 }
 
+#[derive(Clone, Copy, Default)]
+pub(crate) struct WriteOptions {
+    /// Fetch a storage token even if the precondition names a version.
+    pub may_be_new: bool,
+    /// A deletion keeps the record's slot.
+    pub keeps_marker: bool,
+}
+
 /// A successful read.
 #[derive(Clone, Debug)]
 pub struct CompletedRead {
-    /// The latest version, or `None` if the record was never written.
+    /// The latest version, or `None` if the record was never written or its deletion is reclaimed.
     pub version: Option<Version>,
     /// Its content.
     pub value: ReadValue,
@@ -91,7 +99,11 @@ impl Client {
         let (command_sender, commands) = mpsc::unbounded_channel();
         let clock = Clock::start();
         let (network_sender, network) = watch::channel(network);
-        let finder = GuardFinder { network: network_sender, seed: seed.clone() };
+        let finder = GuardFinder {
+            network: network_sender,
+            seed: seed.clone(),
+            has_rejected_update: false.into(),
+        };
         tokio::spawn(Session { finder, commands, clock }.run());
         let operation_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS as usize));
         Self {
@@ -172,7 +184,7 @@ impl Client {
     }
 
     /// Saves `plaintext` as the record's next version, or deletes the record if it is `None`. Either
-    /// cancels the record's release.
+    /// cancels the record's release. Two handoffs after a deletion, the record is absent again.
     ///
     /// Concurrent writes of one record through this client are saved in the order of their calls.
     /// If the future is dropped before it completes, the write may or may not take effect.
@@ -193,17 +205,16 @@ impl Client {
         content: Option<(Plaintext, Option<ReleaseDraft>)>,
         precondition: Precondition,
     ) -> Result<SavedWrite, ClientError> {
-        self.run_write(keys, content, precondition, false, ready(())).await
+        self.run_write(keys, content, precondition, WriteOptions::default(), ready(())).await
     }
 
-    /// With `may_be_new`, it fetches a storage token even if `precondition` names a version.
-    /// It stages the version at once, and signs no commit before `commit_barrier` has completed.
+    /// Stages the version at once, and signs no commit before `commit_barrier` has completed.
     pub(crate) async fn run_write(
         &self,
         keys: &RecordKeys,
         content: Option<(Plaintext, Option<ReleaseDraft>)>,
         mut precondition: Precondition,
-        may_be_new: bool,
+        options: WriteOptions,
         commit_barrier: impl Future<Output = ()>,
     ) -> Result<SavedWrite, ClientError> {
         content.as_ref().map(|(plaintext, _)| plaintext.get_size_class()).transpose()?;
@@ -217,15 +228,14 @@ impl Client {
                     .max(*version);
             }
             // Staging a version that does not replace the previous write would preempt that one.
-            Precondition::NotNewerThan(_) => drop(activity.commit_lock.lock().await),
+            _ => drop(activity.commit_lock.lock().await),
         }
         let mut driver = self.start_driver().await?;
-        let (Precondition::NotNewerThan(version) | Precondition::Overwrite(version)) = precondition;
-        if may_be_new || version.is_none() {
+        if options.may_be_new || precondition.get_base_version().is_none() {
             driver.fetch_token(keys.record_id()).await;
         }
         let configuration = self.network().get_configuration(&keys.record_id());
-        let mut operation = WriteOperation::with_release(
+        let operation = WriteOperation::with_release(
             keys.clone(),
             configuration,
             content,
@@ -235,7 +245,12 @@ impl Client {
         )?
         .with_abandoned_version(activity.get_last_staged_version())
         .defer_commit();
-        driver.run_until(&mut operation, WriteOperation::is_staged).await;
+        // An unboxed operation enlarges every caller's future, and overflows an unoptimized stack.
+        let mut operation = Box::new(match options.keeps_marker {
+            true => operation.keep_marker(&mut rand::rng()),
+            false => operation,
+        });
+        driver.run_until(&mut *operation, WriteOperation::is_staged).await;
         if operation.is_staged() {
             activity.set_last_staged_version(operation.version());
         }
@@ -245,9 +260,9 @@ impl Client {
             activity.set_last_commit(commit.clone());
         }
         drop(staging_guard);
-        let (outcome, faults) = driver.wait_for_result(&mut operation).await?;
+        let (outcome, faults) = driver.wait_for_result(&mut *operation).await?;
         let configuration = operation.configuration().clone();
-        let completion = tokio::spawn(driver.complete_write(operation));
+        let completion = tokio::spawn(driver.complete_write(*operation));
         Ok(SavedWrite { proof: outcome.proof, configuration, faults, completion })
     }
 
@@ -265,14 +280,14 @@ impl Client {
     ) -> Result<CompletedRead, ClientError> {
         let mut driver = self.start_driver().await?;
         let configuration = self.network().get_configuration(&keys.record_id());
-        let mut operation = configure(ReadOperation::new(
+        let mut operation = Box::new(configure(ReadOperation::new(
             keys.clone(),
             configuration,
             hint,
             self.clock.now(),
             &mut rand::rng(),
-        ));
-        let (outcome, faults) = driver.wait_for_result(&mut operation).await?;
+        )));
+        let (outcome, faults) = driver.wait_for_result(&mut *operation).await?;
         Ok(CompletedRead {
             version: outcome.version,
             value: outcome.value,

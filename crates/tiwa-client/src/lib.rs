@@ -3,13 +3,17 @@
 //! [`Vault`] holds one owner's named records, and is the API for applications.
 //! [`Client`] reads and writes single records by their keys, through onion circuits.
 
+mod avoidance;
 mod client;
 mod cover;
+mod discovery;
 mod error;
 mod feed_scan;
+mod guard_finder;
 mod guard_link;
 mod network_view;
 mod operation_driver;
+mod peer_search;
 mod proxy;
 mod record_activity;
 mod release;
@@ -21,7 +25,7 @@ pub mod vault;
 pub use client::{Client, CompletedRead, SavedWrite};
 pub use error::ClientError;
 pub use feed_scan::FeedScan;
-pub use network_view::NetworkView;
+pub use network_view::{DataLoss, NetworkView};
 pub use proxy::{ProxyError, parse_proxy};
 pub use release::{CollectedRelease, CompletedCheckIn, OpenedEnvelope, ReleaseStatus};
 pub use tiwa_crypto::{
@@ -32,9 +36,10 @@ pub use tiwa_crypto::{
 };
 pub use tiwa_protocol::register::{
     MemberFault, OperationError, Precondition, ReadHint, ReadValue, SaveProof, StoredRelease,
-    Version,
+    Uncertainty, Version,
 };
 pub use tiwa_protocol::release::{Policy, ReleaseDraft, ReleaseNote, feed::FeedCursor};
 pub use tiwa_protocol::token::{Invitation, TokenBalance, Wallet};
+pub use tiwa_transport::{ByteStream, Dialer};
 pub use tokens::{MemoryWalletStore, TokenError, WalletStore};
 pub use vault::Vault;

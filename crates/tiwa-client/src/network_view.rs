@@ -4,16 +4,20 @@ use std::{
     collections::VecDeque,
     net::SocketAddr,
     sync::{Arc, Mutex, MutexGuard},
-    time::Instant,
 };
 
 use tiwa_crypto::{encoding::decode, hash::Digest, keys::RecordId};
 use tiwa_protocol::{
-    directory::{Directory, GenesisError, SignedGenesis, SyncResponse},
+    directory::{
+        AuthorityProof, Directory, Entry, GenesisError, LogOutage, SignedGenesis, SyncResponse,
+    },
     overlay::Topology,
     placement::{Configuration, get_shard},
 };
-use tiwa_transport::Connector;
+use tiwa_transport::{Connector, Dialer};
+use tokio::time::Instant;
+
+use crate::avoidance::Avoidance;
 
 /// More than the guards of one network are apart.
 const MAX_SHARED_EPOCHS: usize = 32;
@@ -29,7 +33,38 @@ pub struct NetworkView {
     proxy: Option<SocketAddr>,
     shared_epochs: Option<Arc<Mutex<SharedEpochs>>>,
     pub(crate) topology: Arc<Topology>,
-    pub(crate) bootstrap_addresses: Arc<[SocketAddr]>,
+    pub(crate) network_file: Arc<SignedGenesis>,
+    dialer: Option<Arc<dyn Dialer>>,
+    pub(crate) avoidance: Avoidance,
+    /// The period in which the log has lost an epoch that this client had verified.
+    lost_period: Option<LogOutage>,
+    /// That epoch, until the log has recorded the rollback.
+    pub(crate) rollback_proof: Option<Box<AuthorityProof>>,
+}
+
+/// An event in which the network may have lost saved versions. Times are Unix times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DataLoss {
+    /// Peers were restored from old disks, which undid changes between these times.
+    Rollback {
+        /// The time of the last surviving epoch.
+        start_ms: u64,
+        /// The time at which the log resumed.
+        end_ms: u64,
+    },
+    /// The groups gave up the missing members of some shards.
+    Abandonment {
+        /// The time of their latest such decision.
+        time_ms: u64,
+    },
+}
+
+impl DataLoss {
+    /// The time of the event.
+    pub fn time_ms(self) -> u64 {
+        let (Self::Rollback { end_ms: time_ms, .. } | Self::Abandonment { time_ms }) = self;
+        time_ms
+    }
 }
 
 impl NetworkView {
@@ -46,13 +81,22 @@ impl NetworkView {
             proxy: None,
             shared_epochs: None,
             created_at: Instant::now(),
-            bootstrap_addresses: network.bootstrap_peers.iter().map(|peer| peer.address).collect(),
+            network_file: Arc::new(network.clone()),
+            dialer: None,
+            avoidance: Avoidance::default(),
+            lost_period: None,
+            rollback_proof: None,
         }
     }
 
     /// With a `proxy`, clients of this view connect only through that SOCKS5 server.
     pub fn with_proxy(&self, proxy: Option<SocketAddr>) -> Self {
         Self { proxy, ..self.clone() }
+    }
+
+    /// Makes the clients of the returned view open their connections with `dialer`, unless they have a proxy.
+    pub fn with_dialer(&self, dialer: Arc<dyn Dialer>) -> Self {
+        Self { dialer: Some(dialer), ..self.clone() }
     }
 
     /// Makes the clients of the returned view apply each epoch once between them. Each still downloads
@@ -69,12 +113,27 @@ impl NetworkView {
 
     /// Returns the connector for every connection of a client.
     pub(crate) fn create_connector(&self) -> Connector {
-        Connector::for_client(self.directory.network_id()).with_proxy(self.proxy)
+        Connector::for_client(self.directory.network_id())
+            .with_proxy(self.proxy)
+            .with_dialer(self.dialer.clone())
     }
 
     /// The membership and the committees.
     pub fn directory(&self) -> &Directory {
         &self.directory
+    }
+
+    /// Lists the losses that the directory records or that this client has detected, oldest first.
+    pub fn list_data_losses(&self) -> Vec<DataLoss> {
+        let recorded = self.directory.iter_outages().filter(|outage| outage.is_rollback);
+        let mut losses: Vec<_> = (recorded.chain(&self.lost_period))
+            .map(|&LogOutage { start_ms, end_ms, .. }| DataLoss::Rollback { start_ms, end_ms })
+            .collect();
+        let times = self.directory.iter_abandoned_configurations().map(|(_, time_ms)| time_ms);
+        losses.extend(times.max().map(|time_ms| DataLoss::Abandonment { time_ms }));
+        losses.sort_by_key(|loss| loss.time_ms());
+        losses.dedup();
+        losses
     }
 
     /// Extrapolates the epoch's signed time. A guard can serve an old epoch, so it may be far behind.
@@ -94,8 +153,13 @@ impl NetworkView {
         if let Some(view) = self.find_shared_epoch(&response) {
             return Ok(Some(view));
         }
-        let directory =
-            self.directory.apply_sync_response(&response).map_err(|error| error.to_string())?;
+        let directory = match self.directory.apply_sync_response(&response) {
+            Ok(Some(directory)) => Some(directory),
+            result => match self.switch_branch(&response) {
+                None => result.map_err(|error| error.to_string())?,
+                branch => branch,
+            },
+        };
         Ok(directory.map(|directory| {
             let has_same_peers = directory.get_peers_hash() == self.directory.get_peers_hash();
             let topology = if has_same_peers {
@@ -123,7 +187,19 @@ impl NetworkView {
     }
 
     fn with_epoch(&self, directory: Directory, topology: Arc<Topology>) -> Self {
-        Self { directory, topology, created_at: Instant::now(), ..self.clone() }
+        let lost_period =
+            directory.find_lost_period(&self.directory).or(self.lost_period.as_ref()).cloned();
+        let is_valid = |entry| directory.validate_entry(&entry).is_ok();
+        let rollback_proof = (self.rollback_proof.clone())
+            .filter(|proof| is_valid(Entry::Rollback(proof.clone())))
+            .or_else(|| directory.find_rollback_proof(&self.directory).map(Box::new));
+        let created_at = Instant::now();
+        Self { directory, topology, created_at, lost_period, rollback_proof, ..self.clone() }
+    }
+
+    fn switch_branch(&self, response: &SyncResponse) -> Option<Directory> {
+        let genesis = response.starts_at_genesis().then(|| self.network_file.verify().ok())??;
+        self.directory.switch_branch(&genesis, response)
     }
 
     fn lock_shared_epochs(&self) -> Option<MutexGuard<'_, SharedEpochs>> {

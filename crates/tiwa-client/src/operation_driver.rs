@@ -129,8 +129,14 @@ impl OperationDriver {
     fn send_requests(&mut self, operation: &mut impl Operation) {
         let (network, now, rng) =
             (self.client.network(), self.client.clock.now(), &mut rand::rng());
-        for request_id in self.substitution.update_members(operation, network.directory(), now, rng)
-        {
+        let (avoided_peers, _) = network.avoidance.get_peers();
+        for request_id in self.substitution.update_members(
+            operation,
+            network.directory(),
+            &avoided_peers,
+            now,
+            rng,
+        ) {
             self.admission.handle_event(operation, request_id, RequestEvent::Failed, now, rng);
         }
         let mut requests = self.admission.poll_requests(operation, now, rng);

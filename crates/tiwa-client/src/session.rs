@@ -18,14 +18,15 @@ use tokio::sync::{mpsc, oneshot};
 use crate::{
     Client, ClientError, NetworkView,
     cover::{SessionRequest, draw_cover_interval, generate_cover_read},
-    guard_link::{GuardFinder, GuardLink},
+    guard_finder::GuardFinder,
+    guard_link::GuardLink,
 };
 
 /// A guard that ends a connection sooner has failed. Otherwise it could bypass the [`UpdatePacer`]
 /// with the first updates of many connections.
 const MIN_CONNECTION_DURATION: Duration = Duration::from_secs(60);
 
-/// A guard must acknowledge the first request on an idle link within this time, or within twice the
+/// A guard must acknowledge the first request on an idle link within this time, or within 3 times the
 /// time that connecting took.
 const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -90,7 +91,6 @@ impl Session {
     pub async fn run(mut self) {
         let mut failed_guard = None;
         while let Some(command) = self.commands.recv().await {
-            let started_at = self.clock.now();
             match self.finder.connect_to_guard(failed_guard).await {
                 Ok((guard_id, link)) => {
                     let entry_relays = list_entry_relays(&self.finder.get_network(), guard_id);
@@ -103,10 +103,8 @@ impl Session {
                         observer: None,
                     };
                     self.handle_command(&mut connection, command);
-                    let acknowledgement_timeout = MIN_ACKNOWLEDGEMENT_TIMEOUT
-                        .max(2 * self.clock.now().duration_since(started_at));
                     let stable_at = self.clock.now() + MIN_CONNECTION_DURATION;
-                    self.serve_connection(&mut connection, acknowledgement_timeout).await;
+                    self.serve_connection(&mut connection).await;
                     // Their first requests open the next connection.
                     for sender in connection.pending_starts.into_iter().filter_map(|start| start.1)
                     {
@@ -129,11 +127,9 @@ impl Session {
     }
 
     /// Returns when the guard fails or misbehaves, or the client is dropped.
-    async fn serve_connection(
-        &mut self,
-        connection: &mut Connection,
-        acknowledgement_timeout: Duration,
-    ) -> Option<()> {
+    async fn serve_connection(&mut self, connection: &mut Connection) -> Option<()> {
+        let link_delay = connection.link.delay;
+        let acknowledgement_timeout = MIN_ACKNOWLEDGEMENT_TIMEOUT.max(3 * link_delay);
         let log_time_ms = self.finder.get_network().directory().log_time_ms();
         let mut acknowledgement_deadline = None;
         let mut cover_at = self.clock.now() + draw_cover_interval();
@@ -151,8 +147,8 @@ impl Session {
             let start_deadline = connection.pending_starts.first().map(|&(deadline, _)| deadline);
             let Connection { originator, link, .. } = connection;
             deliver_events(originator.poll_events(self.clock.now()));
-            let guard_deadline =
-                acknowledgement_deadline.into_iter().chain(originator.get_guard_deadline()).min();
+            let report_deadline = originator.get_guard_deadline().map(|time| time + link_delay);
+            let guard_deadline = acknowledgement_deadline.into_iter().chain(report_deadline).min();
             // On a busy link, a request may wait behind a slow upload.
             let get_request_deadline = move |now| match guard_deadline {
                 None => Some(now + acknowledgement_timeout),
@@ -233,7 +229,7 @@ impl Session {
                 }
             }
             AccessMessage::Acknowledgement => {}
-            AccessMessage::Request { .. } | AccessMessage::Subscribe(_) => return None,
+            _ => return None,
         }
         Some(())
     }

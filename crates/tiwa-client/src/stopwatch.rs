@@ -1,6 +1,8 @@
 //! Measures the age of a value on a device that may be suspended.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
+
+use tokio::time::Instant;
 
 /// The monotonic clock stops during a suspension, and the wall clock can be set back.
 #[derive(Clone, Copy)]

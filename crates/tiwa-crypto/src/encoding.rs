@@ -85,6 +85,38 @@ pub mod hex_or_bytes {
     }
 }
 
+/// Serde adapter for a value that no person edits: its encoding as one hexadecimal string in text
+/// formats, and the value itself in binary formats.
+pub mod opaque {
+    use serde::{
+        Deserializer, Serialize, Serializer,
+        de::{DeserializeOwned, Error},
+    };
+
+    /// Serializes `value`.
+    pub fn serialize<S: Serializer>(
+        value: &impl Serialize,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            hex::serialize(super::encode(value), serializer)
+        } else {
+            value.serialize(serializer)
+        }
+    }
+
+    /// Deserializes the output of [`serialize`].
+    pub fn deserialize<'de, D: Deserializer<'de>, T: DeserializeOwned>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        if deserializer.is_human_readable() {
+            super::decode(&hex::deserialize::<_, Vec<u8>>(deserializer)?).map_err(Error::custom)
+        } else {
+            T::deserialize(deserializer)
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -165,6 +165,11 @@ impl PeerConfig {
         self.data_dir.join("store")
     }
 
+    /// Returns the directory of the peer's copy of the log.
+    pub fn get_directory_log_path(&self) -> PathBuf {
+        self.data_dir.join("directory")
+    }
+
     /// Returns the file that holds the peer's private keys as an issuer of storage tokens.
     pub fn get_issuer_key_path(&self) -> PathBuf {
         self.seed_file.with_file_name("issuer.key")

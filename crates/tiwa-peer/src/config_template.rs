@@ -37,7 +37,7 @@ pub(crate) fn format_config(config: &PeerConfig) -> String {
         ),
         (
             "The public address to which other peers connect, if it is not listen_address.",
-            format_optional("advertised_address", config.advertised_address, "203.0.113.7:7400"),
+            format_optional("advertised_address", config.advertised_address, "203.0.113.7:8443"),
         ),
         (
             "The most disk space for data_dir. The peer refuses new records well before that.",

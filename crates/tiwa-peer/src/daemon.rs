@@ -23,7 +23,7 @@ use tracing::Level;
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
 use crate::{
-    LogLevel, PeerConfig, PeerError,
+    EmbeddedHost, LogLevel, PeerConfig, PeerError,
     direct_links::DirectLinks,
     directory_driver::{DirectoryChannels, DirectoryCommand, run_directory},
     feed_server::FeedServer,
@@ -34,7 +34,7 @@ use crate::{
     overlay_links::OverlayLinks,
     peer_view::PeerView,
     read_network_file,
-    status::StatusFile,
+    status::SharedStatus,
     storage_driver::{StorageChannels, run_storage},
     system_clocks::start_unadjusted_clock,
     ticker::suspend_idle_thread,
@@ -51,8 +51,10 @@ pub(crate) struct PeerContext {
     pub identity_key: SigningKey,
     pub bootstrap_peers: Vec<BootstrapPeer>,
     pub clock: Clock,
+    /// The Unix time at the origin of `clock`, if that replaces the system clock.
+    pub embedded_start_ms: Option<u64>,
     pub connector: Connector,
-    pub status_file: StatusFile,
+    pub status: SharedStatus,
     pub view: watch::Receiver<PeerView>,
     pub directory_commands: mpsc::Sender<DirectoryCommand>,
     /// Set while the peer is a guard and its store holds no share.
@@ -89,15 +91,21 @@ fn run_incarnation(config_path: &Path, observer: CircuitObserver) -> Result<(), 
         let listen_for = |kind| signal(kind).map_err(PeerError::Runtime);
         let mut terminate = listen_for(SignalKind::terminate())?;
         let mut interrupt = listen_for(SignalKind::interrupt())?;
-        let leave = listen_for(SignalKind::user_defined1())?;
+        let mut leave_signal = listen_for(SignalKind::user_defined1())?;
+        let leave = async { leave_signal.recv().await.unwrap_or_default() };
+        // Log rotation sends this, and a service manager restarts no process that it ends.
+        let _hangup = listen_for(SignalKind::hangup())?;
         let config = PeerConfig::load(config_path)?;
-        let status_file = StatusFile::acquire(config_path)?;
+        let status = SharedStatus::publish_to_file(config_path)?;
         start_logging(config.log_level);
+        if let Err(error) = tiwa_transport::check_congestion_control() {
+            tracing::warn!(%error, "TCP links will be slow on lossy paths; run `modprobe tcp_bbr`");
+        }
         if let Err(error) = raise_open_file_limit() {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
         tokio::select! {
-            result = run_threads(config, config_path, status_file, leave, observer) => result,
+            result = run_tasks(config, config_path, None, status, leave, observer) => result,
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
         }
@@ -111,18 +119,22 @@ pub fn raise_open_file_limit() -> std::io::Result<u64> {
     Ok(hard_limit)
 }
 
-async fn run_threads(
+/// Without a `host`, the peer uses the machine's sockets and clocks, and several threads.
+pub(crate) async fn run_tasks(
     config: PeerConfig,
     config_path: &Path,
-    status_file: StatusFile,
-    mut leave: tokio::signal::unix::Signal,
+    host: Option<EmbeddedHost>,
+    status: SharedStatus,
+    leave: impl Future<Output = ()>,
     circuit_observer: CircuitObserver,
 ) -> Result<(), PeerError> {
     let network = read_network_file(&config.network_file)?;
     let genesis = Arc::new(network.verify().map_err(PeerError::for_file(&config.network_file))?);
     let PeerKeys { identity_key } = PeerKeys::from_seed(&config.read_seed()?);
     let connector =
-        Connector::for_peer(genesis.network_id(), &identity_key, config.listen_address.ip());
+        Connector::for_peer(genesis.network_id(), &identity_key, config.listen_address.ip())
+            .with_dialer(host.as_ref().map(|host| host.dialer.clone()));
+    let is_embedded = host.is_some();
     let (view_sender, view) = watch::channel(PeerView::from_genesis(genesis));
     let (directory_commands, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
     let (seal_demand_sender, seal_demands) = mpsc::channel(MAX_QUEUED_COMMANDS);
@@ -132,9 +144,10 @@ async fn run_threads(
         config,
         identity_key,
         bootstrap_peers: network.bootstrap_peers,
-        clock: start_unadjusted_clock(),
+        clock: if is_embedded { Clock::start() } else { start_unadjusted_clock() },
+        embedded_start_ms: host.as_ref().map(|host| host.start_time_ms),
         connector,
-        status_file,
+        status,
         view,
         directory_commands,
         accepts_clients: AtomicBool::new(false),
@@ -143,20 +156,16 @@ async fn run_threads(
 
     let (issuer, issuer_queue) = IssuerDriver::new(context.clone(), reply_sender.clone());
     let monitor = Monitor::new(context.clone(), config_path)?;
-    let (runtime_sender, link_runtime) = oneshot::channel();
-    let link_thread = tokio::spawn(run_thread("direct-links", || async {
-        let _ = runtime_sender.send(Handle::current());
-        std::future::pending().await
-    }));
-    let Ok(link_runtime) = link_runtime.await else {
-        return link_thread.await.map_err(|_| PeerError::ThreadStopped)?;
-    };
+    let link_runtime = if is_embedded { Handle::current() } else { start_link_thread().await? };
     let (direct_links, inboxes) = DirectLinks::new(context.clone(), link_runtime);
     let (overlay_links, overlay_acceptor) = OverlayLinks::new(context.clone());
     let (feed_server, feed_queries) = FeedServer::new();
     let listener =
-        Listener::bind(context.clone(), overlay_acceptor, direct_links.clone(), feed_server)?;
-    tokio::spawn(listener.run());
+        Listener::new(context.clone(), overlay_acceptor, direct_links.clone(), feed_server);
+    match host {
+        Some(host) => listener.accept_streams(host.incoming),
+        None => listener.bind_sockets()?,
+    }
     let directory_channels = DirectoryChannels {
         context: context.clone(),
         links: direct_links.clone(),
@@ -176,19 +185,41 @@ async fn run_threads(
         replies: reply_sender,
         feed_queries,
     };
-    let directory_commands = context.directory_commands.clone();
-    tokio::spawn(async move {
-        leave.recv().await;
-        let _ = directory_commands.send(DirectoryCommand::Leave).await;
-    });
+    let forward_leave = async {
+        leave.await;
+        let _ = context.directory_commands.send(DirectoryCommand::Leave).await;
+        std::future::pending().await
+    };
     tokio::select! {
-        result = run_thread("directory", || run_directory(directory_channels)) => result,
-        result = run_thread("storage", || run_storage(storage_channels)) => result,
-        result = run_thread("monitor", || monitor.run()) => result,
-        result = run_thread("issuer", || issuer.run()) => result,
+        never = forward_leave => never,
+        result = run_task("directory", is_embedded, || run_directory(directory_channels)) => result,
+        result = run_task("storage", is_embedded, || run_storage(storage_channels)) => result,
+        result = run_task("monitor", is_embedded, || monitor.run()) => result,
+        result = run_task("issuer", is_embedded, || issuer.run()) => result,
         never = run_overlay(&context, overlay_links, request_sender, issuer_queue, replies) => never,
     }?;
     publish_membership(&context).map_or(Ok(()), |cause| Err(PeerError::Departed(cause)))
+}
+
+async fn start_link_thread() -> Result<Handle, PeerError> {
+    let (runtime_sender, runtime) = oneshot::channel();
+    let thread = tokio::spawn(run_thread("direct-links", || async {
+        let _ = runtime_sender.send(Handle::current());
+        std::future::pending().await
+    }));
+    match runtime.await {
+        Ok(runtime) => Ok(runtime),
+        Err(_) => Err(thread.await.ok().and_then(Result::err).unwrap_or(PeerError::ThreadStopped)),
+    }
+}
+
+/// An embedded peer has no threads, because a paused runtime does not wait for them.
+async fn run_task<F: Future<Output = Result<(), PeerError>>>(
+    name: &str,
+    is_embedded: bool,
+    start: impl FnOnce() -> F + Send + 'static,
+) -> Result<(), PeerError> {
+    if is_embedded { Box::pin(start()).await } else { run_thread(name, start).await }
 }
 
 /// Runs a future that may block on a thread of its own.

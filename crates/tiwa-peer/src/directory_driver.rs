@@ -1,13 +1,10 @@
 //! The event loop that runs the directory node.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tiwa_crypto::onion::OnionPublicKey;
 use tiwa_protocol::{
-    directory::{
-        Activation, Directory, DirectoryAction, DirectoryNode, Entry, Membership, NodeConfig,
-        PeerId,
-    },
+    directory::{Directory, DirectoryAction, DirectoryNode, Entry, Membership, NodeConfig, PeerId},
     link::DirectChannel,
     overlay::LinkReport,
     placement::ConfigurationId,
@@ -27,15 +24,17 @@ use crate::{
     system_clocks::{SystemClocks, get_wall_time_ms},
 };
 
-const LOG_DIRECTORY_NAME: &str = "directory";
 /// Most messages that share one sync.
 const MAX_BATCH_MESSAGES: usize = 32;
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Ten times the interval between the epochs of an idle log.
+const STALL_THRESHOLD: Duration = Duration::from_secs(30);
 
 /// Input from the peer's other threads.
 pub enum DirectoryCommand {
     /// When each overlay link last received bytes, and the relay's measurement if it has a new one.
     ReportLinks(Vec<(PeerId, MonotonicTime)>, Option<LinkReport>),
-    SubmitActivation(Box<Activation>),
+    SubmitEntry(Box<Entry>),
     ExpireOnionKey(OnionPublicKey),
     /// The seals that the shard host lacks, and the time of that observation.
     SetMissingSeals(Vec<(PeerId, ConfigurationId)>, MonotonicTime),
@@ -52,11 +51,44 @@ pub struct DirectoryChannels {
     pub seal_demands: mpsc::Sender<ConfigurationId>,
 }
 
+/// Reports a log that has stalled or forked.
+struct LogProgress {
+    epoch: u64,
+    advanced_at: MonotonicTime,
+    next_check_at: MonotonicTime,
+}
+
+impl LogProgress {
+    fn publish_status(&mut self, node: &DirectoryNode, context: &PeerContext) {
+        let (now, directory) = (context.clock.now(), node.get_directory());
+        self.next_check_at = now + CHECK_INTERVAL;
+        if directory.epoch() > self.epoch {
+            (self.epoch, self.advanced_at) = (directory.epoch(), now);
+        }
+        let is_stalled = now >= self.advanced_at + STALL_THRESHOLD;
+        let lost_period_ms = node.get_lost_period().map(|lost| (lost.start_ms, lost.end_ms));
+        context.status.update_status(|status| {
+            if is_stalled && !status.is_directory_stalled {
+                tracing::warn!(epoch = self.epoch, "the directory has made no epoch for 30 s");
+            }
+            if lost_period_ms.is_some() && status.lost_period_ms.is_none() {
+                tracing::warn!(
+                    epoch = self.epoch,
+                    "other peers were rolled back and have lost this epoch; see `tiwa peer status`"
+                );
+            }
+            (status.is_directory_stalled, status.lost_period_ms) = (is_stalled, lost_period_ms);
+            status.has_stopped_voting = node.has_stopped_voting();
+            status.recovery_count = directory.count_recoveries();
+        });
+    }
+}
+
 /// Also follows the log after a departure, until the storage thread has erased every share.
 pub async fn run_directory(mut channels: DirectoryChannels) -> Result<(), PeerError> {
     let context = channels.context.clone();
     let (config, clock) = (&context.config, context.clock);
-    let path = config.data_dir.join(LOG_DIRECTORY_NAME);
+    let path = config.get_directory_log_path();
     let (mut log, stored_records) =
         DirectoryLog::open(&path).map_err(PeerError::for_file(&path))?;
     let mut keyring = OnionKeyring::generate(clock.now());
@@ -72,17 +104,27 @@ pub async fn run_directory(mut channels: DirectoryChannels) -> Result<(), PeerEr
         node_config,
         genesis,
         &stored_records,
-        get_wall_time_ms(),
+        get_wall_time_ms(&context),
         clock.now(),
         &mut rand::rng(),
     )
     .map_err(PeerError::for_file(&path))?;
+    config.apply_voting_stop(&mut node)?;
+    let mut progress = LogProgress {
+        epoch: node.get_directory().epoch(),
+        advanced_at: clock.now(),
+        next_check_at: clock.now(),
+    };
     let mut system_clocks = SystemClocks::load(&config.data_dir, &mut node);
     // A copy of the log, from which it is rebuilt if the disk damages it while the peer runs.
     let mut records: Vec<_> = (0..).zip(stored_records).collect();
     channels.publish_directory(node.get_directory().clone(), &mut node, &mut keyring);
     loop {
-        context.status_file.record_progress(DiskThread::Directory);
+        context.status.record_progress(DiskThread::Directory);
+        if clock.now() >= progress.next_check_at {
+            config.apply_voting_stop(&mut node)?;
+            progress.publish_status(&node, &context);
+        }
         let mut actions: Vec<_> = std::iter::from_fn(|| node.poll_action()).collect();
         let is_idle = actions.is_empty();
         if let Some(first_index) = take_records(&mut actions, &mut records) {
@@ -169,7 +211,7 @@ impl DirectoryChannels {
             node.rotate_onion_key(onion_key, now);
         }
         view.onion_keys = keyring.list_keys();
-        self.context.status_file.update_status(|status| {
+        self.context.status.update_status(|status| {
             // The other threads set these again once they have applied the change.
             if status.directory_hash != directory.get_public_hash() {
                 (status.is_connected, status.is_serving) = (false, false);
@@ -202,8 +244,12 @@ fn handle_command(
                 node.set_slow_peers(report.slow_peers);
             }
         }
-        DirectoryCommand::SubmitActivation(activation) => {
-            if let Err(error) = node.submit_entry(Entry::Activation(*activation), now) {
+        DirectoryCommand::SubmitEntry(entry) => {
+            // A client may have sent any other entry, and no line may date its connection.
+            let is_activation = matches!(*entry, Entry::Activation(_));
+            if let Err(error) = node.submit_entry(*entry, now)
+                && is_activation
+            {
                 tracing::debug!(%error, "activation not submitted");
             }
         }

@@ -4,6 +4,7 @@
 //! a disk wait nor a handoff delays a frame or a vote.
 
 mod batched_store;
+mod bootstrap_server;
 mod config;
 mod config_template;
 mod connection_pool;
@@ -11,6 +12,7 @@ mod daemon;
 mod dial_back;
 mod direct_links;
 mod directory_driver;
+mod embedded;
 mod error;
 mod feed_server;
 mod files;
@@ -29,14 +31,16 @@ mod system_clocks;
 mod ticker;
 mod traffic_estimate;
 mod traffic_ledger;
+mod voting_stop;
 
 pub use config::{LogLevel, PeerConfig, check_advertised_address};
 pub use daemon::{raise_open_file_limit, run_observed_peer, run_peer};
+pub use embedded::{EmbeddedHost, IncomingStreams, run_embedded_peer};
 pub use error::PeerError;
 pub use files::{create_private_file, read_network_file, read_text_file, write_network_file};
 pub use monitor::DepartureCause;
 pub use resource_usage::{ResourceUsage, count_stored_configurations};
-pub use status::{PeerStatus, ShardReport, is_peer_running, read_status};
+pub use status::{PeerStatus, ShardReport, SharedStatus, is_peer_running, read_status};
 pub use traffic_estimate::{
     compute_cover_bytes_per_s, compute_min_bandwidth_cap, compute_min_traffic_cap,
     estimate_monthly_traffic,

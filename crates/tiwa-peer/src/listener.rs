@@ -10,18 +10,16 @@ use std::{
 };
 
 use nix::sys::resource::{Resource, getrlimit};
-use tiwa_crypto::encoding::{decode, encode};
-use tiwa_protocol::{
-    directory::MAX_SYNC_RESPONSE_BYTES, link::LinkPurpose, overlay::AccessMessage,
-};
-use tiwa_transport::{Acceptor, Connection, LinkOptions, QuicListener};
+use tiwa_protocol::link::LinkPurpose;
+use tiwa_transport::{Acceptor, Connection, QuicListener};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     time::{Instant, sleep_until},
 };
 
 use crate::{
-    PeerError,
+    IncomingStreams, PeerError,
+    bootstrap_server::serve_bootstrap,
     connection_pool::{ConnectionPool, compute_source_id},
     daemon::PeerContext,
     dial_back::DialBackService,
@@ -39,17 +37,9 @@ const MAX_UNLISTED_CONNECTIONS: usize = 8192;
 const MAX_BOOTSTRAP_CONNECTIONS: usize = 32;
 const LISTEN_BACKLOG: u32 = 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
-const BOOTSTRAP_LINK: LinkOptions = LinkOptions {
-    max_message_bytes: 64,
-    max_queued_bytes: MAX_SYNC_RESPONSE_BYTES,
-    silence_timeout: Duration::from_secs(120),
-    heartbeat_interval: None,
-};
 
 pub struct Listener {
     context: Arc<PeerContext>,
-    socket: TcpListener,
-    quic_socket: QuicListener,
     acceptor: Acceptor,
     overlay_links: LinkSpawner,
     direct_links: Arc<DirectLinks>,
@@ -63,25 +53,19 @@ pub struct Listener {
 }
 
 impl Listener {
-    pub fn bind(
+    pub fn new(
         context: Arc<PeerContext>,
         overlay_links: LinkSpawner,
         direct_links: Arc<DirectLinks>,
         feed_server: FeedServer,
-    ) -> Result<Arc<Self>, PeerError> {
-        let address = context.config.listen_address;
-        let socket = bind_socket(address).map_err(|error| PeerError::Listen(address, error))?;
+    ) -> Arc<Self> {
         let acceptor =
             Acceptor::new(context.view.borrow().directory.network_id(), &context.identity_key);
-        let quic_socket =
-            acceptor.bind_quic(address).map_err(|error| PeerError::Listen(address, error))?;
         // The pools leave open files for the peer's own links and its store.
         let file_limit =
             getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize);
-        Ok(Arc::new(Self {
+        Arc::new(Self {
             context,
-            socket,
-            quic_socket,
             acceptor,
             overlay_links,
             direct_links,
@@ -92,13 +76,34 @@ impl Listener {
             bootstrap_connections: ConnectionPool::new(MAX_BOOTSTRAP_CONNECTIONS),
             feed_connections: ConnectionPool::new(feed_server::MAX_CONNECTIONS.min(file_limit / 8)),
             dial_back: DialBackService::new(),
-        }))
+        })
     }
 
-    pub async fn run(self: Arc<Self>) {
-        tokio::spawn(self.clone().accept_quic_connections());
+    pub fn bind_sockets(self: Arc<Self>) -> Result<(), PeerError> {
+        let address = self.context.config.listen_address;
+        let describe_error = |error| PeerError::Listen(address, error);
+        let socket = bind_socket(address).map_err(describe_error)?;
+        let quic_socket = self.acceptor.bind_quic(address).map_err(describe_error)?;
+        tokio::spawn(self.clone().accept_quic_connections(quic_socket));
+        tokio::spawn(self.accept_tcp_connections(socket));
+        Ok(())
+    }
+
+    pub fn accept_streams(self: Arc<Self>, mut incoming: IncomingStreams) {
+        tokio::spawn(async move {
+            while let Some((stream, source)) = incoming.recv().await {
+                let acceptor = self.acceptor.clone();
+                self.start_handshake(
+                    source,
+                    async move { acceptor.accept_stream(stream).await.ok() },
+                );
+            }
+        });
+    }
+
+    async fn accept_tcp_connections(self: Arc<Self>, socket: TcpListener) {
         loop {
-            let Ok((stream, source)) = self.socket.accept().await else {
+            let Ok((stream, source)) = socket.accept().await else {
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             };
@@ -114,9 +119,9 @@ impl Listener {
     }
 
     /// Only listed peers may use QUIC.
-    async fn accept_quic_connections(self: Arc<Self>) {
+    async fn accept_quic_connections(self: Arc<Self>, socket: QuicListener) {
         loop {
-            let ((attempt, source), listener) = (self.quic_socket.accept().await, self.clone());
+            let ((attempt, source), listener) = (socket.accept().await, self.clone());
             self.start_handshake(source, async move {
                 let connection = listener.acceptor.accept_quic(attempt).await.ok();
                 connection.filter(|connection| listener.is_listed(connection))
@@ -174,7 +179,7 @@ impl Listener {
             LinkPurpose::Direct(channel) => {
                 self.direct_links.serve_connection(connection, channel).await
             }
-            LinkPurpose::Bootstrap => self.serve_bootstrap(connection).await,
+            LinkPurpose::Bootstrap => serve_bootstrap(&self.context, connection).await,
             LinkPurpose::DialBack { port } => {
                 let target = SocketAddr::new(source_ip, port);
                 self.dial_back.serve_request(&self.context, connection, target).await
@@ -185,25 +190,6 @@ impl Listener {
             _ => {
                 self.overlay_links.serve_connection(connection, compute_source_id(source_ip)).await
             }
-        }
-    }
-
-    /// Answers one subscription, and waits for the client to close the connection.
-    async fn serve_bootstrap(&self, connection: Connection) {
-        let (mut link, sender, writer) = connection.into_link(BOOTSTRAP_LINK);
-        let answer_request = async {
-            if let Ok(Ok(AccessMessage::Subscribe(request))) =
-                link.receive_message().await.as_deref().map(decode)
-            {
-                let directory = self.context.view.borrow().directory.clone();
-                let response = encode(&directory.serve_sync_request(request));
-                sender.send_message(encode(&AccessMessage::DirectoryUpdate(response)));
-                let _ = link.receive_message().await;
-            }
-        };
-        tokio::select! {
-            _ = writer.run() => {}
-            _ = tokio::time::timeout(BOOTSTRAP_LINK.silence_timeout, answer_request) => {}
         }
     }
 }

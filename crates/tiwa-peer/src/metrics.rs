@@ -1,7 +1,7 @@
 //! Prometheus metrics.
 //!
 //! Whoever reads them may also watch the network. So none counts or times requests, circuits,
-//! clients, records or link utilization. Usage is sampled hourly and rounded up to a gigabyte.
+//! clients, readable records or link utilization. Usage is sampled hourly and rounded up to a gigabyte.
 
 use std::{io, net::SocketAddr, time::Duration};
 
@@ -84,6 +84,14 @@ pub fn format_metrics(
     add_gauge("disk_bytes", "Disk use, hourly and rounded up.", round_up(usage.disk_bytes));
     let help = "1 if the system clock disagrees with the network time.";
     add_gauge("clock_wrong", help, status.is_clock_wrong().into());
+    let help = "1 if the peer has had no new directory epoch for 30 s.";
+    add_gauge("directory_stalled", help, status.is_directory_stalled.into());
+    let help = "1 if other peers follow a log that has lost this peer's latest epoch.";
+    add_gauge("forked", help, status.lost_period_ms.is_some().into());
+    let help = "The peer's shards that wait for missing members.";
+    add_gauge("unconfirmed_shards", help, status.list_unconfirmed_shards().len() as u64);
+    let help = "Records of the peer's shards that had under 5 shares in their last handoff.";
+    add_gauge("unreadable_records", help, status.count_unreadable_records() as u64);
     if let Some(offset_s) = status.clock_offset_s {
         let help = "The absolute difference between the system clock and the network time.";
         add_gauge("clock_error_seconds", help, offset_s.unsigned_abs());

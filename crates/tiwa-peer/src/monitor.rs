@@ -78,7 +78,7 @@ impl Monitor {
         let sample = Cell::new(self.measure_usage());
         let Some(server) = server else { return self.run_checks(&sample).await };
         let create_body = || {
-            let status = context.status_file.update_status(|status| status.clone());
+            let status = context.status.get_status();
             let link_rate = context.view.borrow().directory.link_rate();
             format_metrics(&context.config, &status, link_rate, sample.get())
         };
@@ -103,7 +103,7 @@ impl Monitor {
                 && !is_leaving
             {
                 tracing::warn!(%cause, "leaving the network");
-                context.status_file.update_status(|status| status.departure_cause = Some(cause));
+                context.status.update_status(|status| status.departure_cause = Some(cause));
                 is_leaving = context.directory_commands.try_send(DirectoryCommand::Leave).is_ok();
             }
             sleep(CHECK_INTERVAL).await;
@@ -111,7 +111,7 @@ impl Monitor {
     }
 
     fn get_network_time_ms(&self) -> Option<u64> {
-        self.context.status_file.update_status(|status| status.epoch_time_ms)
+        self.context.status.update_status(|status| status.epoch_time_ms)
     }
 
     fn measure_usage(&self) -> ResourceUsage {
@@ -184,7 +184,7 @@ pub(crate) fn publish_membership(context: &PeerContext) -> Option<DepartureCause
         let group = directory.groups().get(usize::from(peer.group.0))?;
         (group.quota == 0).then_some(DepartureCause::GroupExpelled)
     });
-    context.status_file.update_status(|status| {
+    context.status.update_status(|status| {
         status.seat_count = listing.map_or(0, |(peer_id, _)| directory.get_seat_count(peer_id));
         status.is_leaving = is_leaving;
         status.refusal = match membership {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tiwa_protocol::{
+    directory::Entry,
     link::{LinkId, LinkPurpose},
     overlay::{AssignedLink, CircuitHandle, FailureReason, Guard, Relay},
     register::IncomingRequest,
@@ -66,6 +67,11 @@ pub async fn run_overlay(
         for (link_id, message) in guard.poll_messages() {
             links.send_message(link_id, message);
         }
+        if let Some(proof) = guard.poll_rollback_proof() {
+            let command = DirectoryCommand::SubmitEntry(Box::new(Entry::Rollback(proof)));
+            // The client sends the proof to its next guard if this one drops it.
+            let _ = context.directory_commands.try_send(command);
+        }
         for (handle, request) in relay.poll_requests() {
             let is_queued = (issuer_queue.offer_request(handle, &request.message))
                 .unwrap_or_else(|| requests.try_send((handle, request)).is_ok());
@@ -80,7 +86,7 @@ pub async fn run_overlay(
                 links.close_client_links();
             }
             let is_connected = links.reconcile_links(&view.borrow(), clock.now());
-            context.status_file.update_status(|status| status.is_connected = is_connected);
+            context.status.update_status(|status| status.is_connected = is_connected);
             let received_times = links
                 .iter_peer_links()
                 .map(|link| (link.assignment.remote_id, link.last_received_at))

@@ -238,6 +238,8 @@ impl LinkSpawner {
     async fn maintain_link(self, assignment: AssignedLink) {
         let AssignedLink { remote_id, purpose, .. } = assignment;
         let find_remote = || {
+            // This fails once the peer has stopped.
+            self.context.view.has_changed().ok()?;
             let view = self.context.view.borrow();
             view.directory.get_peer(remote_id).filter(|_| view.links.contains(&assignment)).cloned()
         };

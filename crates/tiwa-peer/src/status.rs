@@ -77,6 +77,14 @@ pub struct PeerStatus {
     pub repair_sent_bytes: u64,
     /// The system clock minus the network time, once the directory has listed this process.
     pub clock_offset_s: Option<i64>,
+    /// Whether the peer has had no new epoch for 30 s.
+    pub is_directory_stalled: bool,
+    /// Whether the peer votes only after the next recovery.
+    pub has_stopped_voting: bool,
+    /// The number of recoveries in the peer's log.
+    pub recovery_count: u32,
+    /// The Unix times between which other peers' log has lost epochs that this peer holds.
+    pub lost_period_ms: Option<(u64, u64)>,
 }
 
 /// One peer's view of one shard.
@@ -92,9 +100,23 @@ pub struct ShardReport {
     pub unerased_count: usize,
     /// The time from the peer's seal of the previous configuration until it saw this one.
     pub seal_to_activation_ms: Option<u64>,
+    /// The records whose latest version had under 5 shares in the last handoff.
+    pub unreadable_record_count: usize,
+    /// Whether some records stay unconfirmed until earlier members return or are abandoned.
+    pub awaits_members: bool,
 }
 
 impl PeerStatus {
+    /// Sums [`ShardReport::unreadable_record_count`].
+    pub fn count_unreadable_records(&self) -> usize {
+        self.shards.iter().map(|shard| shard.unreadable_record_count).sum()
+    }
+
+    /// Lists the shards that have [`ShardReport::awaits_members`].
+    pub fn list_unconfirmed_shards(&self) -> Vec<ShardId> {
+        self.shards.iter().filter(|shard| shard.awaits_members).map(|report| report.shard).collect()
+    }
+
     /// Whether the directory lists the peer, its links are open and it serves all its seats.
     pub fn is_ready(&self) -> bool {
         self.peer_id.is_some() && self.is_connected && self.is_serving
@@ -126,18 +148,20 @@ impl PeerStatus {
     }
 }
 
-/// Holds the peer's lock for the life of the process, and publishes its status.
-#[derive(Clone)]
-pub(crate) struct StatusFile {
+/// A running peer's current status. Clones share it.
+#[derive(Clone, Default)]
+pub struct SharedStatus {
     status: Arc<Mutex<PeerStatus>>,
     /// The [`DiskThread`]s that have made progress since the last heartbeat.
     progress_mask: Arc<AtomicU8>,
 }
 
-impl StatusFile {
+impl SharedStatus {
+    /// Takes the peer's lock for the life of the process, and keeps the status file current.
+    ///
     /// The instance lock excludes a second process. The lock that [`read_status`] tests is taken
     /// only after the first status is written, so no reader sees the process ID of an earlier run.
-    pub fn acquire(config_path: &Path) -> Result<Self, PeerError> {
+    pub(crate) fn publish_to_file(config_path: &Path) -> Result<Self, PeerError> {
         let instance_lock = acquire_lock(config_path, INSTANCE_LOCK_EXTENSION)?;
         let path = config_path.with_extension(STATUS_EXTENSION);
         let mut written = PeerStatus {
@@ -171,7 +195,7 @@ impl StatusFile {
     }
 
     /// Records one iteration of the event loop of `thread`.
-    pub fn record_progress(&self, thread: DiskThread) {
+    pub(crate) fn record_progress(&self, thread: DiskThread) {
         self.progress_mask.fetch_or(thread as u8, Ordering::Relaxed);
     }
 
@@ -184,8 +208,13 @@ impl StatusFile {
         }
     }
 
+    /// Returns a copy of the status.
+    pub fn get_status(&self) -> PeerStatus {
+        self.update_status(|status| status.clone())
+    }
+
     /// Applies `update`. The file follows within [`WRITE_INTERVAL`].
-    pub fn update_status<T>(&self, update: impl FnOnce(&mut PeerStatus) -> T) -> T {
+    pub(crate) fn update_status<T>(&self, update: impl FnOnce(&mut PeerStatus) -> T) -> T {
         update(&mut self.status.lock().expect("no update panics"))
     }
 }

@@ -7,7 +7,7 @@ use std::{
 
 use tiwa_crypto::encoding::encode;
 use tiwa_protocol::{
-    directory::{EntryError, Membership, Role},
+    directory::{Entry, EntryError, Membership, Role},
     handoff::{HostAction, ShardHost},
     link::DirectChannel,
     overlay::CircuitHandle,
@@ -84,7 +84,7 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
             Some(query) = channels.feed_queries.recv() => query.answer_from(&mut host, clock.now()),
             _ = timer.tick() => is_tick = true,
         }
-        context.status_file.record_progress(DiskThread::Storage);
+        context.status.record_progress(DiskThread::Storage);
         let started_at = clock.now();
         // Clients go first, and do not wait for the sync of a handoff's writes.
         store.defer_syncs(false);
@@ -214,13 +214,14 @@ impl StorageChannels {
             HostAction::Send { to, message, is_bulk } => {
                 let Some(peer) = view.directory.get_known_peer(to) else { return };
                 self.context
-                    .status_file
+                    .status
                     .update_status(|status| status.repair_sent_bytes += message.len() as u64);
                 let channel = if is_bulk { DirectChannel::Repair } else { DirectChannel::Handoff };
                 self.links.send_message(peer.identity_key, channel, message);
             }
             HostAction::SubmitActivation(activation) => {
-                self.send_command(DirectoryCommand::SubmitActivation(activation)).await
+                let entry = Box::new(Entry::Activation(*activation));
+                self.send_command(DirectoryCommand::SubmitEntry(entry)).await
             }
         }
     }
@@ -259,9 +260,11 @@ fn publish_status(
         configuration_number: shard.configuration.number,
         has_all_shares: shard.has_all_shares,
         unerased_count: shard.unerased_count,
+        unreadable_record_count: shard.loss.unreadable_record_count,
+        awaits_members: shard.loss.awaits_members,
         seal_to_activation_ms: shard.last_seal_duration.map(|duration| duration.as_millis() as u64),
     });
-    context.status_file.update_status(|status| {
+    context.status.update_status(|status| {
         status.is_serving = is_serving && status.directory_hash == view.directory.get_public_hash();
         status.shards = reports.collect();
     });

@@ -46,7 +46,7 @@ impl SystemClocks {
             tracing::warn!(duration_s = duration.as_secs(), "the machine was suspended");
             node.handle_suspension(duration, context.clock.now());
         }
-        node.set_wall_time(get_wall_time_ms(), context.clock.now());
+        node.set_wall_time(get_wall_time_ms(context), context.clock.now());
     }
 
     fn measure_suspension(&mut self, total: Option<Duration>) -> Option<Duration> {
@@ -67,7 +67,14 @@ impl SystemClocks {
     }
 }
 
-pub fn get_wall_time_ms() -> u64 {
+pub fn get_wall_time_ms(context: &PeerContext) -> u64 {
+    match context.embedded_start_ms {
+        Some(start_ms) => start_ms + context.clock.now().0.as_millis() as u64,
+        None => read_system_time_ms(),
+    }
+}
+
+pub fn read_system_time_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }
 
@@ -97,7 +104,7 @@ fn read_total_suspension() -> Option<Duration> {
 }
 
 fn publish_clock_offset(node: &DirectoryNode, context: &PeerContext) {
-    let (was_wrong, warning) = context.status_file.update_status(|status| {
+    let (was_wrong, warning) = context.status.update_status(|status| {
         let was_wrong = status.is_clock_wrong();
         status.clock_offset_s = node.get_clock_offset_ms().map(|offset_ms| offset_ms / 1000);
         (was_wrong, status.describe_wrong_clock())

@@ -8,7 +8,7 @@ use std::{
 use crate::{
     PeerError,
     files::{read_text_file, replace_file},
-    system_clocks::get_wall_time_ms,
+    system_clocks::read_system_time_ms,
     traffic_estimate::{DAYS_PER_MONTH, SECONDS_PER_DAY},
 };
 
@@ -30,7 +30,7 @@ pub struct TrafficLedger {
 
 /// Uses the wall clock only if `network_time_ms` is `None`.
 pub fn get_current_day(network_time_ms: Option<u64>) -> u64 {
-    network_time_ms.unwrap_or_else(get_wall_time_ms) / 1000 / SECONDS_PER_DAY
+    network_time_ms.unwrap_or_else(read_system_time_ms) / 1000 / SECONDS_PER_DAY
 }
 
 impl TrafficLedger {

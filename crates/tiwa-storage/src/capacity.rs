@@ -1,6 +1,6 @@
 //! Decides when a store is full, and keeps disk space for the writes that it must still take.
 
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{Seek, SeekFrom, Write};
 
 use nix::sys::statvfs::statvfs;
 use rusqlite::Connection;
@@ -81,8 +81,11 @@ pub fn refill_reserve(directory: &LockedDirectory, base_bytes: u64, used_bytes: 
         && let Ok(mut file) = directory.open_file(RESERVE_FILE_NAME)
         && file.seek(SeekFrom::End(0)).is_ok()
     {
+        // A compressing file system would allocate no space for zeros.
+        let mut filler = vec![0; missing_bytes as usize];
+        rand::fill(&mut filler[..]);
         // A partial reserve is still useful, and the next call continues.
-        let _ = io::copy(&mut io::repeat(0).take(missing_bytes), &mut file);
+        let _ = file.write_all(&filler);
     }
 }
 

@@ -8,6 +8,7 @@ use std::{
 };
 
 use rustls::{pki_types::CertificateDer, sign::CertifiedKey};
+use socket2::SockRef;
 use tiwa_crypto::{
     encoding::{DecodeError, decode, encode},
     hash::Digest,
@@ -18,20 +19,22 @@ use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
     sync::OnceCell,
-    time::timeout,
+    time::{Instant, timeout},
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_socks::tcp::Socks5Stream;
 
 use crate::{
-    QuicAttempt, QuicListener, quic, tls,
+    ByteStream, Dialer, QuicAttempt, QuicListener, quic, tls,
     traffic::{HANDSHAKE_BYTES, count_transferred_bytes},
 };
 
-/// Time allowed for TCP, TLS and the hello together.
+/// Time allowed for a TCP connection, and for a handshake on a fast path.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Additional time for a proxy to connect. Tor may first have to build a circuit.
-const PROXY_TIMEOUT: Duration = Duration::from_secs(20);
+/// Time allowed for a handshake whose path may have a proxy, which hides the round-trip time.
+const PROXIED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Time allowed for a proxy to connect. Tor tries for this long.
+const PROXY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Why a link did not open, or closed. No variant contains an address.
 #[derive(Debug, thiserror::Error)]
@@ -75,7 +78,7 @@ pub struct Connection {
 }
 
 pub(crate) enum Transport {
-    Tcp(Box<TlsStream<TcpStream>>),
+    Tcp(Box<TlsStream<Box<dyn ByteStream>>>),
     Quic(quinn::Connection),
 }
 
@@ -86,6 +89,7 @@ pub struct Connector {
     identity: Option<Arc<CertifiedKey>>,
     source_ip: Option<IpAddr>,
     proxy: Option<SocketAddr>,
+    dialer: Option<Arc<dyn Dialer>>,
     /// The UDP sockets of all outgoing QUIC connections: for IPv4, and for IPv6.
     quic_endpoints: Arc<[OnceCell<quinn::Endpoint>; 2]>,
 }
@@ -105,6 +109,7 @@ impl Connector {
             identity: None,
             source_ip: None,
             proxy: None,
+            dialer: None,
             quic_endpoints: Arc::default(),
         }
     }
@@ -112,6 +117,11 @@ impl Connector {
     /// With a `proxy`, every connection goes through that SOCKS5 server or fails.
     pub fn with_proxy(self, proxy: Option<SocketAddr>) -> Self {
         Self { proxy, ..self }
+    }
+
+    /// With a `dialer`, connections without a proxy use no socket.
+    pub fn with_dialer(self, dialer: Option<Arc<dyn Dialer>>) -> Self {
+        Self { dialer, ..self }
     }
 
     /// Creates a connector that proves `identity_key`, and connects from `source_ip` unless that
@@ -136,26 +146,29 @@ impl Connector {
         let config = Arc::new(tls::build_client_config(self.identity.clone(), remote_key));
         let hello = encode(&Hello::new(self.network_id, purpose));
         let hello = [&[hello.len() as u8], &hello[..]].concat();
-        let proxied_stream = match self.proxy {
-            Some(proxy) => Some(connect_through_proxy(proxy, address).await?),
-            None => None,
-        };
-        run_handshake(async {
-            if proxied_stream.is_none() && uses_quic(purpose) {
+        if uses_quic(purpose) && self.proxy.is_none() && self.dialer.is_none() {
+            return run_handshake(HANDSHAKE_TIMEOUT, async {
                 let connection =
                     quic::connect(self.get_quic_endpoint(address).await?, config, address).await?;
                 let mut stream = connection.open_uni().await.map_err(io::Error::from)?;
                 stream.write_all(&hello).await.map_err(io::Error::from)?;
-                return Ok(Connection {
-                    transport: Transport::Quic(connection),
-                    remote_key,
-                    purpose,
-                });
+                Ok(Connection { transport: Transport::Quic(connection), remote_key, purpose })
+            })
+            .await;
+        }
+        let started_at = Instant::now();
+        let (stream, handshake_timeout) = match self.proxy {
+            Some(proxy) => {
+                let stream = connect_through_proxy(proxy, address).await?;
+                (configure_socket(stream)?, PROXIED_HANDSHAKE_TIMEOUT)
             }
-            let stream = configure_socket(match proxied_stream {
-                Some(stream) => stream,
-                None => self.connect_directly(address).await?,
-            })?;
+            None => {
+                let result = timeout(HANDSHAKE_TIMEOUT, self.connect_directly(address)).await;
+                let stream = result.map_err(|_| TransportError::Timeout(HANDSHAKE_TIMEOUT))??;
+                (stream, HANDSHAKE_TIMEOUT + 3 * started_at.elapsed())
+            }
+        };
+        run_handshake(handshake_timeout, async {
             let mut stream =
                 TlsConnector::from(config).connect(address.ip().into(), stream).await?;
             stream.write_all(&hello).await?;
@@ -184,12 +197,15 @@ impl Connector {
         self.source_ip.filter(|source| source.is_ipv4() == address.is_ipv4())
     }
 
-    async fn connect_directly(&self, address: SocketAddr) -> io::Result<TcpStream> {
+    async fn connect_directly(&self, address: SocketAddr) -> io::Result<Box<dyn ByteStream>> {
+        if let Some(dialer) = &self.dialer {
+            return dialer.open_stream(address).await;
+        }
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         if let Some(source_ip) = self.get_source_ip(address) {
             socket.bind(SocketAddr::new(source_ip, 0))?;
         }
-        socket.connect(address).await
+        configure_socket(socket.connect(address).await?)
     }
 }
 
@@ -222,9 +238,18 @@ impl Acceptor {
 
     /// Completes the handshake on an accepted `stream`.
     pub async fn accept(&self, stream: TcpStream) -> Result<Connection, TransportError> {
-        run_handshake(async {
-            let mut stream = self.tls_acceptor.accept(configure_socket(stream)?).await?;
-            let purpose = self.read_hello(&mut stream, false).await?;
+        let connection = self.accept_stream(configure_socket(stream)?).await?;
+        check_transport(connection.purpose, false).map(|_| connection)
+    }
+
+    /// Like [`Self::accept`], for a link of any purpose on a stream that a [`Dialer`] opened.
+    pub async fn accept_stream(
+        &self,
+        stream: Box<dyn ByteStream>,
+    ) -> Result<Connection, TransportError> {
+        run_handshake(PROXIED_HANDSHAKE_TIMEOUT, async {
+            let mut stream = self.tls_acceptor.accept(stream).await?;
+            let purpose = self.read_hello(&mut stream).await?;
             let remote_key = stream.get_ref().1.peer_certificates().and_then(parse_remote_key);
             Ok(Connection {
                 transport: Transport::Tcp(Box::new(stream.into())),
@@ -242,11 +267,10 @@ impl Acceptor {
 
     /// Completes the handshake of an accepted `attempt`.
     pub async fn accept_quic(&self, attempt: QuicAttempt) -> Result<Connection, TransportError> {
-        run_handshake(async {
+        run_handshake(HANDSHAKE_TIMEOUT, async {
             let connection = attempt.0.await.map_err(io::Error::from)?;
-            let purpose = self
-                .read_hello(&mut connection.accept_uni().await.map_err(io::Error::from)?, true)
-                .await?;
+            let mut stream = connection.accept_uni().await.map_err(io::Error::from)?;
+            let purpose = check_transport(self.read_hello(&mut stream).await?, true)?;
             let keys = connection
                 .peer_identity()
                 .and_then(|keys| keys.downcast::<Vec<CertificateDer>>().ok());
@@ -261,7 +285,6 @@ impl Acceptor {
     pub async fn read_hello(
         &self,
         stream: &mut (impl AsyncRead + Unpin),
-        is_quic: bool,
     ) -> Result<LinkPurpose, TransportError> {
         let mut hello = vec![0; usize::from(stream.read_u8().await?)];
         stream.read_exact(&mut hello).await?;
@@ -271,9 +294,6 @@ impl Acceptor {
             return Err(TransportError::UnsupportedVersion(wire_version));
         }
         let Hello { network_id, purpose, .. } = decode(&hello)?;
-        if uses_quic(purpose) != is_quic {
-            return Err(TransportError::WrongTransport(purpose));
-        }
         (network_id == self.network_id).then_some(purpose).ok_or(TransportError::WrongNetwork)
     }
 }
@@ -283,26 +303,43 @@ fn uses_quic(purpose: LinkPurpose) -> bool {
     matches!(purpose, LinkPurpose::Ring { .. } | LinkPurpose::Entry)
 }
 
+fn check_transport(purpose: LinkPurpose, is_quic: bool) -> Result<LinkPurpose, TransportError> {
+    (uses_quic(purpose) == is_quic)
+        .then_some(purpose)
+        .ok_or(TransportError::WrongTransport(purpose))
+}
+
 fn parse_remote_key(keys: &[CertificateDer]) -> Option<VerifyingKey> {
     tls::parse_public_key(keys.first()?).ok()
 }
 
 async fn run_handshake(
+    handshake_timeout: Duration,
     handshake: impl Future<Output = Result<Connection, TransportError>>,
 ) -> Result<Connection, TransportError> {
-    timeout(HANDSHAKE_TIMEOUT, handshake)
+    timeout(handshake_timeout, handshake)
         .await
-        .map_err(|_| TransportError::Timeout(HANDSHAKE_TIMEOUT))?
+        .map_err(|_| TransportError::Timeout(handshake_timeout))?
         .inspect(|_| count_transferred_bytes(HANDSHAKE_BYTES))
 }
 
-fn configure_socket(stream: TcpStream) -> io::Result<TcpStream> {
+fn configure_socket(stream: TcpStream) -> io::Result<Box<dyn ByteStream>> {
     stream.set_nodelay(true)?;
-    // Loss-based congestion control cannot hold the link rate on a lossy path. A kernel without
-    // BBR refuses the option, and keeps its default.
-    #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"bbr");
-    Ok(stream)
+    // A kernel without BBR keeps its default.
+    let _ = select_bbr(SockRef::from(&stream));
+    Ok(Box::new(stream))
+}
+
+/// Fails if TCP links cannot use BBR. Loss-based congestion control is slow on a lossy path.
+pub fn check_congestion_control() -> io::Result<()> {
+    select_bbr(SockRef::from(&TcpSocket::new_v4()?))
+}
+
+fn select_bbr(socket: SockRef) -> io::Result<()> {
+    cfg_select! {
+        target_os = "linux" => socket.set_tcp_congestion(b"bbr"),
+        _ => Err(io::ErrorKind::Unsupported.into()),
+    }
 }
 
 #[cfg(test)]
@@ -318,11 +355,12 @@ mod tests {
             Acceptor::new(network_id, &SigningKey::from_secret(&Secret::from_bytes([1; 32])));
         for (purpose, is_quic) in [(LinkPurpose::Entry, true), (LinkPurpose::Client, false)] {
             let hello = encode(&encode(&Hello::new(network_id, purpose)));
-            assert_eq!(acceptor.read_hello(&mut &hello[..], is_quic).await.unwrap(), purpose);
-            let result = acceptor.read_hello(&mut &hello[..], !is_quic).await;
+            assert_eq!(acceptor.read_hello(&mut &hello[..]).await.unwrap(), purpose);
+            assert_eq!(check_transport(purpose, is_quic).unwrap(), purpose);
+            let result = check_transport(purpose, !is_quic);
             assert!(matches!(result, Err(TransportError::WrongTransport(_))));
         }
-        let result = acceptor.read_hello(&mut &[2, 99, 0][..], false).await;
+        let result = acceptor.read_hello(&mut &[2, 99, 0][..]).await;
         assert!(matches!(result, Err(TransportError::UnsupportedVersion(99))));
     }
 }

@@ -6,6 +6,7 @@
 
 mod clock;
 mod congestion;
+mod dialer;
 mod endpoint;
 mod link;
 mod quic;
@@ -15,7 +16,8 @@ mod tls;
 mod traffic;
 
 pub use clock::Clock;
-pub use endpoint::{Acceptor, Connection, Connector, TransportError};
+pub use dialer::{ByteStream, Dialer};
+pub use endpoint::{Acceptor, Connection, Connector, TransportError, check_congestion_control};
 pub use link::{LinkOptions, LinkSender, LinkWriter};
 pub use quic::{QuicAttempt, QuicListener};
 // Public for the fuzzer only.

@@ -12,14 +12,13 @@ use std::{
 
 use tokio::{
     io::{AsyncWriteExt, WriteHalf},
-    net::TcpStream,
     sync::{Notify, mpsc},
     time::timeout,
 };
 use tokio_rustls::TlsStream;
 
 use crate::{
-    Connection, Link, TransportError,
+    ByteStream, Connection, Link, TransportError,
     endpoint::Transport,
     quic::{RECEIVE_WINDOW_BYTES, STREAM_COUNT},
     receiver::{Decoder, Input},
@@ -61,7 +60,7 @@ pub struct LinkWriter {
 }
 
 enum Output {
-    Tcp(WriteHalf<TlsStream<TcpStream>>),
+    Tcp(WriteHalf<TlsStream<Box<dyn ByteStream>>>),
     /// With its streams, least recently used first.
     Quic(quinn::Connection, VecDeque<quinn::SendStream>),
 }

@@ -9,13 +9,12 @@ use futures_util::{
 use tiwa_protocol::link::LinkPurpose;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, ReadHalf},
-    net::TcpStream,
     time::timeout,
 };
 use tokio_rustls::TlsStream;
 
 use crate::{
-    TransportError,
+    ByteStream, TransportError,
     throttle::{Direction, LinkMeter},
 };
 
@@ -29,7 +28,7 @@ pub struct Link {
 }
 
 pub(crate) enum Input {
-    Tcp(ReadHalf<TlsStream<TcpStream>>),
+    Tcp(ReadHalf<TlsStream<Box<dyn ByteStream>>>),
     Quic(quinn::Connection, SelectAll<BoxStream<'static, MessageResult>>),
 }
 

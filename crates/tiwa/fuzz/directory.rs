@@ -208,7 +208,7 @@ fn sign_entry(entry: &mut Entry, directory: &Directory) {
             }
         }
         Entry::GroupDecision(decision) => *entry = FIXTURE.sign_decision(decision.change.clone()),
-        Entry::Designation(_) => {}
+        Entry::Designation(_) | Entry::StableAddresses(_) | Entry::Rollback(_) => {}
         Entry::Revocation(revocation) => {
             let Revocation { group, identity_key, .. } = *revocation;
             *revocation =

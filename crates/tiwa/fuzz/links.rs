@@ -16,7 +16,7 @@ pub fn build_cases() -> Vec<Case> {
     let stream = [3, 0, MAX_MESSAGE_BYTES, 9].map(|length| add_length_prefix(&vec![7; length]));
     vec![
         Case::new("hello", [&[hello.len() as u8], &hello[..]].concat(), move |mut bytes| {
-            acceptor.read_hello(&mut bytes, true).now_or_never().unwrap().ok()
+            acceptor.read_hello(&mut bytes).now_or_never().unwrap().ok()
         }),
         Case::new("messages", stream.concat(), move |bytes| {
             let (decoder, mut unread) = (Decoder::new(MAX_MESSAGE_BYTES, purpose), bytes);

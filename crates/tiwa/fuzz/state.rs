@@ -50,6 +50,8 @@ pub fn build_cases() -> Vec<Case> {
 fn build_peer_cases() -> Vec<Case> {
     let directory = tempfile::tempdir().unwrap();
     let shard = ShardReport {
+        awaits_members: true,
+        unreadable_record_count: 1,
         shard: ShardId(0),
         configuration_number: 1,
         has_all_shares: true,

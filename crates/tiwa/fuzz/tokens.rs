@@ -101,7 +101,7 @@ pub fn build_cases() -> Vec<Case> {
     cases.push(Case::new("admission", request, move |bytes| {
         let mut member = Member::new(FIXTURE.get_key(seat.peer_id).clone());
         member.set_directory(directory.clone());
-        member.start_serving(1, configuration.id, member_index, false);
+        member.start_serving(1, configuration.id, member_index, Default::default());
         let requests = [IncomingRequest { message: bytes.to_vec(), binding: create_binding() }];
         let mut replies = member.handle_requests(
             &mut MemoryStore::default(),

@@ -4,11 +4,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    future::ready,
     net::{Ipv4Addr, SocketAddr},
+    sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail};
+use futures_util::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use tiwa_crypto::{
     encoding::{decode, encode},
@@ -17,12 +20,13 @@ use tiwa_crypto::{
 };
 use tiwa_protocol::{
     directory::{
-        Directory, Entry, Envelope, MAX_SYNC_RESPONSE_BYTES, Message, PeerId, SignedGenesis,
+        Directory, Entry, Envelope, MAX_MESSAGE_BYTES, MAX_SYNC_RESPONSE_BYTES, Message, PeerId,
+        Scope, SignedGenesis,
     },
     link::{DirectChannel, LinkPurpose},
-    overlay::AccessMessage,
+    overlay::{AccessMessage, PeerHealth},
 };
-use tiwa_transport::{Connector, LinkOptions};
+use tiwa_transport::{Connector, Dialer, LinkOptions};
 use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
@@ -31,6 +35,7 @@ use tokio::{
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_PARALLEL_DOWNLOADS: usize = 4;
+const MAX_PARALLEL_QUERIES: usize = 256;
 
 /// The network did not answer or did not finish in time. Retrying is safe.
 #[derive(Debug, thiserror::Error)]
@@ -44,11 +49,17 @@ pub struct DirectoryClient {
     pub exchange_timeout: Duration,
     /// Replaces the addresses that the directory lists, by identity key.
     pub address_overrides: BTreeMap<VerifyingKey, SocketAddr>,
+    /// Replaces TCP connections.
+    pub dialer: Option<Arc<dyn Dialer>>,
 }
 
 impl Default for DirectoryClient {
     fn default() -> Self {
-        Self { exchange_timeout: Duration::from_secs(4), address_overrides: BTreeMap::new() }
+        Self {
+            exchange_timeout: Duration::from_secs(4),
+            address_overrides: BTreeMap::new(),
+            dialer: None,
+        }
     }
 }
 
@@ -86,16 +97,77 @@ impl DirectoryClient {
         address: SocketAddr,
         identity_key: Option<VerifyingKey>,
     ) -> impl Future<Output = Result<Directory>> + use<> {
-        let request = encode(&AccessMessage::Subscribe(base.create_sync_request()));
-        let (connector, base) = (Connector::for_client(base.network_id()), base.clone());
-        let purpose = LinkPurpose::Bootstrap;
-        let reply = self.exchange_message(connector, address, identity_key, purpose, Some(request));
+        self.sync_tables(base, address, identity_key, Scope::Client)
+    }
+
+    fn sync_tables(
+        &self,
+        base: &Directory,
+        address: SocketAddr,
+        identity_key: Option<VerifyingKey>,
+        scope: Scope,
+    ) -> impl Future<Output = Result<Directory>> + use<> {
+        let request = match scope {
+            Scope::Client => AccessMessage::Subscribe(base.create_sync_request()),
+            Scope::Peer => AccessMessage::FetchPeerTables(base.create_sync_request()),
+        };
+        let (reply, base) = (self.query_peer(base, address, identity_key, &request), base.clone());
         async move {
-            let AccessMessage::DirectoryUpdate(response) = decode(&reply.await?)? else {
+            let AccessMessage::DirectoryUpdate(response) = reply.await? else {
                 bail!("the peer at {address} sent no directory");
             };
-            Ok(base.apply_sync_response(&decode(&response)?)?.unwrap_or(base))
+            Ok(base.apply_tables(&decode(&response)?, scope)?.unwrap_or(base))
         }
+    }
+
+    /// Downloads a peer's tables of the epoch of `latest`, or of a later one, from an authority.
+    pub async fn fetch_peer_tables(
+        &self,
+        genesis: &Directory,
+        latest: &Directory,
+    ) -> Result<Directory> {
+        let mut downloads: JoinSet<_> = (self.iter_authorities(latest))
+            .map(|(_, address, key)| self.sync_tables(genesis, address, Some(key), Scope::Peer))
+            .collect();
+        while let Some(result) = downloads.join_next().await {
+            if let Some(directory) = result?.ok().filter(|it| it.epoch() >= latest.epoch()) {
+                return Ok(directory);
+            }
+        }
+        bail!(NetworkUnavailable(format!("no authority supplied epoch {}", latest.epoch())))
+    }
+
+    /// Returns the statement of each of `peer_ids` that answers.
+    pub async fn poll_health(
+        &self,
+        directory: &Directory,
+        peer_ids: impl Iterator<Item = PeerId>,
+    ) -> BTreeMap<PeerId, PeerHealth> {
+        let requests = self.iter_addresses(directory, peer_ids).map(|(peer_id, address, key)| {
+            let reply = self.query_peer(directory, address, Some(key), &AccessMessage::GetHealth);
+            async move {
+                let AccessMessage::Health(health) = reply.await.ok()? else { return None };
+                Some((peer_id, health))
+            }
+        });
+        stream::iter(requests)
+            .buffer_unordered(MAX_PARALLEL_QUERIES)
+            .filter_map(ready)
+            .collect()
+            .await
+    }
+
+    fn query_peer(
+        &self,
+        directory: &Directory,
+        address: SocketAddr,
+        identity_key: Option<VerifyingKey>,
+        request: &AccessMessage,
+    ) -> impl Future<Output = Result<AccessMessage>> + use<> {
+        let connector = Connector::for_client(directory.network_id());
+        let (purpose, request) = (LinkPurpose::Bootstrap, Some(encode(request)));
+        let reply = self.exchange_message(connector, address, identity_key, purpose, request);
+        async move { Ok(decode(&reply.await?)?) }
     }
 
     /// Asks every authority of `base`. Returns the latest epoch, and the authorities that answered.
@@ -112,16 +184,43 @@ impl DirectoryClient {
 
     /// Submits `entry` until it is no longer valid, and returns that epoch. The caller checks the
     /// effect, because a competing entry may have been included instead.
-    pub async fn submit_entry(&self, mut directory: Directory, entry: &Entry) -> Result<Directory> {
+    pub async fn submit_entry(&self, directory: Directory, entry: &Entry) -> Result<Directory> {
         directory.validate_entry(entry)?;
-        // Authorities accept entries from any authenticated key.
+        let message = Message::Submit(vec![entry.clone()]);
+        let is_done = |directory: &Directory| directory.validate_entry(entry).is_err();
+        self.repeat_message(directory, &message, is_done, "include the entry").await
+    }
+
+    /// Sends the certified recovery epoch `recovered`, which applies from `anchor_epoch`, to its
+    /// authorities. Returns once they have certified a later epoch.
+    pub async fn submit_recovery(
+        &self,
+        recovered: Directory,
+        anchor_epoch: u64,
+    ) -> Result<Directory> {
+        let message = (recovered.create_update_message(anchor_epoch))
+            .context("the recovery epoch does not fit in one message")?;
+        let recovery_epoch = recovered.epoch();
+        let is_done = |directory: &Directory| directory.epoch() > recovery_epoch;
+        self.repeat_message(recovered, &message, is_done, "make a new epoch").await
+    }
+
+    /// Sends `message` to the authorities until their latest epoch `is_done`.
+    async fn repeat_message(
+        &self,
+        mut directory: Directory,
+        message: &Message,
+        is_done: impl Fn(&Directory) -> bool,
+        expected_action: &str,
+    ) -> Result<Directory> {
+        // Authorities accept messages from any authenticated key.
         let link_key = SigningKey::from_secret(&Secret::generate(&mut rand::rng()));
         let connector =
             Connector::for_peer(directory.network_id(), &link_key, Ipv4Addr::UNSPECIFIED.into());
-        let submit_until_included = async {
-            while directory.validate_entry(entry).is_ok() {
-                let message = Message::Submit(vec![entry.clone()]);
-                let bytes = Envelope { epoch: directory.epoch(), message }.to_bytes();
+        let repeat_until_done = async {
+            while !is_done(&directory) {
+                let bytes =
+                    Envelope { epoch: directory.epoch(), message: message.clone() }.to_bytes();
                 let purpose = LinkPurpose::Direct(DirectChannel::Directory);
                 let _submissions: JoinSet<_> = (self.iter_authorities(&directory))
                     .map(|(_, address, key)| {
@@ -134,9 +233,9 @@ impl DirectoryClient {
             }
             directory
         };
-        timeout(SUBMISSION_TIMEOUT, submit_until_included).await.map_err(|_| {
+        timeout(SUBMISSION_TIMEOUT, repeat_until_done).await.map_err(|_| {
             anyhow!(NetworkUnavailable(format!(
-                "the authorities did not include the entry within {SUBMISSION_TIMEOUT:?}"
+                "the authorities did not {expected_action} within {SUBMISSION_TIMEOUT:?}"
             )))
         })
     }
@@ -152,10 +251,11 @@ impl DirectoryClient {
     ) -> impl Future<Output = Result<Vec<u8>>> + use<> {
         let options = LinkOptions {
             max_message_bytes: MAX_SYNC_RESPONSE_BYTES,
-            max_queued_bytes: 64 << 10,
+            max_queued_bytes: MAX_MESSAGE_BYTES,
             silence_timeout: self.exchange_timeout,
             heartbeat_interval: None,
         };
+        let connector = connector.with_dialer(self.dialer.clone());
         async move {
             let connection = connector.connect(address, identity_key, purpose);
             let (mut link, sender, writer) =
@@ -174,8 +274,17 @@ impl DirectoryClient {
         &self,
         directory: &Directory,
     ) -> impl Iterator<Item = (PeerId, SocketAddr, VerifyingKey)> {
-        directory.get_authorities().members.iter().filter_map(|(&peer_id, &key)| {
-            let listed_address = &directory.get_peer(peer_id)?.address;
+        self.iter_addresses(directory, directory.get_authorities().members.keys().copied())
+    }
+
+    fn iter_addresses(
+        &self,
+        directory: &Directory,
+        peer_ids: impl Iterator<Item = PeerId>,
+    ) -> impl Iterator<Item = (PeerId, SocketAddr, VerifyingKey)> {
+        peer_ids.filter_map(|peer_id| {
+            let peer = directory.get_peer(peer_id)?;
+            let (key, listed_address) = (peer.identity_key, &peer.address);
             Some((peer_id, *self.address_overrides.get(&key).unwrap_or(listed_address), key))
         })
     }

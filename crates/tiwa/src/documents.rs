@@ -8,13 +8,14 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tiwa_crypto::{
+    encoding::opaque,
     hash::{Digest, hash_value},
     signature::{Signature, VerifyingKey},
 };
 use tiwa_peer::read_text_file;
 use tiwa_protocol::directory::{
-    BootstrapPeer, Credential, Directory, Genesis, GroupDecision, GroupProfile, IssuerInfo,
-    ParameterChange,
+    AuthorityReport, BootstrapPeer, Credential, Directory, Genesis, GroupDecision, GroupProfile,
+    GroupVotes, IssuerInfo, ParameterChange, RecoveryProposal,
 };
 
 /// A kind of file.
@@ -52,7 +53,12 @@ pub struct Proposal {
     pub change: ParameterChange,
 }
 
-/// One group's signature on a draft genesis or a proposal.
+/// A value that only programs read.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent, bound = "T: Serialize + DeserializeOwned")]
+pub struct Encoded<T>(#[serde(with = "opaque")] pub T);
+
+/// One group's signature on a draft genesis, a proposal or a recovery.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GroupSignature {
@@ -97,6 +103,10 @@ impl Proposal {
             ParameterChange::SetMinProtocolVersion(version) => {
                 directory.min_protocol_version() == *version
             }
+            ParameterChange::Checkpoint(anchor) => directory.get_checkpoint() == Some(anchor),
+            ParameterChange::AbandonShards(ids) => ids
+                .iter()
+                .all(|&id| directory.is_abandoned(id) || !directory.is_active_configuration(id)),
         };
         self.network_id == directory.network_id() && self.sequence < next_sequence && has_value
     }
@@ -130,6 +140,21 @@ impl Document for IssuerInfo {
 impl Document for Proposal {
     const FORMAT: &str = "tiwa-proposal-1";
     const SOURCE: &str = "tiwa network propose";
+}
+
+impl Document for Encoded<AuthorityReport> {
+    const FORMAT: &str = "tiwa-authority-report-1";
+    const SOURCE: &str = "tiwa peer stop-voting";
+}
+
+impl Document for Encoded<RecoveryProposal> {
+    const FORMAT: &str = "tiwa-recovery-1";
+    const SOURCE: &str = "tiwa network recover";
+}
+
+impl Document for Encoded<GroupVotes> {
+    const FORMAT: &str = "tiwa-recovery-votes-1";
+    const SOURCE: &str = "tiwa group sign";
 }
 
 impl Document for GroupSignature {
@@ -196,7 +221,16 @@ pub fn write_document<T: Document>(path: &Path, content: &T) -> Result<()> {
         "{path:?} exists and is not a {} file; choose another output path",
         T::FORMAT
     );
-    let text = toml::to_string(&DocumentFile { format: T::FORMAT.to_owned(), content })?;
-    fs::write(path, format!("# Written by `{}`. It holds no secret.\n{text}", T::SOURCE))
+    fs::write(path, format_document(content)?).with_context(|| format!("cannot write {path:?}"))
+}
+
+/// Replaces the regular file at `path` atomically and durably.
+pub fn store_document<T: Document>(path: &Path, content: &T) -> Result<()> {
+    tiwa_fs::write_public_file(path, format_document(content)?.as_bytes())
         .with_context(|| format!("cannot write {path:?}"))
+}
+
+fn format_document<T: Document>(content: &T) -> Result<String> {
+    let text = toml::to_string(&DocumentFile { format: T::FORMAT.to_owned(), content })?;
+    Ok(format!("# Written by `{}`. It holds no secret.\n{text}", T::SOURCE))
 }

@@ -14,7 +14,8 @@ use tiwa_crypto::encoding::{decode, encode};
 
 use super::{
     MAX_WRITE_ATTEMPTS, Vault, VaultError,
-    index::{CachedRecord, CachedValue, Index, derive_record_index},
+    catalog_repair::MAX_LOST_RUN,
+    index::{CachedRecord, CachedValue, Index},
     remote::MAX_CONCURRENT_READS,
 };
 use crate::{Plaintext, Version};
@@ -62,6 +63,16 @@ impl Vault {
         name: &str,
         base_version: Option<Version>,
     ) -> Result<(), VaultError> {
+        self.verify_cached_catalog().await?;
+        self.claim_catalog_entry(name, base_version).await
+    }
+
+    /// Like [`Self::add_catalog_entry`], if the network is known to have the cached entries.
+    pub(super) async fn claim_catalog_entry(
+        &self,
+        name: &str,
+        base_version: Option<Version>,
+    ) -> Result<(), VaultError> {
         let value = CachedValue::CatalogEntry { name: name.to_owned(), base_version };
         let lock_file = self.state.open_lock_file(CLAIM_LOCK_FILE_NAME)?;
         let _ = tokio::time::timeout(CLAIM_LOCK_TIMEOUT, async {
@@ -74,23 +85,37 @@ impl Vault {
         if index.iter_catalog().any(|(_, record)| record.proof.is_some() && record.value == value) {
             return Ok(());
         }
+        // An index and its unreadable version, which a claim must replace.
+        let mut lost_version = None;
         for _ in 0..MAX_WRITE_ATTEMPTS {
-            let end_index = index.find_catalog_end();
-            let end_marker = index.records.get(&end_index);
-            let marker_version = end_marker.map(|marker| marker.version);
-            let claim = self.write_record(end_index, encode_catalog_entry(&value), marker_version);
+            let free_index = index.iter_free_entries().next();
+            let record_index = free_index.unwrap_or_else(|| index.find_catalog_end());
+            let replaced = index.records.get(&record_index);
+            let lost = lost_version.filter(|&(lost_index, _)| lost_index == record_index);
+            let replaced_version = replaced.map(|entry| entry.version).max(lost.map(|lost| lost.1));
+            let claim =
+                self.write_record(record_index, encode_catalog_entry(&value), replaced_version);
             let Err(error) = claim.await else {
-                if let Some(end_marker) = end_marker {
+                if free_index.is_some() {
+                    self.announce_entry_reuse();
+                } else if let Some(end_marker) = replaced {
                     // If this fails and the next index is unconfirmed, the next listing says so.
                     let marker = encode_catalog_entry(&end_marker.value);
-                    let _ = self.write_record(end_index + 1, marker, None).await;
+                    let _ = self.write_record(record_index + 1, marker, None).await;
                 }
                 return Ok(());
             };
             if !error.may_be_contention() {
                 return Err(error);
             }
-            index = self.scan_new_entries().await?;
+            let (latest, scan) = tokio::join!(
+                self.read_latest_version(&index, record_index),
+                self.refresh_entries(index.iter_free_entries().collect())
+            );
+            if matches!(latest, Err(VaultError::Lost { .. })) {
+                lost_version = Some(record_index).zip(error.get_conflicting_version());
+            }
+            index = scan?;
         }
         Err(VaultError::Contention)
     }
@@ -102,67 +127,104 @@ impl Vault {
         name: &str,
         deletion_version: Version,
     ) -> Result<(), VaultError> {
-        let index = self.scan_new_entries().await?;
-        for (record_index, record) in index.iter_catalog() {
-            if let CachedValue::CatalogEntry { name: listed_name, base_version } = &record.value
-                && listed_name == name
-                && *base_version < Some(deletion_version)
-            {
-                let result = self.write_record(record_index, None, Some(record.version)).await;
-                // A conflict means that the entry is already replaced.
-                let error = result.err().filter(|error| error.get_conflicting_version().is_none());
-                error.map_or(Ok(()), Err)?;
+        let erase_entries = async |index: Index| {
+            let mut has_erased = false;
+            for (&record_index, record) in &index.records {
+                if let CachedValue::CatalogEntry { name: listed_name, base_version } = &record.value
+                    && listed_name == name
+                    && *base_version < Some(deletion_version)
+                {
+                    match self.write_record(record_index, None, Some(record.version)).await {
+                        // The entry is already replaced.
+                        Err(error) if error.is_conflict() => {}
+                        result => has_erased = result.map(|_| true)?,
+                    }
+                }
             }
+            Ok::<_, VaultError>(has_erased)
+        };
+        self.verify_cached_catalog().await?;
+        if !erase_entries(self.scan_new_entries().await?).await? {
+            // Another device may have listed the name in a reused entry.
+            erase_entries(self.refresh_catalog().await?).await?;
         }
         Ok(())
     }
 
     /// Returns an index that has an entry for every record that existed before the call.
     pub(super) async fn refresh_catalog(&self) -> Result<Index, VaultError> {
-        let index = self.state.load_index()?;
-        let unsettled_indexes = index
-            .iter_catalog()
-            .filter(|(_, record)| !self.is_entry_settled(&index, record))
-            .map(|(record_index, _)| record_index)
-            .collect();
-        tokio::try_join!(self.refresh_records(unsettled_indexes), self.scan_new_entries())?;
+        self.verify_cached_catalog().await?;
+        let record_indexes = self.state.load_index()?.iter_catalog().map(|entry| entry.0).collect();
+        self.refresh_entries(record_indexes).await
+    }
+
+    /// Reads the entries at `record_indexes`, and those after the cached ones.
+    pub(super) async fn refresh_entries(
+        &self,
+        record_indexes: Vec<u64>,
+    ) -> Result<Index, VaultError> {
+        let accept_loss =
+            |_, error| if matches!(error, VaultError::Lost { .. }) { Ok(()) } else { Err(error) };
+        tokio::try_join!(
+            self.refresh_surviving_records(record_indexes, accept_loss),
+            self.scan_new_entries()
+        )?;
         self.state.load_index()
     }
 
-    /// An entry that this device saved changes only after the record that it lists is removed.
-    fn is_entry_settled(&self, index: &Index, entry: &CachedRecord) -> bool {
-        let CachedValue::CatalogEntry { name, .. } = &entry.value else {
-            return entry.proof.is_some();
-        };
-        let listed_record = index.records.get(&derive_record_index(&self.seed, name));
-        entry.proof.is_some() && listed_record.and_then(CachedRecord::as_content).is_some()
-    }
-
-    /// Reads from the end of the cached catalog to the first index that was never written. The
-    /// batch size starts at 1 and doubles, so an up-to-date device reads one record.
-    async fn scan_new_entries(&self) -> Result<Index, VaultError> {
+    /// Reads from the end of the cached catalog to the first index that was never written, or to a
+    /// long run of indexes that may be lost. The batch size starts at 1 and doubles, so an up-to-date
+    /// device reads one record.
+    pub(super) async fn scan_new_entries(&self) -> Result<Index, VaultError> {
         let mut index = self.state.load_index()?;
-        let mut batch_size = 1;
+        let mut next_index = index.find_catalog_end();
+        let (mut batch_size, mut lost_indexes) = (1, Vec::new());
         loop {
-            let batch = (index.find_catalog_end()..).take(batch_size);
+            let batch = next_index..next_index + batch_size;
             let results =
-                join_all(batch.map(|record_index| self.read_latest_version(&index, record_index)));
-            let (mut records, mut has_end_marker) = (Vec::new(), false);
-            for result in results.await.into_iter().map_while(Result::transpose) {
-                if has_end_marker {
+                join_all(batch.clone().map(|it| self.read_catalog_entry(&index, it))).await;
+            let (mut records, mut end) = (Vec::new(), None);
+            for (record_index, result) in batch.zip(results) {
+                end = match result {
+                    Ok(Some((_, entry))) => {
+                        let end = entry.is_catalog_end().then_some(Ok(()));
+                        records.extend(
+                            lost_indexes.drain(..).map(|it| (it, CachedRecord::LOST_ENTRY)),
+                        );
+                        records.push((record_index, entry));
+                        end
+                    }
+                    Err(VaultError::Lost { .. }) => {
+                        lost_indexes.push(record_index);
+                        (lost_indexes.len() == MAX_LOST_RUN).then_some(Ok(()))
+                    }
+                    result => Some(result.map(drop)),
+                };
+                if end.is_some() {
                     break;
                 }
-                // A caller that continues after the error uses the entries before it.
-                let record =
-                    result.or_else(|error| self.cache_records(&records).and(Err(error)))?;
-                has_end_marker = record.1.is_catalog_end();
-                records.push(record);
             }
+            // A caller that continues after an error uses the entries before it.
             index = self.cache_records(&records)?;
-            if records.len() < batch_size || has_end_marker {
-                return Ok(index);
+            if let Some(result) = end {
+                return result.map(|()| index);
             }
-            batch_size = (batch_size * 2).min(MAX_CONCURRENT_READS);
+            next_index += batch_size;
+            batch_size = (batch_size * 2).min(MAX_CONCURRENT_READS as u64);
+        }
+    }
+
+    /// Fails with [`VaultError::Lost`] only if no version of the entry survives.
+    pub(super) async fn read_catalog_entry(
+        &self,
+        index: &Index,
+        record_index: u64,
+    ) -> Result<Option<(u64, CachedRecord)>, VaultError> {
+        match self.read_latest_version(index, record_index).await {
+            Err(VaultError::Lost { has_surviving_version: true }) => {
+                self.read_surviving_version(record_index).await
+            }
+            result => result,
         }
     }
 }

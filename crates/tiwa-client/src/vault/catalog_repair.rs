@@ -12,7 +12,7 @@ use super::{
 };
 
 /// A scan ends after this many consecutive unconfirmed indexes of which nothing survives.
-const MAX_LOST_RUN: usize = 16;
+pub const MAX_LOST_RUN: usize = 16;
 
 /// The best known version of one record.
 struct Survivor {
@@ -62,7 +62,7 @@ impl Vault {
         }
         for summary in index.records.values().filter_map(CachedRecord::as_content) {
             if !listed_names.contains(summary.name.as_str()) {
-                self.add_catalog_entry(&summary.name, None).await?;
+                self.claim_catalog_entry(&summary.name, None).await?;
             }
         }
         Ok(lost_count)
@@ -73,12 +73,31 @@ impl Vault {
     pub async fn acknowledge_lost_entries(&self) -> Result<bool, VaultError> {
         let index = self.refresh_catalog().await?;
         let end_index = index.find_catalog_end();
-        let Some(marker) = index.records.get(&end_index).filter(|_| index.has_lost_entries())
-        else {
+        if !index.has_lost_entries() && !self.is_catalog_end_lost(&index).await? {
             return Ok(false);
-        };
+        }
+        for (record_index, entry) in index.iter_catalog() {
+            if *entry == CachedRecord::LOST_ENTRY {
+                let entry = Survivor { record_index, record: None, is_unconfirmed: true };
+                self.overwrite_entry(&index, &entry, &CachedValue::Deleted).await?;
+            }
+        }
+        let marker_version = index.records.get(&end_index).map(|marker| marker.version);
         let entry = encode_catalog_entry(&CachedValue::CatalogEnd { is_acknowledged: true });
-        self.write_record(end_index, entry, Some(marker.version)).await.map(|_| true)
+        self.write_record(end_index, entry, marker_version).await.map(|_| true)
+    }
+
+    /// Whether an entry after the last one may have been lost, while its record survived. A rollback
+    /// that loses an entry also loses the record, which is created later.
+    pub(super) async fn is_catalog_end_lost(&self, index: &Index) -> Result<bool, VaultError> {
+        let end_index = index.find_catalog_end();
+        if !self.is_in_abandoned_shard(end_index) {
+            return Ok(false);
+        }
+        match self.read_latest_version(index, end_index).await {
+            Err(VaultError::Lost { .. }) => Ok(true),
+            result => result.map(|_| false),
+        }
     }
 
     /// Returns the names in the readable entries after the end of the cached catalog.
@@ -131,10 +150,17 @@ impl Vault {
             Ok(latest) => (latest.map(|(_, record)| record), false),
             // Another device's repair of an entry that it did not know looks like a rollback.
             Err(
-                VaultError::Unconfirmed | VaultError::UnconfirmedCatalog | VaultError::Rollback,
+                VaultError::Unconfirmed
+                | VaultError::UnconfirmedCatalog
+                | VaultError::Rollback
+                | VaultError::Lost { .. },
             ) => {
                 let surviving = self.read_surviving_record(record_index).await?;
-                let cached = index.records.get(&record_index).cloned();
+                let cached = index
+                    .records
+                    .get(&record_index)
+                    .filter(|&it| *it != CachedRecord::LOST_ENTRY)
+                    .cloned();
                 let known = surviving.map(|(record, _)| record).into_iter().chain(cached);
                 (known.max_by_key(|record| record.version), true)
             }
@@ -155,7 +181,9 @@ impl Vault {
             let write =
                 self.write_record(entry.record_index, encode_catalog_entry(value), base_version);
             let Err(error) = write.await else { return Ok(()) };
-            base_version = Some(error.get_conflicting_version().ok_or(error)?);
+            // Members that have no version refuse an old base, so the next attempt is a creation.
+            base_version =
+                error.is_conflict().then(|| error.get_conflicting_version()).ok_or(error)?;
             if !self.read_survivor(index, entry.record_index).await?.is_unconfirmed {
                 return Ok(());
             }

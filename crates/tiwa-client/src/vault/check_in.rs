@@ -183,10 +183,10 @@ impl Vault {
             .buffer_unordered(usize::MAX)
             .collect::<Vec<Visit>>();
         let (visits, mut discovery) = tokio::join!(visits, discover);
-        let entries = visits.iter().filter_map(Visit::to_entry).collect();
+        let versions: Vec<_> = visits.iter().map(Visit::to_version).collect();
         let (report, index_result) = tokio::join!(
             self.build_report(&pass.cache, visits, pass.is_check_in),
-            self.reconcile_release_index(&mut discovery, entries)
+            self.reconcile_release_index(&mut discovery, &versions)
         );
         ReleaseReport {
             has_lost_entries: discovery.has_lost_entries(),

@@ -1,13 +1,16 @@
-//! The latest directory that a device has verified, and its list of bootstrap peers.
+//! The latest directory that a device has verified, its bootstrap peers and the peers that it avoids.
+
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::hash::Digest;
-use tiwa_protocol::directory::{BootstrapPeer, Directory};
+use tiwa_protocol::directory::{BootstrapPeer, Directory, PeerId};
 
 use super::{SignedGenesis, Vault, VaultError, state::StateDirectory};
 use crate::NetworkView;
 
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
+const AVOIDANCE_FILE_NAME: &str = "avoided-peers";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Checkpoint {
@@ -23,25 +26,58 @@ struct StoredDirectory {
     bytes: Vec<u8>,
 }
 
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct AvoidedPeers {
+    peer_ids: Vec<PeerId>,
+    /// A Unix time of the device's clock.
+    end_time: Duration,
+}
+
+fn get_unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
 impl StateDirectory {
     /// Returns the checkpoint's view of `network`, or its genesis if there is no checkpoint.
     pub fn load_network(&self, mut network: SignedGenesis) -> Result<NetworkView, VaultError> {
         let checkpoint: Checkpoint = self.load_cache(CHECKPOINT_FILE_NAME)?;
         network.bootstrap_peers = checkpoint.bootstrap_peers.unwrap_or(network.bootstrap_peers);
-        let Some(stored) = checkpoint.directory else {
-            return Ok(NetworkView::from_genesis(&network)?);
+        let directory = match checkpoint.directory {
+            None => network.verify()?,
+            Some(stored) => Directory::from_bytes(&stored.bytes)
+                .map_err(|_| VaultError::UnreadableIndex(self.path.join(CHECKPOINT_FILE_NAME)))?,
         };
-        let directory = Directory::from_bytes(&stored.bytes)
-            .map_err(|_| VaultError::UnreadableIndex(self.path.join(CHECKPOINT_FILE_NAME)))?;
-        Ok(NetworkView::from_checkpoint(&network, directory))
+        let view = NetworkView::from_checkpoint(&network, directory);
+        let AvoidedPeers { peer_ids, end_time } =
+            self.load_cache(AVOIDANCE_FILE_NAME).unwrap_or_default();
+        view.avoidance.set_peers(peer_ids, end_time.saturating_sub(get_unix_time()));
+        Ok(view)
     }
 
-    /// Stores `directory` if it is later than the checkpoint and differs in a table.
-    pub fn save_directory(&self, directory: &Directory) -> Result<(), VaultError> {
+    /// Keeps a checkpoint that proves a rollback until the log has recorded that.
+    pub fn save_network(&self, network: &NetworkView) -> Result<(), VaultError> {
+        let (peer_ids, duration) = network.avoidance.get_peers();
+        if !peer_ids.is_empty() {
+            let avoided = AvoidedPeers { peer_ids, end_time: get_unix_time() + duration };
+            self.update_cache(AVOIDANCE_FILE_NAME, |stored| *stored = avoided.clone())?;
+        }
+        if network.rollback_proof.is_some() {
+            Ok(())
+        } else {
+            self.save_directory(network.directory())
+        }
+    }
+
+    /// Stores `directory` if it is later than the checkpoint. Only the latest epoch proves a rollback.
+    fn save_directory(&self, directory: &Directory) -> Result<(), VaultError> {
         let (epoch, public_hash) = (directory.epoch(), directory.get_public_hash());
         let update = |checkpoint: &mut Checkpoint| {
             let is_newer = checkpoint.directory.as_ref().map_or(epoch > 0, |stored| {
-                epoch > stored.epoch && public_hash != stored.public_hash
+                let is_lost =
+                    |old: Directory| directory.find_common_epoch(old.create_sync_request()) == 0;
+                epoch > stored.epoch
+                    || (public_hash != stored.public_hash
+                        && Directory::from_bytes(&stored.bytes).is_ok_and(is_lost))
             });
             if is_newer {
                 let bytes = directory.to_bytes();
@@ -59,7 +95,7 @@ impl Vault {
         if network.verify()?.network_id() != self.network().directory().network_id() {
             return Err(VaultError::OtherNetwork);
         } else if network.bootstrap_peers.is_empty()
-            && !self.network().bootstrap_addresses.is_empty()
+            && !self.network().network_file.bootstrap_peers.is_empty()
         {
             return Err(VaultError::NoBootstrapPeers);
         }

@@ -25,6 +25,8 @@ pub enum Hazard {
     DroppedRelease(ReleaseTerms),
     /// The call replaces or releases content that this device found at recovery and has not read.
     UnreadContent,
+    /// The call confirms a surviving version, although the network may have lost a later one.
+    OutdatedContent,
     /// Content of 0 bytes replaces other content.
     EmptyReplacement,
     /// A file replaces a directory.

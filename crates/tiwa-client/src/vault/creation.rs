@@ -51,8 +51,12 @@ impl Vault {
         let name = plaintext.name.clone();
         let record_index = derive_record_index(&self.seed, &name);
         // Remembers the first staged version, so that a second write does not wait for its commit.
-        let record_id = self.derive_keys(record_index).record_id();
-        let _activity = self.client.active_records.open_record(record_id);
+        let keys = self.derive_keys(record_index);
+        let _activity = self.client.active_records.open_record(keys.record_id());
+        // If a concurrent removal erases the entry, the write fails even once its marker is reclaimed.
+        let absence = Version::start_generation(self.get_generation(&keys));
+        let replaced_version = replaced_version.or(Some(absence));
+        let base_version = base_version.or(replaced_version);
         let mut entry_write = pin!(self.add_catalog_entry(&name, base_version));
         if plaintext.content.len() <= MAX_OVERLAPPED_BYTES {
             let (barrier, content) = (Notify::new(), Some((plaintext.clone(), None)));

@@ -46,6 +46,16 @@ pub enum VaultError {
     /// and [`super::PutMode::Overwrite`] still work.
     #[error("the record's latest version is unconfirmed, because too many members are missing")]
     Unconfirmed,
+    /// Like [`Self::Unconfirmed`], but no missing member can return. Every kind of write works.
+    #[error("{}", if *.has_surviving_version {
+        "the network has lost data, so the record's surviving version may be out of date"
+    } else {
+        "the network has lost data, and no record with this name survives"
+    })]
+    Lost {
+        /// Whether the network has any version of the record.
+        has_surviving_version: bool,
+    },
     /// The record is unconfirmed, and no version with content survives.
     #[error("the record is unconfirmed, and no version with content survives")]
     NoSurvivingVersion,
@@ -230,6 +240,7 @@ impl VaultError {
             | Self::TransferInProgress
             | Self::Rollback
             | Self::Unconfirmed
+            | Self::Lost { .. }
             | Self::NoSurvivingVersion
             | Self::UnconfirmedCatalog => true,
             Self::NameNotErased(cause) => cause.is_retryable(),
@@ -253,10 +264,21 @@ impl VaultError {
 
     /// Whether a concurrent write may have caused this result of a write.
     pub(super) fn may_be_contention(&self) -> bool {
+        matches!(self.as_operation_error(), Some(OperationError::OutcomeUnknown(_)))
+            || self.is_conflict()
+    }
+
+    /// Whether a write changed nothing, because the record is no longer as it was read.
+    pub(super) fn is_conflict(&self) -> bool {
         matches!(
             self.as_operation_error(),
-            Some(OperationError::Conflict(_) | OperationError::OutcomeUnknown(_))
+            Some(OperationError::Conflict(_) | OperationError::Reclaimed)
         )
+    }
+
+    /// Whether the network has permanently lost, or may have lost, the record's latest version.
+    pub fn is_data_loss(&self) -> bool {
+        matches!(self, Self::Lost { .. } | Self::Rollback)
     }
 
     pub(super) fn get_conflicting_version(&self) -> Option<Version> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tiwa_protocol::release::feed::PERIOD_MS;
 
 use super::{Vault, VaultError};
 use crate::{CollectedRelease, FeedCursor, FeedScan, Identity, OpenedEnvelope, Recipient};
@@ -10,8 +11,6 @@ use crate::{CollectedRelease, FeedCursor, FeedScan, Identity, OpenedEnvelope, Re
 const INBOX_FILE_NAME: &str = "inbox";
 /// Holds the result of [`Vault::load_release_times_ms`].
 const TIMES_FILE_NAME: &str = "inbox-times";
-/// The log time that one feed covers.
-const FEED_PERIOD_MS: u64 = 24 * 3_600_000;
 
 /// Everything that was released to a user.
 #[derive(Clone, Debug)]
@@ -59,7 +58,7 @@ pub fn parse_identities(text: &str) -> Result<Vec<Identity>, IdentityFileError> 
 /// Returns the latest Unix time at which a feed of `period` can have taken an envelope, given the
 /// current Unix time and log time. Log time omits outages, which can only make the result later.
 fn compute_latest_delivery_ms(period: u32, time_ms: u64, log_time_ms: u64) -> u64 {
-    let period_end_ms = (u64::from(period) + 1) * FEED_PERIOD_MS;
+    let period_end_ms = (u64::from(period) + 1) * PERIOD_MS;
     time_ms.saturating_sub(log_time_ms.saturating_sub(period_end_ms))
 }
 
@@ -137,7 +136,7 @@ mod tests {
         let compute_ms = |period, log_time_ms| {
             compute_latest_delivery_ms(period, GENESIS_MS + log_time_ms, log_time_ms) - GENESIS_MS
         };
-        assert_eq!(compute_ms(2, 90 * FEED_PERIOD_MS), 3 * FEED_PERIOD_MS);
-        assert_eq!(compute_ms(2, 2 * FEED_PERIOD_MS + 7), 2 * FEED_PERIOD_MS + 7);
+        assert_eq!(compute_ms(2, 90 * PERIOD_MS), 3 * PERIOD_MS);
+        assert_eq!(compute_ms(2, 2 * PERIOD_MS + 7), 2 * PERIOD_MS + 7);
     }
 }

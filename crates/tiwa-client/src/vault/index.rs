@@ -119,6 +119,13 @@ impl Intent {
 }
 
 impl CachedRecord {
+    /// Stands for a lost catalog entry that precedes a surviving one.
+    pub const LOST_ENTRY: Self = Self {
+        version: Version { counter: 0, random: 0 },
+        value: CachedValue::Deleted,
+        proof: None,
+    };
+
     pub fn as_content(&self) -> Option<&ContentSummary> {
         match &self.value {
             CachedValue::Content(summary)
@@ -182,6 +189,7 @@ impl CachedRecord {
             version: self.version,
             proof: self.proof.clone(),
             has_release: self.as_release().is_some(),
+            loss: None,
         })
     }
 }
@@ -202,6 +210,13 @@ impl Index {
             && lower.digest == higher.digest
         {
             cached.mark_seen();
+        }
+    }
+
+    /// Removes the record unless another process has cached a version other than `version`.
+    pub fn remove_record(&mut self, record_index: u64, version: Version) {
+        if self.records.get(&record_index).is_some_and(|record| record.version == version) {
+            self.records.remove(&record_index);
         }
     }
 
@@ -229,15 +244,30 @@ impl Index {
         self.records.range(..NAMED_RECORD_BIT).map(|(&record_index, record)| (record_index, record))
     }
 
+    pub fn list_catalog_names(&self) -> BTreeSet<String> {
+        self.iter_catalog().filter_map(|(_, entry)| entry.get_name()).map(str::to_owned).collect()
+    }
+
+    /// Iterates over the indexes of the erased catalog entries, which a new name can take.
+    pub fn iter_free_entries(&self) -> impl Iterator<Item = u64> {
+        self.iter_catalog()
+            .filter(|(_, entry)| {
+                entry.value == CachedValue::Deleted && **entry != CachedRecord::LOST_ENTRY
+            })
+            .map(|(record_index, _)| record_index)
+    }
+
     /// Lists every name that has a catalog entry or cached content.
     pub fn list_names(&self) -> BTreeSet<String> {
         self.records.values().filter_map(CachedRecord::get_name).map(str::to_owned).collect()
     }
 
-    /// Whether a repair has replaced entries of which nothing survived, and that is unacknowledged.
+    /// Whether the catalog has entries of which nothing survived, and that is unacknowledged.
     pub fn has_lost_entries(&self) -> bool {
-        let marker = CachedValue::CatalogEnd { is_acknowledged: false };
-        self.iter_catalog().any(|(_, entry)| entry.value == marker)
+        self.iter_catalog().any(|(_, entry)| {
+            *entry == CachedRecord::LOST_ENTRY
+                || entry.value == CachedValue::CatalogEnd { is_acknowledged: false }
+        })
     }
 
     /// Returns the lowest catalog index that this device has not seen claimed.

@@ -8,6 +8,7 @@
 #[doc(hidden)]
 pub mod catalog;
 mod catalog_repair;
+mod catalog_reuse;
 mod check_in;
 mod checkpoint;
 #[doc(hidden)]
@@ -15,6 +16,7 @@ pub mod chunk_ledger;
 mod clock_offset;
 mod consent;
 mod creation;
+mod data_loss;
 mod deadlines;
 mod download;
 mod error;
@@ -28,6 +30,7 @@ pub mod index;
 mod ledger_file;
 #[doc(hidden)]
 pub mod listing;
+mod loss_history;
 mod names;
 mod outage;
 #[doc(hidden)]
@@ -66,6 +69,7 @@ use std::{
 pub use check_in::{CheckInOptions, CheckInProgress};
 use consent::ConsentHandler;
 pub use consent::Hazard;
+pub use data_loss::RecordLoss;
 pub use deadlines::ApproachingDeadline;
 pub use download::Content;
 pub use error::VaultError;
@@ -152,6 +156,9 @@ pub struct RecordInfo {
     pub proof: Option<StoredProof>,
     /// Whether the version has a release, fired or not.
     pub has_release: bool,
+    /// Set by a listing if the network may have lost the latest version. The other fields then
+    /// describe the best known version, and are zero if there is none.
+    pub loss: Option<RecordLoss>,
 }
 
 /// Evidence of a saved write, which stays verifiable after its committee has been replaced.
@@ -259,10 +266,15 @@ impl Vault {
         Self::connect(self.seed.clone(), self.state.clone(), self.network(), self.shared.clone())
     }
 
-    /// Lists every record in name order, each confirmed by a quorum. It downloads the records that
-    /// are new or changed, and fails rather than return a partial list.
+    /// Lists every record in name order, each confirmed by a quorum or marked with its
+    /// [`RecordInfo::loss`]. It downloads the records that are new or changed,
+    /// and fails rather than return a partial list.
     pub async fn list(&self) -> Result<Vec<RecordInfo>, VaultError> {
-        Ok(list_records(&self.refresh_all_records().await?))
+        let names = self.refresh_catalog().await?.list_names();
+        self.refresh_and_list(
+            names.iter().map(|name| derive_record_index(&self.seed, name)).collect(),
+        )
+        .await
     }
 
     /// Lists the records in the index cache, in name order, without using the network.
@@ -274,9 +286,9 @@ impl Vault {
     /// overwrite and release them with consent to [`Hazard::UnreadContent`]. A device calls this once,
     /// after [`Self::create`] with a recovered seed.
     pub async fn recover_records(&self) -> Result<Vec<RecordInfo>, VaultError> {
-        let index = self.refresh_all_records().await?;
-        self.store_recovered_digests(&index)?;
-        Ok(list_records(&index))
+        let records = self.list().await?;
+        self.store_recovered_digests(&self.state.load_index()?)?;
+        Ok(records)
     }
 
     /// Returns the members that refused or misbehaved since the last call, in failed calls too.
@@ -294,15 +306,7 @@ impl Vault {
     pub async fn close(&self) -> Result<(), VaultError> {
         self.client.close().await;
         self.state.restore_phrase_marker();
-        self.state.save_directory(self.network().directory())
-    }
-
-    async fn refresh_all_records(&self) -> Result<Index, VaultError> {
-        let names = self.refresh_catalog().await?.list_names();
-        self.refresh_records(
-            names.iter().map(|name| derive_record_index(&self.seed, name)).collect(),
-        )
-        .await
+        self.state.save_network(&self.network())
     }
 
     fn lock_faults(&self) -> MutexGuard<'_, BTreeSet<MemberFault>> {

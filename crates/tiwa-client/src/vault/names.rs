@@ -7,40 +7,38 @@ use std::collections::BTreeMap;
 use super::{
     RecordInfo, Vault, VaultError,
     index::{CachedValue, Index, derive_record_index},
-    list_records,
 };
 use crate::Secret;
 
 impl Vault {
-    /// Whether the catalog has an entry that this device has not read. It takes one read.
+    /// Whether the catalog has an entry that this device has not read. It takes two reads.
     pub async fn has_new_names(&self) -> Result<bool, VaultError> {
         let index = self.state.load_index()?;
-        let entry = self.read_latest_version(&index, index.find_catalog_end()).await?;
-        Ok(entry.is_some_and(|(_, entry)| !entry.is_catalog_end()))
+        let entry = match self.read_catalog_entry(&index, index.find_catalog_end()).await {
+            Err(VaultError::Lost { .. }) => None,
+            result => result?,
+        };
+        Ok(entry.is_some_and(|(_, entry)| !entry.is_catalog_end())
+            || self.find_entry_reuse().await?.is_some())
     }
 
     /// Lists the name of every record, in order. Unlike [`Self::list`], it may include a name whose
     /// removal another device has started and not completed.
     pub async fn list_names(&self) -> Result<Vec<String>, VaultError> {
-        // `refresh_catalog` skips the entries that this device saved, but only they show a removal.
-        let own_entries = (self.state.load_index()?.iter_catalog())
-            .filter(|(_, entry)| entry.proof.is_some() && entry.get_name().is_some())
-            .map(|(record_index, _)| record_index)
-            .collect();
-        tokio::try_join!(self.refresh_records(own_entries), self.refresh_catalog())?;
+        self.refresh_catalog().await?;
         Ok(self.read_uncertain_records().await?.into_iter().map(|record| record.name).collect())
     }
 
     /// Like [`Self::list_cached`], with the records that other devices have created. It does not
     /// show their other changes; [`Self::refresh_record`] does.
     pub async fn list_cached_and_new(&self) -> Result<Vec<RecordInfo>, VaultError> {
-        self.refresh_catalog().await?;
+        self.refresh_changed_entries().await?;
         self.read_uncertain_records().await
     }
 
     async fn read_uncertain_records(&self) -> Result<Vec<RecordInfo>, VaultError> {
         let uncertain_records = list_uncertain_records(&self.state.load_index()?, &self.seed);
-        Ok(list_records(&self.refresh_records(uncertain_records).await?))
+        self.refresh_and_list(uncertain_records).await
     }
 }
 

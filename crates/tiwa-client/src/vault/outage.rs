@@ -1,8 +1,9 @@
 //! Decides whether to repeat a request that an outage made fail.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tiwa_protocol::register::Refusal;
+use tokio::time::Instant;
 
 use super::VaultError;
 use crate::OperationError;
@@ -43,7 +44,7 @@ pub fn is_transient(error: &VaultError) -> bool {
             error.as_operation_error(),
             Some(
                 OperationError::NoCapacity(Refusal::ShardFull | Refusal::StoreFull)
-                    | OperationError::Unconfirmed(_)
+                    | OperationError::Unconfirmed(..)
             )
         )
 }

@@ -175,7 +175,7 @@ impl Vault {
                     let is_lost = matches!(error, VaultError::MissingChunk)
                         || matches!(
                             error.as_operation_error(),
-                            Some(OperationError::Unconfirmed(_))
+                            Some(OperationError::Unconfirmed(..))
                         );
                     lost_count += 1;
                     if !is_lost || lost_count > file.stored_indexes.len() + MAX_EXCESS_LOST_COUNT {

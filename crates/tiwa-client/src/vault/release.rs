@@ -1,11 +1,12 @@
 //! Setting and cancelling the release of a named record.
 
-use std::{future::ready, time::Duration};
+use std::time::Duration;
 
 use tiwa_crypto::{envelope::MAX_RECIPIENTS, signature::SigningKey};
 
 use super::{
-    MAX_WRITE_ATTEMPTS, RecordInfo, ReleasePlan, ReleaseTerms, Vault, VaultError, check_name,
+    Hazard, MAX_WRITE_ATTEMPTS, RecordInfo, ReleasePlan, ReleaseTerms, Vault, VaultError,
+    check_name,
     export::format_release_id,
     index::{CachedRecord, CachedRelease, Intent, derive_record_index, normalize_name},
     release_index::ReleaseEntry,
@@ -22,6 +23,15 @@ const MAX_PLAN_AGE: Duration = Duration::from_secs(1);
 const MAX_ENTRY_DELAY: Duration = Duration::from_secs(20);
 /// A rehearsal fires this long after it is requested.
 const REHEARSAL_INTERVAL_MS: u64 = 10_000;
+
+/// The version that a change of a release saves again.
+pub(super) struct UnfiredContent {
+    pub record_index: u64,
+    pub record: CachedRecord,
+    pub plaintext: Plaintext,
+    /// Present if the network may have lost a later version.
+    pub hazard: Option<Hazard>,
+}
 
 impl Vault {
     /// Returns the fingerprint that recipients see as the sender of this owner's releases.
@@ -59,12 +69,10 @@ impl Vault {
         }
         let terms = ReleaseTerms::new(&plan.draft.policy, plan.note());
         let content = Some((plan.plaintext, Some(plan.draft)));
-        self.state.update_index(|index| index.add_intent(Intent::for_release(record_index)))?;
+        self.update_index(|index| index.add_intent(Intent::for_release(record_index)))?;
         self.store_seen_terms([(plan.record.name.as_str(), terms)]);
         match self.write_version(record_index, content, Some(plan.record.version), true).await {
-            Err(error) if error.get_conflicting_version().is_some() => {
-                Err(VaultError::OutdatedPlan)
-            }
+            Err(error) if error.is_conflict() => Err(VaultError::OutdatedPlan),
             result => Ok(result?.to_info().expect("the saved version has content")),
         }
     }
@@ -72,14 +80,20 @@ impl Vault {
     /// Saves the content of `name` again without a release, and returns whether it had one. It
     /// writes even if it sees none, so that an interrupted [`Self::set_release`] cannot surface.
     pub async fn cancel_release(&self, name: &str) -> Result<bool, VaultError> {
+        let mut conflicting_version = None;
         for _ in 0..MAX_WRITE_ATTEMPTS {
-            let (record_index, record, plaintext) = self.read_unfired_content(name).await?;
-            let hazard = self.find_unseen_release(record_index, &record)?;
-            self.require_consent(record_index, Vec::from_iter(hazard))?;
+            let UnfiredContent { record_index, record, plaintext, hazard } =
+                self.read_unfired_content(name).await?;
+            // If the record is still unconfirmed after a conflict, that version is unreadable.
+            let base_version = Some(record.version).max(hazard.as_ref().and(conflicting_version));
+            let unseen_release = self.find_unseen_release(record_index, &record)?;
+            self.require_consent(record_index, unseen_release.into_iter().chain(hazard).collect())?;
             let is_seen = record.as_content().is_some_and(|summary| summary.is_seen);
             let (name, content) = (plaintext.name.clone(), Some((plaintext, None)));
-            match self.write_version(record_index, content, Some(record.version), is_seen).await {
-                Err(error) if error.get_conflicting_version().is_some() => {}
+            match self.write_version(record_index, content, base_version, is_seen).await {
+                Err(error) if error.is_conflict() => {
+                    conflicting_version = error.get_conflicting_version()
+                }
                 Err(error) => return Err(error),
                 Ok(cancellation) => {
                     self.remove_seen_terms(record_index);
@@ -107,13 +121,13 @@ impl Vault {
         let plaintext =
             Plaintext { name: String::new(), content: StructuredContent::RehearsalV1.to_bytes() };
         let content = Some((plaintext, Some(draft)));
-        self.save_version(&keys, content, None, ready(())).await?;
+        self.save_version(&keys, content, None).await?;
         Ok(id)
     }
 
     /// Reads the recipients of the pending release of `name`. Returns `None` if it has no release.
     pub async fn read_release_note(&self, name: &str) -> Result<Option<ReleaseNote>, VaultError> {
-        let (_, record, _) = self.read_unfired_content(name).await?;
+        let record = self.read_unfired_content(name).await?.record;
         Ok(record.as_release().map(|release| release.note.clone()))
     }
 
@@ -169,23 +183,39 @@ impl Vault {
     pub(super) async fn read_unfired_content(
         &self,
         name: &str,
-    ) -> Result<(u64, CachedRecord, Plaintext), VaultError> {
+    ) -> Result<UnfiredContent, VaultError> {
         let name = normalize_name(name)?;
         let record_index = derive_record_index(&self.seed, &name);
         let mut index = self.state.load_index()?;
         let cached = index.records.get(&record_index);
-        let latest = self.read_record(record_index, cached, ReadHint::None).await?;
-        let (record, content) = latest.ok_or(VaultError::NotFound)?;
+        let ((record, content), hazard) =
+            match self.read_record(record_index, cached, ReadHint::None).await {
+                Err(error) if error.is_data_loss() => {
+                    let surviving = self.read_surviving_record(record_index).await?;
+                    let surviving = surviving.filter(|(record, _)| record.as_content().is_some());
+                    (surviving.ok_or(error)?, Some(Hazard::OutdatedContent))
+                }
+                latest => (latest?.ok_or(VaultError::NotFound)?, None),
+            };
         // A full disk must not prevent a cancellation.
         let _ = self.cache_records(&[(record_index, record.clone())]);
         index.merge_record(record_index, &record);
         let merged = index.records.remove(&record_index);
-        let record = merged.filter(|merged| merged.version == record.version).unwrap_or(record);
+        let record = match merged {
+            Some(merged) if merged.version == record.version => merged,
+            // The owner has seen a successor, and the next version must follow that in every cache.
+            Some(lost) if hazard.is_some() => {
+                let mut record = CachedRecord { version: lost.version, ..record };
+                record.mark_seen();
+                record
+            }
+            _ => record,
+        };
         check_name(Some(record.as_content().ok_or(VaultError::NotFound)?), &name)?;
         if record.is_fired() {
             return Err(VaultError::Fired);
         }
-        Ok((record_index, record, Plaintext { name, content }))
+        Ok(UnfiredContent { record_index, record, plaintext: Plaintext { name, content }, hazard })
     }
 
     fn derive_sender_key(&self) -> SigningKey {

@@ -5,9 +5,9 @@ use std::time::Duration;
 use super::{
     Vault, VaultError,
     check_in::{CheckInProgress, Pass},
-    index::derive_record_index,
-    release_index::{ReleaseEntries, ReleaseIndex},
+    release_index::ReleaseIndex,
     release_scan::{FoundCallback, ReleaseScan},
+    release_visit::VisitedVersion,
 };
 
 /// A scan replaces an index whose committee has failed this many consecutive reads. One failure may
@@ -46,15 +46,14 @@ impl Vault {
         };
         let pass = Pass::new(self.state.load_releases([])?, false, Duration::ZERO, &on_progress);
         let mut discovery = self.discover_releases(&pass, &|_| {}).await;
-        let result = self.reconcile_release_index(&mut discovery, ReleaseEntries::new()).await;
+        let result = self.reconcile_release_index(&mut discovery, &[]).await;
         discovery.error.map_or(result, Err)
     }
 
     /// Lists the names in the release index with one read, so that an application can poll for the
     /// releases that other devices set. [`Self::refresh_record`] tells whether each has a release.
     pub async fn list_indexed_names(&self) -> Result<Vec<String>, VaultError> {
-        let mut stored = self.read_release_index().await?;
-        self.remove_cancelled_entries(&mut stored.index);
+        let stored = self.read_release_index().await?;
         let names = stored.index.entries.into_keys().collect();
         if stored.is_confirmed { Ok(names) } else { Err(VaultError::Unconfirmed) }
     }
@@ -83,9 +82,7 @@ impl Vault {
         match self.read_release_index().await {
             Ok(stored) => {
                 (discovery.index_error, discovery.index_failure_count) = (None, 0);
-                let mut uncancelled = stored.index.clone();
-                self.remove_cancelled_entries(&mut uncancelled);
-                on_found(uncancelled.entries);
+                on_found(stored.index.entries.clone());
                 if discovery.index.insert(stored.index).is_complete {
                     (discovery.scan, discovery.scan_generation) = (None, None);
                     return Ok(());
@@ -104,15 +101,21 @@ impl Vault {
             discovery.scan_generation = discovery.index.as_ref().map(|index| index.generation);
             pass.report_progress(CheckInProgress::Scanning);
         }
-        self.continue_scan(discovery.scan.get_or_insert_default(), on_found).await
+        let scan = discovery.scan.get_or_insert_default();
+        self.continue_scan(scan, on_found).await?;
+        // An index of generation 0 has lost no entry, so it lists the release of a lost last name.
+        if discovery.scan_generation != Some(0) {
+            scan.has_lost_entries |= self.is_catalog_end_lost(&self.state.load_index()?).await?;
+        }
+        Ok(())
     }
 
-    /// Adds to the index the scan's result and the `visited` releases, and removes what this device has
-    /// cancelled. It sends no request if that changes nothing.
+    /// Adds to the index the scan's result and the releases of `visits`, and removes what this device
+    /// has cancelled. It sends no request if that changes nothing.
     pub(super) async fn reconcile_release_index(
         &self,
         discovery: &mut Discovery,
-        visited: ReleaseEntries,
+        visits: &[VisitedVersion],
     ) -> Result<(), VaultError> {
         let Some(mut index) = discovery.index.take() else {
             return discovery.index_error.take().map_or(Ok(()), Err);
@@ -122,10 +125,11 @@ impl Vault {
         let scanned = discovery.scan.as_ref().map(|scan| scan.entries.clone()).unwrap_or_default();
         let update = |index: &mut ReleaseIndex| -> Result<bool, VaultError> {
             let previous = index.clone();
-            for (name, entry) in scanned.iter().chain(&visited) {
+            let visited = visits.iter().filter_map(|it| Some((&it.name, it.entry.as_ref()?)));
+            for (name, entry) in scanned.iter().chain(visited) {
                 index.merge_entry(name, *entry);
             }
-            self.remove_cancelled_entries(index);
+            self.remove_cancelled_entries(index, visits);
             index.is_complete |= scanned_generation == Some(index.generation);
             // An unconfirmed index is saved as incomplete, so that the next scan counts.
             Ok((scanned_generation.is_some() && !previous.is_complete)
@@ -135,12 +139,17 @@ impl Vault {
     }
 
     /// An unreadable cache removes nothing, which only costs a read of each cancelled record.
-    fn remove_cancelled_entries(&self, index: &mut ReleaseIndex) {
-        let record_indexes = index.entries.keys().map(|name| derive_record_index(&self.seed, name));
+    fn remove_cancelled_entries(&self, index: &mut ReleaseIndex, visits: &[VisitedVersion]) {
+        let cancelled = visits.iter().filter(|visit| visit.is_cancelled);
+        let record_indexes = cancelled.clone().map(|visit| visit.record_index);
         let cache = self.state.load_releases(record_indexes).unwrap_or_default();
-        index.entries.retain(|name, entry| {
-            let cached = cache.records.get(&derive_record_index(&self.seed, name));
-            !cached.is_some_and(|record| entry.is_cancelled_by(record))
-        });
+        for visit in cancelled {
+            // A rollback may have undone the cached cancellation.
+            if let Some(cached) = cache.records.get(&visit.record_index)
+                && visit.version.is_none_or(|version| version >= cached.version)
+            {
+                index.remove_cancelled_entry(&visit.name, cached);
+            }
+        }
     }
 }

@@ -7,7 +7,7 @@
 //! - An entry is removed only if a version above its `base_version` is saved without a release. That
 //!   version makes every such write conflict. A version that was only read can still be replaced.
 
-use std::{collections::BTreeMap, future::ready};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::encoding::{decode, encode};
@@ -117,7 +117,7 @@ impl Vault {
             let base_version = version.max(conflicting_version.filter(|_| !is_confirmed));
             let content = encode(&EncodedIndex::V1(index));
             let content = Some((Plaintext { name: String::new(), content }, None));
-            match self.save_version(&keys, content, base_version, ready(())).await {
+            match self.save_version(&keys, content, base_version).await {
                 Err(error) if error.may_be_contention() => {
                     conflicting_version = error.get_conflicting_version();
                 }
@@ -133,7 +133,7 @@ impl Vault {
         let result = self.client.read(&keys, ReadHint::None).await;
         let result = self.collect_faults(result, |read| &read.faults).map_err(VaultError::from);
         let is_confirmed = !result.as_ref().is_err_and(|error| {
-            matches!(error.as_operation_error(), Some(OperationError::Unconfirmed(_)))
+            matches!(error.as_operation_error(), Some(OperationError::Unconfirmed(..)))
         });
         let read = if is_confirmed {
             result?

@@ -7,6 +7,7 @@ use tiwa_protocol::release::draw_extension_ms;
 use super::{
     Hazard, ProgressCallback, RecordInfo, Vault, VaultError,
     index::{CachedRecord, derive_record_index, normalize_name},
+    release::UnfiredContent,
     release::build_note,
     root::{ChunkReference, Root},
 };
@@ -118,12 +119,14 @@ impl Vault {
         on_progress: ProgressCallback<'_>,
     ) -> Result<ReleasePlan, VaultError> {
         self.validate_release_change(name, &change)?;
-        let (record_index, record, plaintext) = self.read_unfired_content(name).await?;
+        let UnfiredContent { record_index, record, plaintext, hazard } =
+            self.read_unfired_content(name).await?;
         let (current, root) = (record.as_release(), Root::from_content(&plaintext.content)?);
         if current.is_none() && !change.is_complete() {
             return Err(VaultError::IncompleteTerms);
         }
-        self.authorize_release(record_index, &record)?;
+        let is_suspended = hazard.is_some();
+        self.authorize_release(record_index, &record, hazard)?;
         // A lost chunk must not keep the owner from changing a release that is already set.
         if let (Some(root), None) = (&root, current) {
             let chunks = root.chunks.iter().map(ChunkReference::derive_keys).collect();
@@ -142,6 +145,10 @@ impl Vault {
             Some(deadline) => deadline.draw_schedule_ms(status.time_ms)?,
             None => {
                 let policy = current.ok_or(VaultError::IncompleteTerms)?.policy;
+                if is_suspended && policy.compute_deadline_ms(status.check_in_ms) <= status.time_ms
+                {
+                    return Err(VaultError::DeadlinePassed);
+                }
                 (policy.first_deadline_ms, policy.interval_ms)
             }
         };
@@ -174,8 +181,10 @@ impl Vault {
         &self,
         record_index: u64,
         record: &CachedRecord,
+        hazard: Option<Hazard>,
     ) -> Result<(), VaultError> {
         let mut hazards = Vec::from_iter(self.find_unseen_release(record_index, record)?);
+        hazards.extend(hazard);
         if let Some(summary) = record.as_content().filter(|summary| !summary.is_seen) {
             if !self.is_recovered_content(record_index, summary)? {
                 return Err(VaultError::UnseenVersion);

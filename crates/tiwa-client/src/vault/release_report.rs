@@ -136,7 +136,7 @@ impl Vault {
             let fired = index.records.get_mut(&record_index).filter(|record| record.is_fired());
             fired.into_iter().for_each(|record| record.record_firing(Firing::Acknowledged));
         };
-        self.state.update_index(update).map(drop)
+        self.update_index(update).map(drop)
     }
 
     /// Stores what `visits` found, with one update of the index if it differs from `index`.

@@ -88,11 +88,11 @@ impl Vault {
         let release = match self.read_checked(record_index, cached, ReadHint::HeaderOnly).await {
             Ok(header) => header.version.zip(header.release.map(|release| release.policy)),
             // A surviving release can fire once the record is confirmed, so it needs check-ins.
-            Err(VaultError::Unconfirmed) => {
+            Err(error) if error.is_data_loss() || matches!(error, VaultError::Unconfirmed) => {
                 let surviving = self.read_surviving_record(record_index).await?;
                 let release = surviving
                     .and_then(|(record, _)| Some((record.version, record.as_release()?.policy)));
-                Some(release.ok_or(VaultError::Unconfirmed)?)
+                if error.is_data_loss() { release } else { Some(release.ok_or(error)?) }
             }
             Err(error) => return Err(error),
         };

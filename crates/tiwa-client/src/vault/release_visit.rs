@@ -47,11 +47,26 @@ impl Target {
     }
 }
 
+/// The part of a [`Visit`] that the release index needs.
+pub struct VisitedVersion {
+    pub name: String,
+    pub record_index: u64,
+    pub version: Option<Version>,
+    /// Present if a release was read.
+    pub entry: Option<ReleaseEntry>,
+    /// Whether a quorum confirmed that there is no release.
+    pub is_cancelled: bool,
+}
+
 impl Visit {
-    /// Returns the entry that the release index needs, if a release was read.
-    pub fn to_entry(&self) -> Option<(String, ReleaseEntry)> {
-        let (base_version, interval_ms) = (self.version?, self.policy?.interval_ms);
-        Some((self.name.clone(), ReleaseEntry { base_version, interval_ms }))
+    pub fn to_version(&self) -> VisitedVersion {
+        let entry = self.version.zip(self.policy).map(|(base_version, policy)| ReleaseEntry {
+            base_version,
+            interval_ms: policy.interval_ms,
+        });
+        let Self { record_index, version, .. } = *self;
+        let (name, is_cancelled) = (self.name.clone(), self.state.is_none());
+        VisitedVersion { name, record_index, version, entry, is_cancelled }
     }
 }
 

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     ClientError, CompletedRead, MemberFault, OperationError, Plaintext, ReadHint, ReadValue,
-    RecordKeys, ReleaseDraft, Version,
+    RecordKeys, ReleaseDraft, Uncertainty, Version, client::WriteOptions,
 };
 
 /// Most reads in flight during a listing or a catalog scan.
@@ -57,7 +57,11 @@ impl Vault {
         let result = self.client.read(&self.derive_keys(record_index), hint).await;
         let read =
             self.collect_faults(result, |read| &read.faults).map_err(|error| match error {
-                ClientError::Operation { error: OperationError::Unconfirmed(_), .. } => {
+                ClientError::Operation {
+                    error: OperationError::Unconfirmed(version, Uncertainty::Permanent),
+                    ..
+                } => VaultError::Lost { has_surviving_version: version.is_some() },
+                ClientError::Operation { error: OperationError::Unconfirmed(..), .. } => {
                     match record_index {
                         NAMED_RECORD_BIT.. => VaultError::Unconfirmed,
                         _ => VaultError::UnconfirmedCatalog,
@@ -65,8 +69,8 @@ impl Vault {
                 }
                 error => error.into(),
             })?;
-        if read.version < cached.map(|record| record.version) {
-            return Err(VaultError::Rollback);
+        if let Some(cached) = cached.filter(|cached| read.version < Some(cached.version)) {
+            self.evict_superseded_record(record_index, cached, read.version).await?;
         }
         Ok(read)
     }
@@ -79,6 +83,16 @@ impl Vault {
     ) -> Result<Option<(CachedRecord, Vec<u8>)>, VaultError> {
         let result = self.client.read_unconfirmed(&self.derive_keys(record_index)).await;
         self.summarize_read(record_index, None, self.collect_faults(result, |read| &read.faults)?)
+    }
+
+    pub(super) async fn read_surviving_version(
+        &self,
+        record_index: u64,
+    ) -> Result<Option<(u64, CachedRecord)>, VaultError> {
+        Ok(self
+            .read_surviving_record(record_index)
+            .await?
+            .map(|(record, _)| (record_index, record)))
     }
 
     fn summarize_read(
@@ -122,15 +136,38 @@ impl Vault {
     /// Brings `record_indexes` up to date in the cache, in random order, and returns the new index.
     pub(super) async fn refresh_records(
         &self,
-        mut record_indexes: Vec<u64>,
+        record_indexes: Vec<u64>,
     ) -> Result<Index, VaultError> {
+        self.refresh_surviving_records(record_indexes, |_, error| Err(error)).await
+    }
+
+    /// Like [`Self::refresh_records`], but calls `on_loss` for each record that has lost data. Unless
+    /// that fails, it caches the surviving version.
+    pub(super) async fn refresh_surviving_records(
+        &self,
+        mut record_indexes: Vec<u64>,
+        on_loss: impl Fn(u64, VaultError) -> Result<(), VaultError>,
+    ) -> Result<Index, VaultError> {
+        let on_loss = &on_loss;
         let index = &self.state.load_index()?;
         record_indexes.shuffle(&mut rand::rng());
         let read_count = record_indexes.len();
         let mut reads = stream::iter(record_indexes)
             .map(|record_index| async move {
                 delay_read(read_count).await;
-                self.read_latest_version(index, record_index).await
+                match self.read_latest_version(index, record_index).await {
+                    Err(error) if error.is_data_loss() => {
+                        let has_version =
+                            !matches!(error, VaultError::Lost { has_surviving_version: false });
+                        on_loss(record_index, error)?;
+                        if has_version {
+                            self.read_surviving_version(record_index).await
+                        } else {
+                            Ok(None)
+                        }
+                    }
+                    result => result,
+                }
             })
             .buffer_unordered(MAX_CONCURRENT_READS);
         let mut records = Vec::new();
@@ -184,14 +221,18 @@ impl Vault {
         });
         let value = self.summarize_plaintext(record_index, plaintext, release)?;
         let keys = self.derive_keys(record_index);
-        let saved = self.save_version(&keys, content, base_version, commit_barrier).await?;
+        // A scan of the catalog ends at the first absent entry.
+        let options =
+            WriteOptions { keeps_marker: record_index < NAMED_RECORD_BIT, may_be_new: false };
+        let saved =
+            self.save_with_options(&keys, content, base_version, options, commit_barrier).await?;
         let version = saved.version();
         let proof = StoredProof { save_proof: saved.proof, configuration: saved.configuration };
         let mut record = CachedRecord { version, value, proof: Some(proof) };
         if is_seen {
             record.mark_seen();
         }
-        let cache_result = self.state.update_index(|index| {
+        let cache_result = self.update_index(|index| {
             index.merge_record(record_index, &record);
             index.intents.retain(|intent| *intent != Intent::for_release(record_index));
         });
@@ -206,11 +247,16 @@ impl Vault {
         &self,
         records: &[(u64, CachedRecord)],
     ) -> Result<Index, VaultError> {
-        self.state.update_index(|index| {
+        self.update_index(|index| {
             for (record_index, record) in records {
                 index.merge_record(*record_index, record);
             }
         })
+    }
+
+    /// Returns the generation in which the record of `keys` would now be created.
+    pub(super) fn get_generation(&self, keys: &RecordKeys) -> u64 {
+        self.network().get_configuration(&keys.record_id()).id.number
     }
 
     pub(super) fn derive_keys(&self, record_index: u64) -> RecordKeys {

@@ -1,11 +1,13 @@
 //! The path of all of a vault's conditional writes, which repeats one whose outcome is unknown.
 
+use std::future::ready;
+
 use futures_util::{FutureExt, TryFutureExt};
 
 use super::{MAX_WRITE_ATTEMPTS, Vault, VaultError};
 use crate::{
     ClientError, CompletedRead, OperationError, Plaintext, Precondition, ReadHint, ReadValue,
-    RecordKeys, ReleaseDraft, SavedWrite, Version,
+    RecordKeys, ReleaseDraft, SavedWrite, Version, client::WriteOptions,
 };
 
 /// The versions of one call's attempts that may have taken effect.
@@ -33,21 +35,42 @@ impl UnknownOutcomes {
 }
 
 impl Vault {
-    /// Saves `content`, or a deletion, unless the record is newer than `base_version`. It signs no
-    /// commit before `commit_barrier` has completed.
+    /// Saves `content`, or a deletion, unless the record is newer than `base_version`.
     pub(super) async fn save_version(
         &self,
         keys: &RecordKeys,
         content: Option<(Plaintext, Option<ReleaseDraft>)>,
         base_version: Option<Version>,
+    ) -> Result<SavedWrite, VaultError> {
+        self.save_with_options(keys, content, base_version, WriteOptions::default(), ready(()))
+            .await
+    }
+
+    /// Like [`Self::save_version`], but signs no commit before `commit_barrier` has completed. A
+    /// `base_version` that starts a generation requires the record to be absent since then.
+    pub(super) async fn save_with_options(
+        &self,
+        keys: &RecordKeys,
+        content: Option<(Plaintext, Option<ReleaseDraft>)>,
+        base_version: Option<Version>,
+        options: WriteOptions,
         commit_barrier: impl Future<Output = ()>,
     ) -> Result<SavedWrite, VaultError> {
         let _activity = self.client.active_records.open_record(keys.record_id());
         let commit_barrier = commit_barrier.shared();
+        // All attempts share it, or a late one could revive a record that was deleted and reclaimed.
+        let generation = match base_version {
+            Some(version) => version.generation(),
+            None => self.client.connect().await.map(|()| self.get_generation(keys))?,
+        };
+        let base_version = base_version.filter(|&it| it != Version::start_generation(generation));
         let write_version = |base_version| {
-            let precondition = Precondition::NotNewerThan(base_version);
+            let precondition = match base_version {
+                None => Precondition::AbsentSince(generation),
+                version => Precondition::NotNewerThan(version),
+            };
             self.client
-                .run_write(keys, content.clone(), precondition, false, commit_barrier.clone())
+                .run_write(keys, content.clone(), precondition, options, commit_barrier.clone())
                 .map(|result| self.collect_faults(result, |saved| &saved.faults))
                 .err_into()
         };
@@ -98,8 +121,6 @@ where
 
 #[cfg(test)]
 mod tests {
-    use std::future::ready;
-
     use super::{OperationError::*, *};
 
     const BASE: Version = Version { counter: 1, random: 0 };

@@ -1,12 +1,12 @@
 //! A device's proxy, its confirmation of the recovery phrase, and an application's own data.
 
-use std::{net::SocketAddr, path::Path};
+use std::{net::SocketAddr, path::Path, sync::Arc};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
 use super::{Vault, VaultError, format_recovery_phrase, state::StateDirectory};
-use crate::Secret;
+use crate::{Dialer, Secret};
 
 pub const SETTINGS_FILE_NAME: &str = "settings";
 /// Is empty, and exists while the phrase is unconfirmed. A wipe cannot decrypt the settings.
@@ -47,6 +47,12 @@ impl Vault {
     /// Returns a handle that connects only through the SOCKS5 server `proxy`, or directly for `None`.
     pub fn with_proxy(self, proxy: Option<SocketAddr>) -> Self {
         let network = self.network().with_proxy(proxy);
+        Self::connect(self.seed, self.state, network.into(), self.shared)
+    }
+
+    /// Returns a handle that opens its connections with `dialer`, unless it has a proxy.
+    pub fn with_dialer(self, dialer: Arc<dyn Dialer>) -> Self {
+        let network = self.network().with_dialer(dialer);
         Self::connect(self.seed, self.state, network.into(), self.shared)
     }
 

@@ -6,7 +6,7 @@ use std::{
     fs::{File, TryLockError},
     future::ready,
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use tiwa_crypto::{keys::RecordId, size_class::SizeClass, vss::THRESHOLD};
@@ -16,6 +16,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use tokio::time::Instant;
+
 use super::{
     Vault, VaultError,
     index::hash_content,
@@ -24,6 +26,7 @@ use super::{
 };
 use crate::{
     ClientError, OperationError, Plaintext, Precondition, ReadHint, ReadValue, RecordKeys, Version,
+    client::WriteOptions,
 };
 
 /// A check-in holds an exclusive lock on this file, and transfers poll it.
@@ -67,7 +70,7 @@ pub enum ChunkJob {
     Write {
         secret: ChunkSecret,
         content: Arc<[u8]>,
-        /// At least the version counter of every earlier attempt.
+        /// At least the sequence number of every earlier attempt.
         attempt_count: u64,
     },
     /// The value is the chunk's length.
@@ -258,7 +261,7 @@ impl Vault {
                 Err(error)
                     if matches!(
                         error.as_operation_error(),
-                        Some(OperationError::Unconfirmed(_))
+                        Some(OperationError::Unconfirmed(..))
                     ) => {}
                 Err(error) => return Err(error),
             }
@@ -275,19 +278,26 @@ impl Vault {
             }
             ChunkJob::Write { secret, content, attempt_count } => {
                 let plaintext = Plaintext { name: String::new(), content: content.to_vec() };
-                // Otherwise a staged earlier attempt may preempt this one after all of it is sent.
-                let replaced = Version { counter: attempt_count, random: u64::MAX };
-                let precondition = Precondition::Overwrite((attempt_count > 0).then_some(replaced));
                 let keys = secret.derive_keys();
+                // Otherwise a staged earlier attempt may preempt this one after all of it is sent.
+                let counter = Version::start_generation(self.get_generation(&keys)).counter;
+                let replaced = Version { counter: counter + attempt_count, random: u64::MAX };
+                let precondition = Precondition::Overwrite((attempt_count > 0).then_some(replaced));
                 self.client
-                    .run_write(&keys, Some((plaintext, None)), precondition, true, ready(()))
+                    .run_write(
+                        &keys,
+                        Some((plaintext, None)),
+                        precondition,
+                        WriteOptions { may_be_new: true, ..WriteOptions::default() },
+                        ready(()),
+                    )
                     .await
             }
             ChunkJob::Delete(secret) => {
                 let keys = secret.derive_keys();
                 let version = match self.client.read(&keys, ReadHint::HeaderOnly).await {
                     Err(ClientError::Operation {
-                        error: OperationError::Unconfirmed(version),
+                        error: OperationError::Unconfirmed(version, _),
                         ..
                     }) => version,
                     result => result?.version,
@@ -331,7 +341,7 @@ impl Vault {
             let unauthorized = FaultKind::Refused(Refusal::Unauthorized);
             if faults.iter().filter(|fault| fault.kind == unauthorized).count() >= THRESHOLD {
                 return Err(missing_error);
-            } else if matches!(error, OperationError::Unconfirmed(_)) {
+            } else if matches!(error, OperationError::Unconfirmed(..)) {
                 // `accept_value` decides whether the surviving version is the chunk.
                 missing_error = client_error.clone().into();
                 result = self.client.read_unconfirmed(keys).await;

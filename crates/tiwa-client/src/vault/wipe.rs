@@ -19,13 +19,17 @@ use super::{
 /// With or without `.lock`.
 const STATE_FILE_STEMS: &[&str] = &[
     "application",
+    "avoided-peers",
     "catalog",
+    "catalog-reuse",
+    "catalog-verified",
     "check-in",
     "checkpoint",
     "clock",
     "identity",
     "inbox",
     "inbox-times",
+    "loss-history",
     "index",
     "phrase-unconfirmed",
     "recovered",

@@ -70,7 +70,7 @@ impl Vault {
         if !self.state.load_ledger(record_index)?.chunks.is_empty() {
             // The intent permits the deletion of a name that has no content yet.
             let intent = Change::Deletion.to_intent(record_index);
-            self.state.update_index(|index| index.add_intent(intent))?;
+            self.update_index(|index| index.add_intent(intent))?;
         }
         let deletion =
             self.apply_change(&name, Change::Deletion, PutMode::Overwrite, &mut None).await?;
@@ -132,7 +132,7 @@ impl Vault {
                 }
                 file.store_ledger()?;
             }
-            self.state.update_index(|index| index.add_intent(intent))?;
+            self.update_index(|index| index.add_intent(intent))?;
             // If the record is still unconfirmed after a conflict, that version is unreadable.
             let replaced_version = base_version.max(conflicting_version.filter(|_| !is_confirmed));
             let release = latest.and_then(CachedRecord::as_release).filter(|_| is_confirmed);
@@ -146,10 +146,11 @@ impl Vault {
             };
             let record = match result {
                 Ok(record) => record,
-                Err(error) => {
-                    conflicting_version = Some(error.get_conflicting_version().ok_or(error)?);
+                Err(error) if error.is_conflict() => {
+                    conflicting_version = error.get_conflicting_version();
                     continue;
                 }
+                Err(error) => return Err(error),
             };
             // A full disk must not hide the saved write. It leaves the same state as a crash.
             if let Some(file) = ledger_file {
@@ -157,12 +158,12 @@ impl Vault {
                 let _ = file.store_ledger();
             }
             if has_content {
-                let _ =
-                    self.state.update_index(|index| index.intents.retain(|other| *other != intent));
+                let _ = self.update_index(|index| index.intents.retain(|other| *other != intent));
             }
             self.store_seen_terms(release.map(|release| (name, release.to_terms())));
-            if latest.and_then(CachedRecord::as_release).is_some() && record.as_release().is_none()
-            {
+            let may_have_had_release =
+                latest.map_or(!is_confirmed && !has_content, |it| it.as_release().is_some());
+            if may_have_had_release && record.as_release().is_none() {
                 self.remove_release_entry(name, &record).await;
             }
             return Ok(record);
@@ -207,6 +208,7 @@ impl Vault {
             {
                 hazards.extend(kind.map(|_| Hazard::UnreadContent));
             }
+            (Err(VaultError::NotFound), _) if !is_confirmed => {}
             (result, _) => result?,
         }
         let Some((latest, info)) = latest.zip(latest.and_then(CachedRecord::to_info)) else {
@@ -229,7 +231,8 @@ impl Vault {
     }
 
     /// Returns an index with the version of `name` that a write replaces, and whether that version
-    /// is confirmed. Only an overwrite that `has_content` may replace an unconfirmed one.
+    /// is confirmed. Only an overwrite that `has_content` may replace one that missing members
+    /// can still confirm.
     async fn read_write_base(
         &self,
         name: &str,
@@ -238,10 +241,19 @@ impl Vault {
     ) -> Result<(Index, bool), VaultError> {
         let record_index = derive_record_index(&self.seed, name);
         let (index, is_confirmed) = match self.refresh_records(vec![record_index]).await {
-            Err(VaultError::Unconfirmed) if mode == PutMode::Overwrite && has_content => {
-                let surviving = self.read_surviving_record(record_index).await?;
-                let surviving = surviving.map(|(record, _)| (record_index, record));
-                (self.cache_records(surviving.as_slice())?, false)
+            Err(error)
+                if error.is_data_loss()
+                    || (matches!(error, VaultError::Unconfirmed)
+                        && mode == PutMode::Overwrite
+                        && has_content) =>
+            {
+                let surviving = self.read_surviving_version(record_index).await?;
+                // Without a version in the network, the write is a creation.
+                let update = |index: &mut Index| match &surviving {
+                    Some((_, record)) => index.merge_record(record_index, record),
+                    None => drop(index.records.remove(&record_index)),
+                };
+                (self.update_index(update)?, false)
             }
             result => (result?, true),
         };

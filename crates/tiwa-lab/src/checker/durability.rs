@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{IndexedEntry, Violation, ViolationKind, get_observation};
+use super::{IndexedEntry, Violation, ViolationKind, deletions::Deletions, get_observation};
 use crate::history::{Action, HistoryEntry, WriteResult};
 
 /// Independent of the protocol's constant, so that lowering that one fails the check.
@@ -46,7 +46,11 @@ fn check_final_read(operations: &[IndexedEntry]) -> Option<Violation> {
     let Some(&read) = final_read else {
         return Some(Violation::new(ViolationKind::MissingFinalRead, [write]));
     };
-    let is_readable = get_observation(read.1)
-        .is_some_and(|returned| returned == saved || returned.version > saved.version);
+    let deletion = Deletions::new(operations).find_lowest_version(saved.version?, read.1);
+    let is_readable = get_observation(read.1).is_some_and(|returned| {
+        returned == saved
+            || returned.version > saved.version
+            || (returned.version.is_none() && deletion.is_some())
+    });
     (!is_readable).then(|| Violation::new(ViolationKind::LostRecord, [write, read]))
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tiwa_crypto::hash::Digest;
 use tiwa_protocol::register::Version;
 
-use super::{IndexedEntry, Violation, ViolationKind, get_observation};
+use super::{IndexedEntry, Violation, ViolationKind, deletions::Deletions, get_observation};
 use crate::history::{Action, WriteResult};
 
 /// `operations` are those of one record, in order of start time.
@@ -109,23 +109,27 @@ fn check_real_time_order(
     visible_writes: &BTreeMap<usize, Version>,
     violations: &mut Vec<Violation>,
 ) {
-    let mut by_end_time: Vec<_> = operations
-        .iter()
-        .filter_map(|&operation| Some((operation, get_observation(operation.1)?.version?)))
+    let mut by_end_time: BTreeMap<_, _> = (operations.iter())
+        .filter_map(|&operation @ (index, entry)| {
+            Some(((entry.end_us, index), (operation, get_observation(entry)?.version?)))
+        })
         .collect();
-    by_end_time.sort_by_key(|((_, entry), _)| entry.end_us);
-    let mut by_end_time = by_end_time.into_iter().peekable();
-    let mut highest = None;
+    let (deletions, mut highest) = (Deletions::new(operations), None);
     for &(index, entry) in operations {
-        while let Some((ended, version)) =
-            by_end_time.next_if(|((_, ended), _)| ended.end_us < entry.start_us)
-        {
+        while let Some(first) = by_end_time.first_entry().filter(|it| it.key().0 < entry.start_us) {
+            let (ended, version) = first.remove();
             if highest.is_none_or(|(_, highest_version)| version > highest_version) {
                 highest = Some((ended, version));
             }
         }
         let Some((earlier, earlier_version)) = highest else { continue };
-        let reported_version = get_observation(entry).map(|observation| observation.version);
+        let mut reported_version = get_observation(entry).map(|observation| observation.version);
+        if reported_version == Some(None)
+            && let Some(version) = deletions.find_lowest_version(earlier_version, entry)
+        {
+            reported_version = Some(Some(version));
+            by_end_time.insert((entry.end_us, index), ((index, entry), version));
+        }
         let kind = match entry.action {
             Action::Read { .. } => reported_version
                 .is_some_and(|version| version < Some(earlier_version))
@@ -141,7 +145,7 @@ fn check_real_time_order(
     }
 }
 
-/// Each saved write must replace the previous saved version or a later one.
+/// Each saved write must replace the previous saved version, a later one, or its reclaimed deletion.
 fn check_replaced_versions(operations: &[IndexedEntry], violations: &mut Vec<Violation>) {
     let mut saved_writes = BTreeMap::new();
     for &write in operations {
@@ -151,10 +155,14 @@ fn check_replaced_versions(operations: &[IndexedEntry], violations: &mut Vec<Vio
             saved_writes.insert(*version, (write, proof.commit.proposal.header.replaces));
         }
     }
-    for ((&version, &(lower, _)), &(higher, replaces)) in
-        saved_writes.iter().zip(saved_writes.values().skip(1))
+    let deletions = Deletions::new(operations);
+    for ((&version, &(lower, _)), (higher_version, &(higher, replaces))) in
+        saved_writes.iter().zip(saved_writes.iter().skip(1))
     {
-        if replaces < Some(version) {
+        let is_reclaimed = |deletion: Version| deletion.generation() < higher_version.generation();
+        if replaces < Some(version)
+            && !deletions.find_lowest_version(version, higher.1).is_some_and(is_reclaimed)
+        {
             violations.push(Violation::new(ViolationKind::LostUpdate, [lower, higher]));
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! The checker sees only what clients sent and received, and takes O(n log n) time.
 
+mod deletions;
 mod durability;
 mod linearizability;
 mod release;

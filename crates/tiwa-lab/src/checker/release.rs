@@ -34,6 +34,8 @@ struct RecordChecker<'a> {
     releases: BTreeMap<Digest, Release<'a>>,
     /// Each with the envelope hash of its release.
     saved_writes: BTreeMap<Version, (IndexedEntry<'a>, Option<Digest>)>,
+    /// The generation of each write that reported its version, by client and start time.
+    write_generations: BTreeMap<(u64, u64), u64>,
     /// The latest end of a write that may or may not take effect.
     undecided_write_end_us: Option<u64>,
     /// The first of each kind, so that a count of violations is a count of records.
@@ -64,6 +66,15 @@ pub(super) fn check_record(operations: &[IndexedEntry], violations: &mut Vec<Vio
 
 impl<'a> RecordChecker<'a> {
     fn add_entry(&mut self, entry: IndexedEntry<'a>) {
+        if let Action::Write {
+            outcome:
+                WriteResult::Saved { version, .. } | WriteResult::Unknown { version: Some(version) },
+            ..
+        } = entry.1.action
+        {
+            self.write_generations
+                .insert((entry.1.client_id, entry.1.start_us), version.generation());
+        }
         match &entry.1.action {
             Action::Release { time_ms, event } => {
                 self.events.push(Event { entry, time_ms: *time_ms, event });
@@ -120,10 +131,13 @@ impl<'a> RecordChecker<'a> {
         let is_excluded = |entry: IndexedEntry| {
             firing.event.get_fired_envelope().is_some() || entry.1.end_us < firing.entry.1.start_us
         };
+        // A check-in from before the record's creation belongs to a record that was reclaimed.
+        let generation = self.find_generation(release).unwrap_or(0);
         let check_in = self.events.iter().find(|other| {
             let ReleaseEvent::CheckIn { proof: Some(proof) } = other.event else { return false };
             let deadline_ms = proof.check_in.time_ms.saturating_add(release.policy.interval_ms);
             is_excluded(other.entry)
+                && proof.configuration.id.number >= generation
                 && (firing.time_ms < deadline_ms || firing.entry.1.end_us < other.entry.1.start_us)
         });
         if let Some(&Event { entry, .. }) = check_in {
@@ -142,6 +156,11 @@ impl<'a> RecordChecker<'a> {
             };
             self.add_violation(kind, &[release.entry, write, firing.entry]);
         }
+    }
+
+    fn find_generation(&self, release: Release) -> Option<u64> {
+        let entry = release.entry.1;
+        self.write_generations.get(&(entry.client_id, entry.start_us)).copied()
     }
 
     fn check_uniqueness(&mut self, firing: Event) {

@@ -124,10 +124,10 @@ impl WriteResult {
     /// Describes a write that ended with `error`.
     pub fn from_error(error: &OperationError) -> Self {
         match *error {
-            OperationError::Conflict(_) => Self::Conflict,
+            OperationError::Conflict(_) | OperationError::Reclaimed => Self::Conflict,
             OperationError::OutcomeUnknown(version) => Self::Unknown { version: Some(version) },
             OperationError::Refused
-            | OperationError::Unconfirmed(_)
+            | OperationError::Unconfirmed(..)
             | OperationError::NoCapacity(_)
             | OperationError::Fired(_)
             | OperationError::CheckInUnsaved

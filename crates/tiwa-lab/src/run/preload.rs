@@ -260,7 +260,12 @@ impl Preloader {
         requests: &[IncomingRequest],
     ) -> Result<Vec<Reply>> {
         for (configuration, member_index) in seats {
-            member.start_serving(self.directory.shard_count(), configuration, member_index, false);
+            member.start_serving(
+                self.directory.shard_count(),
+                configuration,
+                member_index,
+                Default::default(),
+            );
         }
         let replies = member.handle_requests(store, requests, MonotonicTime::default());
         Ok(member.poll_store_error().map_or(Ok(replies), Err)?)

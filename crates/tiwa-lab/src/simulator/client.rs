@@ -8,8 +8,9 @@ use tiwa_protocol::{
     directory::PeerId,
     placement::Configuration,
     register::{
-        Commit, FaultKind, MemberFault, Operation, OutgoingRequest, Precondition, ReadHint,
-        ReadOperation, ReadOutcome, ReadValue, Request, RequestEvent, RequestId, WriteOperation,
+        Commit, FaultKind, MemberFault, Operation, OperationError, OutgoingRequest, Precondition,
+        ReadHint, ReadOperation, ReadOutcome, ReadValue, Request, RequestEvent, RequestId, Version,
+        WriteOperation,
     },
     time::MonotonicTime,
 };
@@ -69,6 +70,7 @@ pub(super) struct ClientOperation {
     crash_point: Option<CrashPoint>,
     has_result: bool,
     sent_commit: Option<Commit>,
+    committed_version: Option<Version>,
     /// The `peer_id` and `is_commit` of each circuit that has delivered a reply.
     answered_circuits: BTreeSet<(PeerId, bool)>,
     failed_requests: BTreeSet<RequestId>,
@@ -139,6 +141,7 @@ impl ClientOperation {
             crash_point,
             has_result: false,
             sent_commit: None,
+            committed_version: None,
             answered_circuits: BTreeSet::new(),
             failed_requests: BTreeSet::new(),
         }
@@ -201,6 +204,7 @@ impl ClientOperation {
                 (&message.request, &self.machine)
             {
                 self.sent_commit = Some(request.authorization.clone());
+                self.committed_version = Some(request.authorization.proposal.version());
             }
             messages.push((circuit, message));
         }
@@ -227,21 +231,35 @@ impl ClientOperation {
                 (Action::Read { is_final: *is_final, outcome }, is_allowed)
             }
             StateMachine::Write { operation, content_hash, precondition, activity_before } => {
-                let outcome = match operation.poll_result() {
+                let result = operation.poll_result();
+                // The known version is a deletion marker, which a handoff may have dropped.
+                let is_reclaimed = result == Some(Err(OperationError::Reclaimed))
+                    && precondition
+                        .get_base_version()
+                        .is_some_and(|base| record.known_versions.get(&base) == Some(&None));
+                let outcome = match result {
                     Some(Ok(saved)) => {
                         WriteResult::from_proof(saved.proof, operation.configuration().clone())
                     }
                     Some(Err(error)) => WriteResult::from_error(&error),
                     None => is_crashed.then_some(WriteResult::Crashed)?,
                 };
-                let is_allowed = is_write_outcome_allowed(
-                    &outcome,
-                    *precondition,
-                    *activity_before,
-                    record.activity,
-                    is_progress_promised,
-                );
+                let is_allowed = is_reclaimed
+                    || is_write_outcome_allowed(
+                        &outcome,
+                        *precondition,
+                        *activity_before,
+                        record.activity,
+                        is_progress_promised,
+                    );
                 record_write(&outcome, *content_hash, record);
+                // The checker accepts an absent record only after a deletion of a known version.
+                let outcome = match (outcome, *content_hash, self.committed_version) {
+                    (WriteResult::Crashed, None, version @ Some(_)) => {
+                        WriteResult::Unknown { version }
+                    }
+                    (outcome, ..) => outcome,
+                };
                 (Action::Write { content_hash: *content_hash, outcome }, is_allowed)
             }
         };

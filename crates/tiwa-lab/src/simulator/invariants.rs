@@ -83,10 +83,10 @@ pub(super) fn is_write_outcome_allowed(
             proof.commit.proposal.header.replaces == expected
         }
         (WriteResult::Saved { .. } | WriteResult::Crashed, _) => true,
-        (WriteResult::Conflict, Precondition::NotNewerThan(expected)) => {
-            !must_progress || before.highest_proposed > expected
-        }
         (WriteResult::Conflict, Precondition::Overwrite(_)) => false,
+        (WriteResult::Conflict, _) => {
+            !must_progress || before.highest_proposed > precondition.get_base_version()
+        }
         (WriteResult::Unknown { .. }, _) => !must_progress || has_abandoned_version,
         (WriteResult::Refused, _) => !must_progress,
     }

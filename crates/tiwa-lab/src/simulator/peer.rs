@@ -89,7 +89,12 @@ impl PeerProcess {
             let configuration = directory.get_configuration(shard);
             let member_index =
                 configuration.find_member_index(peer_id).expect("the peer is seated");
-            member.start_serving(directory.shard_count(), configuration.id, member_index, false);
+            member.start_serving(
+                directory.shard_count(),
+                configuration.id,
+                member_index,
+                Default::default(),
+            );
         }
         Self { store, member, directory, peer_id, identity_key, now }
     }

@@ -53,6 +53,34 @@ fn read_is_not_older_than_an_ended_write() {
 }
 
 #[test]
+fn absence_counts_as_the_deletion_that_precedes_it() {
+    let history = [
+        build_saved_write(0..1, A, 1),
+        build_write(2..3, None, WriteResult::Unknown { version: build_version(2) }),
+        build_read(4..5, None, 0),
+        build_read(6..7, A, 1),
+    ];
+    assert_violations(&history[..3], &[]);
+    assert_violations(&history, &[(StaleRead, &[2, 3])]);
+
+    for outcome in [WriteResult::Crashed, WriteResult::Unknown { version: build_version(1) }] {
+        let deletion = build_write(0..1, None, outcome);
+        let history = [deletion, build_saved_write(2..3, A, 2), build_read(4..5, None, 0)];
+        assert_violations(&history, &[(StaleRead, &[1, 2])]);
+    }
+
+    let history = [
+        build_saved_write(0..1, A, 1),
+        build_replacing_write(4..5, B, (2 << 32) + 1, 0),
+        build_saved_write(2..3, None, 2),
+        build_read(6..7, None, 0),
+    ];
+    assert_violations(&history[..2], &[(LostUpdate, &[0, 1])]);
+    assert_violations(&history[..3], &[]);
+    assert_violations(&history, &[(StaleRead, &[1, 3])]);
+}
+
+#[test]
 fn undecided_write_may_appear_late_but_not_disappear() {
     for outcome in [WriteResult::Crashed, WriteResult::Unknown { version: build_version(1) }] {
         let history = [

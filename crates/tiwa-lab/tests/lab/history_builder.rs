@@ -10,7 +10,7 @@ use tiwa_lab::history::{Action, HistoryEntry, ReadResult, WriteResult, hash_cont
 use tiwa_protocol::{
     directory::PeerId,
     placement::{Configuration, ConfigurationId, Seat, ShardId},
-    register::{EncodedVersion, Receipt, SaveProof, Version},
+    register::{Body, EncodedVersion, Receipt, SaveProof, Version},
     release::{CheckIn, ReleaseDraft, SavedCheckIn},
 };
 
@@ -106,7 +106,10 @@ pub fn build_release_write(
         configuration.id,
         &mut ChaCha8Rng::seed_from_u64(counter),
     );
-    let proposal = encoded.unwrap().proposal;
+    let mut proposal = encoded.unwrap().proposal;
+    if content.is_none() {
+        proposal.header.body = Body::Reclaimable;
+    }
     let receipts = MemberIndex::ALL[..7]
         .iter()
         .map(|&index| Receipt::sign(&proposal, index, &derive_identity_key(index)))

@@ -83,6 +83,16 @@ fn release_arrives_within_10_minutes_of_a_quorum_and_stays_collectable() {
 }
 
 #[test]
+fn earlier_check_in_counts_unless_the_record_is_created_again() {
+    for (counter, expected) in [(2, &[FiredAfterCheckIn][..]), ((2 << 32) + 1, &[])] {
+        let history =
+            [vec![build_check_in(50, 7)], build_release(60, counter), build_delivery(160, counter)];
+        let end = build_event(800, ReleaseEvent::PollingEnded { quorum_since_ms: 0 });
+        assert_eq!(list_kinds(&[history.concat(), vec![end]].concat()), expected);
+    }
+}
+
+#[test]
 fn undecided_operation_may_or_may_not_cancel() {
     let check_in = build_event(90, ReleaseEvent::from_check_in(None));
     for entry in [[check_in], [build_write(2_000_000..3_000_000, None, WriteResult::Crashed)]] {

@@ -106,8 +106,8 @@ impl Directory {
     pub(super) fn apply_admission(&mut self, admission: Admission) {
         let Admission { peer_id, peer, adds_designation, bucket_full_at_ms } = admission;
         if let Some(full_at_ms) = bucket_full_at_ms {
-            let (row, epoch) = (ExtensionRow::JoinBucket { full_at_ms }, self.epoch());
-            self.extensions.insert_row(TableId::JoinBuckets, peer.group.0.into(), row, epoch);
+            let row = ExtensionRow::JoinBucket { full_at_ms };
+            self.insert_extension_row(TableId::JoinBuckets, peer.group.0.into(), row);
         }
         if adds_designation {
             self.set_designated(peer_id, true);

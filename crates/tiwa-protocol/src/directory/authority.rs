@@ -18,7 +18,7 @@ pub const AUTHORITY_COUNT: usize = 13;
 pub const MIN_SPARE_AUTHORITY_COUNT: usize = 3;
 
 /// A replacement never gives one group more authorities than the fault budget.
-const MAX_AUTHORITIES_PER_GROUP: usize = 4;
+pub(super) const MAX_AUTHORITIES_PER_GROUP: usize = 4;
 
 /// The peers that vote on a range of epochs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,10 +31,15 @@ pub struct AuthoritySet {
     pub members: BTreeMap<PeerId, VerifyingKey>,
 }
 
+/// Returns the smallest count above two thirds of `voter_count`.
+pub(super) fn compute_quorum(voter_count: usize) -> usize {
+    voter_count * 2 / 3 + 1
+}
+
 impl AuthoritySet {
     /// Returns the smallest count above two thirds of the members: 9 of 13.
     pub fn get_quorum(&self) -> usize {
-        self.members.len() * 2 / 3 + 1
+        compute_quorum(self.members.len())
     }
 
     /// Returns the smallest count that includes an honest member: 5 of 13.

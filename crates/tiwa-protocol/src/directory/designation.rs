@@ -69,7 +69,7 @@ impl Directory {
         if !is_designated {
             self.extensions.remove_row(table_id, peer_id.0, epoch);
         } else if !self.is_designated(peer_id) {
-            self.extensions.insert_row(table_id, peer_id.0, ExtensionRow::DesignatedPeer, epoch);
+            self.insert_extension_row(table_id, peer_id.0, ExtensionRow::DesignatedPeer);
         }
     }
 
@@ -96,8 +96,7 @@ impl Directory {
             Some((key, _)) => key,
             None => self.iter_designation_records().count() as u32,
         };
-        let (row, epoch) = (ExtensionRow::Designation(record), self.epoch());
-        self.extensions.insert_row(TableId::Designations, key, row, epoch);
+        self.insert_extension_row(TableId::Designations, key, ExtensionRow::Designation(record));
         if let Some((peer_id, peer)) = self.find_known_peer(&record.identity_key)
             && peer.group == record.group
         {

@@ -11,8 +11,9 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Credential, CredentialV1, Designation, Directory, Group, GroupId, IssuerInfo, LinkRate,
-    PROTOCOL_VERSION, PeerId, Revocation, Utilization,
+    AuthorityProof, CertifiedGroups, Credential, CredentialV1, Designation, Directory, Group,
+    GroupId, IssuerInfo, LinkRate, PROTOCOL_VERSION, PeerId, Revocation, StableAddresses,
+    Utilization,
 };
 use crate::placement::{Configuration, ConfigurationId};
 
@@ -38,6 +39,10 @@ pub enum Entry {
     Revocation(Revocation),
     /// Signed by the group that admitted the peer.
     Designation(Designation),
+    /// Signed by the group that keeps the addresses.
+    StableAddresses(StableAddresses),
+    /// A certified epoch that the log has lost. Anyone may submit it.
+    Rollback(Box<AuthorityProof>),
 }
 
 /// What a peer states about itself.
@@ -198,6 +203,11 @@ pub enum ParameterChange {
     SetIssuers(Vec<IssuerInfo>),
     /// Sets the rate above which no load raises the link rate.
     SetMaxLinkRate(LinkRate),
+    /// Confirms a recent authority set, so that peers drop the proofs since the last checkpoint.
+    Checkpoint(#[serde(with = "tiwa_crypto::encoding::opaque")] Box<CertifiedGroups>),
+    /// Hands off these configurations without their missing members, and so gives up every record
+    /// that the remaining members cannot rebuild.
+    AbandonShards(Vec<ConfigurationId>),
 }
 
 /// A parameter change and the groups' signatures.

@@ -3,13 +3,16 @@
 //! A table exists from its first row, so a state without it keeps its encoding and its hash. To add
 //! one, append a variant to [`TableId`] and to [`ExtensionRow`]. Never reorder or edit a variant.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, net::SocketAddr};
 
 use serde::{Deserialize, Serialize};
-use tiwa_crypto::hash::{Digest, hash_value};
+use tiwa_crypto::hash::Digest;
 
 use super::{
+    Directory, LogOutage,
+    checkpoint::CheckpointRun,
     designation::DesignationRecord,
+    recovery::RecoveryRecord,
     table::{Table, TableDelta},
 };
 
@@ -23,6 +26,18 @@ pub(super) enum TableId {
     Designations,
     /// Keyed by group ID.
     JoinBuckets,
+    /// Keyed by group ID.
+    StableAddresses,
+    /// Keyed in order of creation. No row is ever removed.
+    Checkpoints,
+    /// Keyed in order of creation. No row is ever removed.
+    Recoveries,
+    /// Keyed in order of creation.
+    Outages,
+    /// Keyed by shard.
+    RolledBackShards,
+    /// Keyed by shard.
+    AbandonedShards,
 }
 
 /// One variant for each [`TableId`].
@@ -32,6 +47,12 @@ pub(super) enum ExtensionRow {
     DesignatedPeer,
     Designation(DesignationRecord),
     JoinBucket { full_at_ms: u64 },
+    StableAddresses { list_count: u64, addresses: Vec<SocketAddr> },
+    Checkpoint(Box<CheckpointRun>),
+    Recovery(Box<RecoveryRecord>),
+    Outage(Box<LogOutage>),
+    RolledBackShard { number: u64, proof_epoch: u64 },
+    AbandonedShard { number: u64, time_ms: u64 },
 }
 
 /// The changed tables.
@@ -40,6 +61,12 @@ pub(super) type ExtensionDelta = BTreeMap<TableId, TableDelta<ExtensionRow>>;
 /// Clients and peers both hold these tables.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Extensions(BTreeMap<TableId, Table<ExtensionRow>>);
+
+impl Directory {
+    pub(super) fn insert_extension_row(&mut self, table_id: TableId, key: u32, row: ExtensionRow) {
+        self.extensions.0.entry(table_id).or_default().insert(key, row, self.header.number);
+    }
+}
 
 impl Extensions {
     pub fn get_row(&self, table_id: TableId, key: u32) -> Option<&ExtensionRow> {
@@ -50,22 +77,16 @@ impl Extensions {
         self.0.get(&table_id).into_iter().flat_map(Table::iter)
     }
 
-    pub fn insert_row(&mut self, table_id: TableId, key: u32, row: ExtensionRow, epoch: u64) {
-        self.0.entry(table_id).or_default().insert(key, row, epoch);
-    }
-
     pub fn remove_row(&mut self, table_id: TableId, key: u32, epoch: u64) {
         if let Some(table) = self.0.get_mut(&table_id) {
             table.remove(key, epoch);
         }
     }
 
-    /// Chains the hash of each table that has a row onto `base_hash`.
-    pub fn extend_hash(&self, base_hash: Digest) -> Digest {
+    /// Lists the hash of each table that has a row.
+    pub fn list_hashes(&self) -> Vec<(TableId, Digest)> {
         let tables = self.0.iter().filter(|(_, table)| table.iter().next().is_some());
-        tables.fold(base_hash, |hash, (table_id, table)| {
-            hash_value("tiwa/2/extension-table", &(hash, table_id, table.compute_hash()))
-        })
+        tables.map(|(&table_id, table)| (table_id, table.compute_hash())).collect()
     }
 
     pub fn compute_delta(&self, base_epoch: u64) -> ExtensionDelta {

@@ -1,5 +1,7 @@
 //! The rule that selects guards.
 
+use std::collections::BTreeSet;
+
 use tiwa_crypto::hash::hash_value;
 
 use super::{Directory, DrainReason, PeerId, PeerInfo, Role};
@@ -24,8 +26,9 @@ impl PeerInfo {
 impl Directory {
     /// Orders the guards and the peers that could be promoted, best first.
     ///
-    /// Designated machines come first, up to an even share for each group, so that no group takes
-    /// the role by designating all its peers. The others follow by hash alone.
+    /// Designated machines come first, those at stable addresses before the others, and up to an even
+    /// share for each group, so that no group takes the role by designating all its peers. The
+    /// others follow by hash alone.
     pub fn rank_guard_candidates(&self) -> Vec<PeerId> {
         let key = hash_value("tiwa/2/guard-rank", &self.network_id).to_u64();
         let mut candidates: Vec<_> = self
@@ -34,7 +37,9 @@ impl Directory {
             .map(|(id, peer)| (compute_score(key, peer.placement_seed.to_u64()), id, peer))
             .collect();
         // A designated guard keeps the role, because each new guard sees more clients' addresses.
-        candidates.sort_by_cached_key(|&(score, _, peer)| (!peer.is_selected_as_guard(), score));
+        candidates.sort_by_cached_key(|&(score, peer_id, peer)| {
+            (!self.has_stable_address(peer_id, peer), !peer.is_selected_as_guard(), score)
+        });
         let group_count = self.groups().iter().filter(|group| group.quota > 0).count();
         let target_count = compute_guard_target(self.iter_unremoved_peers().count());
         let group_share = target_count.div_ceil(group_count).max(MIN_GUARD_COUNT);
@@ -44,8 +49,10 @@ impl Directory {
             let designated_count = &mut designated_counts[usize::from(peer.group.0)];
             let is_preferred = *designated_count < group_share && self.is_designated(peer_id);
             *designated_count += usize::from(is_preferred);
-            let priority =
-                is_preferred.then_some((!peer.is_selected_as_guard(), *designated_count));
+            let priority = is_preferred.then(|| {
+                let is_stable = self.has_stable_address(peer_id, peer);
+                (!is_stable, !peer.is_selected_as_guard(), *designated_count)
+            });
             ranking.push((!is_preferred, priority, score, peer_id));
         }
         ranking.sort_unstable();
@@ -58,9 +65,14 @@ impl Directory {
             return self.cancel_last_promotion();
         }
         let peer_count = self.iter_unremoved_peers().count();
-        let target_count = compute_guard_target(peer_count);
+        let stable_addresses: BTreeSet<_> = (self.iter_unremoved_peers())
+            .filter(|&(peer_id, peer)| self.has_stable_address(peer_id, peer))
+            .map(|(_, peer)| peer.address)
+            .collect();
+        let target_count = compute_guard_target(peer_count).max(stable_addresses.len());
         // Hysteresis: a departure and the join that follows it must not change two roles.
-        let retained_count = compute_guard_target(peer_count + 7 + peer_count / 128);
+        let retained_count =
+            compute_guard_target(peer_count + 7 + peer_count / 128).max(target_count);
         let (mut rank, mut change_count) = (0, 0);
         for peer_id in self.rank_guard_candidates() {
             let peer = self.get_listed_peer(peer_id);

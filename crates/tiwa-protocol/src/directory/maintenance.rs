@@ -1,9 +1,10 @@
 //! Derives the next epoch: its entries, then the changes that follow from the state alone.
 
-use tiwa_crypto::hash::hash_value;
+use tiwa_crypto::{hash::hash_value, signature::SigningKey};
 
 use super::{
-    Directory, DrainReason, Entry, EntryError, PeerId, PeerInfo, PeerStatus, Role,
+    Ballot, Certificate, Directory, DrainReason, Entry, EntryError, GroupDecision, ParameterChange,
+    PeerId, PeerInfo, PeerStatus, Role, VoteKind, extension::TableId,
     signature_cache::SignatureCache, validation::Change,
 };
 
@@ -12,6 +13,7 @@ const MAX_LOG_TIME_STEP_MS: u64 = 4_000;
 /// Follows about 6 s of detection.
 const REMOVAL_TIMEOUT_MS: u64 = 8_000;
 const MASS_SILENCE_REMOVAL_TIMEOUT_MS: u64 = 110_000;
+const MIN_FORMER_PEERS: usize = 128;
 const MAX_FORMER_PEERS: usize = 8_192;
 
 impl Directory {
@@ -24,6 +26,17 @@ impl Directory {
     /// tests and simulators. The result has no certificate, so it cannot serve a sync request.
     pub fn apply_entries(&self, entries: &[Entry], time_ms: u64) -> Result<Self, EntryError> {
         self.derive_epoch(entries, time_ms, &mut SignatureCache::default())
+    }
+
+    /// Certifies the result of [`Self::apply_entries`] with a quorum of the keys that `get_key` returns.
+    pub fn certify_epoch<'a>(&mut self, get_key: impl Fn(PeerId) -> &'a SigningKey) {
+        let epoch_hash = Some(self.compute_epoch_hash());
+        let ballot =
+            Ballot { epoch: self.epoch(), round: 0, kind: VoteKind::Precommit, epoch_hash };
+        let voters = self.signers.members.keys().take(self.signers.get_quorum());
+        let signatures =
+            voters.map(|&id| (id, ballot.sign(self.network_id, get_key(id)))).collect();
+        self.set_certificate(Certificate { ballot, signatures });
     }
 
     /// Adds `duration_ms` to the log time, as a series of idle epochs would, for simulators.
@@ -45,7 +58,10 @@ impl Directory {
         next.advance_peers();
         if next.get_rules_v2_epoch().is_some() {
             next.balance_guards();
-            next.update_authorities();
+            if next.may_replace_authorities() {
+                next.update_authorities();
+            }
+            next.record_outage(self.time_ms());
         } else {
             next.assign_roles_v1();
         }
@@ -90,6 +106,18 @@ impl Directory {
             Change::Designation(record) => {
                 self.start_rules_v2();
                 self.insert_designation(record);
+            }
+            Change::StableAddresses(group, row) => {
+                self.start_rules_v2();
+                self.insert_extension_row(TableId::StableAddresses, group.0.into(), row);
+            }
+            Change::Rollback(key, outage) => self.insert_rollback(key, outage),
+        }
+        if let Entry::GroupDecision(decision @ GroupDecision { change, .. }) = entry {
+            match change {
+                ParameterChange::Checkpoint(anchor) => self.insert_checkpoint(anchor, decision),
+                ParameterChange::AbandonShards(ids) => self.abandon_configurations(ids),
+                _ => {}
             }
         }
         Ok(())
@@ -153,8 +181,13 @@ impl Directory {
             })
             .map(|(peer_id, peer)| (peer_id, peer.clone()))
             .collect();
+        // Twice the network's size is 20 hours of departures at 10% an hour.
+        let max_former_count = match self.get_rules_v2_epoch() {
+            Some(_) => (2 * self.iter_peers().count()).clamp(MIN_FORMER_PEERS, MAX_FORMER_PEERS),
+            None => MAX_FORMER_PEERS,
+        };
         for (peer_id, peer) in delisted_peers {
-            if self.former_peers.iter().count() == MAX_FORMER_PEERS
+            if self.former_peers.iter().count() >= max_former_count
                 && let Some((oldest_key, _)) =
                     self.former_peers.iter().min_by_key(|(_, peer)| peer.status_changed_ms)
             {

@@ -3,9 +3,12 @@
 //! A [`Directory`] is the state after one epoch, and an [`Entry`] is a request to change it.
 //! Every peer runs a [`DirectoryNode`]. Clients follow the log with a [`SyncRequest`].
 
+mod abandonment;
 mod admission;
 mod assembly;
 mod authority;
+mod certified_groups;
+mod checkpoint;
 mod designation;
 mod entry;
 mod epoch;
@@ -19,17 +22,24 @@ mod maintenance;
 mod node;
 mod parameters;
 mod peer;
+mod recovery;
+mod recovery_vote;
 mod revocation;
+mod rollback;
 mod rules_v1;
 mod signature_cache;
+mod stable_address;
 mod state;
 mod sync;
 mod table;
+mod trust;
 mod validation;
 
+pub use abandonment::MAX_ABANDONED_CONFIGURATIONS;
 pub use admission::Credential;
 pub use assembly::GroupProfile;
 pub use authority::{AUTHORITY_COUNT, AuthoritySet, MIN_SPARE_AUTHORITY_COUNT};
+pub use certified_groups::CertifiedGroups;
 pub use designation::Designation;
 pub use entry::{
     Activation, ActivationProposal, Attestation, Entry, Finding, GroupDecision, ParameterChange,
@@ -52,10 +62,15 @@ pub use node::{
 };
 pub use parameters::{Group, GroupId, PROTOCOL_VERSION};
 pub use peer::{DrainReason, PeerId, PeerInfo, PeerStatus, Role};
+pub use recovery::{AuthorityReport, RecoveryError, RecoveryPlan};
+pub use recovery_vote::{GroupVotes, RecoveryProposal, VerifiedRecovery};
 pub use revocation::Revocation;
+pub use rollback::LogOutage;
 pub use rules_v1::CredentialV1;
+pub use stable_address::{MAX_STABLE_ADDRESSES, StableAddresses};
 pub use state::{ActivationRecord, Directory};
 pub use sync::{
-    DirectoryFormatError, MAX_SYNC_RESPONSE_BYTES, SyncError, SyncRequest, SyncResponse,
+    DirectoryFormatError, MAX_SYNC_RESPONSE_BYTES, Scope, SyncError, SyncRequest, SyncResponse,
 };
+pub use trust::AuthorityProof;
 pub use validation::{EntryError, MAX_ENTRY_AGE_EPOCHS};

@@ -1,15 +1,17 @@
 //! The network-wide values in the directory.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::signature::VerifyingKey;
 
-use super::{IssuerInfo, LinkRate};
+use super::{IssuerInfo, LinkRate, PeerId};
 
 /// The protocol version of this build.
 pub const PROTOCOL_VERSION: u32 = 2;
 
 pub(super) const MIN_GROUP_COUNT: usize = 6;
-const MAX_GROUP_COUNT: usize = 256;
+pub(super) const MAX_GROUP_COUNT: usize = 256;
 const MAX_GROUP_NAME_BYTES: usize = 128;
 
 /// A partner group's number in order of admission.
@@ -28,7 +30,7 @@ pub struct Group {
     pub quota: u32,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Parameters {
     pub shard_count: u32,
     pub groups: Vec<Group>,
@@ -44,6 +46,22 @@ pub(super) struct Parameters {
     pub link_rate_changed_ms: u64,
     pub requires_tokens: bool,
     pub issuers: Vec<IssuerInfo>,
+}
+
+impl GroupId {
+    /// Returns the ID under which the group votes on a recovery epoch.
+    pub(super) fn to_voter_id(self) -> PeerId {
+        PeerId(self.0.into())
+    }
+}
+
+impl Parameters {
+    /// Lists the keys of the groups that are not expelled, by [`GroupId::to_voter_id`].
+    pub fn list_group_keys(&self) -> BTreeMap<PeerId, VerifyingKey> {
+        let groups = (0..=u16::MAX).map(GroupId).zip(&self.groups);
+        let current_groups = groups.filter(|(_, group)| group.quota > 0);
+        current_groups.map(|(group_id, group)| (group_id.to_voter_id(), group.key)).collect()
+    }
 }
 
 /// Returns the first requirement that `groups` or `link_rate` breaks.

@@ -36,9 +36,8 @@ impl Directory {
     /// Switches to version 2 and designates the founders, unless that has happened.
     pub(super) fn start_rules_v2(&mut self) {
         if self.get_rules_v2_epoch().is_none() {
-            let first_epoch = self.epoch();
-            let row = ExtensionRow::RuleVersion { first_epoch };
-            self.extensions.insert_row(TableId::RuleVersions, 2, row, first_epoch);
+            let row = ExtensionRow::RuleVersion { first_epoch: self.epoch() };
+            self.insert_extension_row(TableId::RuleVersions, 2, row);
             for peer_id in (0..self.founder_count).map(PeerId) {
                 self.set_designated(peer_id, self.get_known_peer(peer_id).is_some());
             }

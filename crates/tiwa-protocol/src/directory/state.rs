@@ -13,9 +13,13 @@ use tiwa_crypto::{
 };
 
 use super::{
-    AUTHORITY_COUNT, AuthoritySet, Certificate, Genesis, Group, GroupId, LinkRate, PeerId,
-    PeerInfo, PeerStatus, Role, epoch::EpochHeader, extension::Extensions, parameters::Parameters,
-    sync::AuthorityProof, table::Table,
+    AUTHORITY_COUNT, AuthorityProof, AuthoritySet, Certificate, Genesis, Group, GroupId, LinkRate,
+    PeerId, PeerInfo, PeerStatus, Role,
+    authority::compute_quorum,
+    epoch::EpochHeader,
+    extension::{Extensions, TableId},
+    parameters::Parameters,
+    table::Table,
 };
 use crate::placement::{
     Candidate, Configuration, ConfigurationId, Seat, ShardId, select_committee,
@@ -39,6 +43,27 @@ pub struct ActivationRecord {
     pub time_ms: u64,
 }
 
+/// The hashes of the tables that clients and peers hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct PublicHashes {
+    authorities: Digest,
+    pub parameters: Digest,
+    peers: Digest,
+    shards: Digest,
+    revocations: Digest,
+    extensions: Vec<(TableId, Digest)>,
+}
+
+impl PublicHashes {
+    pub fn combine_hashes(&self) -> Digest {
+        let hashes = [self.authorities, self.parameters, self.peers, self.shards, self.revocations];
+        let base_hash = hash_value("tiwa/1/public-tables", &hashes);
+        self.extensions.iter().fold(base_hash, |hash, (table_id, table_hash)| {
+            hash_value("tiwa/2/extension-table", &(hash, table_id, table_hash))
+        })
+    }
+}
+
 /// An immutable snapshot of a network's membership and committees.
 ///
 /// Clones and successive epochs share their unmodified rows. Store one with
@@ -51,7 +76,7 @@ pub struct Directory {
     pub(super) certificate: Option<Certificate>,
     /// The set that certifies `header`.
     pub(super) signers: AuthoritySet,
-    /// One proof for each generation after the first. Empty at a client.
+    /// One proof for each generation after the first that no checkpoint replaces. Empty at a client.
     pub(super) authority_proofs: Arc<Vec<Arc<AuthorityProof>>>,
     /// One row: the set that certifies the next epoch.
     pub(super) authorities: Table<AuthoritySet>,
@@ -118,7 +143,7 @@ impl Directory {
 
     /// Returns the number of signatures that a group decision needs.
     pub fn get_group_quorum(&self) -> usize {
-        self.groups().iter().filter(|group| group.quota > 0).count() * 2 / 3 + 1
+        compute_quorum(self.groups().iter().filter(|group| group.quota > 0).count())
     }
 
     /// The lowest [`super::PROTOCOL_VERSION`] that the network accepts.
@@ -192,6 +217,11 @@ impl Directory {
             identity_key: self.get_listed_peer(peer_id).identity_key,
         });
         Configuration { id: ConfigurationId { shard, number: row.number }, seats }
+    }
+
+    /// Whether `configuration` exists and is the active one of its shard.
+    pub fn is_active_configuration(&self, configuration: ConfigurationId) -> bool {
+        self.shards.get(configuration.shard.0).is_some_and(|row| row.number == configuration.number)
     }
 
     /// Returns the last activation of `shard`. `None` for configuration 0, and at a client.
@@ -345,15 +375,19 @@ impl Directory {
         self.shards.insert(shard.0, row, self.header.number);
     }
 
+    pub(super) fn list_public_hashes(&self) -> PublicHashes {
+        PublicHashes {
+            authorities: self.authorities.compute_hash(),
+            parameters: self.parameters.compute_hash(),
+            peers: self.peers.compute_hash(),
+            shards: self.shards.compute_hash(),
+            revocations: self.revocations.compute_hash(),
+            extensions: self.extensions.list_hashes(),
+        }
+    }
+
     pub(super) fn hash_public_tables(&self) -> Digest {
-        let hashes = [
-            self.authorities.compute_hash(),
-            self.parameters.compute_hash(),
-            self.peers.compute_hash(),
-            self.shards.compute_hash(),
-            self.revocations.compute_hash(),
-        ];
-        self.extensions.extend_hash(hash_value("tiwa/1/public-tables", &hashes))
+        self.list_public_hashes().combine_hashes()
     }
 
     pub(super) fn hash_peer_tables(&self) -> Digest {

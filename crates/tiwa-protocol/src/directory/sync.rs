@@ -3,7 +3,10 @@
 //! One format serves flooding, a peer's catch-up and a client's sync: the rows that changed, the
 //! newest header with its certificate, and proofs of the authority sets in between.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
@@ -14,12 +17,13 @@ use tiwa_crypto::{
 };
 
 use super::{
-    ActivationRecord, AuthoritySet, Certificate, Directory, GroupId, PeerInfo, VoteKind,
+    ActivationRecord, AuthorityProof, AuthoritySet, Certificate, Directory, GroupId, PeerInfo,
     epoch::EpochHeader,
-    extension::{ExtensionDelta, Extensions},
+    extension::{ExtensionDelta, Extensions, TableId},
     parameters::Parameters,
     state::ShardRow,
     table::{Table, TableDelta},
+    trust::{Bridges, Trust},
 };
 use crate::placement::ShardId;
 
@@ -27,12 +31,15 @@ use crate::placement::ShardId;
 pub const MAX_SYNC_RESPONSE_BYTES: usize = 64 << 20;
 
 const FORMAT_VERSION: u8 = 2;
+const BRIDGE_TABLES: [TableId; 2] = [TableId::Checkpoints, TableId::Recoveries];
 
 /// A client's request for the changes after its epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SyncRequest {
     /// The client's epoch, or any earlier one.
     pub base_epoch: u64,
+    /// The signed time of that epoch, or 0. It shows whether a rollback has lost the epoch.
+    pub base_time_ms: u64,
 }
 
 /// An unverified answer to a [`SyncRequest`].
@@ -42,6 +49,11 @@ pub struct SyncResponse(
 );
 
 impl SyncResponse {
+    /// Whether the response holds every change since genesis.
+    pub fn starts_at_genesis(&self) -> bool {
+        self.0.as_ref().is_some_and(|update| update.base_epoch == 0)
+    }
+
     /// Returns the unverified [`Directory::compute_epoch_hash`] of the epoch that it leads to.
     pub fn compute_epoch_hash(&self) -> Option<Digest> {
         self.0.as_ref().map(|update| update.header.compute_hash())
@@ -78,31 +90,12 @@ pub enum DirectoryFormatError {
     Damaged,
 }
 
-/// An authority set, and one epoch that it certified.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct AuthorityProof {
-    signers: AuthoritySet,
-    header: EpochHeader,
-    certificate: Certificate,
-}
-
-impl AuthorityProof {
-    /// Whether a majority of `trusted` is among the voters. An honest authority votes only for a
-    /// header that names the true set of its epoch.
-    fn is_endorsed_by(&self, trusted: &AuthoritySet) -> bool {
-        let endorsers = trusted.members.iter().filter(|&(peer_id, key)| {
-            self.certificate.signatures.contains_key(peer_id)
-                && self.signers.members.get(peer_id) == Some(key)
-        });
-        self.signers.generation > trusted.generation
-            && endorsers.count() * 2 > trusted.members.len()
-    }
-}
-
 /// Which tables and proofs a receiver holds.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Scope {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// The public tables.
     Client,
+    /// All tables, and the proofs of earlier authority sets.
     Peer,
 }
 
@@ -130,23 +123,61 @@ impl Update {
         struct Received(#[serde(deserialize_with = "deserialize_within_limit")] Update);
         decode(bytes).ok().map(|Received(update)| update)
     }
+
+    fn to_proof(&self, signers: &AuthoritySet) -> AuthorityProof {
+        let (header, certificate) = (self.header.clone(), self.certificate.clone());
+        AuthorityProof { signers: signers.clone(), header, certificate }
+    }
+
+    fn list_bridges(&self) -> Bridges<'_> {
+        let deltas = BRIDGE_TABLES.iter().filter_map(|table_id| self.extensions.get(table_id));
+        Bridges::from_rows(deltas.flat_map(|delta| delta.rows.values()))
+    }
 }
 
 impl Directory {
     /// Returns the request for everything after this epoch.
     pub fn create_sync_request(&self) -> SyncRequest {
-        SyncRequest { base_epoch: self.epoch() }
+        SyncRequest { base_epoch: self.epoch(), base_time_ms: self.time_ms() }
     }
 
     /// Answers a client from a peer's directory.
     pub fn serve_sync_request(&self, request: SyncRequest) -> SyncResponse {
-        SyncResponse(self.create_update(request.base_epoch, Scope::Client).map(Box::new))
+        self.serve_tables(request, Scope::Client)
+    }
+
+    /// Like [`Self::serve_sync_request`], for the tables of `scope`.
+    pub fn serve_tables(&self, request: SyncRequest, scope: Scope) -> SyncResponse {
+        SyncResponse(self.create_update(self.find_common_epoch(request), scope).map(Box::new))
+    }
+
+    /// Returns the requester's epoch, or genesis if that epoch is on another branch of the log.
+    pub fn find_common_epoch(&self, request: SyncRequest) -> u64 {
+        let mut periods = self.iter_outages().map(|outage| outage.start_ms + 1..outage.end_ms);
+        let is_on_other_branch = periods.any(|period| period.contains(&request.base_time_ms));
+        if is_on_other_branch { 0 } else { request.base_epoch }
     }
 
     /// Verifies `response` at a client. Returns `None` unless it holds a later epoch.
     pub fn apply_sync_response(&self, response: &SyncResponse) -> Result<Option<Self>, SyncError> {
+        self.apply_tables(response, Scope::Client)
+    }
+
+    /// Like [`Self::apply_sync_response`], for the tables of `scope`.
+    pub fn apply_tables(
+        &self,
+        response: &SyncResponse,
+        scope: Scope,
+    ) -> Result<Option<Self>, SyncError> {
         let update = response.0.as_ref().filter(|update| update.header.number > self.epoch());
-        update.map(|update| self.apply_update(update, Scope::Client)).transpose()
+        update.map(|update| self.apply_update(update, scope)).transpose()
+    }
+
+    /// Verifies a `response` that [starts at genesis](SyncResponse::starts_at_genesis), and may be on
+    /// another branch than this epoch. It must have a later time, by authorities or groups that this
+    /// epoch trusts.
+    pub fn switch_branch(&self, genesis: &Self, response: &SyncResponse) -> Option<Self> {
+        self.verify_branch(genesis, response.0.as_ref()?)
     }
 
     /// Encodes the directory for a client's cache or a peer's disk.
@@ -176,13 +207,18 @@ impl Directory {
         let certificate = self.certificate.clone().filter(|_| base_epoch < self.epoch())?;
         let proofs = &self.authority_proofs;
         let known_count = proofs.partition_point(|proof| proof.signers.first_epoch <= base_epoch);
+        let rows = BRIDGE_TABLES.into_iter().flat_map(|id| self.extensions.iter_rows(id));
+        let bridges = Bridges::from_rows(rows.map(|(_, row)| row));
+        let anchor_generations: BTreeSet<_> =
+            bridges.iter_anchors().map(|anchor| anchor.generation()).collect();
         let mut authority_proofs = Vec::new();
         let mut trusted = known_count.checked_sub(1).map(|index| &proofs[index].signers);
         for (index, proof) in proofs.iter().enumerate().skip(known_count) {
             // A client skips a generation if it can verify the next one directly. A peer gets
             // every proof, because it must serve clients of every generation.
             let is_redundant = Option::zip(trusted, proofs.get(index + 1))
-                .is_some_and(|(trusted, next)| next.is_endorsed_by(trusted));
+                .is_some_and(|(trusted, next)| next.is_endorsed_by(trusted))
+                && !anchor_generations.contains(&proof.signers.generation);
             if scope == Scope::Peer || !is_redundant {
                 authority_proofs.push(proof.clone());
                 trusted = Some(&proof.signers);
@@ -212,20 +248,43 @@ impl Directory {
     pub(super) fn apply_update(&self, update: &Update, scope: Scope) -> Result<Self, SyncError> {
         let is_known =
             |proof: &&Arc<AuthorityProof>| proof.signers.generation <= self.signers.generation;
-        let new_proofs = update.authority_proofs.iter().skip_while(is_known);
-        let mut signers = &self.signers;
-        for proof in new_proofs.clone() {
-            let generation = proof.signers.generation;
-            if !proof.is_endorsed_by(signers)
-                || (scope == Scope::Peer && generation != signers.generation + 1)
-            {
-                return Err(SyncError::UntrustedAuthorities(generation));
-            }
-            self.verify_header(&proof.header, &proof.certificate, &proof.signers)?;
-            signers = &proof.signers;
+        let known_count = update.authority_proofs.iter().take_while(is_known).count();
+        let new_proofs = &update.authority_proofs[known_count..];
+        let mut trust = Trust::new(self, update.list_bridges());
+        trust.follow_proofs(new_proofs, scope)?;
+        let mut next = self.apply_rows(update, trust.signers, scope)?;
+        if scope == Scope::Peer && !new_proofs.is_empty() {
+            Arc::make_mut(&mut next.authority_proofs).extend_from_slice(new_proofs);
         }
-        self.verify_header(&update.header, &update.certificate, signers)?;
+        if update.extensions.contains_key(&TableId::Checkpoints) {
+            next.prune_authority_proofs();
+        }
+        Ok(next)
+    }
 
+    /// The implementation of [`Self::switch_branch`]. The result has a client's tables.
+    pub(super) fn verify_branch(&self, genesis: &Self, update: &Update) -> Option<Self> {
+        let proofs = &update.authority_proofs;
+        let signers = proofs.last().map_or(&genesis.signers, |proof| &proof.signers);
+        let mut trust = Trust::new(self, update.list_bridges());
+        if !trust.is_later_proof(&update.to_proof(signers)) {
+            let index = proofs.iter().rposition(|proof| trust.is_later_proof(proof))?;
+            trust.accept_proof(&proofs[index]).ok()?;
+            trust.follow_proofs(&proofs[index + 1..], Scope::Client).ok()?;
+        }
+        let branch = genesis.apply_rows(update, signers, Scope::Client).ok()?;
+        (branch.time_ms() > self.time_ms() && !self.has_corrected_time_of(&branch))
+            .then_some(branch)
+    }
+
+    /// Applies `update`, if the trusted `signers` certified the result.
+    fn apply_rows(
+        &self,
+        update: &Update,
+        signers: &AuthoritySet,
+        scope: Scope,
+    ) -> Result<Self, SyncError> {
+        update.to_proof(signers).verify(self.network_id)?;
         let (old_epoch, new_epoch) = (self.epoch(), update.header.number);
         let mut next = self.clone();
         next.header = update.header.clone();
@@ -246,14 +305,9 @@ impl Directory {
             next.authority_proofs = Arc::default();
             next.activations = Table::default();
             next.former_peers = Table::default();
-        } else {
-            for proof in new_proofs {
-                Arc::make_mut(&mut next.authority_proofs).push(proof.clone());
-            }
-            if let Some((activations, former_peers)) = &update.peer_tables {
-                next.activations.apply_delta(activations, old_epoch, new_epoch);
-                next.former_peers.apply_delta(former_peers, old_epoch, new_epoch);
-            }
+        } else if let Some((activations, former_peers)) = &update.peer_tables {
+            next.activations.apply_delta(activations, old_epoch, new_epoch);
+            next.former_peers.apply_delta(former_peers, old_epoch, new_epoch);
         }
         if next.hash_public_tables() != next.header.public_tables_hash
             || (scope == Scope::Peer && next.hash_peer_tables() != next.header.peer_tables_hash)
@@ -261,20 +315,6 @@ impl Directory {
             return Err(SyncError::StateMismatch(new_epoch));
         }
         Ok(next)
-    }
-
-    fn verify_header(
-        &self,
-        header: &EpochHeader,
-        certificate: &Certificate,
-        signers: &AuthoritySet,
-    ) -> Result<(), SyncError> {
-        let is_valid = certificate.ballot.kind == VoteKind::Precommit
-            && certificate.ballot.epoch_hash == Some(header.compute_hash())
-            && signers.members.len() <= super::AUTHORITY_COUNT
-            && header.signers_hash == signers.compute_hash()
-            && certificate.verify(self.network_id, signers).is_ok();
-        is_valid.then_some(()).ok_or(SyncError::InvalidCertificate(header.number))
     }
 }
 

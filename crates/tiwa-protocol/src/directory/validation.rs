@@ -7,11 +7,12 @@ use tiwa_crypto::{
 
 use super::{
     Activation, ActivationRecord, Attestation, Directory, DrainReason, Entry, Finding, GenesisPeer,
-    Group, GroupDecision, GroupId, ParameterChange, PeerId, PeerInfo, PeerStatus, Role, Statement,
-    StatementKind, Utilization, Verdict,
+    Group, GroupDecision, GroupId, LogOutage, MAX_ABANDONED_CONFIGURATIONS, ParameterChange,
+    PeerId, PeerInfo, PeerStatus, Role, Statement, StatementKind, Utilization, Verdict,
     admission::Admission,
     designation::DesignationRecord,
     entry::{ACTIVATION_DOMAIN, ATTESTATION_DOMAIN, DECISION_DOMAIN, STATEMENT_DOMAIN},
+    extension::ExtensionRow,
     issuer::find_invalid_issuer,
     parameters::{Parameters, find_invalid_parameter},
     signature_cache::SignatureCache,
@@ -97,6 +98,8 @@ pub(super) enum Change {
     Revocation(GroupId, VerifyingKey),
     Admission(Admission),
     Designation(DesignationRecord),
+    StableAddresses(GroupId, ExtensionRow),
+    Rollback(u32, LogOutage),
 }
 
 pub(super) fn require(condition: bool, error: EntryError) -> Result<(), EntryError> {
@@ -121,6 +124,8 @@ impl Directory {
             Entry::GroupDecision(decision) => self.validate_decision(decision, cache),
             Entry::Revocation(revocation) => self.validate_revocation(revocation, cache),
             Entry::Designation(designation) => self.validate_designation(designation, cache),
+            Entry::StableAddresses(addresses) => self.validate_stable_addresses(addresses, cache),
+            Entry::Rollback(proof) => self.validate_rollback(proof),
         }
     }
 
@@ -248,6 +253,8 @@ impl Directory {
         let active_number = self.shards.get(shard.0).ok_or(EntryError::WrongPlacement)?.number;
         require(number > active_number, EntryError::Obsolete)?;
         self.require_recent_epoch(proposal.epoch)?;
+        // An earlier manifest does not mark the rolled-back records.
+        require(Some(proposal.epoch) >= self.get_rollback_epoch(shard), EntryError::Obsolete)?;
         require(number == active_number + 1, EntryError::WrongPlacement)?;
         require(proposal.skipped.len() <= MAX_SKIPPED_PEERS, EntryError::WrongPlacement)?;
         require_signatures(signatures.len(), QUORUM)?;
@@ -399,6 +406,11 @@ impl Directory {
                 }
                 (parameters.requires_tokens, parameters.issuers) = (true, issuers);
             }
+            ParameterChange::Checkpoint(anchor) => self.validate_checkpoint(&anchor)?,
+            ParameterChange::AbandonShards(configurations) => require(
+                configurations.len() <= MAX_ABANDONED_CONFIGURATIONS,
+                EntryError::InvalidChange("one decision can abandon at most 8192 shards"),
+            )?,
             ParameterChange::SetMaxLinkRate(max_rate) => {
                 require(
                     max_rate.cells_per_s() >= parameters.min_link_rate.cells_per_s(),

@@ -337,7 +337,7 @@ impl Attempt {
             self.contributions.iter().map(|(_, contribution)| &contribution.signed.seal).collect();
         let mut plan =
             base.merge_seals(context, &self.target, &seals, &self.commits, &self.complaints)?;
-        if may_wait && !plan.manifest.unresolved.is_empty() {
+        if may_wait && plan.manifest.has_earlier_sources() {
             self.is_merge_unconfirmed = true;
             return None;
         }

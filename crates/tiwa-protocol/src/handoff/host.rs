@@ -7,17 +7,17 @@ use std::{
 };
 
 use rand::CryptoRng;
-use tiwa_crypto::{encoding::decode, signature::SigningKey};
+use tiwa_crypto::{encoding::decode, keys::RecordId, signature::SigningKey};
 
 use super::{
-    Envelope, MAX_PEER_MESSAGE_BYTES, Message,
+    Envelope, LossReport, MAX_PEER_MESSAGE_BYTES, Message,
     context::{Context, SharedState, StepResult, UNANNOUNCED_INCARNATION, ignore_unless},
     pacing::schedule_handoffs,
     shard::Shard,
 };
 use crate::{
     directory::{Activation, Directory, PeerId, PeerStatus},
-    placement::{ConfigurationId, ShardId},
+    placement::{ConfigurationId, ShardId, compute_target_configuration},
     rate_limit::RateLimit,
     register::{IncomingRequest, Member, RecordStore, Reply, StoreError},
     release::ReleaseHost,
@@ -61,6 +61,8 @@ pub struct ShardStatus {
     pub is_serving: bool,
     /// Whether the peer was seated in `configuration` and knows of no missing share or fragment.
     pub has_all_shares: bool,
+    /// The records that `configuration` started without, if the peer has served it.
+    pub loss: LossReport,
     /// When the peer sealed `configuration`.
     pub sealed_at: Option<MonotonicTime>,
     /// The time from the peer's seal of the previous configuration until it saw this one.
@@ -171,10 +173,25 @@ impl ShardHost {
                 }
                 tracked.retain(|shard, _| shard.0 < context.directory.shard_count());
             }
+            // No old member may be left to tell the new ones.
+            for (abandoned, _) in context.directory.iter_abandoned_configurations() {
+                if context.directory.is_active_configuration(abandoned)
+                    && compute_target_configuration(context.directory, abandoned.shard, &[])
+                        .find_member_index(peer_id)
+                        .is_some()
+                {
+                    tracked.entry(abandoned.shard).or_default();
+                }
+            }
             for (shard, held) in tracked {
                 shards.entry(shard).or_insert_with(|| Shard::new(context, shard, held));
             }
+            let has_rollback = context.directory.iter_outages().any(|outage| outage.is_rollback);
             for shard in shards.values_mut() {
+                if has_rollback && incarnation != UNANNOUNCED_INCARNATION && previous != identity {
+                    let result = shard.erase_foreign_configurations(context);
+                    context.record_error(result);
+                }
                 if was_silent && context.is_active(peer_id) {
                     shard.audit.handle_resume(context);
                 }
@@ -264,6 +281,11 @@ impl ShardHost {
         self.shards.values().map(Shard::get_status).collect()
     }
 
+    /// Like [`ShardStatus::has_all_shares`], but ignores the fragments of the records that `is_exempt`.
+    pub fn has_all_shares(&self, shard: ShardId, is_exempt: impl Fn(&RecordId) -> bool) -> bool {
+        self.shards.get(&shard).is_some_and(|shard| shard.has_all_shares(is_exempt))
+    }
+
     /// Runs `step`, and then delivers the messages that this peer sent to itself.
     fn run_step<T>(
         &mut self,
@@ -322,6 +344,7 @@ fn advance_shards(shards: &mut Shards, context: &mut Context) {
     shards.retain(|_, shard| {
         !shard.held.is_empty()
             || shard.signer.is_candidate()
+            || context.directory.is_abandoned(shard.active.id)
             || shard.active.find_member_index(context.peer_id).is_some()
     });
     let coordinators = shards.values().filter_map(|shard| shard.coordinator.as_ref());

@@ -20,8 +20,10 @@ use super::{
 };
 use crate::{
     directory::{PeerId, PeerStatus},
-    placement::{Configuration, QUORUM},
-    register::{CarriedVersion, MAX_RECORDS_PER_SHARD},
+    placement::{Configuration, ConfigurationId, QUORUM},
+    register::{
+        Body, CarriedVersion, Commit, MAX_RECORDS_PER_SHARD, ShardUncertainty, Uncertainty,
+    },
     release::{Ballot, CertificateEffect, CertifiedVersion, ReleaseManifest},
 };
 
@@ -33,7 +35,8 @@ const MIN_CONTINUOUS_SEALS: usize = SHARE_COUNT - QUORUM + 1;
 pub struct Manifest {
     pub(super) configuration: Configuration,
     pub(super) records: BTreeMap<RecordId, ManifestEntry>,
-    /// Earlier configurations from which a late seal or dealing can still help, by number.
+    /// Earlier configurations from which a late seal or dealing can still help, and the latest closed
+    /// one, by number.
     pub(super) unresolved: BTreeMap<u64, SealedConfiguration>,
     pub(super) releases: ReleaseManifest,
 }
@@ -56,7 +59,7 @@ pub(super) struct Sharing {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct SealedConfiguration {
     configuration: Configuration,
-    /// `is_continuous` of every complete seal that a manifest has merged.
+    /// `is_continuous` of every complete seal that a manifest has merged. Empty once closed.
     seals: BTreeMap<MemberIndex, bool>,
     /// The members that dealt in the latest handoff, and were not accused.
     contributors: BTreeSet<MemberIndex>,
@@ -81,11 +84,33 @@ pub(super) struct Reshare {
     pub positions: [(usize, usize); THRESHOLD],
 }
 
+impl ManifestEntry {
+    fn find_reclaimable_marker(&self) -> Option<&Commit> {
+        let commit = &self.surviving.as_ref().filter(|_| self.pending.is_none())?.commit;
+        (commit.proposal.header.body == Body::Reclaimable).then_some(commit)
+    }
+}
+
 impl SealedConfiguration {
     /// Whether the merged seals show every saved version.
     fn is_trusted(&self) -> bool {
         let continuous_count = self.seals.values().filter(|&&is_continuous| is_continuous).count();
         self.seals.len() >= QUORUM || continuous_count >= MIN_CONTINUOUS_SEALS
+    }
+
+    /// Whether saved versions may be lost, and no late seal can settle that.
+    fn is_closed(&self) -> bool {
+        self.seals.is_empty()
+    }
+
+    /// Whether its members still seal and deal.
+    fn is_source(&self) -> bool {
+        !self.is_closed() || self.contributors.len() < SHARE_COUNT
+    }
+
+    /// Whether late seals add no commit or certificate, because clients have relied on the merge.
+    fn is_decided(&self) -> bool {
+        self.is_trusted() || self.is_closed()
     }
 }
 
@@ -105,7 +130,31 @@ impl Manifest {
 
     /// Iterates over the configurations whose members seal and deal in the next handoff.
     pub(super) fn iter_sources(&self) -> impl Iterator<Item = &Configuration> {
-        self.unresolved.values().map(|sealed| &sealed.configuration).chain([&self.configuration])
+        let earlier = self.iter_earlier_sources().map(|(_, sealed)| &sealed.configuration);
+        earlier.chain([&self.configuration])
+    }
+
+    pub(super) fn has_earlier_sources(&self) -> bool {
+        self.iter_earlier_sources().next().is_some()
+    }
+
+    fn iter_earlier_sources(&self) -> impl Iterator<Item = (&u64, &SealedConfiguration)> {
+        self.unresolved.iter().filter(|(_, sealed)| sealed.is_source())
+    }
+
+    pub(super) fn get_uncertainty(&self) -> ShardUncertainty {
+        ShardUncertainty {
+            kind: match self.has_earlier_sources() {
+                true => Uncertainty::Temporary,
+                false => Uncertainty::Permanent,
+            },
+            covers_absent_records: self.is_unconfirmed(&ManifestEntry::default()),
+        }
+    }
+
+    /// Counts the records whose highest known version has under 5 shares.
+    pub(super) fn count_unreadable_records(&self) -> usize {
+        self.records.values().filter(|entry| entry.pending.is_some()).count()
     }
 
     pub(super) fn count_content_records(&self) -> usize {
@@ -120,7 +169,7 @@ impl Manifest {
     /// Lists the earlier members whose return justifies a handoff, by configuration number.
     pub(super) fn list_awaited_dealers(&self) -> BTreeSet<(u64, PeerId)> {
         let mut dealers = BTreeSet::new();
-        for (&number, sealed) in &self.unresolved {
+        for (&number, sealed) in self.iter_earlier_sources() {
             let absent =
                 MemberIndex::ALL.into_iter().filter(|index| !sealed.contributors.contains(index));
             dealers
@@ -132,7 +181,7 @@ impl Manifest {
     /// Lists what a later merge may need of each unresolved configuration.
     pub(super) fn list_dependencies(&self) -> BTreeMap<u64, Dependency> {
         let find_dependency = |sealed: &SealedConfiguration| {
-            if !sealed.is_trusted() {
+            if !sealed.is_decided() {
                 return Dependency::All;
             }
             let source = sealed.configuration.id;
@@ -143,7 +192,9 @@ impl Manifest {
                 pending.map(|(id, _)| Dependency::compute_tag(source, id)).collect(),
             )
         };
-        self.unresolved.iter().map(|(&number, sealed)| (number, find_dependency(sealed))).collect()
+        self.iter_earlier_sources()
+            .map(|(&number, sealed)| (number, find_dependency(sealed)))
+            .collect()
     }
 
     /// Whether a version above the surviving one of `entry` may have been saved.
@@ -155,13 +206,12 @@ impl Manifest {
             || self.unresolved.range(written_in..).any(|(_, sealed)| !sealed.is_trusted())
     }
 
-    /// Whether clients have relied on a trusted merge of the seals of source `number`.
     fn is_decided(&self, number: u64) -> bool {
-        self.unresolved.get(&number).is_some_and(SealedConfiguration::is_trusted)
+        self.unresolved.get(&number).is_some_and(SealedConfiguration::is_decided)
     }
 
     /// Whether `seals` has 7 complete seals of this configuration, or 5 and a seal of every
-    /// unremoved member.
+    /// unremoved member. An abandoned configuration does not need the 5.
     fn has_enough_seals(&self, context: &Context, seals: &[&Seal]) -> bool {
         let seals = seals.iter().filter(|seal| seal.source == self.configuration.id);
         let is_accounted_for = |index| {
@@ -170,8 +220,21 @@ impl Manifest {
                 || seals.clone().any(|seal| seal.dealer == index)
         };
         let complete_count = seals.clone().filter(|seal| seal.is_complete).count();
+        if context.directory.is_abandoned(self.configuration.id) {
+            let holder_count = seals.clone().filter(|seal| !seal.sharing_hashes.is_empty()).count();
+            // An empty substitute for the manifest would discard what these members can save.
+            let needs_manifest = complete_count > 0 || holder_count >= THRESHOLD;
+            return (complete_count >= QUORUM
+                || MemberIndex::ALL.into_iter().all(is_accounted_for))
+                && (!needs_manifest || self.is_activated(context));
+        }
         complete_count >= QUORUM
             || (complete_count >= THRESHOLD && MemberIndex::ALL.into_iter().all(is_accounted_for))
+    }
+
+    fn is_activated(&self, context: &Context) -> bool {
+        let activation = context.directory.get_activation(self.configuration.id.shard);
+        activation.is_none_or(|activation| activation.manifest_hash == self.compute_hash())
     }
 
     /// Merges verified `seals` into this manifest. Returns `None` if they are too few, repeat a
@@ -263,11 +326,55 @@ impl Manifest {
                 break;
             }
         }
-        manifest
-            .unresolved
-            .retain(|number, sealed| !sealed.is_trusted() || awaited_sources.contains(number));
+        manifest.resolve_sources(context, self.configuration.id, awaited_sources);
+        self.omit_reclaimed_records(&mut manifest);
         manifest.releases.retain_records(|record_id| manifest.records.contains_key(record_id));
         Some(MergePlan { manifest, reshares, weights })
+    }
+
+    /// Closes the sources that the directory has given up, and drops those that have no further use.
+    fn resolve_sources(
+        &mut self,
+        context: &Context,
+        previous: ConfigurationId,
+        awaited_sources: BTreeSet<u64>,
+    ) {
+        let is_abandoned = context.directory.is_abandoned(previous);
+        let is_rolled_back = context.directory.is_rolled_back(previous.shard);
+        self.unresolved.retain(|&number, sealed| {
+            // With fewer seals than any other handoff merges, one liar could hide a saved version.
+            let is_reliable = sealed.is_trusted() && sealed.seals.len() >= THRESHOLD;
+            if (is_rolled_back && number == previous.number) || (is_abandoned && !is_reliable) {
+                sealed.seals.clear();
+            }
+            let is_awaited = awaited_sources.contains(&number) && !is_abandoned;
+            if sealed.is_closed() && !is_awaited {
+                sealed.contributors = MemberIndex::ALL.into();
+            }
+            !sealed.is_trusted() || is_awaited
+        });
+        // The latest closed configuration makes all that the earlier ones do unconfirmed.
+        let mut closed = self.unresolved.iter().filter(|(_, sealed)| sealed.is_closed());
+        let latest_closed = closed.next_back().map(|(&number, _)| number);
+        self.unresolved
+            .retain(|&number, sealed| sealed.is_source() || Some(number) == latest_closed);
+    }
+
+    /// Removes from `next` each reclaimable deletion marker that this manifest has already carried.
+    fn omit_reclaimed_records(&self, next: &mut Self) {
+        // A late seal could otherwise add a version from before the marker.
+        if !self.unresolved.values().all(SealedConfiguration::is_decided) {
+            return;
+        }
+        let number = next.configuration.id.number;
+        next.records.retain(|record_id, entry| {
+            let marker = entry.find_reclaimable_marker();
+            // After a rollback, a version can have the generation of a later configuration.
+            !marker.is_some_and(|commit| commit.proposal.version().may_be_reclaimed_in(number))
+                || marker
+                    != self.records.get(record_id).and_then(ManifestEntry::find_reclaimable_marker)
+                || next.releases.get_certified_version(record_id).is_some()
+        });
     }
 
     fn tally_seals(
@@ -277,6 +384,7 @@ impl Manifest {
     ) -> BTreeMap<u64, SealedConfiguration> {
         let tally_source = |source: &Configuration| {
             let earlier = self.unresolved.get(&source.id.number).cloned();
+            let is_closed = earlier.as_ref().is_some_and(SealedConfiguration::is_closed);
             let mut sealed = earlier.unwrap_or_else(|| SealedConfiguration {
                 configuration: source.clone(),
                 seals: BTreeMap::new(),
@@ -290,13 +398,15 @@ impl Manifest {
                 if seal.has_dealing() && !is_accused(seal, complaints) {
                     sealed.contributors.insert(seal.dealer);
                 }
-                if seal.is_complete {
+                if seal.is_complete && !is_closed {
                     *sealed.seals.entry(seal.dealer).or_default() |= seal.is_continuous;
                 }
             }
             (source.id.number, sealed)
         };
-        self.iter_sources().map(tally_source).collect()
+        let mut unresolved = self.unresolved.clone();
+        unresolved.extend(self.iter_sources().map(tally_source));
+        unresolved
     }
 
     /// Omits the new records of a seal that has more of them than an honest member accepts. A liar

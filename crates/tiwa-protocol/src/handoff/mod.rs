@@ -14,6 +14,7 @@ mod durable;
 mod forwarding;
 mod host;
 mod host_releases;
+mod loss;
 mod manifest;
 mod message;
 mod message_size;
@@ -31,6 +32,7 @@ pub use commit_summary::CommitSummary;
 pub use contribution::{Complaint, Contribution, Seal, SealedPart, SignedSeal};
 pub use durable::is_completeness_proof;
 pub use host::{DEFAULT_REPAIR_BYTES_PER_S, HostAction, ShardHost, ShardStatus};
+pub use loss::LossReport;
 pub use manifest::Manifest;
 pub use message::{
     CompleteProposal, Dependency, Envelope, FragmentId, MAX_PEER_MESSAGE_BYTES, ManifestProposal,

@@ -8,6 +8,7 @@ use std::{
 use tiwa_crypto::{
     encoding::{decode, encode},
     erasure::{Piece, PieceCommitment, VerifiedPiece},
+    keys::RecordId,
     vss::{MemberIndex, THRESHOLD},
 };
 
@@ -103,8 +104,8 @@ impl RepairQueue {
         self.tasks.keys().all(|id| self.history.has_failed(id))
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.tasks.is_empty() && self.unavailable.is_empty()
+    pub fn iter_missing_records(&self) -> impl Iterator<Item = &RecordId> {
+        self.tasks.keys().chain(&self.unavailable).map(|id| &id.record_id)
     }
 
     pub fn clear_unavailable(&mut self) {
@@ -287,7 +288,8 @@ impl Shard {
                     continue;
                 };
                 let verified = verify_fragment(&pieces, source_index, &task.commitment);
-                if verified.is_some() {
+                // A fragment that is never rebuilt would earn a credit in every configuration.
+                if verified.is_some() && !self.repair.history.has_failed(&id) {
                     let fragment_bytes = get_fragment_bytes(&task.commitment);
                     self.repair.history.record_fragment(from, source_id, fragment_bytes);
                 }

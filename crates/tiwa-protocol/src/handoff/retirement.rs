@@ -19,7 +19,7 @@ use super::{
 use crate::{
     directory::{PeerId, PeerStatus, Role},
     placement::QUORUM,
-    register::RecordKey,
+    register::{RecordKey, StoreError},
     time::MonotonicTime,
 };
 
@@ -69,6 +69,26 @@ impl Retirement {
 }
 
 impl Shard {
+    /// Erases the configurations that this peer installed on another branch of the log, whose
+    /// numbers this branch uses for others. It must precede any other step of an announced process.
+    pub fn erase_foreign_configurations(&mut self, context: &mut Context) -> StepResult {
+        for number in Vec::from_iter(self.held.range(self.active.id.number..).copied()) {
+            let id = self.get_configuration_id(number);
+            let mut has_row =
+                |row: Row| context.store.get_record(&row.get_key(id)).map(|it| it.is_some());
+            let is_active = id == self.active.id
+                && self.manifest_hash.map_or(Ok(true), |hash| {
+                    Ok::<_, StoreError>(
+                        has_row(Row::Shares(hash))? || has_row(Row::Manifest(hash))?,
+                    )
+                })?;
+            if !is_active && has_row(Row::Tenure)? {
+                self.erase_records(context, number, &BTreeSet::new())?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn advance_retirement(&mut self, context: &mut Context) -> StepResult {
         // No manifest that a former peer or a guard signed can still be activated. Before an
         // announcement, the directory may be older than the store.

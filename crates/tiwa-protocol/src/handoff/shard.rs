@@ -20,7 +20,7 @@ use super::{
     coordinator::Coordinator,
     dealer::DealerState,
     durable::{Row, StoredManifest, Tenure, load_ledger},
-    manifest::ManifestEntry,
+    loss::{LossReport, LossState},
     pacing::QueuePosition,
     repair::RepairQueue,
     repair_task::VersionStatus,
@@ -103,6 +103,7 @@ pub(super) struct Shard {
     pub repair: RepairQueue,
     pub audit: Audit,
     pub retirement: Retirement,
+    pub loss: LossState,
 }
 
 impl Shard {
@@ -142,6 +143,7 @@ impl Shard {
             repair: RepairQueue::default(),
             audit: Audit::new(context),
             retirement: Retirement::default(),
+            loss: LossState::default(),
         };
         state.update_target(context);
         state
@@ -174,6 +176,7 @@ impl Shard {
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) -> StepResult {
+        self.handle_loss(context)?;
         self.update_due_time(context);
         self.advance_probes(context);
         self.advance_signer(context)?;
@@ -301,11 +304,16 @@ impl Shard {
         ShardStatus {
             configuration: self.active.id,
             is_serving: self.has_served && self.sealed_at.is_none(),
-            has_all_shares: self.has_served && !self.has_gap && self.repair.is_complete(),
+            has_all_shares: self.has_all_shares(|_| false),
+            loss: self.loss.report,
             sealed_at: self.sealed_at,
             last_seal_duration: self.last_seal_duration,
             unerased_count: self.held.range(..self.active.id.number).count(),
         }
+    }
+
+    pub fn has_all_shares(&self, is_exempt: impl Fn(&RecordId) -> bool) -> bool {
+        self.has_served && !self.has_gap && self.repair.iter_missing_records().all(is_exempt)
     }
 
     pub fn is_handoff_allowed(&self, now: MonotonicTime) -> bool {
@@ -341,6 +349,9 @@ impl Shard {
     /// Takes the active manifest from the store or from a peer, and installs it if necessary.
     pub fn accept_manifest(&mut self, context: &mut Context, stored: StoredManifest) -> StepResult {
         let StoredManifest { manifest, shares } = stored;
+        if std::mem::take(&mut self.loss.has_substitute_base) {
+            (self.base, self.coordinator, self.signer.offer) = (None, None, None);
+        }
         let seat = context
             .find_seat(&self.active)
             .filter(|_| !self.has_served && self.sealed_at.is_none());
@@ -354,12 +365,15 @@ impl Shard {
             self.base = Some(Arc::new(manifest));
             return Ok(());
         };
-        let is_absence_unconfirmed = manifest.is_unconfirmed(&ManifestEntry::default());
+        self.loss.report = LossReport {
+            unreadable_record_count: manifest.count_unreadable_records(),
+            awaits_members: manifest.has_earlier_sources(),
+        };
         context.shared.member.start_serving(
             context.directory.shard_count(),
             self.active.id,
             member_index,
-            is_absence_unconfirmed,
+            manifest.get_uncertainty(),
         );
         self.retirement.set_manifest(&manifest, has_carried_shares);
         self.has_served = true;

@@ -54,7 +54,7 @@ pub(super) struct SignerState {
     /// The coordinators that wait for this peer's offer.
     waiting_coordinators: BTreeSet<PeerId>,
     /// The offer and the incarnation that signed it. Deriving its keys is expensive.
-    offer: Option<(u32, Offer)>,
+    pub offer: Option<(u32, Offer)>,
     /// Whether the latest proposal ended with a store error.
     pub is_store_failing: bool,
     inventory_timer: RetryTimer,
@@ -112,7 +112,9 @@ impl Shard {
             if self.signer.inventory_timer.start_attempt(INVENTORY_RETRY_STEP, context.now) {
                 self.request_inventory(context, needs_manifest, None);
             }
-            return Ok(());
+            if !self.substitute_missing_base(context) {
+                return Ok(());
+            }
         }
         if !self.repair.is_idle() && !self.repair.is_urgent {
             return Ok(());
@@ -423,6 +425,7 @@ impl Shard {
 
     fn needs_manifest(&self, context: &Context) -> bool {
         let must_install = !self.has_served && context.find_seat(&self.active).is_some();
-        self.base.is_none() && (must_install || self.signer.is_candidate())
+        (self.base.is_none() || self.loss.has_substitute_base)
+            && (must_install || self.signer.is_candidate())
     }
 }

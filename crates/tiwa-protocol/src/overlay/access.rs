@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::cell::{CELL_BYTES, CellBody, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE};
-use crate::directory::{PeerId, SyncRequest};
+use crate::{
+    directory::{AuthorityProof, PeerId, SyncRequest},
+    placement::ShardId,
+};
 
 /// Upper bound on the length of an encoded [`AccessMessage`] about a circuit.
 pub const MAX_ACCESS_MESSAGE_BYTES: usize = MAX_CELLS_PER_MESSAGE * CELL_BYTES;
@@ -36,6 +39,27 @@ pub enum AccessMessage {
     Acknowledgement,
     /// Tells an idle client, once, that its directory has fallen behind.
     DirectoryOutdated,
+    /// A client's certified epoch that the log has lost, for the peer to submit.
+    Rollback(Box<AuthorityProof>),
+    /// Like `Subscribe`, for all the tables of a peer. Only a bootstrap link answers it.
+    FetchPeerTables(SyncRequest),
+    /// Asks for `Health`. Only a bootstrap link answers it.
+    GetHealth,
+    /// A peer's unverified statement on what the directory does not show.
+    Health(PeerHealth),
+}
+
+/// What a peer tells any operator about itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerHealth {
+    /// The incarnation of its process, once the directory lists that.
+    pub incarnation: Option<u32>,
+    /// Whether all its overlay links to reachable peers are open.
+    pub is_connected: bool,
+    /// Whether it votes only after the next recovery of the directory.
+    pub has_stopped_voting: bool,
+    /// Its shards that have unconfirmed records until earlier members return or are abandoned.
+    pub unconfirmed_shards: Vec<ShardId>,
 }
 
 /// What happened to a circuit.

@@ -14,7 +14,7 @@ use super::{
     topology::RING_COUNT,
 };
 use crate::{
-    directory::{Directory, PeerId, Role, SyncRequest},
+    directory::{AuthorityProof, Directory, PeerId, Role, SyncRequest},
     link::{LinkId, SourceId},
     rate_limit::{RateLimit, TokenBucket},
     time::MonotonicTime,
@@ -41,6 +41,7 @@ const MIN_WINDOW_SIZE: usize = 256;
 
 /// The state machine of a guard. It sees clients and entry relays, but no member and no record.
 pub struct Guard {
+    rollback_proof: Option<Box<AuthorityProof>>,
     directory: Arc<Directory>,
     /// The last epoch that changed a table that clients track.
     changed_epoch: u64,
@@ -58,6 +59,8 @@ pub struct Guard {
 }
 
 struct Client {
+    /// A link may carry one proof of a rollback, since verifying it is expensive.
+    has_sent_proof: bool,
     source_id: SourceId,
     /// The epoch that the client has, once it has subscribed.
     epoch: Option<u64>,
@@ -85,6 +88,7 @@ impl Guard {
     /// Creates a guard with no links.
     pub fn new(directory: Arc<Directory>) -> Self {
         Self {
+            rollback_proof: None,
             changed_epoch: directory.epoch(),
             directory,
             clients: BTreeMap::new(),
@@ -119,6 +123,11 @@ impl Guard {
         }
     }
 
+    /// Returns a client's unverified proof of a rollback. The driver calls this after each message.
+    pub fn poll_rollback_proof(&mut self) -> Option<Box<AuthorityProof>> {
+        self.rollback_proof.take()
+    }
+
     /// Whether the guard has a link to any entry relay.
     pub fn has_entry_link(&self) -> bool {
         !self.entry_links.is_empty()
@@ -127,8 +136,16 @@ impl Guard {
     /// Starts accepting circuits from a client.
     pub fn add_client_link(&mut self, link_id: LinkId, source_id: SourceId) {
         let token_bucket = TokenBucket::default();
-        self.clients
-            .insert(link_id, Client { source_id, epoch: None, circuit_count: 0, token_bucket });
+        self.clients.insert(
+            link_id,
+            Client {
+                source_id,
+                epoch: None,
+                circuit_count: 0,
+                token_bucket,
+                has_sent_proof: false,
+            },
+        );
     }
 
     /// Starts forwarding circuits on an authenticated link to `entry_relay`.
@@ -165,8 +182,18 @@ impl Guard {
             Ok(AccessMessage::Event { circuit_id, event }) => {
                 self.forward_event((link_id, circuit_id), event)
             }
+            Ok(AccessMessage::Rollback(proof)) => {
+                if let Some(client) = self.clients.get_mut(&link_id)
+                    && !std::mem::replace(&mut client.has_sent_proof, true)
+                {
+                    self.rollback_proof = Some(proof);
+                }
+            }
             Ok(
                 AccessMessage::DirectoryUpdate(_)
+                | AccessMessage::FetchPeerTables(_)
+                | AccessMessage::GetHealth
+                | AccessMessage::Health(_)
                 | AccessMessage::DirectoryOutdated
                 | AccessMessage::Acknowledgement,
             )
@@ -253,12 +280,12 @@ impl Guard {
     fn update_client(&mut self, link_id: LinkId) {
         let epoch = self.clients.get(&link_id).and_then(|client| client.epoch);
         if let Some(base_epoch) = epoch.filter(|&epoch| epoch < self.changed_epoch) {
-            self.send_update(link_id, SyncRequest { base_epoch });
+            self.send_update(link_id, SyncRequest { base_epoch, base_time_ms: 0 });
         }
     }
 
     fn send_update(&mut self, link_id: LinkId, request: SyncRequest) {
-        let epoch = self.directory.epoch().max(request.base_epoch);
+        let epoch = self.directory.epoch().max(self.directory.find_common_epoch(request));
         self.clients.entry(link_id).and_modify(|client| client.epoch = Some(epoch));
         let response = encode(&self.directory.serve_sync_request(request));
         self.messages.push((link_id, encode(&AccessMessage::DirectoryUpdate(response))));

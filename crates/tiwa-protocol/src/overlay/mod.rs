@@ -28,7 +28,7 @@ mod reply_schedule;
 mod topology;
 mod update_pacer;
 
-pub use access::{AccessEvent, AccessMessage, MAX_ACCESS_MESSAGE_BYTES};
+pub use access::{AccessEvent, AccessMessage, MAX_ACCESS_MESSAGE_BYTES, PeerHealth};
 pub use cell::{
     CELL_BYTES, CellBody, CircuitId, DATA_PAYLOAD_BYTES, FailureReason, MAX_CELLS_PER_MESSAGE,
     MAX_MESSAGE_BYTES,

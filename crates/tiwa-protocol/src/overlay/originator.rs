@@ -256,7 +256,7 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         self.backoff.get_next_time()
     }
 
-    /// Returns the time at which the driver gives up on the guard, unless it reports first.
+    /// Returns the time by which a working guard has sent a report. The driver adds the link's delay.
     pub fn get_guard_deadline(&self) -> Option<MonotonicTime> {
         (self.awaited_count > 0 || !self.queue.is_empty())
             .then(|| self.silent_since + GUARD_SILENCE_TIMEOUT)

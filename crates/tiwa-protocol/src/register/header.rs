@@ -18,16 +18,42 @@ const COMMIT_DOMAIN: &str = "tiwa/1/commit";
 /// Orders the versions of one record: by `counter`, then by `random`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version {
-    /// Above the counter of every version that the writer had seen.
+    /// Above the counter of every version that the writer had seen. Its high bits are the
+    /// [generation](Self::generation).
     pub counter: u64,
     /// Breaks ties between concurrent writers.
     pub random: u64,
 }
 
+impl Version {
+    const SEQUENCE_BITS: u32 = 32;
+
+    /// Returns a version below all those of `generation`, and above all those of earlier ones.
+    pub fn start_generation(generation: u64) -> Self {
+        Self { counter: generation << Self::SEQUENCE_BITS, random: 0 }
+    }
+
+    /// The number of the configuration in which the record was created. A record that is created
+    /// again after its slot was reclaimed therefore continues above its earlier versions.
+    pub fn generation(self) -> u64 {
+        self.counter >> Self::SEQUENCE_BITS
+    }
+
+    /// The counter within the generation. A new record normally has 1.
+    pub fn sequence(self) -> u32 {
+        self.counter as u32
+    }
+
+    /// Whether a handoff up to configuration `number` can have reclaimed the slot of this version.
+    pub fn may_be_reclaimed_in(self, number: u64) -> bool {
+        self.generation() + 1 < number
+    }
+}
+
 /// What a version holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Body {
-    /// The record is deleted. There are no shares and no pieces.
+    /// The record is deleted, and keeps its slot. There are no shares and no pieces.
     Deleted,
     /// The record has content.
     Content {
@@ -45,6 +71,8 @@ pub enum Body {
         /// When the release fires.
         policy: Box<Policy>,
     },
+    /// Like `Deleted`, but the second handoff after it makes the record absent.
+    Reclaimable,
 }
 
 /// The part of a version that is the same in every configuration.
@@ -109,8 +137,18 @@ pub struct CarriedVersion {
 pub struct CarriedRecord {
     /// The highest version that was reshared.
     pub surviving: Option<CarriedVersion>,
-    /// Whether a higher version may have been saved.
-    pub is_unconfirmed: bool,
+    /// Present if a higher version may have been saved.
+    pub uncertainty: Option<Uncertainty>,
+}
+
+/// Whether a version that may have been saved can still be found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Uncertainty {
+    /// A missing member may return with it.
+    #[default]
+    Temporary,
+    /// It is lost, if it existed. Only a new write changes the record.
+    Permanent,
 }
 
 impl Header {

@@ -16,7 +16,7 @@ use tiwa_crypto::{
 
 use super::{
     Commit, Part, Proposal, ReadKind, ReadRequest, Receipt, RecordKey, RecordStore, Refusal, Reply,
-    ReplyBody, Request, SignedProposal, StoreError, StoreRequest, Version,
+    ReplyBody, Request, SignedProposal, StoreError, StoreRequest, Uncertainty, Version,
     member_release::{ReleaseSchedule, build_fired_reply},
     record_state::RecordState,
 };
@@ -61,10 +61,19 @@ pub struct Member {
     store_error: Option<StoreError>,
 }
 
+/// What a configuration's manifest says of its unconfirmed records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ShardUncertainty {
+    /// Applies to all of them.
+    pub kind: Uncertainty,
+    /// Whether a record that has no state may still have been saved.
+    pub covers_absent_records: bool,
+}
+
 pub(super) struct ServedSeat {
     pub configuration: ConfigurationId,
     pub member_index: MemberIndex,
-    pub is_absence_unconfirmed: bool,
+    pub uncertainty: ShardUncertainty,
     pub schedule: ReleaseSchedule,
 }
 
@@ -79,7 +88,7 @@ struct Cleanup {
 pub(super) struct OpenRecord {
     pub key: RecordKey,
     member_index: MemberIndex,
-    pub is_absence_unconfirmed: bool,
+    pub uncertainty: ShardUncertainty,
     pub state: RecordState,
 }
 
@@ -99,23 +108,17 @@ impl Member {
     }
 
     /// Serves `configuration`, one of `shard_count` shards, from the record states in the store.
-    /// With `is_absence_unconfirmed`, a record that has no state may still have been saved.
     pub fn start_serving(
         &mut self,
         shard_count: u32,
         configuration: ConfigurationId,
         member_index: MemberIndex,
-        is_absence_unconfirmed: bool,
+        uncertainty: ShardUncertainty,
     ) {
         self.shard_count = shard_count;
         self.seats.insert(
             configuration.shard,
-            ServedSeat {
-                configuration,
-                member_index,
-                is_absence_unconfirmed,
-                schedule: Default::default(),
-            },
+            ServedSeat { configuration, member_index, uncertainty, schedule: Default::default() },
         );
     }
 
@@ -226,7 +229,7 @@ impl Member {
         record_id: RecordId,
     ) -> Result<OpenRecord, Refusal> {
         let seat = self.seats.get(&compute_shard(self.shard_count, &record_id));
-        let &ServedSeat { configuration, member_index, is_absence_unconfirmed, .. } =
+        let &ServedSeat { configuration, member_index, uncertainty, .. } =
             seat.ok_or(Refusal::NotServing)?;
         let key = RecordKey { configuration, record_id };
         if key.is_metadata() {
@@ -234,7 +237,7 @@ impl Member {
         }
         let state =
             RecordState::load(store, &key).map_err(|error| self.record_store_error(error))?;
-        Ok(OpenRecord { key, member_index, is_absence_unconfirmed, state })
+        Ok(OpenRecord { key, member_index, uncertainty, state })
     }
 
     fn handle_read(
@@ -261,7 +264,7 @@ impl Member {
         if fired.is_some() {
             return build_fired_reply(&record.state, part);
         }
-        Ok(match record.state.get_carried_record(record.is_absence_unconfirmed) {
+        Ok(match record.state.get_carried_record(record.uncertainty) {
             Some(carried) => ReplyBody::CarriedState { record: Box::new(carried), part },
             None => ReplyBody::State { commit, part },
         })
@@ -305,6 +308,7 @@ impl Member {
             Some(commit) if Some(commit.proposal.version()) > proposal.header.replaces => {
                 return Ok(ReplyBody::Conflict(commit));
             }
+            None if is_from_reclaimed_generation(proposal) => return Ok(ReplyBody::Reclaimed),
             _ => {}
         }
         if let Some(competitor) = record.state.find_competing_proposal(proposal.version()) {
@@ -344,6 +348,9 @@ impl Member {
                 return Ok(ReplyBody::Conflict(highest));
             }
             Some(highest) if highest.proposal.version() == version => {}
+            None if record.state.pending.is_none() && is_from_reclaimed_generation(proposal) => {
+                return Err(Refusal::Malformed);
+            }
             _ => {
                 self.apply_rate_limit(&record, part.as_ref(), now)?;
                 let is_staged =
@@ -407,6 +414,12 @@ impl Member {
         self.store_error = Some(error);
         Refusal::StoreFailure
     }
+}
+
+/// Whether the write of an absent record may predate a deletion whose marker is gone.
+fn is_from_reclaimed_generation(proposal: &Proposal) -> bool {
+    let base = proposal.header.replaces.unwrap_or(proposal.version());
+    base.may_be_reclaimed_in(proposal.configuration.number)
 }
 
 impl OpenRecord {

@@ -11,7 +11,7 @@ use tiwa_crypto::{
 
 use super::{
     CarriedRecord, Commit, Member, Part, ReadKind, ReadRequest, RecordKey, RecordState,
-    RecordStore, Refusal, ReplyBody, Request, StoreRequest, member::OpenRecord,
+    RecordStore, Refusal, ReplyBody, Request, StoreRequest, Uncertainty, member::OpenRecord,
 };
 use crate::{
     placement::{ConfigurationId, ShardId},
@@ -49,8 +49,12 @@ impl Member {
         self.seats.get(&configuration.shard).is_some_and(|seat| seat.configuration == configuration)
     }
 
+    /// Whether a missing member may yet show records or feed entries that this one lacks.
     pub(crate) fn is_absence_unconfirmed(&self, shard: ShardId) -> bool {
-        self.seats.get(&shard).is_none_or(|seat| seat.is_absence_unconfirmed)
+        self.seats.get(&shard).is_none_or(|seat| {
+            seat.uncertainty.covers_absent_records
+                && seat.uncertainty.kind == Uncertainty::Temporary
+        })
     }
 
     /// Makes [`Self::take_due_records`] return the record at `time_ms` or earlier.
@@ -113,10 +117,11 @@ impl Member {
         record.state.release.add_check_in(check_in);
         record.state.save(store, &record.key);
         // A late seal may show that the release has fired. The check-in counts only if none does.
-        if record.is_absence_unconfirmed
+        if record.uncertainty.covers_absent_records
             && (record.state.is_unconfirmed || record.state.get_highest_commit().is_none())
         {
-            let record = Box::new(CarriedRecord { surviving: None, is_unconfirmed: true });
+            let uncertainty = Some(record.uncertainty.kind);
+            let record = Box::new(CarriedRecord { surviving: None, uncertainty });
             return Ok(ReplyBody::CarriedState { record, part: None });
         }
         let receipt = check_in.sign_receipt(record.key.configuration, &self.identity_key);

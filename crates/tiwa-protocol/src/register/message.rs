@@ -174,6 +174,8 @@ pub enum ReplyBody {
     },
     /// The member's signature for [`Admission::Attestations`], if it holds the record.
     Attestation(Option<Signature>),
+    /// The record is absent, and the proposal's generation is old enough to have been reclaimed.
+    Reclaimed,
 }
 
 /// Why a member did not act on a request.

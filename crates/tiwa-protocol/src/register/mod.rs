@@ -26,10 +26,10 @@ mod write;
 pub use admission::{Admission, WriteRequest};
 pub use admission_tracker::AdmissionTracker;
 pub use header::{
-    Body, CarriedRecord, CarriedVersion, Commit, Header, Proposal, SignedProposal, VerifiedCommit,
-    Version,
+    Body, CarriedRecord, CarriedVersion, Commit, Header, Proposal, SignedProposal, Uncertainty,
+    VerifiedCommit, Version,
 };
-pub use member::{IncomingRequest, MAX_RECORDS_PER_SHARD, Member};
+pub use member::{IncomingRequest, MAX_RECORDS_PER_SHARD, Member, ShardUncertainty};
 pub use message::{Part, ReadKind, ReadRequest, Refusal, Reply, ReplyBody, Request, StoreRequest};
 pub(crate) use operation::RequestTemplate;
 pub use operation::{

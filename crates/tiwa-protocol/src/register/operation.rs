@@ -9,7 +9,7 @@ use tiwa_crypto::{
     vss::MemberIndex,
 };
 
-use super::{Commit, ReadKind, ReadRequest, Refusal, Request, StoreRequest, Version};
+use super::{Commit, ReadKind, ReadRequest, Refusal, Request, StoreRequest, Uncertainty, Version};
 use crate::{
     directory::PeerId, overlay::CoverRequest, placement::Configuration, time::MonotonicTime,
 };
@@ -142,16 +142,21 @@ pub enum OperationError {
     #[error("fewer than 7 members signed receipts, so the write may or may not take effect")]
     OutcomeUnknown(Version),
     /// The record has this version, newer than the expected one. The write did not take effect.
-    #[error("the record has a newer version (counter {}); nothing was changed", .0.counter)]
+    #[error("the record has a newer version (counter {}); nothing was changed", .0.sequence())]
     Conflict(Version),
     /// The writer of this version dealt pieces that do not decode or do not decrypt.
-    #[error("the writer of version counter {} dealt pieces that do not decode", .0.counter)]
+    #[error("the writer of version counter {} dealt pieces that do not decode", .0.sequence())]
     InvalidDealing(Version),
-    /// A handoff could not establish the record's latest version. The value is the surviving one.
-    #[error(
-        "the record's latest version is unconfirmed, because too many of its members are missing; retry later, read the surviving version or overwrite it"
-    )]
-    Unconfirmed(Option<Version>),
+    /// A handoff could not establish the record's latest version. The version is the surviving one.
+    #[error("{}", match .1 {
+        Uncertainty::Temporary => "the record's latest version is unconfirmed, because too many of its members are missing; retry later, read the surviving version or overwrite it",
+        Uncertainty::Permanent => "the network has lost data, which may include the record's latest version; read the surviving version or overwrite it",
+    })]
+    Unconfirmed(Option<Version>, Uncertainty),
+    /// The record is absent, and may have been deleted since the caller read it. The write did not
+    /// take effect.
+    #[error("the record may have been deleted since it was read; nothing was changed")]
+    Reclaimed,
     /// Three or more members have no room for the write, for this reason. It did not take effect.
     #[error("{0}; nothing was changed")]
     NoCapacity(Refusal),

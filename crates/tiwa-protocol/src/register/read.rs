@@ -290,7 +290,7 @@ impl ReadOperation {
                 {
                     ReplyBody::State { commit: Some(version.commit), part }
                 } else {
-                    let record = CarriedRecord { surviving: Some(*version), is_unconfirmed: false };
+                    let record = CarriedRecord { surviving: Some(*version), uncertainty: None };
                     ReplyBody::CarriedState { record: Box::new(record), part }
                 };
                 self.handle_reply(Task { kind: TaskKind::Read, ..task }, body)?;
@@ -385,8 +385,8 @@ impl ReadOperation {
         let carried = self.carried.get_agreed_version();
         match &self.carried.agreed {
             _ if committed > carried => {}
-            Some(agreed) if agreed.is_unconfirmed && !self.accepts_unconfirmed => {
-                return Err(OperationError::Unconfirmed(carried));
+            &Some(CarriedRecord { uncertainty: Some(kind), .. }) if !self.accepts_unconfirmed => {
+                return Err(OperationError::Unconfirmed(carried, kind));
             }
             None if self.member_versions.len() - self.carried.report_count() < THRESHOLD => {
                 return Ok(None);

@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 
 use super::{
     CarriedRecord, CarriedVersion, Commit, Header, Part, PieceKey, Proposal, RecordKey,
-    RecordStore, SignedProposal, StoreError, Version,
+    RecordStore, ShardUncertainty, SignedProposal, StoreError, Version,
 };
 use crate::release::{CertifiedVersion, ReleaseState};
 
@@ -221,16 +221,18 @@ impl RecordState {
     }
 
     /// Returns the manifest's entry, unless a commit has replaced it or the record is confirmed absent.
-    pub fn get_carried_record(&self, is_absence_unconfirmed: bool) -> Option<CarriedRecord> {
+    pub fn get_carried_record(&self, shard: ShardUncertainty) -> Option<CarriedRecord> {
+        let uncertainty = Some(shard.kind);
         let Some(index) = self.find_committed_index() else {
-            let is_unconfirmed = self.is_unconfirmed || is_absence_unconfirmed;
-            return is_unconfirmed.then_some(CarriedRecord { surviving: None, is_unconfirmed });
+            let is_unconfirmed = self.is_unconfirmed || shard.covers_absent_records;
+            return is_unconfirmed.then_some(CarriedRecord { surviving: None, uncertainty });
         };
         let surviving = CarriedVersion {
             coefficient_commitments: self.versions[index].reshared_commitments?,
             commit: self.get_highest_commit()?,
         };
-        Some(CarriedRecord { surviving: Some(surviving), is_unconfirmed: self.is_unconfirmed })
+        let uncertainty = uncertainty.filter(|_| self.is_unconfirmed);
+        Some(CarriedRecord { surviving: Some(surviving), uncertainty })
     }
 
     pub fn get_highest_commit(&self) -> Option<Commit> {

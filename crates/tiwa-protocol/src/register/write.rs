@@ -13,9 +13,9 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Commit, EncodedVersion, FaultKind, MemberFault, Operation, OperationError, OutgoingRequest,
-    Receipt, ReplyBody, Request, RequestEvent, RequestId, SaveProof, SignedProposal, StoreRequest,
-    Version,
+    Body, Commit, EncodedVersion, FaultKind, MemberFault, Operation, OperationError,
+    OutgoingRequest, Receipt, ReplyBody, Request, RequestEvent, RequestId, SaveProof,
+    SignedProposal, StoreRequest, Version,
     operation::RequestTemplate,
     request_tracker::{RequestTracker, Task, TaskKind, TaskStatus},
 };
@@ -45,6 +45,19 @@ pub enum Precondition {
     NotNewerThan(Option<Version>),
     /// Replace any version. The last known version saves a round trip if it is still the newest.
     Overwrite(Option<Version>),
+    /// Like `NotNewerThan(None)`, but also fail if the record may have been created and reclaimed
+    /// since the configuration with this number.
+    AbsentSince(u64),
+}
+
+impl Precondition {
+    /// Returns the newest version that the first attempt replaces.
+    pub fn get_base_version(self) -> Option<Version> {
+        match self {
+            Self::NotNewerThan(version) | Self::Overwrite(version) => version,
+            Self::AbsentSince(_) => None,
+        }
+    }
 }
 
 /// A saved write.
@@ -60,7 +73,7 @@ pub struct WriteOutcome {
 /// commit could make one write visible twice, with another writer's content in between.
 pub struct WriteOperation {
     keys: RecordKeys,
-    content: Option<Content>,
+    content: Content,
     precondition: Precondition,
     tracker: RequestTracker,
     attempt: Attempt,
@@ -77,7 +90,11 @@ pub struct WriteOperation {
     result: Option<Result<WriteOutcome, OperationError>>,
 }
 
-type Content = (Plaintext, Option<ReleaseDraft>);
+enum Content {
+    Plaintext(Box<(Plaintext, Option<ReleaseDraft>)>),
+    ReclaimableMarker,
+    PermanentMarker,
+}
 
 struct Attempt {
     encoded: EncodedVersion,
@@ -93,6 +110,8 @@ struct Attempt {
     carried_conflicts: BTreeMap<MemberIndex, Version>,
     /// Members that hold this version through a handoff.
     carrying_members: BTreeSet<MemberIndex>,
+    /// Members that answered with [`ReplyBody::Reclaimed`].
+    reclaiming_members: BTreeSet<MemberIndex>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -112,22 +131,28 @@ enum Phase {
 impl Attempt {
     fn new(
         keys: &RecordKeys,
-        content: Option<&Content>,
+        content: &Content,
         counter: u64,
         replaces: Option<Version>,
         configuration: &Configuration,
         rng: &mut impl CryptoRng,
     ) -> Result<Self, SizeError> {
         let version = Version { counter, random: rng.random() };
-        let content = content.map(|(plaintext, release)| (plaintext, release.as_ref()));
-        let encoded = EncodedVersion::deal_with_release(
+        let plaintext = match content {
+            Content::Plaintext(content) => Some((&content.0, content.1.as_ref())),
+            Content::ReclaimableMarker | Content::PermanentMarker => None,
+        };
+        let mut encoded = EncodedVersion::deal_with_release(
             keys,
-            content,
+            plaintext,
             version,
             replaces,
             configuration.id,
             rng,
         )?;
+        if matches!(content, Content::ReclaimableMarker) {
+            encoded.proposal.header.body = Body::Reclaimable;
+        }
         let signed = encoded.proposal.clone().sign_proposal(&keys.owner_key);
         Ok(Self {
             encoded,
@@ -138,6 +163,7 @@ impl Attempt {
             contention_deadline: None,
             carried_conflicts: BTreeMap::new(),
             carrying_members: BTreeSet::new(),
+            reclaiming_members: BTreeSet::new(),
         })
     }
 
@@ -170,13 +196,18 @@ impl WriteOperation {
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) -> Result<Self, SizeError> {
-        let (Precondition::NotNewerThan(replaces) | Precondition::Overwrite(replaces)) =
-            precondition;
+        let replaces = precondition.get_base_version();
+        let base = replaces.unwrap_or(Version::start_generation(match precondition {
+            Precondition::AbsentSince(number) => number,
+            _ => configuration.id.number,
+        }));
+        let content = content
+            .map_or(Content::ReclaimableMarker, |content| Content::Plaintext(Box::new(content)));
         Ok(Self {
             attempt: Attempt::new(
                 &keys,
-                content.as_ref(),
-                replaces.map_or(0, |version| version.counter).saturating_add(1),
+                &content,
+                base.counter.saturating_add(1),
                 replaces,
                 &configuration,
                 rng,
@@ -200,6 +231,16 @@ impl WriteOperation {
     /// that it replaces is still collecting receipts.
     pub fn defer_commit(mut self) -> Self {
         self.is_commit_deferred = true;
+        self
+    }
+
+    /// Makes a deletion keep its slot, so that the record never reads as absent. It must precede the
+    /// first request.
+    pub fn keep_marker(mut self, rng: &mut impl CryptoRng) -> Self {
+        if matches!(self.content, Content::ReclaimableMarker) {
+            self.content = Content::PermanentMarker;
+            self.start_attempt(self.version().counter, self.precondition.get_base_version(), rng);
+        }
         self
     }
 
@@ -279,8 +320,11 @@ impl WriteOperation {
                     _ if self.has_committed => {
                         self.attempt.record_rejection(task.member_index, newer)
                     }
+                    Precondition::Overwrite(_) => {
+                        self.attempt.record_rejection(task.member_index, newer)
+                    }
                     // A liar can replay a commit that no manifest carried.
-                    Precondition::NotNewerThan(_) if !is_current => {
+                    _ if !is_current => {
                         let conflicts = &mut self.attempt.carried_conflicts;
                         conflicts.insert(task.member_index, newer);
                         if conflicts.values().filter(|&&version| version == newer).count()
@@ -289,14 +333,10 @@ impl WriteOperation {
                             self.end_with_error(OperationError::Conflict(newer))
                         }
                     }
-                    Precondition::NotNewerThan(_) => {
-                        self.end_with_error(OperationError::Conflict(newer))
-                    }
-                    Precondition::Overwrite(_) => {
-                        self.attempt.record_rejection(task.member_index, newer)
-                    }
+                    _ => self.end_with_error(OperationError::Conflict(newer)),
                 }
             }
+            (TaskKind::Store, ReplyBody::Reclaimed) => self.handle_reclaimed(task.member_index),
             (TaskKind::Store, ReplyBody::Preempted(competitor)) => {
                 competitor
                     .verify(&self.tracker.record_id, proposal.configuration)
@@ -319,6 +359,28 @@ impl WriteOperation {
             _ => return Err(FaultKind::MalformedReply),
         }
         Ok(())
+    }
+
+    /// The reply has no signature, so it counts only once it leaves no quorum.
+    fn handle_reclaimed(&mut self, member_index: MemberIndex) {
+        self.attempt.reclaiming_members.insert(member_index);
+        if self.attempt.reclaiming_members.len() <= MemberIndex::ALL.len() - QUORUM {
+            return;
+        }
+        if !self.has_committed && !matches!(self.precondition, Precondition::Overwrite(_)) {
+            return self.end_with_error(OperationError::Reclaimed);
+        }
+        let base = Version::start_generation(self.tracker.configuration.id.number);
+        for member_index in self.attempt.reclaiming_members.clone() {
+            self.attempt.record_rejection(member_index, base);
+        }
+    }
+
+    fn start_attempt(&mut self, counter: u64, replaces: Option<Version>, rng: &mut impl CryptoRng) {
+        let configuration = &self.tracker.configuration;
+        self.attempt =
+            Attempt::new(&self.keys, &self.content, counter, replaces, configuration, rng)
+                .expect("the first attempt checked the size");
     }
 
     fn add_receipt(
@@ -350,14 +412,13 @@ impl WriteOperation {
         }
         let highest = self.attempt.highest_version;
         let next_counter = highest.counter.saturating_add(1);
+        let expected = self.precondition.get_base_version();
         let (counter, replaces) = match self.precondition {
             // Also covers staged versions, whose commits a liar could reveal one at a time.
             Precondition::Overwrite(_) => (next_counter, Some(highest)),
             // An attempt with the same counter does not preempt that version's commit.
-            Precondition::NotNewerThan(expected) if highest.counter > self.version().counter => {
-                (highest.counter, expected)
-            }
-            Precondition::NotNewerThan(expected) => {
+            _ if highest.counter > self.version().counter => (highest.counter, expected),
+            _ => {
                 let deadline =
                     *self.attempt.contention_deadline.get_or_insert(now + CONTENTION_TIMEOUT);
                 if now < deadline && self.may_competitor_commit() {
@@ -369,15 +430,7 @@ impl WriteOperation {
         if self.attempt_count == MAX_ATTEMPT_COUNT {
             return self.end_with_error(OperationError::Refused);
         }
-        self.attempt = Attempt::new(
-            &self.keys,
-            self.content.as_ref(),
-            counter,
-            replaces,
-            &self.tracker.configuration,
-            rng,
-        )
-        .expect("the first attempt checked the size");
+        self.start_attempt(counter, replaces, rng);
         let delay = (RESTART_DELAY_STEP * (self.attempt_count - 1)).mul_f64(rng.random());
         self.phase = Phase::Delayed { until: now + delay };
         self.attempt_count += 1;
@@ -486,6 +539,10 @@ impl Operation for WriteOperation {
         if is_decided || !self.tracker.restart_in(configuration, now) {
             return;
         }
+        if !self.has_committed && self.precondition == Precondition::NotNewerThan(None) {
+            let base = Version::start_generation(self.tracker.configuration.id.number);
+            return self.start_attempt(base.counter + 1, None, rng);
+        }
         let attempt = &mut self.attempt;
         attempt.encoded.redeal(self.tracker.configuration.id, rng);
         attempt.signed = attempt.encoded.proposal.clone().sign_proposal(&self.keys.owner_key);
@@ -494,6 +551,7 @@ impl Operation for WriteOperation {
         attempt.contention_deadline = None;
         attempt.carried_conflicts.clear();
         attempt.carrying_members.clear();
+        attempt.reclaiming_members.clear();
         self.commit = None;
         self.receipts.clear();
     }

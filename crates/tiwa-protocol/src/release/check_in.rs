@@ -15,7 +15,7 @@ use crate::{
     placement::{Configuration, ConfigurationId, QUORUM},
     register::{
         FaultKind, MemberFault, Operation, OperationError, OutgoingRequest, ReplyBody, Request,
-        RequestEvent, RequestId, RequestTemplate, RequestTracker, Task, TaskKind,
+        RequestEvent, RequestId, RequestTemplate, RequestTracker, Task, TaskKind, Uncertainty,
     },
     time::{MonotonicTime, NetworkClock},
 };
@@ -62,7 +62,7 @@ pub struct CheckInOperation {
     /// The members that have answered this attempt, with or without a receipt.
     answered_members: BTreeSet<MemberIndex>,
     /// Those of them that stored the check-in without a receipt, since the record is unconfirmed.
-    unconfirmed_members: BTreeSet<MemberIndex>,
+    unconfirmed_members: BTreeMap<MemberIndex, Uncertainty>,
     times: TimeTally,
     result: Option<Result<SavedCheckIn, OperationError>>,
     is_ended: bool,
@@ -134,7 +134,7 @@ impl CheckInOperation {
             attempt: SavedCheckIn { check_in, receipts: BTreeMap::new() },
             attempt_index: 0,
             answered_members: BTreeSet::new(),
-            unconfirmed_members: BTreeSet::new(),
+            unconfirmed_members: BTreeMap::new(),
             times: TimeTally::default(),
             result: None,
             is_ended: false,
@@ -159,9 +159,10 @@ impl CheckInOperation {
         let (time_ms, receipt) = match body {
             ReplyBody::CheckedIn { time_ms, receipt } => (time_ms, receipt),
             ReplyBody::Fired { .. } => return Ok(()),
-            ReplyBody::CarriedState { .. } => {
+            ReplyBody::CarriedState { record, .. } => {
                 self.answered_members.insert(member_index);
-                self.unconfirmed_members.insert(member_index);
+                self.unconfirmed_members
+                    .insert(member_index, record.uncertainty.unwrap_or_default());
                 return Ok(());
             }
             _ => return Err(FaultKind::MalformedReply),
@@ -235,7 +236,9 @@ impl Operation for CheckInOperation {
             _ if self.unconfirmed_members.len() >= THRESHOLD
                 && self.answered_members.len() >= QUORUM =>
             {
-                Some(Err(OperationError::Unconfirmed(None)))
+                let kinds = self.unconfirmed_members.values().copied();
+                let kind = kinds.filter(|&kind| kind == Uncertainty::Permanent).nth(THRESHOLD - 1);
+                Some(Err(OperationError::Unconfirmed(None, kind.unwrap_or_default())))
             }
             Some(OperationError::Refused) => Some(Err(OperationError::CheckInUnsaved)),
             error => error.map(Err),

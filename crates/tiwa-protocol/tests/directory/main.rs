@@ -1,6 +1,7 @@
 //! Tests of the directory: its rules without consensus, and its nodes on a seeded network.
 
 mod checker;
+mod checkpoints;
 mod client_sync;
 mod consensus;
 mod failure_detection;
@@ -13,6 +14,7 @@ mod long_churn;
 mod measurements;
 mod network;
 mod network_time;
+mod recovery;
 mod relaying;
 mod roles;
 mod rules;

@@ -28,7 +28,7 @@ fn idle_client_gets_one_notice_each_time_that_it_falls_behind() {
     let mut are_notices = Vec::new();
     for (seed, subscribes) in network.peer_seeds.iter().zip([false, true, false, true, false]) {
         if subscribes {
-            let request = encode(&AccessMessage::Subscribe(SyncRequest { base_epoch: 0 }));
+            let request = encode(&AccessMessage::Subscribe(SyncRequest::default()));
             guard.handle_message(LinkId(0), &request, Default::default(), rng);
         }
         let onion_key = OnionSecretKey::from_secret(seed).public_key();

@@ -212,6 +212,10 @@ impl TestNetwork {
                 AccessMessage::Subscribe(_)
                 | AccessMessage::Acknowledgement
                 | AccessMessage::DirectoryOutdated
+                | AccessMessage::Rollback(_)
+                | AccessMessage::FetchPeerTables(_)
+                | AccessMessage::GetHealth
+                | AccessMessage::Health(_)
                 | AccessMessage::DirectoryUpdate(_) => {
                     panic!("the client has not subscribed")
                 }

@@ -56,7 +56,12 @@ impl Committee {
             let seat = configuration.get_seat(member_index);
             let key = PeerKeys::from_seed(&seeds[seat.peer_id.0 as usize]).identity_key;
             let mut member = Member::new(key);
-            member.start_serving(directory.shard_count(), configuration.id, member_index, false);
+            member.start_serving(
+                directory.shard_count(),
+                configuration.id,
+                member_index,
+                Default::default(),
+            );
             member
         });
         // The snapshots must not depend on how much randomness the network consumed.

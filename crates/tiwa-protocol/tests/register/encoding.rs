@@ -58,7 +58,10 @@ fn build_snapshot() -> String {
     let surviving =
         CarriedVersion { commit: commit.clone(), coefficient_commitments: [[7; 32]; 4] };
     let fired = Box::new(surviving.clone());
-    let record = Box::new(CarriedRecord { surviving: Some(surviving), is_unconfirmed: true });
+    let record = Box::new(CarriedRecord {
+        surviving: Some(surviving),
+        uncertainty: Some(Default::default()),
+    });
     for (name, body) in [
         ("reply.state", ReplyBody::State { commit: Some(commit.clone()), part }),
         ("reply.incomplete", ReplyBody::Incomplete),

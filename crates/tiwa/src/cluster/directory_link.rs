@@ -90,6 +90,7 @@ impl LocalCluster {
         DirectoryClient {
             exchange_timeout: EXCHANGE_TIMEOUT,
             address_overrides: addresses.collect(),
+            dialer: None,
         }
     }
 }

@@ -39,6 +39,9 @@ pub fn describe_hazard(hazard: &Hazard, contacts: &ContactList) -> String {
             "this device has not read the saved content, which may have edits from another device"
                 .to_owned()
         }
+        Hazard::OutdatedContent => {
+            "this confirms the surviving content, although the network may have lost a later version".to_owned()
+        }
         Hazard::EmptyReplacement => {
             "the new content is empty, and the saved content is not".to_owned()
         }

@@ -1,6 +1,6 @@
 //! The exit code and the next step for each error.
 
-use tiwa_client::{ClientError, TokenError, vault::VaultError};
+use tiwa_client::{ClientError, OperationError, TokenError, Uncertainty, vault::VaultError};
 use tiwa_peer::PeerError;
 
 use crate::directory_client::NetworkUnavailable;
@@ -26,6 +26,17 @@ pub struct Failure {
     pub hint: Option<&'static str>,
 }
 
+/// Reads report a loss as [`VaultError::Lost`], so only a check-in ends with this error.
+fn is_release_suspended(error: &VaultError) -> bool {
+    matches!(
+        error,
+        VaultError::Client(ClientError::Operation {
+            error: OperationError::Unconfirmed(_, Uncertainty::Permanent),
+            ..
+        })
+    )
+}
+
 pub fn classify_error(error: &anyhow::Error) -> Failure {
     let (exit_code, kind, hint) = match error.downcast_ref::<VaultError>() {
         Some(VaultError::Unconfirmed) => (
@@ -34,6 +45,23 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             "retry later, in case the members return; or read the surviving version with \
              `tiwa get --accept-unconfirmed NAME`, and replace it with `tiwa put --overwrite FILE`; \
              `tiwa ls --accept-unconfirmed` names the unconfirmed records",
+        ),
+        Some(error) if is_release_suspended(error) => (
+            EXIT_RETRYABLE,
+            "lost",
+            "the release is suspended, and does not fire; renew it with `tiwa release set NAME`, or \
+             end it with `tiwa release cancel NAME`",
+        ),
+        Some(VaultError::Lost { has_surviving_version: false }) => (
+            EXIT_RETRYABLE,
+            "lost",
+            "if it existed, save it again with `tiwa put FILE`, or drop its name with `tiwa rm NAME`",
+        ),
+        Some(VaultError::Lost { .. } | VaultError::Rollback) => (
+            EXIT_RETRYABLE,
+            "lost",
+            "read the surviving version with `tiwa get --accept-unconfirmed NAME`; then save it with \
+             `tiwa put --overwrite FILE`, or renew its release with `tiwa release set NAME`",
         ),
         Some(VaultError::NoSurvivingVersion) => (
             EXIT_RETRYABLE,

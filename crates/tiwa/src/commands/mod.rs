@@ -4,6 +4,7 @@ pub mod check_in;
 pub mod cluster;
 pub mod consent;
 pub mod contacts;
+pub mod data_loss;
 pub mod demo;
 mod destination;
 pub mod device;

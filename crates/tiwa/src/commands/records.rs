@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tiwa_client::{
     Vault,
-    vault::{PutMode, RecordInfo, VaultError, stream_reader},
+    vault::{PutMode, RecordInfo, RecordLoss, VaultError, stream_reader},
 };
 use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
 use unicode_normalization::UnicodeNormalization;
@@ -89,7 +89,7 @@ pub async fn put_record(arguments: PutArguments, session: &mut Session) -> Resul
     print_progress(&format!(
         "Saved {name:?}: {} bytes, version {}, {} signed receipts.",
         record.size_bytes,
-        record.version.counter,
+        record.version.sequence(),
         signers.len()
     ));
     if record.has_release {
@@ -115,7 +115,10 @@ pub async fn get_record(arguments: GetArguments, session: &mut Session) -> Resul
     let describe_error = || format!("cannot read {name:?}");
     let vault = session.open_vault()?;
     let mut result = vault.open_record(&name).await;
-    let is_unconfirmed = accept_unconfirmed && matches!(result, Err(VaultError::Unconfirmed));
+    let is_unconfirmed = accept_unconfirmed
+        && result
+            .as_ref()
+            .is_err_and(|error| error.is_data_loss() || matches!(error, VaultError::Unconfirmed));
     if is_unconfirmed {
         result = vault.open_surviving_record(&name).await;
     }
@@ -182,7 +185,12 @@ pub async fn list_records(arguments: ListArguments, session: &mut Session) -> Re
     };
     let records = result.context("cannot list the records")?;
     let format_row = |record: &RecordInfo| {
-        let suffix = if record.is_directory { "  (directory)" } else { "" };
+        let suffix = match record.loss {
+            Some(RecordLoss::NoVersion) => "  (LOST)",
+            Some(RecordLoss::MayBeOutdated) => "  (may be out of date)",
+            None if record.is_directory => "  (directory)",
+            None => "",
+        };
         format!("{:>7}  {}{suffix}\n", record.size_bytes, escape_controls(&record.name, &[]))
     };
     Ok(Report {
@@ -245,6 +253,11 @@ pub fn describe_record(record: &RecordInfo) -> Value {
         "size_bytes": record.size_bytes,
         "is_directory": record.is_directory,
         "has_release": record.has_release,
-        "version": { "counter": version.counter, "random": format!("{:016x}", version.random) },
+        "loss": record.loss,
+        "version": {
+            "generation": version.generation(),
+            "counter": version.sequence(),
+            "random": format!("{:016x}", version.random),
+        },
     })
 }

@@ -70,9 +70,11 @@ impl Session {
     }
 
     pub async fn close_vault(&self) {
-        if let Some(vault) = &self.vault
-            && let Err(error) = vault.close().await
-        {
+        let Some(vault) = &self.vault else { return };
+        for loss in vault.list_recent_losses() {
+            print_progress(&format!("warning: {}", super::data_loss::describe_data_loss(loss)));
+        }
+        if let Err(error) = vault.close().await {
             let error = anyhow::Error::from(error);
             print_progress(&format!("warning: the directory checkpoint was not saved: {error:#}"));
         }

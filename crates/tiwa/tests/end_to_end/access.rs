@@ -43,7 +43,7 @@ async fn assert_only_guards_serve_clients(directory: &Directory) {
             heartbeat_interval: None,
         });
         tokio::spawn(writer.run());
-        sender.send_message(encode(&AccessMessage::Subscribe(SyncRequest { base_epoch: 0 })));
+        sender.send_message(encode(&AccessMessage::Subscribe(SyncRequest::default())));
         assert_eq!(link.receive_message().await.is_ok(), peer.role == Role::Guard);
     }
 }

@@ -7,7 +7,9 @@ use tiwa_crypto::signature::{Signature, SigningKey};
 
 use super::message::PayloadBudget;
 use crate::{
-    directory::{Directory, Entry, PeerId, signature_cache::SignatureCache},
+    directory::{
+        Ballot, Certificate, Directory, Entry, PeerId, VoteKind, signature_cache::SignatureCache,
+    },
     time::MAX_CLOCK_OFFSET_MS,
 };
 
@@ -105,8 +107,28 @@ impl Block {
         let corrections = (self.clock_readings.iter())
             .filter(|&(&id, clock)| clock.is_correction_by(id, directory, cache));
         if corrections.count() > self.clock_readings.len() / 2 {
-            epoch.header.time_ms = time_ms;
+            epoch.correct_time(time_ms);
         }
         Some(epoch)
     }
+
+    /// Like [`Self::derive_epoch`], if `prevotes` are a quorum for this block.
+    pub(in crate::directory) fn derive_locked_epoch(
+        &self,
+        prevotes: &Certificate,
+        directory: &Directory,
+        cache: &mut SignatureCache,
+    ) -> Option<Directory> {
+        let epoch = is_prevote_quorum(prevotes, directory)
+            .then(|| self.derive_epoch(directory, cache))??;
+        (prevotes.ballot.epoch_hash == Some(epoch.compute_epoch_hash())).then_some(epoch)
+    }
+}
+
+/// Whether `prevotes` are a quorum for one block of the epoch after `directory`.
+pub(super) fn is_prevote_quorum(prevotes: &Certificate, directory: &Directory) -> bool {
+    let Ballot { epoch, kind, epoch_hash, .. } = prevotes.ballot;
+    (epoch, kind) == (directory.epoch() + 1, VoteKind::Prevote)
+        && epoch_hash.is_some()
+        && prevotes.verify(directory.network_id(), directory.get_authorities()).is_ok()
 }

@@ -15,6 +15,7 @@ use tiwa_crypto::hash::Digest;
 
 use super::{
     Block, ConsensusMessage, Message, Proposal, Vote,
+    block::is_prevote_quorum,
     context::Context,
     malachite::{
         BftContext, BftProposal, BftVote, EpochHash, Height, Validators, get_round_number,
@@ -142,13 +143,12 @@ impl Consensus {
         block: Block,
         prevotes: Certificate,
     ) {
-        let Ballot { round, epoch_hash, .. } = prevotes.ballot;
+        let round = prevotes.ballot.round;
         if self.lock_senders.insert(sender)
             && self.received_lock.as_ref().is_none_or(|(_, known)| known.ballot.round < round)
-            && is_prevote_quorum(&prevotes, &context.directory)
-            && let Some(epoch) =
-                block.derive_epoch(&context.directory, &mut context.signature_cache)
-            && epoch_hash == Some(epoch.compute_epoch_hash())
+            && block
+                .derive_locked_epoch(&prevotes, &context.directory, &mut context.signature_cache)
+                .is_some()
         {
             self.received_lock = Some((block, prevotes));
         }
@@ -337,7 +337,7 @@ impl Consensus {
     }
 
     /// Returns Tendermint's valid value, which is at least as recent as its locked value.
-    fn find_own_lock(&self) -> Option<(Block, Certificate)> {
+    pub fn find_own_lock(&self) -> Option<(Block, Certificate)> {
         let valid = self.driver.valid_value()?;
         let (round, EpochHash(hash)) = (get_round_number(valid.round), valid.value);
         let prevotes = self.find_certificate(round, VoteKind::Prevote, Some(hash))?;
@@ -362,12 +362,4 @@ impl Consensus {
         let ballot = Ballot { epoch: self.driver.height().0, round, kind, epoch_hash };
         self.votes.find_certificate(ballot, self.quorum)
     }
-}
-
-/// Whether `prevotes` are a quorum for one block of the epoch after `directory`.
-fn is_prevote_quorum(prevotes: &Certificate, directory: &Directory) -> bool {
-    let Ballot { epoch, kind, epoch_hash, .. } = prevotes.ballot;
-    (epoch, kind) == (directory.epoch() + 1, VoteKind::Prevote)
-        && epoch_hash.is_some()
-        && prevotes.verify(directory.network_id(), directory.get_authorities()).is_ok()
 }

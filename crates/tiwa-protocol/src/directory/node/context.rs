@@ -45,7 +45,10 @@ pub enum DirectoryAction {
 
 pub(super) struct Context {
     pub identity_key: SigningKey,
+    pub genesis: Arc<Directory>,
     pub directory: Arc<Directory>,
+    /// This node votes on no log that has had fewer recoveries.
+    pub min_recovery_count: u32,
     /// The start of the epoch after `directory`, against which entries are validated.
     pub next_epoch: Directory,
     pub signature_cache: SignatureCache,
@@ -62,6 +65,10 @@ pub(super) struct Context {
 }
 
 impl Context {
+    pub fn has_stopped_voting(&self) -> bool {
+        self.min_recovery_count > self.directory.count_recoveries()
+    }
+
     pub fn get_own_peer_id(&self) -> Option<PeerId> {
         self.directory.find_peer(&self.identity_key.verifying_key()).map(|(peer_id, _)| peer_id)
     }

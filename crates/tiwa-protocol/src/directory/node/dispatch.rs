@@ -9,7 +9,7 @@ use super::{
     voter::Voter,
 };
 use crate::{
-    directory::{Directory, PeerId, sync::Scope},
+    directory::{Directory, Entry, PeerId, sync::Scope},
     rate_limit::{RateLimit, TokenBucket},
 };
 
@@ -50,8 +50,8 @@ impl DirectoryNode {
         match (sender_id, envelope.message) {
             (_, Message::Status) => {}
             (_, Message::Probe) => context.send_message([sender], Message::Status),
-            (_, Message::Fetch { base_epoch, offset }) => {
-                let byte_count = self.follower.handle_fetch(context, sender, base_epoch, offset);
+            (_, Message::Fetch { base, offset }) => {
+                let byte_count = self.follower.handle_fetch(context, sender, base, offset);
                 let now = context.now;
                 self.get_sender_bucket(sender).consume_bytes(byte_count, SENDER_LIMIT, now);
             }
@@ -59,6 +59,10 @@ impl DirectoryNode {
                 if let Some(directory) = self.follower.handle_chunk(context, sender, chunk) {
                     self.install_directory(directory);
                 }
+            }
+            (_, Message::Rollback(proof)) => {
+                // The sender repeats the proof, and needs no answer if it is invalid or included.
+                let _ = self.submitter.submit_entry(context, Entry::Rollback(proof));
             }
             (Some(sender_id), Message::SealDemand(configuration)) => {
                 self.reporter.handle_seal_demand(context, sender_id, configuration);

@@ -10,7 +10,7 @@ use tiwa_crypto::{encoding::encode, signature::VerifyingKey};
 use super::{Message, UpdateChunk, context::Context, message::MAX_PAYLOAD_BYTES};
 use crate::{
     directory::{
-        Directory, MAX_SYNC_RESPONSE_BYTES, PeerId,
+        AuthorityProof, Directory, LogOutage, MAX_SYNC_RESPONSE_BYTES, PeerId, SyncRequest,
         sync::{Scope, Update},
     },
     time::MonotonicTime,
@@ -47,8 +47,16 @@ struct Upload {
     created_at: MonotonicTime,
 }
 
+/// Evidence that other peers follow a log that has lost this node's latest epoch.
+pub(super) struct Fork {
+    pub lost_period: LogOutage,
+    /// `None` if that log has recorded the rollback, or would accept no proof from this node.
+    proof: Option<AuthorityProof>,
+}
+
 #[derive(Default)]
 pub(super) struct Follower {
+    pub fork: Option<Fork>,
     /// Peers that claim a later epoch.
     sources: BTreeMap<VerifyingKey, u64>,
     pub next_fetch_at: Option<MonotonicTime>,
@@ -62,8 +70,8 @@ pub(super) struct Follower {
 impl Download {
     fn request_chunk(&mut self, context: &mut Context) {
         self.requested_at = context.now;
-        let message =
-            Message::Fetch { base_epoch: self.prefix.base_epoch, offset: self.prefix.bytes.len() };
+        let base = SyncRequest { base_epoch: self.prefix.base_epoch, base_time_ms: 0 };
+        let message = Message::Fetch { base, offset: self.prefix.bytes.len() };
         context.send_message([self.source], message);
     }
 }
@@ -83,6 +91,16 @@ impl Upload {
             total_bytes: self.bytes.len(),
             bytes: remainder[..remainder.len().min(MAX_PAYLOAD_BYTES)].to_vec(),
         }
+    }
+}
+
+impl Directory {
+    /// Returns the message that advances a peer from `base_epoch` to this certified epoch, unless the
+    /// changes need several messages.
+    pub fn create_update_message(&self, base_epoch: u64) -> Option<Message> {
+        let update = self.create_update(base_epoch, Scope::Peer)?;
+        let upload = Upload::new(&update, MonotonicTime::default());
+        (upload.bytes.len() <= MAX_PAYLOAD_BYTES).then(|| Message::Chunk(upload.get_chunk(0)))
     }
 }
 
@@ -128,8 +146,15 @@ impl Follower {
             self.asked_peers.push_front(source);
             self.asked_peers.truncate(MAX_TRACKED_SOURCES);
         }
-        let base_epoch = context.directory.epoch();
-        context.send_message([source], Message::Fetch { base_epoch, offset: 0 });
+        let mut base = context.directory.create_sync_request();
+        if let Some(fork) = &self.fork {
+            // The time would make every peer of the other branch send all of it again.
+            base.base_time_ms = 0;
+            if let Some(proof) = &fork.proof {
+                context.send_message([source], Message::Rollback(proof.clone().into()));
+            }
+        }
+        context.send_message([source], Message::Fetch { base, offset: 0 });
     }
 
     /// Answers a fetch, and returns the number of bytes that it encoded or copied.
@@ -137,9 +162,10 @@ impl Follower {
         &mut self,
         context: &mut Context,
         sender: VerifyingKey,
-        base_epoch: u64,
+        base: SyncRequest,
         offset: usize,
     ) -> usize {
+        let base_epoch = context.directory.find_common_epoch(base);
         if let Some(upload) = self.uploads.iter().find(|upload| upload.base_epoch == base_epoch) {
             let chunk = upload.get_chunk(offset);
             let byte_count = chunk.bytes.len();
@@ -169,7 +195,9 @@ impl Follower {
         chunk: UpdateChunk,
     ) -> Option<Directory> {
         let remaining_bytes = chunk.total_bytes.checked_sub(chunk.offset)?;
-        if !(chunk.base_epoch..chunk.epoch).contains(&context.directory.epoch())
+        let is_later = (chunk.base_epoch..chunk.epoch).contains(&context.directory.epoch());
+        let may_be_other_branch = chunk.base_epoch == 0 && self.fork.is_none();
+        if !(is_later || may_be_other_branch)
             || chunk.total_bytes > MAX_SYNC_RESPONSE_BYTES
             || chunk.bytes.len() != remaining_bytes.min(MAX_PAYLOAD_BYTES)
         {
@@ -198,7 +226,22 @@ impl Follower {
         }
         let update = Update::from_bytes(&download.prefix.bytes);
         let update = update.filter(|update| update.header.number == download.prefix.epoch)?;
-        context.directory.apply_update(&update, Scope::Peer).ok()
+        self.apply_update(context, &update)
+    }
+
+    /// A peer never switches branches by itself, because it would erase the shares of its own branch,
+    /// which may be the one that most peers hold.
+    fn apply_update(&mut self, context: &Context, update: &Update) -> Option<Directory> {
+        let directory = &context.directory;
+        let is_later = update.header.number > directory.epoch();
+        let next = is_later.then(|| directory.apply_update(update, Scope::Peer).ok()).flatten();
+        let received = match &next {
+            None if update.base_epoch == 0 => &directory.verify_branch(&context.genesis, update)?,
+            next => next.as_ref()?,
+        };
+        let Some(lost_period) = received.find_lost_period(directory).cloned() else { return next };
+        self.fork = Some(Fork { lost_period, proof: received.find_rollback_proof(directory) });
+        None
     }
 
     /// Floods `update`, which led to `context.directory`.
@@ -209,6 +252,7 @@ impl Follower {
         mut neighbours: Vec<PeerId>,
     ) {
         let directory = context.directory.clone();
+        self.fork = None;
         self.sources.retain(|_, epoch| *epoch > directory.epoch());
         self.next_fetch_at = (!self.sources.is_empty()).then_some(context.now + FETCH_DELAY);
         self.download.take_if(|download| download.prefix.epoch <= directory.epoch());

@@ -11,7 +11,10 @@ use tiwa_crypto::{
 
 use super::{Block, ClockReport, suspects::SuspectList};
 use crate::{
-    directory::{Attestation, Ballot, Certificate, ClockReading, Entry, Finding, PeerId},
+    directory::{
+        Attestation, AuthorityProof, Ballot, Certificate, ClockReading, Entry, Finding, PeerId,
+        SyncRequest,
+    },
     placement::ConfigurationId,
 };
 
@@ -57,7 +60,7 @@ pub enum Message {
     /// Asks for a `Chunk`.
     Fetch {
         /// The epoch that the update starts from.
-        base_epoch: u64,
+        base: SyncRequest,
         /// The number of bytes of the update that the sender already has.
         offset: usize,
     },
@@ -83,6 +86,8 @@ pub enum Message {
     ClockRequest(Digest),
     /// The nonce, and the sender's clocks.
     ClockReply(Digest, ClockReport),
+    /// Asks any peer to submit this proof, whose sender is on a lost branch of the log.
+    Rollback(Box<AuthorityProof>),
 }
 
 /// A part of an encoded update.

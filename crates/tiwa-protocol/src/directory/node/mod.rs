@@ -49,8 +49,8 @@ use self::{
     storage::RecordLog, submitter::Submitter, voter::Voter,
 };
 use super::{
-    Credential, Directory, DirectoryFormatError, Entry, EntryError, Finding, LinkRate, PeerId,
-    Utilization, signature_cache::SignatureCache,
+    AuthorityReport, Credential, Directory, DirectoryFormatError, Entry, EntryError, Finding,
+    LinkRate, LogOutage, PeerId, Utilization, signature_cache::SignatureCache,
 };
 use crate::{
     placement::ConfigurationId,
@@ -102,7 +102,8 @@ impl DirectoryNode {
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) -> Result<Self, DirectoryFormatError> {
-        let (record_log, directory, saved_inputs) = RecordLog::restore_state(genesis, records)?;
+        let (record_log, directory, saved_inputs) =
+            RecordLog::restore_state(genesis.clone(), records)?;
         let mut node = Self {
             follower: Follower::default(),
             reporter: Reporter::default(),
@@ -116,7 +117,9 @@ impl DirectoryNode {
             context: Context {
                 identity_key: config.identity_key,
                 next_epoch: directory.begin_epoch(0),
+                genesis,
                 directory,
+                min_recovery_count: 0,
                 signature_cache: SignatureCache::default(),
                 now,
                 wall_clock: (wall_time_ms, now),
@@ -187,6 +190,32 @@ impl DirectoryNode {
         self.context.now = now;
         self.submitter.is_leaving = true;
         self.submitter.update_statement(&mut self.context);
+    }
+
+    /// Stops voting until the log has had `min_recovery_count` recoveries. The driver stores that
+    /// count durably first, and repeats the call after each start, before any other.
+    pub fn stop_voting(&mut self, min_recovery_count: u32) {
+        self.context.min_recovery_count = self.context.min_recovery_count.max(min_recovery_count);
+    }
+
+    /// Whether [`Self::stop_voting`] applies to the current log.
+    pub fn has_stopped_voting(&self) -> bool {
+        self.context.has_stopped_voting()
+    }
+
+    /// Returns this node's report for a recovery, while it has stopped voting.
+    pub fn create_authority_report(&self) -> Option<AuthorityReport> {
+        let Context { directory, identity_key, .. } = &self.context;
+        self.context.has_stopped_voting().then(|| {
+            let lock = self.voter.as_ref().and_then(Voter::find_lock);
+            AuthorityReport::sign(directory, lock, identity_key)
+        })
+    }
+
+    /// Returns the period in which other peers' log has lost this node's latest epoch. The node
+    /// does not follow that log.
+    pub fn get_lost_period(&self) -> Option<&LogOutage> {
+        self.follower.fork.as_ref().map(|fork| &fork.lost_period)
     }
 
     /// Sets the peers that this one has links to. It floods epochs to them and reports their
@@ -274,8 +303,10 @@ impl DirectoryNode {
 
     /// Returns when to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> MonotonicTime {
-        let deadlines =
-            [self.follower.next_fetch_at, self.voter.as_ref().and_then(Voter::get_deadline)];
+        let deadlines = [
+            self.follower.next_fetch_at,
+            self.voter.as_ref().and_then(|voter| voter.get_deadline(&self.context)),
+        ];
         deadlines.into_iter().flatten().fold(self.next_tick_at, MonotonicTime::min)
     }
 }

@@ -28,6 +28,7 @@ const STATEMENT_COST: usize = 10;
 /// Entries with the same subject exclude each other, so the pool keeps only the first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
+    Rollback,
     Finding(Finding),
     Parameters,
     Peer(VerifyingKey),
@@ -80,6 +81,8 @@ impl EntryPool {
             Entry::GroupDecision(_) => Subject::Parameters,
             Entry::Revocation(revocation) => Subject::Group(revocation.group),
             Entry::Designation(designation) => Subject::Group(designation.group()),
+            Entry::StableAddresses(addresses) => Subject::Group(addresses.group()),
+            Entry::Rollback(_) => Subject::Rollback,
         };
         let has_submitter = source == EntrySource::Submitter;
         let must_relay = has_submitter && context.is_relaying_required();

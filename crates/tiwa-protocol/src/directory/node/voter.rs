@@ -6,7 +6,7 @@ use std::{
 };
 
 use super::{
-    ConsensusMessage, Envelope, Message, Vote,
+    Block, ConsensusMessage, Envelope, Message, Vote,
     authority_clock::AuthorityClock,
     catch_up::CatchUp,
     consensus::ConsensusInput,
@@ -17,7 +17,7 @@ use super::{
     vote_store::MAX_VOTES_PER_MESSAGE,
 };
 use crate::{
-    directory::{Directory, Entry, PeerId},
+    directory::{Certificate, Directory, Entry, PeerId},
     time::MonotonicTime,
 };
 
@@ -53,9 +53,12 @@ impl Voter {
         votes.filter(|vote| vote.voter == voter).take(MAX_VOTES_PER_MESSAGE).collect()
     }
 
-    pub fn get_deadline(&self) -> Option<MonotonicTime> {
-        (self.catch_up.is_complete() && self.clock.is_running())
-            .then(|| self.pacemaker.get_deadline())
+    pub fn find_lock(&self) -> Option<(Block, Certificate)> {
+        self.pacemaker.consensus.find_own_lock()
+    }
+
+    pub fn get_deadline(&self, context: &Context) -> Option<MonotonicTime> {
+        (self.may_vote(context) && self.clock.is_running()).then(|| self.pacemaker.get_deadline())
     }
 
     pub fn handle_message(
@@ -138,7 +141,7 @@ impl Voter {
 
     /// Does all that is due, and returns the next epoch if it is decided.
     pub fn poll_decision(&mut self, context: &mut Context) -> Option<Directory> {
-        if self.catch_up.is_complete()
+        if self.may_vote(context)
             && self.pacemaker.consensus.decision.is_none()
             && let Some(time_ms) = self.clock.create_report(context).network_time_ms
         {
@@ -147,7 +150,14 @@ impl Voter {
         self.pacemaker.consensus.decision.take()
     }
 
+    fn may_vote(&self, context: &Context) -> bool {
+        self.catch_up.is_complete() && !context.has_stopped_voting()
+    }
+
     fn resume_consensus(&mut self, context: &mut Context) {
+        if context.has_stopped_voting() {
+            return;
+        }
         let recovered_votes = self.catch_up.update_progress(&context.directory);
         // All of them must restrict this authority's ballots before the first can cause a vote.
         for &vote in &recovered_votes {
@@ -172,7 +182,7 @@ impl Voter {
         sender_epoch: u64,
         message: ConsensusMessage,
     ) {
-        if sender_epoch == context.directory.epoch() && self.catch_up.is_complete() {
+        if sender_epoch == context.directory.epoch() && self.may_vote(context) {
             self.pacemaker.handle_message(context, sender, message);
         } else if sender_epoch >= context.directory.epoch() {
             let messages = self.deferred_messages.entry(sender).or_default();

@@ -34,7 +34,8 @@ use crate::{
 const FAN_OUT: u32 = 16;
 /// An envelope may use one path from each of this many roots, which bounds the effect of replaying it.
 const PATHS_PER_ENVELOPE: u32 = 4;
-const PERIOD_MS: u64 = 24 * 3_600_000;
+/// The log time that one feed covers.
+pub const PERIOD_MS: u64 = 24 * 3_600_000;
 /// Members accept entries this long before and after a period, since their epochs differ.
 const PERIOD_MARGIN_MS: u64 = 60_000;
 

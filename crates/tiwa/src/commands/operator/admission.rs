@@ -8,7 +8,7 @@ use serde_json::json;
 use tiwa_crypto::signature::VerifyingKey;
 use tiwa_protocol::directory::{
     Credential, Designation, Directory, DrainReason, Entry, GroupId, PeerId, PeerStatus,
-    Revocation, Role,
+    Revocation, Role, StableAddresses,
 };
 
 use super::{
@@ -119,6 +119,7 @@ pub fn admit_peer(
         "the group has undesignated this key, which overrides a credential; run \
          `tiwa group designate` first"
     );
+    super::check_ip_version(address, super::iter_peer_addresses(directory))?;
     let other_count = (directory.iter_unremoved_peers())
         .filter(|(_, peer)| peer.group == group_id && peer.identity_key != identity_key)
         .count();
@@ -177,6 +178,28 @@ pub async fn set_designation(
         (false, true) => "Undesignated. It stays an authority until a designated machine is spare.",
     });
     Ok(Report::from_json(serde_json::to_value(peer)?))
+}
+
+pub async fn set_stable_addresses(
+    group: &GroupState,
+    mut directory: Directory,
+    addresses: std::collections::BTreeSet<std::net::SocketAddr>,
+) -> Result<Report> {
+    for &address in &addresses {
+        tiwa_peer::check_advertised_address(address).map_err(anyhow::Error::msg)?;
+    }
+    let group_id = group.find_group_id(&directory)?;
+    let is_listed =
+        |directory: &Directory| addresses.iter().eq(directory.get_stable_addresses(group_id));
+    if !is_listed(&directory) {
+        let list = StableAddresses::sign(&directory, group_id, addresses.clone(), &group.key);
+        directory = DirectoryClient::default()
+            .submit_entry(directory, &Entry::StableAddresses(list))
+            .await?;
+        ensure!(is_listed(&directory), "another list was included first; run this command again");
+    }
+    print_progress(&format!("The group has {} stable addresses.", addresses.len()));
+    Ok(Report::from_json(json!({ "stable_addresses": addresses })))
 }
 
 pub async fn revoke_peer(

@@ -70,6 +70,7 @@ pub fn check_profiles(profiles: &[GroupProfile]) -> Result<()> {
         );
         for peer in peers {
             check_advertised_address(peer.address).map_err(anyhow::Error::msg)?;
+            super::check_ip_version(peer.address, addresses.first().copied().into_iter())?;
             ensure!(
                 keys.insert(peer.identity_key) && addresses.insert(peer.address),
                 "the key or the address of the peer at {} in group {name:?} occurs twice; pass one \

@@ -1,18 +1,21 @@
 //! `tiwa group`: the commands that use a partner group's private key.
 
-use std::path::{Path, PathBuf};
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Result, bail};
 use serde_json::json;
 use tiwa_crypto::signature::VerifyingKey;
-use tiwa_protocol::directory::{Genesis, Group, GroupProfile};
+use tiwa_protocol::directory::{Genesis, Group, GroupProfile, RecoveryProposal};
 
 use super::{
     NetworkLocation, admission,
-    documents::{Document, Proposal, read_document, read_format, write_document},
+    documents::{Document, Encoded, Proposal, read_document, read_format, write_document},
     founding,
     group_state::{GroupLocation, GroupState},
-    proposal, tokens,
+    proposal, recovery, tokens,
 };
 use crate::commands::{
     output::{Report, print_progress},
@@ -47,9 +50,9 @@ enum GroupCommand {
         #[arg(long = "output", short, value_name = "FILE")]
         output_path: PathBuf,
     },
-    /// Review and sign a draft genesis or a proposal
+    /// Review and sign a draft genesis, a proposal or a recovery
     Sign {
-        /// The file from `tiwa network draft` or `tiwa network propose`
+        /// The file from `tiwa network draft`, `propose` or `recover`
         #[arg(value_name = "FILE")]
         subject_path: PathBuf,
         /// The signature to write
@@ -86,6 +89,14 @@ enum GroupCommand {
     Designate(PeerSelection),
     /// Make a designated or founding peer an ordinary volunteer
     Undesignate(PeerSelection),
+    /// List the addresses that the group keeps for years; its designated peers at them become guards
+    SetAddresses {
+        /// Up to 3 addresses, which replace the earlier ones
+        #[arg(value_name = "IP:PORT", value_parser = |text: &str| text.trim().parse::<SocketAddr>())]
+        addresses: Vec<SocketAddr>,
+        #[command(flatten)]
+        network: NetworkLocation,
+    },
     /// Revoke a credential permanently; the peer is removed after its handoffs
     Revoke(PeerSelection),
 }
@@ -135,8 +146,11 @@ pub async fn run_command(arguments: GroupArguments, session: &Session) -> Result
                     let directory = network.fetch_directory().await?;
                     proposal::sign_proposal(&group, &proposal, &directory, session)?
                 }
+                Some(Encoded::<RecoveryProposal>::FORMAT) => {
+                    recovery::sign_recovery(&group, &subject_path, &network, session).await?
+                }
                 _ => bail!(
-                    "{subject_path:?} is not a file from `{}` or `{}`",
+                    "{subject_path:?} is not a file from `{}`, `{}` or `tiwa network recover`",
                     Genesis::SOURCE,
                     Proposal::SOURCE
                 ),
@@ -167,6 +181,11 @@ pub async fn run_command(arguments: GroupArguments, session: &Session) -> Result
         }
         GroupCommand::Designate(peer) => set_designation(&location, peer, true, session).await,
         GroupCommand::Undesignate(peer) => set_designation(&location, peer, false, session).await,
+        GroupCommand::SetAddresses { addresses, network } => {
+            let (group, directory) = (location.open_group()?, network.fetch_directory().await?);
+            admission::set_stable_addresses(&group, directory, addresses.into_iter().collect())
+                .await
+        }
         GroupCommand::Revoke(PeerSelection { identity_key, network }) => {
             let (group, directory) = (location.open_group()?, network.fetch_directory().await?);
             admission::revoke_peer(&group, directory, identity_key, session).await

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
     encoding::{decode, encode},
+    hash::Digest,
     secret::Secret,
     signature::SigningKey,
 };
@@ -84,6 +85,17 @@ impl GroupState {
                  groups to run `tiwa network propose add-group`",
             )?;
         Ok(group_id)
+    }
+
+    /// Waits until no other process holds the lock. Dropping the result releases it.
+    pub fn lock_directory(&self) -> Result<fs::File> {
+        (fs::File::open(&self.path).and_then(|file| file.lock().map(|()| file)))
+            .with_context(|| format!("cannot lock {:?}", self.path))
+    }
+
+    /// Returns the file of the group's votes on the recoveries of a network.
+    pub fn get_votes_path(&self, network_id: Digest) -> PathBuf {
+        self.path.join(format!("recovery-votes-{}.toml", hex::encode(&network_id.0[..8])))
     }
 
     pub fn save_profile(&self, profile: &GroupProfile) -> Result<()> {

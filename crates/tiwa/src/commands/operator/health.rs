@@ -1,23 +1,33 @@
 //! `tiwa network status`.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use tiwa_crypto::{hash::Digest, vss::SHARE_COUNT};
+use tiwa_client::DataLoss;
+use tiwa_crypto::{
+    hash::Digest,
+    vss::{SHARE_COUNT, THRESHOLD},
+};
 use tiwa_protocol::{
-    directory::{Directory, GroupId, LinkRate, MIN_SPARE_AUTHORITY_COUNT, PeerId},
+    directory::{Directory, GroupId, LinkRate, MIN_SPARE_AUTHORITY_COUNT, PeerId, Role},
+    overlay::PeerHealth,
     placement::{QUORUM, ShardId},
 };
 use tokio::time::{Instant, sleep};
 
 use super::{NetworkLocation, compute_deadline, describe_link_rate, find_group, format_table};
-use crate::commands::output::Report;
+use crate::commands::{data_loss::describe_data_loss, output::Report};
 use crate::directory_client::{DirectoryClient, NetworkUnavailable};
 
 /// An idle directory makes an epoch every 3 s.
 const EPOCH_TIMEOUT_S: u32 = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Each change of the authorities adds about 1.2 KB to every peer's log until a checkpoint.
+const CHECKPOINT_INTERVAL: u64 = 1000;
 const MAX_PRINTED_SHARDS: usize = 10;
 
 #[derive(clap::Args)]
@@ -36,7 +46,8 @@ pub struct StatusArguments {
 #[serde(rename_all = "lowercase")]
 enum NetworkState {
     Healthy,
-    /// An authority or every issuer is unreachable, or a shard has under 9 live members.
+    /// An authority or an issuer is unreachable, no guard serves, a peer lacks a link, or a shard has
+    /// under 9 live members or unconfirmed records.
     Degraded,
     /// The authorities make no epoch.
     Stalled,
@@ -60,6 +71,17 @@ struct NetworkHealth {
     undesignated_authorities: Vec<PeerId>,
     spare_authority_count: usize,
     needs_designated_machines: bool,
+    live_guard_count: usize,
+    /// Peers that answer on TCP, but lack one of their links on UDP.
+    disconnected_peers: Vec<PeerId>,
+    stable_address_count: usize,
+    changes_since_checkpoint: u64,
+    /// The Unix times in milliseconds between which each rollback lost changes.
+    rollbacks: Vec<(u64, u64)>,
+    /// The shards whose missing members the groups have ever given up.
+    abandoned_shard_count: usize,
+    /// The shards that serve, but wait for earlier members.
+    unconfirmed_shards: BTreeSet<ShardId>,
     shard_count: u32,
     /// Shards with under 7 live members, which refuse requests.
     unavailable_shard_count: usize,
@@ -81,7 +103,7 @@ struct GroupHealth {
     quota: u32,
     peer_count: usize,
     designated_peer_count: usize,
-    /// Peers that are silent, have never started, or are authorities that did not answer.
+    /// Peers that are silent, have never started, or did not answer.
     unreachable_peer_count: usize,
     authority_count: usize,
     /// Seats whose peer is unreachable, removed, or has restarted and awaits a handoff.
@@ -90,10 +112,18 @@ struct GroupHealth {
 }
 
 impl NetworkHealth {
-    fn new(directory: &Directory, is_advancing: bool, answering: &BTreeSet<PeerId>) -> Self {
+    fn new(
+        directory: &Directory,
+        is_advancing: bool,
+        answers: &BTreeMap<PeerId, PeerHealth>,
+    ) -> Self {
         let authorities = directory.get_authorities();
-        let unreachable_authorities: Vec<_> =
-            authorities.members.keys().filter(|id| !answering.contains(id)).copied().collect();
+        let unreachable_authorities: Vec<_> = authorities
+            .members
+            .keys()
+            .filter(|id| answers.get(id).is_none_or(|it| it.has_stopped_voting))
+            .copied()
+            .collect();
         let mut groups: Vec<_> = (directory.groups().iter().cloned())
             .map(|group| GroupHealth { name: group.name, quota: group.quota, ..Default::default() })
             .collect();
@@ -105,8 +135,9 @@ impl NetworkHealth {
             group.authority_count += usize::from(authorities.contains(peer_id));
             let lowest_version = group.lowest_protocol_version.get_or_insert(u32::MAX);
             *lowest_version = peer.protocol_version.min(*lowest_version);
-            if peer.is_reachable() && !unreachable_authorities.contains(&peer_id) {
-                live_peers.insert((peer_id, peer.incarnation));
+            // A stalled directory does not show a restart.
+            if let Some(answer) = answers.get(&peer_id).filter(|_| peer.is_reachable()) {
+                live_peers.extend(answer.incarnation.map(|incarnation| (peer_id, incarnation)));
             } else {
                 group.unreachable_peer_count += 1;
             }
@@ -127,14 +158,23 @@ impl NetworkHealth {
             }
         }
         degraded_shards.sort_by_key(|shard| shard.live_member_count);
-        let issuers: Vec<_> =
-            directory.issuers().iter().map(|issuer| directory.find_issuer_peer(issuer)).collect();
-        let has_lost_issuers = !issuers.is_empty() && directory.find_active_issuer().is_none();
+        let issuers: Vec<_> = (directory.issuers().iter())
+            .map(|issuer| directory.find_issuer_peer(issuer).filter(|id| answers.contains_key(id)))
+            .collect();
+        let live_guard_count = (directory.iter_peers_with_role(Role::Guard))
+            .filter(|&(peer_id, peer)| live_peers.contains(&(peer_id, peer.incarnation)))
+            .count();
+        let disconnected_peers: Vec<_> =
+            answers.iter().filter(|(_, it)| !it.is_connected).map(|(&id, _)| id).collect();
+        let unconfirmed_shards = collect_unconfirmed_shards(directory, answers);
         let state = if !is_advancing {
             NetworkState::Stalled
         } else if degraded_shards.is_empty()
             && unreachable_authorities.is_empty()
-            && !has_lost_issuers
+            && issuers.iter().all(Option::is_some)
+            && live_guard_count > 0
+            && disconnected_peers.is_empty()
+            && unconfirmed_shards.is_empty()
         {
             NetworkState::Healthy
         } else {
@@ -158,6 +198,15 @@ impl NetworkHealth {
                 .collect(),
             spare_authority_count,
             needs_designated_machines: spare_authority_count < MIN_SPARE_AUTHORITY_COUNT,
+            live_guard_count,
+            disconnected_peers,
+            stable_address_count: directory.iter_stable_addresses().count(),
+            changes_since_checkpoint: directory.count_changes_since_checkpoint(),
+            rollbacks: (directory.iter_outages().filter(|outage| outage.is_rollback))
+                .map(|outage| (outage.start_ms, outage.end_ms))
+                .collect(),
+            abandoned_shard_count: directory.iter_abandoned_configurations().count(),
+            unconfirmed_shards,
             shard_count: directory.shard_count(),
             unavailable_shard_count: degraded_shards
                 .partition_point(|shard| shard.live_member_count < QUORUM),
@@ -186,11 +235,28 @@ impl NetworkHealth {
         }
     }
 
+    fn format_warnings(&self) -> String {
+        let disconnected: Vec<_> = self.disconnected_peers.iter().map(|id| id.0).collect();
+        let warnings = [
+            (self.state == NetworkState::Stalled, "no epoch is made and nothing is repaired; if the missing authorities will not return, run `tiwa network recover`".to_owned()),
+            (self.live_guard_count == 0, "no guard is live, so no user can connect".to_owned()),
+            (!disconnected.is_empty(), format!("peers {disconnected:?} lack a link; if that lasts, a firewall blocks UDP at one end")),
+            (!self.unconfirmed_shards.is_empty(), format!("{} shards have unconfirmed records; if their missing members will not return, decide `abandon-shards`", self.unconfirmed_shards.len())),
+            (self.abandoned_shard_count > 0, format!("{} shards were abandoned, and may have lost records", self.abandoned_shard_count)),
+            (self.stable_address_count == 0, "no group lists a stable address for returning devices; run `tiwa group set-addresses`".to_owned()),
+            (self.changes_since_checkpoint >= CHECKPOINT_INTERVAL, format!("the authorities have changed {} times since the last checkpoint; decide `checkpoint`", self.changes_since_checkpoint)),
+        ];
+        let rollbacks = (self.rollbacks.iter())
+            .map(|&(start_ms, end_ms)| describe_data_loss(DataLoss::Rollback { start_ms, end_ms }));
+        let warnings = warnings.into_iter().filter_map(|(applies, text)| applies.then_some(text));
+        warnings.chain(rollbacks).map(|text| format!("Warning: {text}.\n")).collect()
+    }
+
     fn format_text(&self) -> String {
         let mut text = format!(
             "State: {}\nNetwork ID: {:?}\nEpoch: {}\nLink rate: {}\nHighest link rate: {}\n\
              Minimum protocol version: {}\nToken issuer: {}\n\
-             Authorities: {} of {} answer, and the quorum is {}\n\
+             Authorities: {} of {} vote, and the quorum is {}\n\
              Spare designated machines: {}\n\
              Shards: {} of {} are degraded, and {} refuse requests\n",
             format!("{:?}", self.state).to_lowercase(),
@@ -213,6 +279,7 @@ impl NetworkHealth {
             text +=
                 &format!("  shard {shard}: {live_member_count} of {SHARE_COUNT} live members\n");
         }
+        text += &self.format_warnings();
         if self.needs_designated_machines {
             text += &format!(
                 "Warning: fewer than {MIN_SPARE_AUTHORITY_COUNT} designated machines are spare, and {} authorities are \
@@ -245,17 +312,43 @@ impl NetworkHealth {
     }
 }
 
+/// Returns the shards that at least 5 of their members, and so an honest one, report as unconfirmed.
+fn collect_unconfirmed_shards(
+    directory: &Directory,
+    answers: &BTreeMap<PeerId, PeerHealth>,
+) -> BTreeSet<ShardId> {
+    let reports: BTreeSet<_> = (answers.iter())
+        .flat_map(|(&id, answer)| answer.unconfirmed_shards.iter().map(move |&shard| (shard, id)))
+        .collect();
+    let is_unconfirmed = |&shard: &ShardId| {
+        let seats = directory.get_configuration(shard).seats;
+        seats.iter().filter(|seat| reports.contains(&(shard, seat.peer_id))).count() >= THRESHOLD
+    };
+    (0..directory.shard_count()).map(ShardId).filter(is_unconfirmed).collect()
+}
+
+async fn poll_peers(directory: &Directory) -> BTreeMap<PeerId, PeerHealth> {
+    let peer_ids = directory.iter_unremoved_peers().map(|(peer_id, _)| peer_id);
+    DirectoryClient::default().poll_health(directory, peer_ids).await
+}
+
+/// Lists the shards that refuse requests or have unconfirmed records.
+pub async fn list_blocked_shards(directory: &Directory) -> BTreeSet<ShardId> {
+    let health = NetworkHealth::new(directory, true, &poll_peers(directory).await);
+    let unavailable = &health.degraded_shards[..health.unavailable_shard_count];
+    unavailable.iter().map(|degraded| degraded.shard).chain(health.unconfirmed_shards).collect()
+}
+
 /// Advances `directory` by polling the authorities until they make an epoch, or a timeout.
 async fn measure_health(directory: &mut Directory) -> NetworkHealth {
     let (first_epoch, deadline) = (directory.epoch(), compute_deadline(EPOCH_TIMEOUT_S));
     loop {
         sleep(POLL_INTERVAL).await;
-        let (latest, answering) = DirectoryClient::default().poll_authorities(directory).await;
-        let has_polled_all = latest.get_authorities() == directory.get_authorities();
+        let (latest, _) = DirectoryClient::default().poll_authorities(directory).await;
         *directory = latest;
         let is_advancing = directory.epoch() > first_epoch;
-        if is_advancing && has_polled_all || Instant::now() >= deadline {
-            return NetworkHealth::new(directory, is_advancing, &answering);
+        if is_advancing || Instant::now() >= deadline {
+            return NetworkHealth::new(directory, is_advancing, &poll_peers(directory).await);
         }
     }
 }

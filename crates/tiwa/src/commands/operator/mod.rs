@@ -9,11 +9,12 @@ pub mod network;
 pub mod peer;
 mod peer_setup;
 mod proposal;
+mod recovery;
 mod tokens;
 
-use std::{path::PathBuf, time::Duration};
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 pub use group_state::GroupLocation;
 use tiwa_peer::{compute_cover_bytes_per_s, estimate_monthly_traffic, read_network_file};
 use tiwa_protocol::directory::{Directory, Group, GroupId, LinkRate};
@@ -59,6 +60,22 @@ fn find_group<'a>(directory: &'a Directory, name: &str) -> Result<(GroupId, &'a 
         .with_context(|| format!("no group is named {name:?}; `tiwa network status` lists them"))
 }
 
+/// Every peer must reach every other, and a peer with only one IP version cannot reach the other.
+fn check_ip_version(address: SocketAddr, others: impl Iterator<Item = SocketAddr>) -> Result<()> {
+    let (same, different): (Vec<_>, Vec<_>) =
+        others.partition(|other| other.is_ipv4() == address.is_ipv4());
+    let expected_version = if address.is_ipv4() { 6 } else { 4 };
+    ensure!(
+        same.len() >= different.len(),
+        "the network's peers use IPv{expected_version}, and not all of them can reach {address}; advertise an IPv{expected_version} address"
+    );
+    Ok(())
+}
+
+fn iter_peer_addresses(directory: &Directory) -> impl Iterator<Item = SocketAddr> {
+    directory.iter_unremoved_peers().map(|(_, peer)| peer.address)
+}
+
 fn compute_megabits_per_s(link_rate: LinkRate) -> f64 {
     compute_cover_bytes_per_s(link_rate) as f64 * 8e-6
 }
@@ -100,6 +117,15 @@ fn format_table<const N: usize>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn peer_must_have_the_ip_version_of_most_others() {
+        let [ipv4, ipv6] =
+            ["192.0.2.1:8443", "[2001:db8::1]:8443"].map(|text| text.parse().unwrap());
+        assert!(check_ip_version(ipv6, [ipv4, ipv4, ipv6].into_iter()).is_err());
+        assert!(check_ip_version(ipv4, [ipv4, ipv4, ipv6].into_iter()).is_ok());
+        assert!(check_ip_version(ipv6, [].into_iter()).is_ok());
+    }
 
     #[test]
     fn printed_link_rate_parses_to_the_same_step() {

@@ -10,6 +10,7 @@ use super::{
     founding::{self, DraftArguments, FoundArguments},
     health::{self, StatusArguments},
     proposal::{self, ProposeArguments, SubmitArguments},
+    recovery::{self, RecoverArguments},
 };
 use crate::commands::output::{Report, print_progress};
 
@@ -25,7 +26,9 @@ pub enum NetworkCommand {
     Status(StatusArguments),
     /// Write a change for the groups to sign
     Propose(ProposeArguments),
-    /// Apply a proposal that over two thirds of the groups have signed
+    /// Write a recovery of a directory that has lost its quorum, for the groups to sign
+    Recover(RecoverArguments),
+    /// Apply a proposal or a recovery that over two thirds of the groups have signed
     Submit(SubmitArguments),
     /// List the current guards as the bootstrap peers of network.toml
     Refresh(NetworkLocation),
@@ -38,11 +41,12 @@ pub async fn run_command(command: NetworkCommand) -> Result<Report> {
         NetworkCommand::Status(arguments) => health::report_status(arguments).await,
         NetworkCommand::Propose(arguments) => proposal::propose_change(arguments).await,
         NetworkCommand::Submit(arguments) => proposal::submit_proposal(arguments).await,
+        NetworkCommand::Recover(arguments) => recovery::propose_recovery(arguments).await,
         NetworkCommand::Refresh(location) => refresh_network_file(&location).await,
     }
 }
 
-/// Lists the active guards with the highest ranks, which are the last to be demoted.
+/// Lists the active guards with the highest ranks: first those at stable addresses.
 pub(super) fn list_bootstrap_peers(directory: &Directory) -> Vec<BootstrapPeer> {
     (directory.rank_guard_candidates().into_iter())
         .filter_map(|peer_id| directory.get_peer(peer_id))

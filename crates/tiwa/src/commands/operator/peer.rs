@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     compute_deadline,
     peer_setup::{self, InitArguments, JoinArguments},
-    tokens,
+    recovery, tokens,
 };
 use crate::commands::{
     input::ask_confirmation,
@@ -36,6 +36,8 @@ use crate::directory_client::{DirectoryClient, NetworkUnavailable};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const STALL_REASON: &str = "the process is paused, or its disk is hung, full or read-only";
+const FORK_REASON: &str = "other peers were rolled back, and their log has lost epochs that this peer \
+    holds; keep its files and tell your partner group, which may ask you to run `tiwa peer rejoin`";
 
 #[derive(clap::Args)]
 pub struct PeerArguments {
@@ -72,6 +74,14 @@ enum PeerCommand {
         #[arg(long = "output", short, value_name = "FILE")]
         output_path: PathBuf,
     },
+    /// Stop voting on a stalled directory, and write the report that its recovery needs
+    StopVoting {
+        /// The file to write
+        #[arg(long = "output", short, value_name = "FILE")]
+        output_path: PathBuf,
+    },
+    /// Make a stopped peer follow the other peers' log after a rollback, instead of its own
+    Rejoin,
     /// Hand off every seat, and wait until the peer has left and stopped
     Leave,
 }
@@ -99,6 +109,10 @@ pub fn run_command(arguments: PeerArguments, session: &Session) -> Result<Report
             build_runtime()?.block_on(report_status(&path, timeout_s))
         }
         PeerCommand::ExportIssuer { output_path } => tokens::export_issuer(&path, &output_path),
+        PeerCommand::StopVoting { output_path } => {
+            build_runtime()?.block_on(recovery::stop_voting(&path, &output_path, session))
+        }
+        PeerCommand::Rejoin => delete_directory_log(&path, session),
         PeerCommand::Leave => build_runtime()?.block_on(leave_network(&path, session)),
     }
 }
@@ -108,6 +122,7 @@ fn describe_state(status: Option<&PeerStatus>, is_running: bool) -> &'static str
         None if is_running => "stalled",
         None => "down",
         Some(status) if status.is_stalled() => "stalled",
+        Some(status) if status.lost_period_ms.is_some() => "forked",
         Some(status) if status.refusal.is_some() => "refused",
         Some(status) if status.is_leaving => "leaving",
         Some(status) if status.is_ready() => "running",
@@ -147,17 +162,29 @@ fn build_status_report(
     status: Option<&PeerStatus>,
     usage: ResourceUsage,
 ) -> Report {
-    let stall_reason = (state == "stalled").then(|| STALL_REASON.to_owned());
-    let reason = stall_reason.or_else(|| {
-        let status = status?;
-        status.refusal.clone().or(status.departure_cause.map(|cause| cause.to_string()))
-    });
+    let reason = match state {
+        "stalled" => Some(STALL_REASON.to_owned()),
+        "forked" => Some(FORK_REASON.to_owned()),
+        _ => status.and_then(|status| {
+            status.refusal.clone().or(status.departure_cause.map(|cause| cause.to_string()))
+        }),
+    };
     let mut text = format!("State: {state}\n");
     if let Some(reason) = &reason {
         text += &format!("Reason: {reason}\n");
     }
     if let Some(warning) = status.and_then(PeerStatus::describe_wrong_clock) {
         text += &format!("Warning: {warning}\n");
+    }
+    if status.is_some_and(|status| status.is_directory_stalled) {
+        text += "Warning: the peer has had no new directory epoch for 30 s\n";
+    }
+    if status.is_some_and(|status| status.has_stopped_voting) {
+        text += "Warning: the peer has stopped voting; unless a recovery follows, replace it\n";
+    }
+    if state == "connecting" && status.is_some_and(|status| !status.is_connected) {
+        text +=
+            "Warning: a link to another peer is closed; if that lasts, check that UDP is open\n";
     }
     text += &format!("Address: {}\n", config.get_advertised_address());
     if let Some(status @ PeerStatus { peer_id: Some(peer_id), role: Some(role), .. }) = status {
@@ -187,12 +214,29 @@ fn build_status_report(
         "epoch": status.map(|status| status.epoch),
         "clock_offset_s": status.and_then(|status| status.clock_offset_s),
         "is_clock_wrong": status.map(PeerStatus::is_clock_wrong),
+        "is_directory_stalled": status.map(|status| status.is_directory_stalled),
+        "unreadable_record_count": status.map(PeerStatus::count_unreadable_records),
         "disk_bytes": usage.disk_bytes,
         "max_disk_bytes": config.max_disk.map(|cap| cap.as_u64()),
         "monthly_traffic_bytes": usage.monthly_traffic_bytes,
         "max_monthly_traffic_bytes": config.max_monthly_traffic.map(|cap| cap.as_u64()),
     });
     Report { text, json }
+}
+
+fn delete_directory_log(config_path: &Path, session: &Session) -> Result<Report> {
+    let path = PeerConfig::load(config_path)?.get_directory_log_path();
+    ensure!(!is_peer_running(config_path)?, "the peer is running; stop it first");
+    if !session.is_confirmed {
+        ask_confirmation(
+            "The peer will erase its shares from handoffs that the others have lost. Rejoin?",
+        )?;
+    }
+    if path.exists() {
+        std::fs::remove_dir_all(&path).with_context(|| format!("cannot delete {path:?}"))?;
+    }
+    print_progress("Start the peer again.");
+    Ok(Report::from_json(json!({ "state": "down" })))
 }
 
 pub(super) async fn fetch_directory(config: &PeerConfig) -> Result<Directory> {

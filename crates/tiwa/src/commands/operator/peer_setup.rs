@@ -76,7 +76,7 @@ pub struct JoinArguments {
 
 fn parse_address(text: &str) -> Result<SocketAddr, &'static str> {
     text.trim().parse().map_err(|_| {
-        "expected an IP address and a port, such as 203.0.113.7:7400 or [2001:db8::7]:7400; host \
+        "expected an IP address and a port, such as 203.0.113.7:8443 or [2001:db8::7]:8443; host \
          names are not supported"
     })
 }
@@ -113,6 +113,7 @@ pub async fn create_peer(
         let client = DirectoryClient::default();
         let directory = client.fetch_directory(network).await?;
         network.bootstrap_peers = list_bootstrap_peers(&directory);
+        super::check_ip_version(address, super::iter_peer_addresses(&directory))?;
         traffic = check_traffic(&config, &directory)?;
         if is_tested {
             (client.test_reachability(&directory, &identity_key, config.listen_address, address))

@@ -1,20 +1,27 @@
 //! Proposes, signs and submits the decisions that need over two thirds of the groups.
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tiwa_protocol::directory::{
-    Directory, Entry, Group, GroupDecision, GroupId, GroupProfile, LinkRate, PROTOCOL_VERSION,
-    ParameterChange,
+use tiwa_protocol::{
+    directory::{
+        CertifiedGroups, Directory, Entry, Group, GroupDecision, GroupId, GroupProfile, LinkRate,
+        MAX_ABANDONED_CONFIGURATIONS, PROTOCOL_VERSION, ParameterChange, PeerInfo,
+        RecoveryProposal,
+    },
+    placement::ShardId,
 };
 
 use super::{
     NetworkLocation, describe_link_rate,
-    documents::{GroupSignature, Proposal, read_document, read_signatures, write_document},
+    documents::{
+        Document, Encoded, GroupSignature, Proposal, read_document, read_format, read_signatures,
+        write_document,
+    },
     find_group,
     group_state::GroupState,
-    iter_current_groups, normalize_group_name, parse_link_rate,
+    health, iter_current_groups, normalize_group_name, parse_link_rate, recovery,
     tokens::review_issuers,
 };
 use crate::commands::{
@@ -94,11 +101,19 @@ enum ChangeCommand {
         #[arg(value_name = "VERSION")]
         min_version: u32,
     },
+    /// Confirm the current authorities, so that peers drop the proofs of earlier ones
+    Checkpoint,
+    /// Give up the missing members of shards, and every record that the others cannot rebuild
+    AbandonShards {
+        /// The shards; the default is all that refuse requests or have unconfirmed records
+        #[arg(value_name = "SHARD")]
+        shards: Vec<u32>,
+    },
 }
 
 #[derive(clap::Args)]
 pub struct SubmitArguments {
-    /// The file from `tiwa network propose`
+    /// The file from `tiwa network propose` or `recover`
     #[arg(value_name = "PROPOSAL")]
     proposal_path: PathBuf,
     /// The groups' files from `tiwa group sign`
@@ -108,7 +123,7 @@ pub struct SubmitArguments {
     network: NetworkLocation,
 }
 
-fn build_change(command: ChangeCommand, directory: &Directory) -> Result<ParameterChange> {
+async fn build_change(command: ChangeCommand, directory: &Directory) -> Result<ParameterChange> {
     let set_quota = |name: &str, quota| {
         let (group_id, group) = find_group(directory, name)?;
         Ok(ParameterChange::SetGroup(group_id, Group { quota, ..group.clone() }))
@@ -136,6 +151,21 @@ fn build_change(command: ChangeCommand, directory: &Directory) -> Result<Paramet
         }
         ChangeCommand::SetMinVersion { min_version } => {
             Ok(ParameterChange::SetMinProtocolVersion(min_version))
+        }
+        ChangeCommand::Checkpoint => {
+            let anchor = CertifiedGroups::new(directory).context("the network has no epoch yet")?;
+            Ok(ParameterChange::Checkpoint(anchor.into()))
+        }
+        ChangeCommand::AbandonShards { shards } => {
+            let shard_count = directory.shard_count();
+            ensure!(shards.iter().all(|&it| it < shard_count), "SHARD must be below {shard_count}");
+            let shards = match shards.is_empty() {
+                true => health::list_blocked_shards(directory).await,
+                false => shards.into_iter().map(ShardId).collect(),
+            };
+            ensure!(!shards.is_empty(), "no shard waits for missing members");
+            let ids = shards.into_iter().map(|shard| directory.get_configuration(shard).id);
+            Ok(ParameterChange::AbandonShards(ids.take(MAX_ABANDONED_CONFIGURATIONS).collect()))
         }
     }
 }
@@ -180,6 +210,26 @@ fn review_change(change: &ParameterChange, directory: &Directory) -> Result<Stri
             "Set the highest link rate to {}. Peers whose bandwidth cap is too low for it leave",
             describe_link_rate(link_rate)
         ),
+        ParameterChange::Checkpoint(anchor) => format!(
+            "Confirm the authorities of epoch {}; the latest epoch is {}",
+            anchor.epoch(),
+            directory.epoch()
+        ),
+        ParameterChange::AbandonShards(ids) => {
+            let active: Vec<_> =
+                ids.iter().filter(|&&id| directory.is_active_configuration(id)).collect();
+            let seats = active.iter().flat_map(|id| directory.get_configuration(id.shard).seats);
+            let missing_peers: BTreeSet<_> = (seats.map(|seat| seat.peer_id))
+                .filter(|&id| !directory.get_peer(id).is_some_and(PeerInfo::is_reachable))
+                .map(|peer_id| peer_id.0)
+                .collect();
+            format!(
+                "Return {} shards to service without their missing members (unreachable peers: \
+                 {missing_peers:?}). Records with under 5 remaining shares are LOST PERMANENTLY, \
+                 even if those members return",
+                active.len()
+            )
+        }
         ParameterChange::SetIssuers(issuers) => review_issuers(issuers, directory)?,
         &ParameterChange::SetMinProtocolVersion(version) => {
             ensure!(
@@ -198,7 +248,7 @@ pub async fn propose_change(arguments: ProposeArguments) -> Result<Report> {
     let ProposeArguments { output_path, network, change } = arguments;
     let directory = network.fetch_directory().await?;
     let GroupDecision { sequence, change, .. } =
-        GroupDecision::new(&directory, build_change(change, &directory)?);
+        GroupDecision::new(&directory, build_change(change, &directory).await?);
     let description = review_change(&change, &directory)?;
     let proposal = Proposal { network_id: directory.network_id(), sequence, change };
     write_document(&output_path, &proposal)?;
@@ -231,6 +281,12 @@ pub fn sign_proposal(
 }
 
 pub async fn submit_proposal(arguments: SubmitArguments) -> Result<Report> {
+    if read_format(&arguments.proposal_path)?.as_deref()
+        == Some(Encoded::<RecoveryProposal>::FORMAT)
+    {
+        let SubmitArguments { proposal_path, signature_paths, network } = &arguments;
+        return recovery::submit_votes(proposal_path, signature_paths, network).await;
+    }
     let proposal: Proposal = read_document(&arguments.proposal_path)?;
     let signatures = read_signatures(&arguments.signature_paths, proposal.compute_id())?;
     let mut directory = arguments.network.fetch_directory().await?;

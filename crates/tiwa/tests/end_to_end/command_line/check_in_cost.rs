@@ -4,10 +4,11 @@ use std::time::Instant;
 
 use futures_util::{StreamExt, stream};
 use tiwa_client::{
-    Vault,
+    Client, Plaintext, Precondition, RecordKeys, Vault,
     vault::{
-        PutMode,
-        index::{CachedValue, Index, derive_record_index},
+        StoredProof,
+        catalog::encode_catalog_entry,
+        index::{CachedRecord, CachedValue, ContentSummary, derive_record_index, hash_content},
         state::StateDirectory,
     },
 };
@@ -19,51 +20,48 @@ use super::{
 };
 
 const NAME_COUNT: u64 = 5000;
-/// One device appends to its catalog serially, so more would only wait for that.
-const MAX_CONCURRENT_PUTS: usize = 4;
+const MAX_CONCURRENT_WRITES: usize = 32;
 const RUN_COUNT: usize = 3;
 const MAX_COST_RATIO: f64 = 1.5;
 
 /// Seconds, sent bytes and received bytes.
 type Cost = [f64; 3];
 
+/// Adds names after `will`, to the network and to the device's cache. A vault would append their
+/// catalog entries serially, which takes hours.
 #[tokio::main]
-async fn save_names(device: &Device, name_count: u64) {
-    let vault = &Vault::open(&device.get_path("home"), "test passphrase").unwrap();
-    let save_name = async |number: u64| {
-        while let Err(error) = vault.put(&number.to_string(), vec![0], PutMode::Create).await {
-            assert!(error.is_retryable(), "{error}");
-            println!("retrying name {number}: {error}");
-        }
-    };
-    let started_at = Instant::now();
-    stream::iter(1..name_count).for_each_concurrent(MAX_CONCURRENT_PUTS, save_name).await;
-    println!("saved {name_count} names in {:.0?}", started_at.elapsed());
-    vault.close().await.unwrap();
-}
-
-/// Adds the names from `saved_count` to the device's cache only, as copies of the record `will` and
-/// of its catalog entry, with their receipts.
-fn fill_cache(device: &Device, saved_count: u64) {
-    let (state, identity) =
-        StateDirectory::open(&device.get_path("home"), "test passphrase").unwrap();
-    let derive_index = |name: &str| derive_record_index(&identity.seed, name);
-    let add_copies = |index: &mut Index| {
-        for number in saved_count..NAME_COUNT {
-            let new_name = number.to_string();
-            for (source, target) in [(0, number), (derive_index("will"), derive_index(&new_name))] {
-                let mut record = index.records[&source].clone();
-                match &mut record.value {
-                    CachedValue::CatalogEntry { name, .. } => name.clone_from(&new_name),
-                    CachedValue::Content(summary) => summary.name.clone_from(&new_name),
-                    _ => panic!("record {source} is neither a catalog entry nor plain content"),
-                }
-                index.records.insert(target, record);
-            }
-        }
-    };
-    assert_eq!(state.update_index(add_copies).unwrap().list_names().len() as u64, NAME_COUNT);
-    println!("the cache has {} bytes", device.get_path("home/index").metadata().unwrap().len());
+async fn save_names(device: &Device) {
+    let home = device.get_path("home");
+    let network = Vault::open(&home, "test passphrase").unwrap().network();
+    let (state, identity) = StateDirectory::open(&home, "test passphrase").unwrap();
+    let (seed, network_id) = (&identity.seed, network.directory().network_id());
+    let client = Client::new(network, seed);
+    let records = (1..NAME_COUNT).flat_map(|number| {
+        let (name, digest) = (number.to_string(), hash_content(&[0]));
+        let entry = CachedValue::CatalogEntry { name: name.clone(), base_version: None };
+        let summary = ContentSummary { name: name.clone(), size_bytes: 1, digest, is_seen: true };
+        let record_index = derive_record_index(seed, &name);
+        [
+            (number, encode_catalog_entry(&entry), entry),
+            (
+                record_index,
+                Some(Plaintext { name, content: vec![0] }),
+                CachedValue::Content(summary),
+            ),
+        ]
+    });
+    let writes = stream::iter(records).map(async |(record_index, plaintext, value)| {
+        let keys = RecordKeys::derive(seed, &network_id, record_index);
+        let saved = client.write(&keys, plaintext, Precondition::NotNewerThan(None)).await.unwrap();
+        let version = saved.version();
+        let proof =
+            Some(StoredProof { save_proof: saved.proof, configuration: saved.configuration });
+        (record_index, CachedRecord { version, value, proof })
+    });
+    let records: Vec<_> = writes.buffer_unordered(MAX_CONCURRENT_WRITES).collect().await;
+    let index = state.update_index(|index| index.records.extend(records.clone())).unwrap();
+    assert_eq!(index.list_names().len() as u64, NAME_COUNT);
+    println!("the cache has {} bytes", home.join("index").metadata().unwrap().len());
 }
 
 fn measure_check_in(device: &Device, arguments: &str, phrase: &str) -> Cost {
@@ -86,10 +84,8 @@ fn compute_medians(costs: [Cost; RUN_COUNT]) -> Cost {
 }
 
 #[test]
-#[ignore = "a measurement; TIWA_SAVED_NAME_COUNT saves fewer names, and only caches the others"]
+#[ignore = "a measurement of several minutes"]
 fn check_in_among_5000_names_costs_at_most_half_more() {
-    let saved_count =
-        std::env::var("TIWA_SAVED_NAME_COUNT").map_or(NAME_COUNT, |text| text.parse().unwrap());
     let network = TestNetwork::start();
     let owners = [1, NAME_COUNT].map(|name_count| {
         let (device, phrase) = network.create_owner();
@@ -99,8 +95,7 @@ fn check_in_among_5000_names_costs_at_most_half_more() {
         device.build_command(&set).expect_exit(0);
         if name_count > 1 {
             device.build_command("release cancel will").expect_exit(0);
-            save_names(&device, saved_count);
-            fill_cache(&device, saved_count);
+            save_names(&device);
             device.build_command(&set).expect_exit(0);
         }
         (device, phrase)

@@ -11,7 +11,7 @@ use super::{
 };
 
 #[tokio::test]
-async fn update_reconnects_a_device_after_all_its_bootstrap_peers_have_left() {
+async fn device_reconnects_after_all_its_bootstrap_peers_have_left() {
     let network = TestNetwork::start();
     let (device, phrase) = network.create_owner();
     device.build_put("notes", "content").expect_exit(0);
@@ -34,7 +34,7 @@ async fn update_reconnects_a_device_after_all_its_bootstrap_peers_have_left() {
     assert_eq!(build_command("up --detach").expect_json(0)["peers"][0]["index"], 3);
     assert_eq!(read_network_file(&network_path).unwrap().bootstrap_peers.len(), 3);
 
-    device.build_command("get notes").expect_error(4, "--update");
+    assert_eq!(device.get_content("notes"), b"content");
     let other_network = TestNetwork::create();
     fs::copy(other_network.cluster.network_path(), device.get_path("other.toml")).unwrap();
     device.build_command("init --update --network other.toml").expect_error(1, "another network");

@@ -14,5 +14,6 @@ pub mod release_index;
 pub mod releases;
 pub mod reporter;
 mod resource_limits;
+mod slow_proxy;
 mod socks_proxy;
 pub mod support;

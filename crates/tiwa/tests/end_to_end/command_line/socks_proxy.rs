@@ -1,9 +1,9 @@
-//! A SOCKS5 proxy to a test cluster, which counts, throttles and drops connections.
+//! A SOCKS5 proxy to a test cluster, which counts, throttles, delays and drops connections.
 
 use std::{
     io::{self, Read, Write},
     net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream},
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -20,6 +20,9 @@ pub struct SocksProxy {
 pub struct ProxyState {
     /// Shared by all connections, in each direction.
     pub bytes_per_second: Option<u32>,
+    /// In each direction, for new connections.
+    pub latency: Duration,
+    pub connect_delay: Duration,
     pub is_refusing: bool,
     pub rejects_credentials: bool,
     /// The username and the password of each connection that offered them.
@@ -90,6 +93,8 @@ fn serve_client(mut client: TcpStream, state: &Mutex<ProxyState>) -> io::Result<
         return client.write_all(&[5, 2, 0, 1, 0, 0, 0, 0, 0, 0]);
     }
     let port = u16::from_be_bytes([request[8], request[9]]);
+    let connect_delay = state.lock().unwrap().connect_delay;
+    thread::sleep(connect_delay);
     let server = TcpStream::connect((Ipv4Addr::LOCALHOST, port))?;
     client.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0])?;
     state.lock().unwrap().connection_count += 1;
@@ -99,7 +104,7 @@ fn serve_client(mut client: TcpStream, state: &Mutex<ProxyState>) -> io::Result<
             [[&client, &server], [&server, &client]].into_iter().enumerate()
         {
             scope.spawn(move || {
-                let _ = forward_bytes(streams, direction_index, state);
+                let _ = forward_with_latency(streams, direction_index, state);
                 streams.map(|stream| stream.shutdown(Shutdown::Both))
             });
         }
@@ -107,13 +112,38 @@ fn serve_client(mut client: TcpStream, state: &Mutex<ProxyState>) -> io::Result<
     Ok(())
 }
 
+fn forward_with_latency(
+    [source, mut destination]: [&TcpStream; 2],
+    direction_index: usize,
+    state: &Mutex<ProxyState>,
+) -> io::Result<()> {
+    destination.set_nodelay(true)?;
+    let latency = state.lock().unwrap().latency;
+    if latency.is_zero() {
+        return forward_bytes(source, |bytes| destination.write_all(bytes), direction_index, state);
+    }
+    let (sender, in_flight) = mpsc::channel::<(Instant, Vec<u8>)>();
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            in_flight.into_iter().try_for_each(|(arrives_at, bytes)| {
+                thread::sleep(arrives_at - Instant::now());
+                destination.write_all(&bytes)
+            })
+        });
+        let enqueue = move |bytes: &[u8]| {
+            sender.send((Instant::now() + latency, bytes.to_vec())).map_err(io::Error::other)
+        };
+        forward_bytes(source, enqueue, direction_index, state)
+    })
+}
+
 fn forward_bytes(
-    [mut source, mut destination]: [&TcpStream; 2],
+    mut source: &TcpStream,
+    mut write_bytes: impl FnMut(&[u8]) -> io::Result<()>,
     direction_index: usize,
     state: &Mutex<ProxyState>,
 ) -> io::Result<()> {
     let mut buffer = [0; 4096];
-    destination.set_nodelay(true)?;
     while let byte_count @ 1.. = source.read(&mut buffer)? {
         let (mut state, now) = (state.lock().unwrap(), Instant::now());
         let duration = (state.bytes_per_second)
@@ -124,7 +154,7 @@ fn forward_bytes(
         state.byte_counts[direction_index] += byte_count;
         drop(state);
         thread::sleep(idle_at - now);
-        destination.write_all(&buffer[..byte_count])?;
+        write_bytes(&buffer[..byte_count])?;
     }
     Ok(())
 }

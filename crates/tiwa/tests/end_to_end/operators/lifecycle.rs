@@ -105,7 +105,7 @@ fn get_previous_executable() -> Option<String> {
 }
 
 impl Partners {
-    fn get_status(&self) -> Value {
+    pub fn get_status(&self) -> Value {
         self.coordinator.follow_guide("tiwa network status").expect_json(0)
     }
 
@@ -214,6 +214,7 @@ fn guides_work_from_founding_to_departure_under_load() {
     administrator.follow_guide("tiwa group peers").expect_error(1, "no group with this key");
     load.verify_all_records();
     partners.replace_issuer_and_recover(&device, &phrase);
+    partners.recover_from_loss_of_5_authorities(&device);
 
     partners.assert_group_outage_degrades_shards();
     // Any 3 groups have at least 6 of the 13 authorities, and 3 seats of every shard.

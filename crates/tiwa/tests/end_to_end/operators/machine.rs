@@ -15,9 +15,10 @@ use tempfile::TempDir;
 
 use crate::command_line::support::EXECUTABLE;
 
-const GUIDES: [&str; 2] = [
+const GUIDES: [&str; 3] = [
     include_str!("../../../../../docs/volunteers.md"),
     include_str!("../../../../../docs/partner-groups.md"),
+    include_str!("../../../../../docs/recovery.md"),
 ];
 
 #[track_caller]

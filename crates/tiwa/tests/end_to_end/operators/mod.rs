@@ -4,5 +4,6 @@ mod founding;
 mod lifecycle;
 mod machine;
 mod manual;
+mod recovery;
 mod tokens;
 mod volunteer;

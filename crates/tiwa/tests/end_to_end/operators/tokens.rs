@@ -16,7 +16,7 @@ impl Device {
         Self(machine)
     }
 
-    fn build_command(&self, arguments: &str) -> Command {
+    pub fn build_command(&self, arguments: &str) -> Command {
         let mut command = self.0.build_command(&format!("tiwa {arguments}"));
         command.env("TIWA_HOME", "home").env("TIWA_PASSPHRASE_FILE", "passphrase");
         command

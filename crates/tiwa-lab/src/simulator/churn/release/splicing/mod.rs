@@ -189,6 +189,10 @@ fn run_random_step(cluster: &mut Cluster, updated_records: &[RecordId]) {
 }
 
 impl Cluster {
+    pub fn has_faulty_owner(&self, record_id: &RecordId) -> bool {
+        self.releases.party.owner_keys.contains_key(record_id)
+    }
+
     fn start_faulty_party(&mut self, member_count: usize) {
         let members = self.shuffle_members()[..member_count].to_vec();
         self.set_misbehavior(&members, Some(Misbehavior::SpliceFields));

@@ -92,7 +92,8 @@ impl Cluster {
     ) {
         let keys = SimulatedRecord::generate(&self.directory, &mut self.rng).keys;
         let plaintext = Plaintext { name: String::new(), content: vec![0; 2 << 20] };
-        let (content, version) = (Some((&plaintext, None)), Version { counter: 1, random: 0 });
+        let counter = Version::start_generation(configuration.id.number).counter + 1;
+        let (content, version) = (Some((&plaintext, None)), Version { counter, random: 0 });
         let encoded = EncodedVersion::deal_with_release(
             &keys,
             content,
@@ -149,7 +150,8 @@ impl Cluster {
             .filter(|proposal| proposal.header.owner_key == keys.owner_key.verifying_key())
             .map(Proposal::version)
             .max();
-        let counter = replaces.map_or(0, |version| version.counter) + 1;
+        let counter =
+            replaces.unwrap_or(Version::start_generation(configuration.number)).counter + 1;
         let (version, replaces) = match replaces {
             Some(highest) if self.rng.random_bool(0.25) => (highest, None),
             _ => (Version { counter, random: self.rng.random() }, replaces),

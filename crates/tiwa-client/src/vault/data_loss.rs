@@ -1,0 +1,208 @@
+//! Brings the cache into line with a network that has lost or reclaimed versions.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Mutex,
+};
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    RecordInfo, Vault, VaultError,
+    index::{CachedRecord, NAMED_RECORD_BIT, derive_record_index},
+    list_records,
+};
+use crate::{ReadHint, Version};
+
+const VERIFICATION_FILE_NAME: &str = "catalog-verified";
+
+/// What a loss of data has left of a listed record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RecordLoss {
+    /// A later version than the network's may have been saved.
+    MayBeOutdated,
+    /// The network has no version.
+    NoVersion,
+}
+
+/// The Unix times of the latest events that can have removed catalog entries.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct NetworkEvents {
+    /// Any outage can be a rollback of which nobody holds a proof.
+    outage_ms: Option<u64>,
+    data_loss_ms: Option<u64>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct CatalogVerification {
+    events: NetworkEvents,
+    /// The names that an unfinished verification must still compare with the catalog.
+    pending_names: BTreeSet<String>,
+}
+
+impl Vault {
+    /// Drops `cached` if the confirmed, lower `version` is a later state of the record. Otherwise the
+    /// network has rolled back.
+    pub(super) async fn evict_superseded_record(
+        &self,
+        record_index: u64,
+        cached: &CachedRecord,
+        version: Option<Version>,
+    ) -> Result<(), VaultError> {
+        let is_superseded = match version {
+            // Only a write after a recorded rollback is confirmed, and its writer lacked `cached`.
+            Some(_) => {
+                self.has_recorded_loss(record_index)
+                    && self.is_cached_before_loss(record_index, cached.version)
+            }
+            None => self.is_reclaimed(record_index, cached).await?,
+        };
+        if !is_superseded {
+            return Err(VaultError::Rollback);
+        }
+        self.state.update_index(|index| index.remove_record(record_index, cached.version)).map(drop)
+    }
+
+    fn has_recorded_loss(&self, record_index: u64) -> bool {
+        let network = self.network();
+        let shard = network.get_configuration(&self.derive_keys(record_index).record_id()).id.shard;
+        let directory = network.directory();
+        let has_loss = directory.iter_outages().any(|outage| outage.is_rollback)
+            || self.is_in_abandoned_shard(record_index);
+        has_loss && !directory.is_rolled_back(shard)
+    }
+
+    pub(super) fn is_in_abandoned_shard(&self, record_index: u64) -> bool {
+        let network = self.network();
+        let shard = network.get_configuration(&self.derive_keys(record_index).record_id()).id.shard;
+        network.directory().iter_abandoned_configurations().any(|(id, _)| id.shard == shard)
+    }
+
+    async fn is_reclaimed(
+        &self,
+        record_index: u64,
+        cached: &CachedRecord,
+    ) -> Result<bool, VaultError> {
+        let generation = self.get_generation(&self.derive_keys(record_index));
+        if record_index < NAMED_RECORD_BIT || !cached.version.may_be_reclaimed_in(generation) {
+            return Ok(false);
+        }
+        // A removal also replaces the record's catalog entry, which a rollback does not.
+        let (index, name) = (self.state.load_index()?, cached.get_name());
+        let entries =
+            index.iter_catalog().filter(|(_, it)| name.is_some() && it.get_name() == name);
+        let Some((entry_index, entry)) = entries.last() else { return Ok(true) };
+        let latest = self.client.read(&self.derive_keys(entry_index), ReadHint::HeaderOnly).await;
+        Ok(self.collect_faults(latest, |read| &read.faults)?.version > Some(entry.version))
+    }
+
+    /// Reads the catalog again if the network may have lost cached entries. A claim after a lost
+    /// entry would be invisible to other devices.
+    pub(super) async fn verify_cached_catalog(&self) -> Result<(), VaultError> {
+        self.client.connect().await?;
+        let network = self.network();
+        let events = NetworkEvents {
+            outage_ms: network.directory().iter_outages().last().map(|outage| outage.end_ms),
+            data_loss_ms: network.list_data_losses().last().map(|loss| loss.time_ms()),
+        };
+        let verified: CatalogVerification =
+            self.state.load_cache(VERIFICATION_FILE_NAME).unwrap_or_default();
+        if events == verified.events {
+            return Ok(());
+        }
+        if events.data_loss_ms != verified.events.data_loss_ms
+            || !verified.pending_names.is_empty()
+            || self.is_last_entry_lost().await?
+        {
+            let names = self.state.load_index()?.list_names();
+            let add_names = |it: &mut CatalogVerification| it.pending_names.extend(names.clone());
+            let names = self.state.update_cache(VERIFICATION_FILE_NAME, add_names)?.pending_names;
+            self.update_index(|index| index.records.retain(|&key, _| key >= NAMED_RECORD_BIT))?;
+            match self.list_names_again(&names).await {
+                // The cached catalog is complete, so the call can continue. The next one tries again.
+                Err(VaultError::Client(crate::ClientError::Token(_))) => return Ok(()),
+                result => result?,
+            }
+        }
+        let verification = CatalogVerification { events, pending_names: BTreeSet::new() };
+        self.state.update_cache(VERIFICATION_FILE_NAME, |it| verification.clone_into(it)).map(drop)
+    }
+
+    async fn is_last_entry_lost(&self) -> Result<bool, VaultError> {
+        let index = self.state.load_index()?;
+        let Some((record_index, _)) = index.iter_catalog().last() else { return Ok(false) };
+        match self.read_latest_version(&index, record_index).await {
+            Err(VaultError::Lost { has_surviving_version }) => Ok(!has_surviving_version),
+            Err(VaultError::Rollback) => Ok(true),
+            result => result.map(|_| false),
+        }
+    }
+
+    /// Adds an entry for each of `names` whose entry is lost, so that every device reports the name.
+    async fn list_names_again(&self, names: &BTreeSet<String>) -> Result<(), VaultError> {
+        let index = self.scan_new_entries().await?;
+        for name in names - &index.list_catalog_names() {
+            let is_removed = match self
+                .read_latest_version(&index, derive_record_index(&self.seed, &name))
+                .await
+            {
+                Err(error) if error.is_data_loss() || matches!(error, VaultError::Unconfirmed) => {
+                    false
+                }
+                latest => latest?.is_none_or(|(_, record)| record.as_content().is_none()),
+            };
+            if !is_removed {
+                self.claim_catalog_entry(&name, None).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Refreshes `record_indexes`, and lists all cached records and the catalog's lost ones.
+    pub(super) async fn refresh_and_list(
+        &self,
+        record_indexes: Vec<u64>,
+    ) -> Result<Vec<RecordInfo>, VaultError> {
+        let losses = Mutex::new(BTreeMap::new());
+        let record_loss = |record_index, error| {
+            let loss = match error {
+                VaultError::Lost { has_surviving_version: false } => RecordLoss::NoVersion,
+                _ => RecordLoss::MayBeOutdated,
+            };
+            losses.lock().expect("no holder of the lock panics").insert(record_index, loss);
+            Ok(())
+        };
+        let index = self.refresh_surviving_records(record_indexes, record_loss).await?;
+        let losses = losses.into_inner().expect("no holder of the lock panics");
+        let mut records: BTreeMap<_, _> =
+            list_records(&index).into_iter().map(|record| (record.name.clone(), record)).collect();
+        let catalog_names = index.list_catalog_names();
+        for name in index.list_names() {
+            let loss = losses.get(&derive_record_index(&self.seed, &name)).copied();
+            if loss == Some(RecordLoss::NoVersion) && !catalog_names.contains(&name) {
+                records.remove(&name);
+            } else if loss.is_some() {
+                records
+                    .entry(name.clone())
+                    .or_insert_with(|| RecordInfo::without_version(name))
+                    .loss = loss;
+            }
+        }
+        Ok(records.into_values().collect())
+    }
+}
+
+impl RecordInfo {
+    fn without_version(name: String) -> Self {
+        Self {
+            name,
+            size_bytes: 0,
+            is_directory: false,
+            version: Version::start_generation(0),
+            proof: None,
+            has_release: false,
+            loss: None,
+        }
+    }
+}

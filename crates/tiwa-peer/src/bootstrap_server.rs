@@ -1,0 +1,57 @@
+//! Serves the directory to a client that has no working guard, and to operators.
+
+use std::time::Duration;
+
+use tiwa_crypto::encoding::{decode, encode};
+use tiwa_protocol::{
+    directory::{MAX_SYNC_RESPONSE_BYTES, Scope},
+    overlay::{AccessMessage, PeerHealth},
+};
+use tiwa_transport::{Connection, LinkOptions};
+
+use crate::daemon::PeerContext;
+
+const BOOTSTRAP_LINK: LinkOptions = LinkOptions {
+    max_message_bytes: 64,
+    max_queued_bytes: MAX_SYNC_RESPONSE_BYTES,
+    silence_timeout: Duration::from_secs(120),
+    heartbeat_interval: None,
+};
+
+/// Answers one request, and waits for the other side to close the connection.
+pub async fn serve_bootstrap(context: &PeerContext, connection: Connection) {
+    let (mut link, sender, writer) = connection.into_link(BOOTSTRAP_LINK);
+    let answer_request = async {
+        if let Ok(Ok(request)) = link.receive_message().await.as_deref().map(decode)
+            && let Some(reply) = create_reply(context, request)
+        {
+            sender.send_message(encode(&reply));
+            let _ = link.receive_message().await;
+        }
+    };
+    tokio::select! {
+        _ = writer.run() => {}
+        _ = tokio::time::timeout(BOOTSTRAP_LINK.silence_timeout, answer_request) => {}
+    }
+}
+
+fn create_reply(context: &PeerContext, request: AccessMessage) -> Option<AccessMessage> {
+    let serve_tables = |request, scope| {
+        let directory = context.view.borrow().directory.clone();
+        AccessMessage::DirectoryUpdate(encode(&directory.serve_tables(request, scope)))
+    };
+    Some(match request {
+        AccessMessage::Subscribe(request) => serve_tables(request, Scope::Client),
+        AccessMessage::FetchPeerTables(request) => serve_tables(request, Scope::Peer),
+        AccessMessage::GetHealth => {
+            let status = context.status.get_status();
+            AccessMessage::Health(PeerHealth {
+                incarnation: context.view.borrow().get_incarnation().map(|(_, number)| number),
+                is_connected: status.is_connected,
+                has_stopped_voting: status.has_stopped_voting,
+                unconfirmed_shards: status.list_unconfirmed_shards(),
+            })
+        }
+        _ => return None,
+    })
+}

@@ -1,0 +1,173 @@
+//! Detects that the log has lost epochs, because its authorities were restored from old disks.
+//!
+//! The restored authorities see the lost period as an outage of the log. Any certified epoch from
+//! inside that outage therefore proves the rollback.
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    AuthorityProof, AuthoritySet, Directory, EntryError,
+    epoch::EpochHeader,
+    extension::{ExtensionRow, TableId},
+    validation::{Change, require},
+};
+use crate::placement::ShardId;
+
+/// Longer than the interval between the epochs of an idle log.
+const MIN_OUTAGE_MS: u64 = 5_000;
+/// The log keeps this many of the latest outages, and as many of the longest earlier ones.
+const RETAINED_OUTAGE_COUNT: usize = 8;
+/// After this long, the keys of former authorities can no longer claim a rollback.
+const PROOF_PERIOD_MS: u64 = 30 * 86_400_000;
+
+/// A period in which the log has no epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogOutage {
+    /// The Unix time of the last epoch before it.
+    pub start_ms: u64,
+    /// The Unix time of `first_epoch`.
+    pub end_ms: u64,
+    /// Whether epochs of this period existed, and are lost.
+    pub is_rollback: bool,
+    /// `end_ms` before any correction of the time.
+    original_end_ms: u64,
+    /// The first epoch after it.
+    first_epoch: u64,
+    /// The set that voted on `first_epoch`, on either branch.
+    authorities: AuthoritySet,
+}
+
+impl LogOutage {
+    fn is_expired(&self, time_ms: u64) -> bool {
+        time_ms > self.end_ms.saturating_add(PROOF_PERIOD_MS)
+    }
+
+    fn contains_epoch(&self, header: &EpochHeader) -> bool {
+        header.number >= self.first_epoch && header.time_ms < self.end_ms
+    }
+}
+
+impl Directory {
+    /// Iterates over the retained outages, oldest first. Every rollback is retained.
+    pub fn iter_outages(&self) -> impl Iterator<Item = &LogOutage> {
+        self.iter_outage_rows().map(|(_, outage)| outage)
+    }
+
+    /// Whether a rollback was proven after the active configuration of `shard` started.
+    pub fn is_rolled_back(&self, shard: ShardId) -> bool {
+        self.get_rollback_epoch(shard).is_some()
+    }
+
+    /// Returns the outage in which this log has lost the epoch of `earlier`.
+    pub fn find_lost_period(&self, earlier: &Self) -> Option<&LogOutage> {
+        self.iter_outages().find(|outage| outage.contains_epoch(&earlier.header))
+    }
+
+    /// Returns a proof from `earlier` of a rollback that this log has yet to record.
+    pub fn find_rollback_proof(&self, earlier: &Self) -> Option<AuthorityProof> {
+        let first_epoch = self.find_lost_period(earlier)?.first_epoch;
+        // The lost branch may have replaced most authorities, but not in its first change.
+        let first_change =
+            earlier.authority_proofs.iter().find(|proof| proof.header.number >= first_epoch);
+        let mut proofs = earlier.to_proof().into_iter().chain(first_change.map(|p| (**p).clone()));
+        proofs.find(|proof| self.validate_rollback(proof).is_ok())
+    }
+
+    /// Whether `other` is an earlier epoch, whose later time this log has since corrected.
+    pub(super) fn has_corrected_time_of(&self, other: &Self) -> bool {
+        self.iter_outages().filter(|own| own.end_ms < own.original_end_ms).any(|own| {
+            (other.iter_outages())
+                .any(|it| (it.first_epoch, it.end_ms) == (own.first_epoch, own.original_end_ms))
+        })
+    }
+
+    pub(super) fn has_lost_epoch(&self, header: &EpochHeader) -> bool {
+        self.iter_outages().any(|outage| outage.contains_epoch(header))
+    }
+
+    pub(super) fn get_rollback_epoch(&self, shard: ShardId) -> Option<u64> {
+        match self.extensions.get_row(TableId::RolledBackShards, shard.0)? {
+            &ExtensionRow::RolledBackShard { number, proof_epoch } => {
+                (number == self.shards.get(shard.0)?.number).then_some(proof_epoch)
+            }
+            _ => None,
+        }
+    }
+
+    pub(super) fn validate_rollback(&self, proof: &AuthorityProof) -> Result<Change, EntryError> {
+        let (key, outage) = (self.iter_outage_rows())
+            .find(|(_, outage)| outage.contains_epoch(&proof.header))
+            .ok_or(EntryError::InvalidChange("the epoch is not from an outage of the log"))?;
+        require(!outage.is_rollback && !outage.is_expired(self.time_ms()), EntryError::Obsolete)?;
+        require(
+            proof.has_honest_voter_of(&outage.authorities) && proof.verify(self.network_id).is_ok(),
+            EntryError::InvalidChange("the authorities of the outage did not certify the epoch"),
+        )?;
+        Ok(Change::Rollback(key, LogOutage { is_rollback: true, ..outage.clone() }))
+    }
+
+    pub(super) fn insert_rollback(&mut self, key: u32, outage: LogOutage) {
+        self.set_outage(key, outage);
+        for (shard, active) in self.shards.clone().iter() {
+            let row =
+                ExtensionRow::RolledBackShard { number: active.number, proof_epoch: self.epoch() };
+            self.insert_extension_row(TableId::RolledBackShards, shard, row);
+        }
+    }
+
+    /// Records the time since the previous epoch, which had `start_ms`, if that is an outage.
+    pub(super) fn record_outage(&mut self, start_ms: u64) {
+        let (end_ms, first_epoch) = (self.time_ms(), self.epoch());
+        if end_ms - start_ms < MIN_OUTAGE_MS {
+            return;
+        }
+        let key = self.iter_outage_rows().last().map_or(0, |(key, _)| key + 1);
+        let authorities = self.signers.clone();
+        self.set_outage(
+            key,
+            LogOutage {
+                start_ms,
+                end_ms,
+                original_end_ms: end_ms,
+                is_rollback: false,
+                first_epoch,
+                authorities,
+            },
+        );
+        let mut older: Vec<_> = (self.iter_outage_rows().filter(|(_, outage)| !outage.is_rollback))
+            .map(|(key, outage)| {
+                (!outage.is_expired(end_ms), outage.end_ms.saturating_sub(outage.start_ms), key)
+            })
+            .collect();
+        older.truncate(older.len().saturating_sub(RETAINED_OUTAGE_COUNT));
+        if older.len() > RETAINED_OUTAGE_COUNT
+            && let Some((.., shortest_key)) = older.into_iter().min()
+        {
+            self.extensions.remove_row(TableId::Outages, shortest_key, first_epoch);
+        }
+    }
+
+    /// Sets the time back to `time_ms`. No outage may end later, or it would contain coming epochs.
+    pub(super) fn correct_time(&mut self, time_ms: u64) {
+        self.header.time_ms = time_ms;
+        let shortened: Vec<_> = (self.iter_outage_rows())
+            .filter(|(_, outage)| outage.end_ms > time_ms)
+            .map(|(key, outage)| (key, LogOutage { end_ms: time_ms, ..outage.clone() }))
+            .collect();
+        for (key, outage) in shortened {
+            self.set_outage(key, outage);
+        }
+        self.complete_header();
+    }
+
+    fn set_outage(&mut self, key: u32, outage: LogOutage) {
+        self.insert_extension_row(TableId::Outages, key, ExtensionRow::Outage(outage.into()));
+    }
+
+    fn iter_outage_rows(&self) -> impl Iterator<Item = (u32, &LogOutage)> {
+        self.extensions.iter_rows(TableId::Outages).filter_map(|(key, row)| match row {
+            ExtensionRow::Outage(outage) => Some((key, &**outage)),
+            _ => None,
+        })
+    }
+}

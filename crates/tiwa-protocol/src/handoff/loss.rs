@@ -1,0 +1,61 @@
+//! A shard's response to an abandonment or a rollback in the directory.
+
+use std::{sync::Arc, time::Duration};
+
+use super::{
+    Manifest,
+    context::{Context, StepResult},
+    shard::Shard,
+};
+use crate::time::MonotonicTime;
+
+/// Every remaining member is asked for an abandoned configuration's manifest within this time.
+const MANIFEST_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// What a member reports about the records that its configuration cannot serve.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LossReport {
+    /// The records whose highest known version has under 5 shares.
+    pub unreadable_record_count: usize,
+    /// Whether some records stay unconfirmed until earlier members return or are abandoned.
+    pub awaits_members: bool,
+}
+
+#[derive(Default)]
+pub(super) struct LossState {
+    /// When the directory first showed the active configuration as abandoned or rolled back.
+    noticed_at: Option<MonotonicTime>,
+    /// Whether the shard's base is an empty substitute for a manifest that no member supplied.
+    pub has_substitute_base: bool,
+    pub report: LossReport,
+}
+
+impl Shard {
+    /// Ends a configuration that is abandoned or rolled back, without a serving period.
+    pub fn handle_loss(&mut self, context: &mut Context) -> StepResult {
+        let is_rolled_back = context.directory.is_rolled_back(self.active.id.shard);
+        if self.loss.noticed_at.is_some()
+            || !(is_rolled_back || context.directory.is_abandoned(self.active.id))
+        {
+            return Ok(());
+        }
+        self.loss.noticed_at = Some(context.now);
+        (self.coordinator, self.is_handoff_requested) = (None, true);
+        if is_rolled_back && self.active.find_member_index(context.peer_id).is_some() {
+            let loaded = self.load_base(context);
+            return self.seal_configuration(context).and(loaded);
+        }
+        Ok(())
+    }
+
+    /// Continues without the manifest of an abandoned configuration. Returns whether it does.
+    pub fn substitute_missing_base(&mut self, context: &Context) -> bool {
+        let is_overdue = context.directory.is_abandoned(self.active.id)
+            && self.loss.noticed_at.is_some_and(|time| context.now >= time + MANIFEST_TIMEOUT);
+        if is_overdue && self.base.is_none() {
+            self.base = Some(Arc::new(Manifest::new(self.active.clone())));
+            self.loss.has_substitute_base = true;
+        }
+        self.loss.has_substitute_base
+    }
+}

@@ -1,0 +1,17 @@
+//! Byte streams that a program supplies in place of TCP connections.
+
+use std::{fmt::Debug, io, net::SocketAddr};
+
+use futures_util::future::BoxFuture;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+/// A reliable, ordered stream in both directions.
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> ByteStream for T {}
+
+/// Opens the streams of all links, ring and entry links included. TLS runs on top of them.
+pub trait Dialer: Debug + Send + Sync {
+    /// Opens a stream to `address`. The caller applies the timeout.
+    fn open_stream(&self, address: SocketAddr) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>>;
+}

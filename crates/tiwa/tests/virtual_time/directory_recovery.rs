@@ -1,0 +1,66 @@
+//! The groups restart a directory that has lost 5 of its 13 authorities.
+
+use tiwa_protocol::directory::{GroupVotes, RecoveryProposal, Role};
+
+use crate::{
+    cluster::{Cluster, run_scenario, sleep_s},
+    owner::{read_text, save_text},
+};
+
+async fn recover_directory(cluster: &mut Cluster) {
+    let survivors = cluster.find_peers(|status| status.is_authority);
+    for &index in &survivors {
+        cluster.get_config(index).stop_voting(0).unwrap();
+    }
+    sleep_s(2).await;
+    let reports = survivors.iter().map(|&index| cluster.get_config(index).read_authority_report());
+    let reports = reports.collect::<Option<_>>().unwrap();
+    cluster.kill_peers(&survivors[..1]).await;
+    cluster.start_peers(&survivors[..1]);
+
+    let (operator, genesis) = (cluster.create_operator(), cluster.genesis.verify().unwrap());
+    let latest =
+        operator.fetch_peer_tables(&genesis, &cluster.fetch_directory().await).await.unwrap();
+    let proposal = RecoveryProposal::new(&latest, reports).unwrap();
+    let mut recovery = proposal.verify(&genesis, &latest).unwrap();
+    assert_eq!(recovery.plan.tolerated_fault_count, 3);
+    let [_, recovered] = [(); 2].map(|()| {
+        let cast_vote = |key| GroupVotes::default().cast_vote(&recovery, key).unwrap();
+        let votes: Vec<_> =
+            cluster.group_keys.iter().map(|key| (key.verifying_key(), cast_vote(key))).collect();
+        recovery.add_votes(&votes).unwrap()
+    });
+    operator.submit_recovery(recovered.unwrap(), recovery.anchor_epoch).await.unwrap();
+}
+
+#[test]
+fn recovery_repairs_every_shard_and_old_authorities_join_the_new_log() {
+    run_scenario(18, 8, async |cluster| {
+        let (owner, vault) = cluster.create_owner();
+        let names = Vec::from_iter((0..8).map(|index| format!("record-{index}")));
+        for name in &names {
+            save_text(&vault, name, name).await;
+        }
+        let find_authorities =
+            |role| cluster.find_peers(|it| it.is_authority && it.role == Some(role));
+        let lost =
+            [&find_authorities(Role::Guard)[..1], &find_authorities(Role::Storage)[..4]].concat();
+        cluster.kill_peers(&lost).await;
+        let is_alerted = || cluster.find_peers(|status| !status.is_directory_stalled).is_empty();
+        assert!(!is_alerted());
+        cluster.wait_until("every peer reports the stall", is_alerted).await;
+
+        recover_directory(cluster).await;
+        cluster.wait_until_settled().await;
+        assert!(cluster.find_peers(|status| status.is_directory_stalled).is_empty());
+        for device in [&vault, &cluster.create_blank_device(&owner.seed)] {
+            for name in &names {
+                assert_eq!(&read_text(device, name).await, name);
+            }
+        }
+        cluster.start_peers(&lost);
+        cluster.wait_until_settled().await;
+        assert_eq!(cluster.find_peers(|status| status.recovery_count == 1).len(), 18);
+        save_text(&vault, "later", "content").await;
+    });
+}

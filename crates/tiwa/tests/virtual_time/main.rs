@@ -1,0 +1,14 @@
+//! The real vault, client and peer in one thread, on in-memory streams and in virtual time.
+//!
+//! TLS, the overlay, consensus and SQLite are real. QUIC, threads and the command line are not
+//! covered, and the code under test draws its own random numbers, so a run does not replay.
+
+mod cluster;
+mod directory_recovery;
+mod faulty_peers;
+mod lost_shards;
+mod network;
+mod owner;
+mod reclaiming;
+mod returning_devices;
+mod rollback;

@@ -1,0 +1,130 @@
+//! In-memory streams between hosts, with a delay.
+
+use std::{
+    collections::{HashMap, HashSet},
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use futures_util::{FutureExt, future::BoxFuture};
+use tiwa_peer::IncomingStreams;
+use tiwa_transport::{ByteStream, Dialer};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf, duplex, split},
+    sync::mpsc,
+    task::AbortHandle,
+    time::{Instant, sleep, sleep_until},
+};
+
+/// Half of the reference network's round trip.
+const DEFAULT_DELAY: Duration = Duration::from_millis(40);
+const BUFFER_BYTES: usize = 1 << 20;
+
+type Listener = mpsc::UnboundedSender<(Box<dyn ByteStream>, SocketAddr)>;
+
+/// An address without a listener is silent, like a machine that is gone.
+#[derive(Clone, Debug, Default)]
+pub struct VirtualNetwork(Arc<Mutex<State>>);
+
+#[derive(Debug, Default)]
+struct State {
+    listeners: HashMap<SocketAddr, Listener>,
+    streams: Vec<([IpAddr; 2], AbortHandle)>,
+    isolated_hosts: HashSet<IpAddr>,
+}
+
+#[derive(Debug)]
+pub struct VirtualDialer {
+    network: VirtualNetwork,
+    source_ip: IpAddr,
+    /// In each direction.
+    pub delay: Duration,
+    /// The targets of the opened streams.
+    pub reached_addresses: Mutex<HashSet<SocketAddr>>,
+}
+
+impl VirtualNetwork {
+    pub fn bind_listener(&self, address: SocketAddr) -> IncomingStreams {
+        let ((sender, receiver), mut state) = (mpsc::unbounded_channel(), self.0.lock().unwrap());
+        state.listeners.insert(address, sender);
+        state.isolated_hosts.remove(&address.ip());
+        receiver
+    }
+
+    pub fn create_dialer(&self, source_ip: IpAddr) -> VirtualDialer {
+        let (network, reached_addresses) = (self.clone(), Mutex::default());
+        VirtualDialer { network, source_ip, delay: DEFAULT_DELAY, reached_addresses }
+    }
+
+    /// Closes the listener and the streams of a host, which opens none until it listens again.
+    pub fn isolate_host(&self, address: SocketAddr) {
+        let mut state = self.0.lock().unwrap();
+        state.listeners.remove(&address);
+        state.isolated_hosts.insert(address.ip());
+        let streams = state.streams.extract_if(.., |(hosts, _)| hosts.contains(&address.ip()));
+        streams.for_each(|(_, task)| task.abort());
+    }
+}
+
+impl Dialer for VirtualDialer {
+    fn open_stream(&self, address: SocketAddr) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
+        let open = async move {
+            loop {
+                sleep(2 * self.delay).await;
+                if let Some(stream) = self.try_open_stream(address) {
+                    return Ok(stream);
+                }
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        open.boxed()
+    }
+}
+
+impl VirtualDialer {
+    fn try_open_stream(&self, address: SocketAddr) -> Option<Box<dyn ByteStream>> {
+        let mut state = self.network.0.lock().unwrap();
+        let is_isolated = state.isolated_hosts.contains(&self.source_ip);
+        let listener = state.listeners.get(&address).filter(|_| !is_isolated)?;
+        let [(client, client_side), (server, server_side)] = [(); 2].map(|()| duplex(BUFFER_BYTES));
+        listener.send((Box::new(server), SocketAddr::new(self.source_ip, 1))).ok()?;
+        let [(from_client, to_client), (from_server, to_server)] =
+            [client_side, server_side].map(split);
+        let delay = self.delay;
+        let task = tokio::spawn(async move {
+            tokio::select! {
+                () = copy_with_delay(from_client, to_server, delay) => {}
+                () = copy_with_delay(from_server, to_client, delay) => {}
+            }
+        });
+        state.streams.retain(|(_, task)| !task.is_finished());
+        state.streams.push(([self.source_ip, address.ip()], task.abort_handle()));
+        self.reached_addresses.lock().unwrap().insert(address);
+        Some(Box::new(client))
+    }
+}
+
+async fn copy_with_delay(
+    mut reader: ReadHalf<DuplexStream>,
+    mut writer: WriteHalf<DuplexStream>,
+    delay: Duration,
+) {
+    let (sender, mut in_flight) = mpsc::unbounded_channel();
+    let read_chunks = async move {
+        let mut buffer = vec![0; 16 << 10];
+        while let Ok(length @ 1..) = reader.read(&mut buffer).await
+            && sender.send((Instant::now() + delay, buffer[..length].to_vec())).is_ok()
+        {}
+    };
+    let write_chunks = async move {
+        while let Some((arrives_at, chunk)) = in_flight.recv().await {
+            sleep_until(arrives_at).await;
+            if writer.write_all(&chunk).await.is_err() {
+                break;
+            }
+        }
+    };
+    tokio::join!(read_chunks, write_chunks);
+}
