@@ -2,7 +2,7 @@
 
 Both roles went by seniority, so volunteers who never leave collected them. With 800 peers and 10% churn an
 hour, the 10% that joined last and stayed held 24.5% of the guards on average over 36 hours, and an
-authority seat. With designation and hash ranks they hold 5.0% and none (`long_churn.rs`).
+authority seat. With designation and hash ranks they hold 3.9% and none (`long_churn.rs`).
 The rejected options below were reasoned about, not built.
 
 | Question | Chosen | Rejected |
