@@ -34,7 +34,7 @@ struct RecordChecker<'a> {
     releases: BTreeMap<Digest, Release<'a>>,
     /// Each with the envelope hash of its release.
     saved_writes: BTreeMap<Version, (IndexedEntry<'a>, Option<Digest>)>,
-    /// The generation of each write that reported its version, by client and start time.
+    /// The generation of each write that reported its version, by start time and client.
     write_generations: BTreeMap<(u64, u64), u64>,
     /// The latest end of a write that may or may not take effect.
     undecided_write_end_us: Option<u64>,
@@ -73,7 +73,7 @@ impl<'a> RecordChecker<'a> {
         } = entry.1.action
         {
             self.write_generations
-                .insert((entry.1.client_id, entry.1.start_us), version.generation());
+                .insert((entry.1.start_us, entry.1.client_id), version.generation());
         }
         match &entry.1.action {
             Action::Release { time_ms, event } => {
@@ -131,13 +131,13 @@ impl<'a> RecordChecker<'a> {
         let is_excluded = |entry: IndexedEntry| {
             firing.event.get_fired_envelope().is_some() || entry.1.end_us < firing.entry.1.start_us
         };
-        // A check-in from before the record's creation belongs to a record that was reclaimed.
-        let generation = self.find_generation(release).unwrap_or(0);
+        // An earlier check-in belongs to a record that was deleted and reclaimed.
+        let recreation_us = self.find_recreation_us(release).unwrap_or(0);
         let check_in = self.events.iter().find(|other| {
             let ReleaseEvent::CheckIn { proof: Some(proof) } = other.event else { return false };
             let deadline_ms = proof.check_in.time_ms.saturating_add(release.policy.interval_ms);
             is_excluded(other.entry)
-                && proof.configuration.id.number >= generation
+                && other.entry.1.end_us >= recreation_us
                 && (firing.time_ms < deadline_ms || firing.entry.1.end_us < other.entry.1.start_us)
         });
         if let Some(&Event { entry, .. }) = check_in {
@@ -158,9 +158,12 @@ impl<'a> RecordChecker<'a> {
         }
     }
 
-    fn find_generation(&self, release: Release) -> Option<u64> {
-        let entry = release.entry.1;
-        self.write_generations.get(&(entry.client_id, entry.start_us)).copied()
+    /// Returns the start of the first write in the generation of `release`, if an earlier one exists.
+    fn find_recreation_us(&self, release: Release) -> Option<u64> {
+        let (entry, writes) = (release.entry.1, &self.write_generations);
+        let generation = writes.get(&(entry.start_us, entry.client_id))?;
+        let (&(start_us, _), _) = writes.iter().find(|&(_, other)| other == generation)?;
+        writes.values().any(|other| other < generation).then_some(start_us)
     }
 
     fn check_uniqueness(&mut self, firing: Event) {

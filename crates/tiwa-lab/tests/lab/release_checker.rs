@@ -84,11 +84,12 @@ fn release_arrives_within_10_minutes_of_a_quorum_and_stays_collectable() {
 
 #[test]
 fn earlier_check_in_counts_unless_the_record_is_created_again() {
-    for (counter, expected) in [(2, &[FiredAfterCheckIn][..]), ((2 << 32) + 1, &[])] {
-        let history =
-            [vec![build_check_in(50, 7)], build_release(60, counter), build_delivery(160, counter)];
-        let end = build_event(800, ReleaseEvent::PollingEnded { quorum_since_ms: 0 });
-        assert_eq!(list_kinds(&[history.concat(), vec![end]].concat()), expected);
+    for (counter, expected) in [(3, &[FiredAfterCheckIn][..]), ((2 << 32) + 3, &[])] {
+        let deletion = [build_saved_write(2_000_000..3_000_000, None, 2), build_check_in(50, 7)];
+        assert_kinds(
+            &[&deletion, &build_release(60, counter), &build_delivery(160, counter)],
+            expected,
+        );
     }
 }
 
