@@ -13,7 +13,7 @@ fn check_in_works_through_a_proxy_with_a_round_trip_of_4_seconds() {
     let network = TestNetwork::start_with_shard_count(1);
     let (device, _) = network.create_owner();
     device.build_put("notes", "content").expect_exit(0);
-    let arguments = format!("release set notes --after 1h --to {}", get_address(&device));
+    let arguments = format!("release set notes --yes --after 1h --to {}", get_address(&device));
     device.build_command(&arguments).expect_exit(0);
     let proxy = SocksProxy::start();
     proxy.lock_state().latency = Duration::from_secs(2);

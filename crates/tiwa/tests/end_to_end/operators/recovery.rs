@@ -67,8 +67,13 @@ impl Partners {
         let group = &self.groups[group_index];
         let mut command = group.administrator.follow_guide("tiwa group set-addresses");
         command.env("ADDRESSES", &group.peers[peer_index].name).expect_json(0);
-        self.decide_change("abandon-shards 0");
         wait_until(|| self.get_status()["authority_count"] == 13);
+        // The decision skips a shard that is handed off while the groups sign.
+        wait_until(|| {
+            self.coordinator.follow_guide("tiwa network status --wait").expect_json(0);
+            self.decide_change("abandon-shards 0");
+            self.get_status()["abandoned_shard_count"] == 1
+        });
         self.decide_change("checkpoint");
         let status = self.coordinator.follow_guide("tiwa network status --wait").expect_json(0);
         let fields = ["stable_address_count", "abandoned_shard_count", "changes_since_checkpoint"];
