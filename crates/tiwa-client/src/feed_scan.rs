@@ -36,6 +36,10 @@ const FEED_LINK: LinkOptions = LinkOptions {
 /// Covers one whole reply, because single bytes reset the silence timeout.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(180);
 
+/// A handoff can leave a feed without a quorum of attestations for a few seconds.
+const MAX_PASS_COUNT: u32 = 3;
+const PASS_DELAY_STEP: Duration = Duration::from_secs(2);
+
 /// Scans reuse a committee's time for this long, so that polling takes few circuits.
 const MAX_CLOCK_AGE: Duration = Duration::from_secs(600);
 
@@ -85,16 +89,10 @@ impl Client {
         let network = self.network();
         scanner.scan.cursor.open_feeds_until(network.directory().log_time_ms());
         scanner.scan.unread_feed_count = scanner.scan.cursor.iter_open_feeds().count();
-        let guard_ids = select_guards(network.directory(), &self.seed).into_iter();
-        let mut guards: Vec<_> =
-            guard_ids.filter_map(|id| network.directory().get_peer(id)).collect();
-        guards.sort_by_key(|guard| guard.status != PeerStatus::Active);
-        for guard in guards {
-            if let Some(unread_count) = scanner.scan_through_guard(guard).await {
-                scanner.scan.unread_feed_count = unread_count;
-            }
-            if scanner.scan.unread_feed_count == 0 {
-                break;
+        for pass_index in 0..MAX_PASS_COUNT {
+            if scanner.scan.unread_feed_count > 0 {
+                tokio::time::sleep(PASS_DELAY_STEP * pass_index).await;
+                scanner.scan_through_guards().await;
             }
         }
         Ok(scanner.scan)
@@ -114,6 +112,22 @@ impl Client {
 }
 
 impl Scanner<'_> {
+    async fn scan_through_guards(&mut self) {
+        let network = self.client.network();
+        let guard_ids = select_guards(network.directory(), &self.client.seed).into_iter();
+        let mut guards: Vec<_> =
+            guard_ids.filter_map(|id| network.directory().get_peer(id)).collect();
+        guards.sort_by_key(|guard| guard.status != PeerStatus::Active);
+        for guard in guards {
+            if let Some(unread_count) = self.scan_through_guard(guard).await {
+                self.scan.unread_feed_count = unread_count;
+            }
+            if self.scan.unread_feed_count == 0 {
+                break;
+            }
+        }
+    }
+
     /// Returns the number of unread feeds, or `None` if the connection fails.
     async fn scan_through_guard(&mut self, guard: &PeerInfo) -> Option<usize> {
         let connector = self.client.network().create_connector();
@@ -139,6 +153,8 @@ impl Scanner<'_> {
     ) -> Option<usize> {
         let request = self.scan.cursor.create_request(feeds);
         let FeedReply::Pages(pages) = send_request(link, &request).await? else { return None };
+        // The pages may be signed in configurations that started while the guard collected them.
+        self.client.connect().await.ok()?;
         let (network, cursor) = (self.client.network(), &self.scan.cursor);
         let pages: Vec<_> = (feeds.iter().zip(&pages))
             .filter_map(|(&feed, page)| {

@@ -31,7 +31,7 @@ impl Cluster {
         self.create_stored_device(owner.seed.clone()).1
     }
 
-    fn create_stored_device(&self, seed: Secret) -> (Owner, Vault) {
+    pub fn create_stored_device(&self, seed: Secret) -> (Owner, Vault) {
         let state_path = self.root.path().join(format!("device-{}", rand::random::<u64>()));
         let vault = Vault::create(&state_path, PASSPHRASE, &self.genesis, seed.clone()).unwrap();
         (Owner { seed, state_path }, vault.with_dialer(Arc::new(self.create_user_dialer())))

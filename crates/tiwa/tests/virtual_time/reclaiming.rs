@@ -165,7 +165,7 @@ fn deleted_records_and_names_leave_no_rows() {
 }
 
 #[test]
-#[ignore = "takes about half an hour"]
+#[ignore = "takes about an hour"]
 fn resources_stay_flat_while_every_peer_is_replaced_50_times() {
     run_scenario(12, 1, async |cluster| {
         let usages = run_rounds(cluster, 50, 20 * MAX_RECORDS_PER_SHARD / 50).await;

@@ -133,13 +133,13 @@ fn current_peers_prove_a_rollback_of_the_others_and_can_rejoin() {
             || cluster.find_peers(|status| status.lost_period_ms.is_some()) == current;
         cluster.wait_until("the current peers report the rollback", is_reported).await;
         sleep_s(5).await;
-        assert!(cluster.fetch_directory().await.iter_outages().any(|outage| outage.is_rollback));
         cluster.kill_peers(&current).await;
         for &index in &current {
             std::fs::remove_dir_all(cluster.get_config(index).get_directory_log_path()).unwrap();
         }
         cluster.start_peers(&current);
         cluster.wait_until_settled().await;
+        assert!(cluster.fetch_directory().await.iter_outages().any(|outage| outage.is_rollback));
 
         let device = cluster.create_blank_device(&owner.seed);
         let result = device.get("edited").await;
