@@ -17,4 +17,6 @@ A model review of the first version found these wrong assumptions:
 - That 3 continuous seals confirm an abandoned shard. They tolerate no liar, so it now takes 5.
 - That a cached cancellation is final. After a rollback it hid another device's release, so a check-in now reads each indexed record.
 - That any recorded loss explains a lower version. It explains only those that were cached before it.
+- That sources can be closed at the end of a merge. A deferred certificate then fired past a lost cancellation.
+- That a lost last catalog entry stays detectable. The next claim overwrote it, so a claim now writes a marker first.
 - That the history checker may attribute absence to a crashed deletion. That excused every later loss, so the deletion now needs a version.

@@ -88,6 +88,9 @@ impl Vault {
         // An index and its unreadable version, which a claim must replace.
         let mut lost_version = None;
         for _ in 0..MAX_WRITE_ATTEMPTS {
+            if self.is_in_abandoned_shard(index.find_catalog_end()) {
+                index = Box::pin(self.mark_lost_catalog_end()).await?;
+            }
             let free_index = index.iter_free_entries().next();
             let record_index = free_index.unwrap_or_else(|| index.find_catalog_end());
             let replaced = index.records.get(&record_index);

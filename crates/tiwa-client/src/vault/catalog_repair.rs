@@ -72,7 +72,6 @@ impl Vault {
     /// Returns whether there was such a loss. A later loss is reported again.
     pub async fn acknowledge_lost_entries(&self) -> Result<bool, VaultError> {
         let index = self.refresh_catalog().await?;
-        let end_index = index.find_catalog_end();
         if !index.has_lost_entries() && !self.is_catalog_end_lost(&index).await? {
             return Ok(false);
         }
@@ -82,9 +81,34 @@ impl Vault {
                 self.overwrite_entry(&index, &entry, &CachedValue::Deleted).await?;
             }
         }
-        let marker_version = index.records.get(&end_index).map(|marker| marker.version);
-        let entry = encode_catalog_entry(&CachedValue::CatalogEnd { is_acknowledged: true });
-        self.write_record(end_index, entry, marker_version).await.map(|_| true)
+        self.write_end_marker(&index, true).await?;
+        // Another device may have claimed the marker's index first.
+        let is_acknowledged = !self.refresh_catalog().await?.has_lost_entries();
+        is_acknowledged.then_some(true).ok_or(VaultError::Contention)
+    }
+
+    /// Records that the last entries may be lost, if the release index cannot make up for them. It
+    /// precedes a claim, which would overwrite that evidence.
+    pub(super) async fn mark_lost_catalog_end(&self) -> Result<Index, VaultError> {
+        let index = self.scan_new_entries().await?;
+        if self.is_catalog_end_lost(&index).await? {
+            let releases = self.read_release_index().await?.index;
+            if !releases.is_complete && releases.generation != 0 {
+                self.write_end_marker(&index, false).await?;
+            }
+        }
+        self.state.load_index()
+    }
+
+    async fn write_end_marker(
+        &self,
+        index: &Index,
+        is_acknowledged: bool,
+    ) -> Result<(), VaultError> {
+        let record_index = index.find_catalog_end();
+        let record = index.records.get(&record_index).cloned();
+        let entry = Survivor { record_index, record, is_unconfirmed: true };
+        self.overwrite_entry(index, &entry, &CachedValue::CatalogEnd { is_acknowledged }).await
     }
 
     /// Whether an entry after the last one may have been lost, while its record survived. A rollback

@@ -15,7 +15,9 @@ const NOTICE_PERIOD_MS: u64 = 30 * 86_400_000;
 struct LossHistory {
     /// By the time of each loss, the network time at which this device learned of it.
     discovery_times_ms: BTreeMap<u64, u64>,
-    /// The versions that were cached before the latest discovery, by record index.
+    /// The time of the latest loss that the directory has recorded.
+    recorded_loss_ms: Option<u64>,
+    /// The versions that were cached before this device learned of that loss, by record index.
     earlier_versions: BTreeMap<u64, Version>,
 }
 
@@ -48,14 +50,19 @@ impl Vault {
         if losses.is_empty() {
             return LossHistory::default();
         }
+        let directory = network.directory();
+        let rollbacks = directory.iter_outages().filter(|outage| outage.is_rollback);
+        let abandonments = directory.iter_abandoned_configurations().map(|(_, time_ms)| time_ms);
+        let recorded_loss_ms = rollbacks.map(|outage| outage.end_ms).chain(abandonments).max();
         let update = |history: &mut LossHistory| {
-            let known_count = history.discovery_times_ms.len();
             for loss in &losses {
                 let entry = history.discovery_times_ms.entry(loss.time_ms());
-                entry.or_insert(network.directory().time_ms());
+                entry.or_insert(directory.time_ms());
             }
-            if history.discovery_times_ms.len() > known_count {
-                let records = self.state.load_index().unwrap_or_default().records;
+            if recorded_loss_ms > history.recorded_loss_ms
+                && let Ok(Index { records, .. }) = self.state.load_index()
+            {
+                history.recorded_loss_ms = recorded_loss_ms;
                 history.earlier_versions =
                     records.into_iter().map(|(key, record)| (key, record.version)).collect();
             }

@@ -144,9 +144,12 @@ impl Vault {
         let record_indexes = cancelled.clone().map(|visit| visit.record_index);
         let cache = self.state.load_releases(record_indexes).unwrap_or_default();
         for visit in cancelled {
+            let generation = self.get_generation(&self.derive_keys(visit.record_index));
             // A rollback may have undone the cached cancellation.
             if let Some(cached) = cache.records.get(&visit.record_index)
-                && visit.version.is_none_or(|version| version >= cached.version)
+                && visit.version.map_or(cached.version.may_be_reclaimed_in(generation), |version| {
+                    version >= cached.version
+                })
             {
                 index.remove_cancelled_entry(&visit.name, cached);
             }

@@ -7,6 +7,7 @@ use crate::history::{Action, HistoryEntry, WriteResult};
 
 /// The start time and the version of each deletion whose marker a handoff may have dropped. A deletion
 /// that reported no version explains nothing, because it could stand for any later loss.
+#[derive(Default)]
 pub(super) struct Deletions(Vec<(u64, Version)>);
 
 impl Deletions {

@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use tiwa_crypto::hash::Digest;
 use tiwa_protocol::{register::Version, release::Policy};
 
-use super::{IndexedEntry, Violation, ViolationKind, durability::REQUIRED_RECEIPT_COUNT};
+use super::{
+    IndexedEntry, Violation, ViolationKind, deletions::Deletions,
+    durability::REQUIRED_RECEIPT_COUNT,
+};
 use crate::history::{Action, CheckInProof, ReleaseEvent, WriteResult};
 
 /// P4's limit on the time from a deadline, with a reachable quorum, until recipients can collect.
@@ -36,6 +39,7 @@ struct RecordChecker<'a> {
     saved_writes: BTreeMap<Version, (IndexedEntry<'a>, Option<Digest>)>,
     /// The generation of each write that reported its version, by start time and client.
     write_generations: BTreeMap<(u64, u64), u64>,
+    deletions: Deletions,
     /// The latest end of a write that may or may not take effect.
     undecided_write_end_us: Option<u64>,
     /// The first of each kind, so that a count of violations is a count of records.
@@ -44,7 +48,7 @@ struct RecordChecker<'a> {
 
 /// `operations` are those of one record, in order of start time.
 pub(super) fn check_record(operations: &[IndexedEntry], violations: &mut Vec<Violation>) {
-    let mut checker = RecordChecker::default();
+    let mut checker = RecordChecker { deletions: Deletions::new(operations), ..Default::default() };
     operations.iter().for_each(|&entry| checker.add_entry(entry));
     for event in checker.events.clone() {
         match *event.event {
@@ -158,12 +162,14 @@ impl<'a> RecordChecker<'a> {
         }
     }
 
-    /// Returns the start of the first write in the generation of `release`, if an earlier one exists.
+    /// Returns the start of the first write in the generation of `release`, if a deletion precedes it.
     fn find_recreation_us(&self, release: Release) -> Option<u64> {
         let (entry, writes) = (release.entry.1, &self.write_generations);
         let generation = writes.get(&(entry.start_us, entry.client_id))?;
         let (&(start_us, _), _) = writes.iter().find(|&(_, other)| other == generation)?;
-        writes.values().any(|other| other < generation).then_some(start_us)
+        let first_version = Version::start_generation(*generation);
+        let (&previous, _) = self.saved_writes.range(..first_version).next_back()?;
+        (self.deletions.find_lowest_version(previous, entry)? < first_version).then_some(start_us)
     }
 
     fn check_uniqueness(&mut self, firing: Event) {

@@ -257,6 +257,7 @@ impl Manifest {
         let holders = index_holders(seals, complaints);
         let mut manifest = Self::new(target.clone());
         manifest.unresolved = self.tally_seals(seals, complaints);
+        manifest.close_sources(context, self.configuration.id);
         let candidates = self.list_candidates(seals, commits, &mut manifest.unresolved);
         let get_effect = |ballot: &Ballot| {
             let newest = candidates.get(&ballot.record_id).and_then(|sharings| sharings.first());
@@ -326,27 +327,30 @@ impl Manifest {
                 break;
             }
         }
-        manifest.resolve_sources(context, self.configuration.id, awaited_sources);
+        let is_abandoned = context.directory.is_abandoned(self.configuration.id);
+        manifest.resolve_sources(is_abandoned, awaited_sources);
         self.omit_reclaimed_records(&mut manifest);
         manifest.releases.retain_records(|record_id| manifest.records.contains_key(record_id));
         Some(MergePlan { manifest, reshares, weights })
     }
 
-    /// Closes the sources that the directory has given up, and drops those that have no further use.
-    fn resolve_sources(
-        &mut self,
-        context: &Context,
-        previous: ConfigurationId,
-        awaited_sources: BTreeSet<u64>,
-    ) {
+    /// Closes the sources that the directory has given up. It precedes the merge of certificates,
+    /// because a closed source may have saved a cancellation.
+    fn close_sources(&mut self, context: &Context, previous: ConfigurationId) {
         let is_abandoned = context.directory.is_abandoned(previous);
         let is_rolled_back = context.directory.is_rolled_back(previous.shard);
-        self.unresolved.retain(|&number, sealed| {
+        for (&number, sealed) in &mut self.unresolved {
             // With fewer seals than any other handoff merges, one liar could hide a saved version.
             let is_reliable = sealed.is_trusted() && sealed.seals.len() >= THRESHOLD;
             if (is_rolled_back && number == previous.number) || (is_abandoned && !is_reliable) {
                 sealed.seals.clear();
             }
+        }
+    }
+
+    /// Drops the sources that have no further use.
+    fn resolve_sources(&mut self, is_abandoned: bool, awaited_sources: BTreeSet<u64>) {
+        self.unresolved.retain(|&number, sealed| {
             let is_awaited = awaited_sources.contains(&number) && !is_abandoned;
             if sealed.is_closed() && !is_awaited {
                 sealed.contributors = MemberIndex::ALL.into();
