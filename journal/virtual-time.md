@@ -12,3 +12,6 @@ On real processes each such test takes minutes, and a year is impossible. The re
 
 Runs are not replayable, because the daemon and the client draw from the thread's generator. Seeding them would mean
 passing a generator through every driver.
+
+One pass therefore proves little. In 8 repeats, 3 tests that had passed failed 7, 3 and 3 times. The first was a real fault: `inbox` verified
+feed pages against a directory from before a handoff. The others assumed which peer a client asks first.
