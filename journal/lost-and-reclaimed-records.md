@@ -12,7 +12,7 @@ ones, because deletions kept their slots. The rejected options were reasoned abo
 | Creating a record again | `AbsentSince`, which replaces nothing | Replacing the generation's lowest version: that also replaces an older record that still exists |
 | Catalog entries | Permanent markers, which new names reuse | Reclaiming them: a scan would end at the gap |
 
-A model review of the first version found these wrong assumptions:
+Model reviews and tests found these wrong assumptions:
 
 - That 3 continuous seals confirm an abandoned shard. They tolerate no liar, so it now takes 5.
 - That a cached cancellation is final. After a rollback it hid another device's release, so a check-in now reads each indexed record.
@@ -20,3 +20,4 @@ A model review of the first version found these wrong assumptions:
 - That sources can be closed at the end of a merge. A deferred certificate then fired past a lost cancellation.
 - That a lost last catalog entry stays detectable. The next claim overwrote it, so a claim now writes a marker first.
 - That the history checker may attribute absence to a crashed deletion. That excused every later loss, so the deletion now needs a version.
+- That every rollback shows as an outage of the log. A restore within 5 s does not, so a claim also reads the last entry if its committee has changed.

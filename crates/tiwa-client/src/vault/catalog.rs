@@ -63,7 +63,7 @@ impl Vault {
         name: &str,
         base_version: Option<Version>,
     ) -> Result<(), VaultError> {
-        self.verify_cached_catalog().await?;
+        self.verify_catalog_before_claim().await?;
         self.claim_catalog_entry(name, base_version).await
     }
 

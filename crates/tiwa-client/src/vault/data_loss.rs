@@ -101,6 +101,27 @@ impl Vault {
     /// entry would be invisible to other devices.
     pub(super) async fn verify_cached_catalog(&self) -> Result<(), VaultError> {
         self.client.connect().await?;
+        self.reload_catalog_after_loss(false).await
+    }
+
+    /// Also detects a rollback that was too short to be an outage. Restored members are seated again
+    /// only by a handoff, so this reads the last entry if its committee has changed.
+    pub(super) async fn verify_catalog_before_claim(&self) -> Result<(), VaultError> {
+        self.verify_cached_catalog().await?;
+        let index = self.state.load_index()?;
+        let has_new_committee = index.iter_catalog().last().is_some_and(|(record_index, entry)| {
+            let current =
+                self.network().get_configuration(&self.derive_keys(record_index).record_id());
+            entry.proof.as_ref().is_none_or(|proof| proof.configuration != current)
+        });
+        // An unavailable entry must not block a new name.
+        if has_new_committee && self.is_last_entry_lost().await.unwrap_or(false) {
+            self.reload_catalog_after_loss(true).await?;
+        }
+        Ok(())
+    }
+
+    async fn reload_catalog_after_loss(&self, is_entry_lost: bool) -> Result<(), VaultError> {
         let network = self.network();
         let events = NetworkEvents {
             outage_ms: network.directory().iter_outages().last().map(|outage| outage.end_ms),
@@ -108,10 +129,11 @@ impl Vault {
         };
         let verified: CatalogVerification =
             self.state.load_cache(VERIFICATION_FILE_NAME).unwrap_or_default();
-        if events == verified.events {
+        if events == verified.events && !is_entry_lost && verified.pending_names.is_empty() {
             return Ok(());
         }
-        if events.data_loss_ms != verified.events.data_loss_ms
+        if is_entry_lost
+            || events.data_loss_ms != verified.events.data_loss_ms
             || !verified.pending_names.is_empty()
             || self.is_last_entry_lost().await?
         {

@@ -6,6 +6,7 @@ use tiwa_client::{
     DataLoss, Vault,
     vault::{Hazard, RecordLoss, VaultError},
 };
+use tiwa_protocol::directory::Role;
 
 use crate::{
     cluster::{Cluster, run_scenario, sleep_s},
@@ -202,5 +203,27 @@ fn recorded_rollback_does_not_explain_a_later_stale_version() {
         restore_peers(cluster, &cluster.list_running_peers()).await;
         cluster.wait_until_settled().await;
         assert!(vault.get("notes").await.is_err_and(|error| error.is_data_loss()));
+    });
+}
+
+#[test]
+fn name_saved_after_a_rollback_without_an_outage_is_listed_on_other_devices() {
+    run_scenario(12, 1, async |cluster| {
+        let (owner, vault) = cluster.create_owner();
+        let members = cluster.list_peers_with_role(Role::Storage);
+        cluster.take_snapshot();
+        save_text(&vault, "lost", "content").await;
+        let vault = cluster.reopen_device(&owner, vault).await;
+        cluster.kill_peers(&members).await;
+        for config in members.iter().map(|&index| cluster.get_config(index)) {
+            std::fs::remove_dir_all(config.get_store_path()).unwrap();
+            let snapshot_path = config.data_dir.with_file_name("snapshot").join("store");
+            std::fs::rename(snapshot_path, config.get_store_path()).unwrap();
+        }
+        cluster.start_peers(&members);
+        cluster.wait_until_settled().await;
+
+        save_text(&vault, "later", "content").await;
+        assert_eq!(cluster.create_blank_device(&owner.seed).list_names().await.unwrap(), ["later"]);
     });
 }
