@@ -38,6 +38,12 @@ impl Avoidance {
         (if duration.is_zero() { Vec::new() } else { peer_ids.clone() }, duration)
     }
 
+    /// Returns the rest of the period if a write could reach only 7 members during it.
+    pub fn get_write_delay(&self) -> Option<Duration> {
+        let (peer_ids, duration) = self.get_peers();
+        (peer_ids.len() == MAX_AVOIDED_PEERS).then_some(duration)
+    }
+
     pub fn set_peers(&self, peer_ids: Vec<PeerId>, duration: Duration) {
         *self.lock_state() = (peer_ids, Instant::now() + duration.min(AVOIDANCE_PERIOD));
     }

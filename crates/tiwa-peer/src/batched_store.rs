@@ -91,6 +91,10 @@ impl<S: RecordStore> RecordStore for BatchedStore<S> {
         self.store.get_piece(key)
     }
 
+    fn contains_piece(&mut self, key: &PieceKey) -> bool {
+        self.store.contains_piece(key)
+    }
+
     fn put_piece(&mut self, key: &PieceKey, value: &[u8]) {
         self.has_deferred_sync |= self.is_deferring;
         self.store.put_piece(key, value);

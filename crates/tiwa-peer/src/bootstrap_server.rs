@@ -50,6 +50,7 @@ fn create_reply(context: &PeerContext, request: AccessMessage) -> Option<AccessM
                 is_connected: status.is_connected,
                 has_stopped_voting: status.has_stopped_voting,
                 unconfirmed_shards: status.list_unconfirmed_shards(),
+                unrepairable_shards: status.list_unrepairable_shards(),
             })
         }
         _ => return None,

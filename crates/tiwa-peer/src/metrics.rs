@@ -90,7 +90,7 @@ pub fn format_metrics(
     add_gauge("forked", help, status.lost_period_ms.is_some().into());
     let help = "The peer's shards that wait for missing members.";
     add_gauge("unconfirmed_shards", help, status.list_unconfirmed_shards().len() as u64);
-    let help = "Records of the peer's shards that had under 5 shares in their last handoff.";
+    let help = "Records of the peer's shards that have under 5 shares or under 5 fragments.";
     add_gauge("unreadable_records", help, status.count_unreadable_records() as u64);
     if let Some(offset_s) = status.clock_offset_s {
         let help = "The absolute difference between the system clock and the network time.";

@@ -100,8 +100,12 @@ pub struct ShardReport {
     pub unerased_count: usize,
     /// The time from the peer's seal of the previous configuration until it saw this one.
     pub seal_to_activation_ms: Option<u64>,
-    /// The records whose latest version had under 5 shares in the last handoff.
+    /// The records whose latest version had under 5 shares in the last handoff, or has under 5
+    /// fragments.
     pub unreadable_record_count: usize,
+    /// Whether the peer lacks a fragment that it cannot rebuild from those of other members.
+    #[serde(default)]
+    pub lacks_fragments: bool,
     /// Whether some records stay unconfirmed until earlier members return or are abandoned.
     pub awaits_members: bool,
 }
@@ -115,6 +119,11 @@ impl PeerStatus {
     /// Lists the shards that have [`ShardReport::awaits_members`].
     pub fn list_unconfirmed_shards(&self) -> Vec<ShardId> {
         self.shards.iter().filter(|shard| shard.awaits_members).map(|report| report.shard).collect()
+    }
+
+    /// Lists the shards that have [`ShardReport::lacks_fragments`].
+    pub fn list_unrepairable_shards(&self) -> Vec<ShardId> {
+        self.shards.iter().filter(|shard| shard.lacks_fragments).map(|it| it.shard).collect()
     }
 
     /// Whether the directory lists the peer, its links are open and it serves all its seats.

@@ -261,6 +261,7 @@ fn publish_status(
         has_all_shares: shard.has_all_shares,
         unerased_count: shard.unerased_count,
         unreadable_record_count: shard.loss.unreadable_record_count,
+        lacks_fragments: shard.loss.lacks_fragments,
         awaits_members: shard.loss.awaits_members,
         seal_to_activation_ms: shard.last_seal_duration.map(|duration| duration.as_millis() as u64),
     });

@@ -359,6 +359,14 @@ impl RecordStore for DiskStore {
         }
     }
 
+    fn contains_piece(&mut self, key: &PieceKey) -> bool {
+        if let Some(value) = self.batch.pieces.get(key) {
+            return value.is_some();
+        }
+        !self.deferred_deletions.contains(key)
+            && matches!(PIECES.find_row(&self.connection, &encode_piece_key(key)), Ok(Some(_)))
+    }
+
     fn put_piece(&mut self, key: &PieceKey, value: &[u8]) {
         self.batch.pieces.insert(*key, Some(value.to_vec()));
     }

@@ -51,6 +51,7 @@ fn build_peer_cases() -> Vec<Case> {
     let directory = tempfile::tempdir().unwrap();
     let shard = ShardReport {
         awaits_members: true,
+        lacks_fragments: true,
         unreadable_record_count: 1,
         shard: ShardId(0),
         configuration_number: 1,

@@ -35,15 +35,16 @@ impl UnknownOutcomes {
 }
 
 impl Vault {
-    /// Saves `content`, or a deletion, unless the record is newer than `base_version`.
+    /// Saves `content`, or a deletion, unless the record is newer than `base_version`. Releases
+    /// depend on these writes, so they wait for no avoided member.
     pub(super) async fn save_version(
         &self,
         keys: &RecordKeys,
         content: Option<(Plaintext, Option<ReleaseDraft>)>,
         base_version: Option<Version>,
     ) -> Result<SavedWrite, VaultError> {
-        self.save_with_options(keys, content, base_version, WriteOptions::default(), ready(()))
-            .await
+        let options = WriteOptions { is_urgent: true, ..WriteOptions::default() };
+        self.save_with_options(keys, content, base_version, options, ready(())).await
     }
 
     /// Like [`Self::save_version`], but signs no commit before `commit_barrier` has completed. A

@@ -166,6 +166,7 @@ impl ReceivedValues {
             | Request::CheckIn { .. }
             | Request::Admitted(..)
             | Request::Attest(_)
+            | Request::MissedWrite { .. }
             | Request::Issue(_) => {}
             Request::Store(store) => {
                 let version = store.authorization.proposal.version();

@@ -1,6 +1,9 @@
 //! Anti-entropy and disk scrubbing. A lost fragment is repaired, and any other gap needs a handoff.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::RngExt;
 use tiwa_crypto::{hash::Digest, keys::RecordId, vss::SHARE_COUNT};
@@ -9,13 +12,13 @@ use super::{
     CommitSummary, FragmentId, Message,
     context::{Context, StepError, StepResult},
     durable::{RECORD_READ_COST_BYTES, RecordScan, Row, Tenure},
-    repair::{get_fragment_bytes, load_fragment, verify_fragment},
+    repair::{contains_fragment, get_fragment_bytes, load_fragment, verify_fragment},
     repair_task::VersionStatus,
     shard::Shard,
 };
 use crate::{
     directory::PeerId,
-    register::{Commit, MAX_RECORDS_PER_SHARD, RecordKey, RecordState, Version},
+    register::{Commit, MAX_RECORDS_PER_SHARD, RecordKey, RecordState, RepairHints, Version},
     time::MonotonicTime,
 };
 
@@ -27,6 +30,8 @@ const SCRUB_BYTES: usize = 256 << 10;
 /// More than a member holds, so a full set of reports includes a gap.
 const MAX_REPORTED_RECORDS: usize = SHARE_COUNT * MAX_RECORDS_PER_SHARD + 1;
 const MAX_RESUME_AUDIT_DELAY: Duration = Duration::from_secs(10);
+/// Bounds the rate of the audits that reads of damaged pieces start.
+const DAMAGE_AUDIT_DELAY: Duration = Duration::from_secs(10);
 /// Of 4 other members, 2 may be faulty and 1 may have missed the same write.
 const RESUME_SOURCE_COUNT: usize = 4;
 
@@ -34,6 +39,8 @@ pub(super) struct Audit {
     due_at: MonotonicTime,
     /// The last scrubbed record.
     scrub_cursor: RecordId,
+    /// The records of which a read has met a damaged piece.
+    damaged_records: BTreeSet<RecordId>,
     /// Versions that other members have committed.
     reported: BTreeMap<RecordId, Version>,
     reported_at: MonotonicTime,
@@ -49,6 +56,7 @@ impl Audit {
         Self {
             due_at: context.now + AUDIT_INTERVAL.mul_f64(context.rng.random()),
             scrub_cursor: RecordId::from_bytes(context.rng.random()),
+            damaged_records: BTreeSet::new(),
             reported: BTreeMap::new(),
             reported_at: context.now,
             request_count: context.rng.random_range(0..SHARE_COUNT),
@@ -80,6 +88,20 @@ impl Audit {
 }
 
 impl Shard {
+    /// Acts on what requests of clients have shown about the active configuration.
+    pub fn handle_repair_hints(&mut self, context: &mut Context, hints: RepairHints) {
+        if !hints.damaged_records.is_empty() {
+            self.audit.damaged_records.extend(hints.damaged_records);
+            self.audit.due_at = self.audit.due_at.min(context.now + DAMAGE_AUDIT_DELAY);
+        }
+        for (member_index, commits) in hints.missed_commits {
+            let message =
+                Message::Inventory { manifest: None, commits: commits.into_values().collect() };
+            let member = self.active.get_seat(member_index).peer_id;
+            context.send_message(member, self.active.id, &[], message);
+        }
+    }
+
     pub fn advance_audit(&mut self, context: &mut Context) -> StepResult {
         if !self.has_served || self.sealed_at.is_some() {
             return Ok(());
@@ -166,7 +188,8 @@ impl Shard {
         let mut states: Vec<_> = scan.states.iter_mut().collect();
         let first_index = states.partition_point(|(id, _)| **id <= self.audit.scrub_cursor);
         states.rotate_left(first_index);
-        let mut scrubbed_bytes = 0;
+        let (mut scrubbed_bytes, damaged_records) =
+            (0, std::mem::take(&mut self.audit.damaged_records));
         for (&record_id, state) in states {
             let Some(Commit { proposal, .. }) = state.get_highest_commit() else { continue };
             let Some(((commitment, _), held)) =
@@ -175,18 +198,29 @@ impl Shard {
                 continue;
             };
             let id = FragmentId::new(&proposal, held.member_index);
-            if held.has_all_pieces() {
-                if scrubbed_bytes >= SCRUB_BYTES {
-                    continue;
+            let mut is_intact = contains_fragment(context.store, id, &commitment);
+            if is_intact {
+                if held.has_all_pieces() && !damaged_records.contains(&record_id) {
+                    if scrubbed_bytes >= SCRUB_BYTES {
+                        continue;
+                    }
+                    scrubbed_bytes += get_fragment_bytes(&commitment);
+                    self.audit.scrub_cursor = record_id;
                 }
-                scrubbed_bytes += get_fragment_bytes(&commitment);
-                self.audit.scrub_cursor = record_id;
                 let pieces = load_fragment(context.store, id, &commitment).unwrap_or_default();
-                if verify_fragment(&pieces, id.member_index, &commitment).is_some() {
-                    continue;
+                is_intact = verify_fragment(&pieces, id.member_index, &commitment).is_some();
+            }
+            // A fragment that a transient read error marked as lost counts again.
+            if is_intact != held.has_all_pieces() {
+                if is_intact {
+                    held.mark_pieces_stored()
+                } else {
+                    held.mark_pieces_lost()
                 }
-                held.mark_pieces_lost();
                 state.save(context.store, &RecordKey { configuration: self.active.id, record_id });
+            }
+            if is_intact {
+                continue;
             }
             self.repair.add_fragment(
                 &proposal,

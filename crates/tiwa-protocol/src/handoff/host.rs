@@ -370,6 +370,9 @@ fn advance_shards(shards: &mut Shards, context: &mut Context) {
     });
     context.shared.missing_seals.clear();
     for shard in ordered {
+        if let Some(hints) = context.shared.member.take_repair_hints(shard.active.id.shard) {
+            shard.handle_repair_hints(context, hints);
+        }
         shard.advance_repair(context);
         let result = shard.handle_timeout(context);
         context.record_error(result);

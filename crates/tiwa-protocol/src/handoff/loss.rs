@@ -15,8 +15,10 @@ const MANIFEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// What a member reports about the records that its configuration cannot serve.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LossReport {
-    /// The records whose highest known version has under 5 shares.
+    /// The records whose highest known version has under 5 shares, or a fragment that it cannot repair.
     pub unreadable_record_count: usize,
+    /// Whether the member lacks a fragment of which under 5 holders have supplied pieces.
+    pub lacks_fragments: bool,
     /// Whether some records stay unconfirmed until earlier members return or are abandoned.
     pub awaits_members: bool,
 }

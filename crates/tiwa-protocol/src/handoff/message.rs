@@ -173,6 +173,8 @@ pub struct MemberStatus {
     pub is_complete: bool,
     /// What the manifest still needs of earlier configurations, by number.
     pub unresolved: BTreeMap<u64, Dependency>,
+    /// The tag of each version whose fragment it lacks.
+    pub missing_fragments: BTreeSet<u64>,
 }
 
 /// The part of an earlier configuration that its members must keep.
@@ -202,6 +204,11 @@ impl Dependency {
 impl FragmentId {
     pub(super) fn new(proposal: &Proposal, member_index: MemberIndex) -> Self {
         Self { record_id: proposal.record_id(), version: proposal.version(), member_index }
+    }
+
+    /// Names the version without its record's ID, since any peer can request a [`MemberStatus`].
+    pub(super) fn compute_tag(self, active: ConfigurationId) -> u64 {
+        hash_value("tiwa/1/fragment-tag", &(active, self.record_id, self.version)).to_u64()
     }
 
     pub(super) fn get_piece_key(self, stripe_index: u8) -> PieceKey {

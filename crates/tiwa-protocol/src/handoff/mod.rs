@@ -12,6 +12,7 @@ mod coordinator;
 mod dealer;
 mod durable;
 mod forwarding;
+mod fragment_retention;
 mod host;
 mod host_releases;
 mod loss;

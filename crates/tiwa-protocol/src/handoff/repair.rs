@@ -8,7 +8,6 @@ use std::{
 use tiwa_crypto::{
     encoding::{decode, encode},
     erasure::{Piece, PieceCommitment, VerifiedPiece},
-    keys::RecordId,
     vss::{MemberIndex, THRESHOLD},
 };
 
@@ -39,10 +38,12 @@ const TIMEOUT_STEP: Duration = Duration::from_secs(2);
 pub(super) struct RepairQueue {
     tasks: BTreeMap<FragmentId, RepairTask>,
     /// Fragments of which under 5 sources have pieces. The next audit queues them again.
-    unavailable: BTreeSet<FragmentId>,
+    unavailable: BTreeMap<FragmentId, PieceCommitment>,
     /// Fragments whose owner dealt pieces that are not a codeword.
     undecodable: BTreeMap<FragmentId, PieceCommitment>,
     history: RepairHistory,
+    /// The dealers of the latest proposal. They are sources even if the directory has removed them.
+    pub dealers: BTreeSet<PeerId>,
     /// Whether a sealed shard waits for this queue.
     pub is_urgent: bool,
 }
@@ -104,8 +105,18 @@ impl RepairQueue {
         self.tasks.keys().all(|id| self.history.has_failed(id))
     }
 
-    pub fn iter_missing_records(&self) -> impl Iterator<Item = &RecordId> {
-        self.tasks.keys().chain(&self.unavailable).map(|id| &id.record_id)
+    pub fn iter_missing_fragments(&self) -> impl Iterator<Item = &FragmentId> {
+        self.tasks.keys().chain(self.unavailable.keys())
+    }
+
+    /// Counts the records with a committed version whose fragment no repair could get.
+    pub fn count_unrepairable_records(&self) -> usize {
+        let failed = self.iter_missing_fragments().filter(|id| self.history.has_failed(id));
+        BTreeSet::from_iter(failed.map(|id| id.record_id)).len()
+    }
+
+    fn get_commitment(&self, id: &FragmentId) -> Option<PieceCommitment> {
+        self.tasks.get(id).map(|task| &task.commitment).or(self.unavailable.get(id)).copied()
     }
 
     pub fn clear_unavailable(&mut self) {
@@ -124,6 +135,16 @@ pub(super) fn load_fragment(
 ) -> Option<Vec<Piece>> {
     let stripes = 0..commitment.size_class.stripe_count();
     stripes.map(|stripe_index| load_piece(store, id, stripe_index)).collect()
+}
+
+/// Whether the store lists every piece of fragment `id`. A record's state can outlast its pieces.
+pub(super) fn contains_fragment(
+    store: &mut dyn RecordStore,
+    id: FragmentId,
+    commitment: &PieceCommitment,
+) -> bool {
+    let mut stripes = 0..commitment.size_class.stripe_count();
+    stripes.all(|stripe_index| store.contains_piece(&id.get_piece_key(stripe_index)))
 }
 
 fn load_piece(store: &mut dyn RecordStore, id: FragmentId, stripe_index: u8) -> Option<Piece> {
@@ -169,6 +190,9 @@ impl Shard {
     ) -> bool {
         let Some((commitment, _)) = proposal.get_commitments() else { return true };
         let id = FragmentId::new(proposal, member_index);
+        if !contains_fragment(context.store, id, &commitment) {
+            return false;
+        }
         if !ledger.contains_key(&id) {
             return self.find_fragment(context, id) == Some(commitment);
         }
@@ -198,7 +222,7 @@ impl Shard {
         let mut requests = BTreeMap::<_, Vec<_>>::new();
         let mut window_bytes = 0;
         let may_retry = self.repair.is_idle();
-        let RepairQueue { tasks, unavailable, history, is_urgent, .. } = &mut self.repair;
+        let RepairQueue { tasks, unavailable, history, dealers, is_urgent, .. } = &mut self.repair;
         for (&id, task) in tasks.iter_mut() {
             if !may_retry && history.has_failed(&id) {
                 continue;
@@ -211,11 +235,12 @@ impl Shard {
                 break;
             }
             task.record_timeouts(context, id.member_index, history);
-            let Some(sources) = task.select_sources(context, id.member_index, history) else {
+            let Some(sources) = task.select_sources(context, id.member_index, history, dealers)
+            else {
                 if task.status == VersionStatus::Committed {
                     history.record_failure(id);
                 }
-                unavailable.insert(id);
+                unavailable.insert(id, task.commitment);
                 continue;
             };
             let fragment_bytes = get_fragment_bytes(&task.commitment);
@@ -238,7 +263,7 @@ impl Shard {
                 context.shared.repair_bucket.consume_bytes(fragment_bytes, limit, now);
             }
         }
-        tasks.retain(|id, _| !unavailable.contains(id));
+        tasks.retain(|id, _| !unavailable.contains_key(id));
         for (holder, fragments) in requests {
             context.send_message(
                 holder,
@@ -280,6 +305,14 @@ impl Shard {
         let mut finished = BTreeMap::new();
         for (source_id, pieces) in fragments {
             let source_index = source_id.member_index;
+            // An earlier holder sends the fragment of a failed repair without a request.
+            if self.repair.history.has_failed(&source_id)
+                && context.store.has_piece_space()
+                && let Some(commitment) = self.repair.get_commitment(&source_id)
+                && let Some(verified) = verify_fragment(&pieces, source_index, &commitment)
+            {
+                finished.insert(source_id, Some(pieces[..verified.len()].to_vec()));
+            }
             for id in MemberIndex::ALL.map(|member_index| FragmentId { member_index, ..source_id })
             {
                 let task = self.repair.tasks.get_mut(&id);
@@ -312,6 +345,7 @@ impl Shard {
             finished.iter().filter_map(|(&id, pieces)| Some((id, pieces.as_deref()?))),
         )?;
         for (id, pieces) in finished {
+            self.repair.unavailable.remove(&id);
             let task = self.repair.tasks.remove(&id).filter(|_| pieces.is_none());
             self.repair.undecodable.extend(task.map(|task| (id, task.commitment)));
         }
@@ -334,7 +368,7 @@ impl Shard {
                 && let Some(held) = state.find_version_mut(id.version)
                 && held.member_index == id.member_index
                 && let Some((commitment, _)) = held.get_commitments()
-                && commitment == self.repair.tasks[&id].commitment
+                && Some(commitment) == self.repair.get_commitment(&id)
             {
                 held.mark_pieces_stored();
                 state.save(context.store, &key);

@@ -1,6 +1,6 @@
 //! The repair of one fragment: which holders to ask, and what they have answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tiwa_crypto::{
     erasure::{Codeword, Piece, PieceCommitment, VerifiedPiece},
@@ -44,7 +44,7 @@ impl RepairTask {
         absent_count > SHARE_COUNT - QUORUM
     }
 
-    /// Charges each active holder for its ignored request, if the fragment is scarce.
+    /// Charges each holder that is not silent for its ignored request, if the fragment is scarce.
     pub fn record_timeouts(
         &self,
         context: &Context,
@@ -58,7 +58,7 @@ impl RepairTask {
             let holder = self.holders[index.to_usize()];
             if let &Source::Requested { requested_at, timeout_at, .. } = source
                 && timeout_at <= context.now
-                && context.is_active(holder)
+                && context.get_peer_status(holder) != PeerStatus::Silent
             {
                 history.record_timeout(holder, requested_at, timeout_at);
             }
@@ -71,6 +71,7 @@ impl RepairTask {
         context: &Context,
         own_index: MemberIndex,
         history: &RepairHistory,
+        dealers: &BTreeSet<PeerId>,
     ) -> Option<Vec<MemberIndex>> {
         let (mut candidates, mut expected_count) = (Vec::new(), 0);
         let is_scarce = self.is_scarce(context, own_index);
@@ -80,7 +81,7 @@ impl RepairTask {
             match self.sources.get(&index) {
                 Some(Source::Received(_)) => expected_count += 1,
                 Some(Source::Absent) => {}
-                _ if status == PeerStatus::Removed
+                _ if (status == PeerStatus::Removed && !dealers.contains(&holder))
                     || (index, holder) == (own_index, context.peer_id) => {}
                 Some(&Source::Requested { timeout_at, .. }) if context.now < timeout_at => {
                     if index == own_index {
@@ -90,7 +91,7 @@ impl RepairTask {
                 }
                 Some(Source::Requested { .. })
                     if is_scarce
-                        && status == PeerStatus::Active
+                        && status != PeerStatus::Silent
                         && history.is_withholding(holder) => {}
                 Some(&Source::Requested { request_count, .. }) => {
                     candidates.push((request_count, status, index))

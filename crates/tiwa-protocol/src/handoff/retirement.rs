@@ -6,14 +6,16 @@ use std::{
 };
 
 use tiwa_crypto::{
+    erasure::PieceCommitment,
     hash::{Digest, hash_value},
     vss::THRESHOLD,
 };
 
 use super::{
-    Dependency, Manifest, MemberStatus, Message,
-    context::{Context, RetryTimer, StepResult, UNANNOUNCED_INCARNATION},
+    Dependency, FragmentId, Manifest, MemberStatus, Message,
+    context::{Context, RetryTimer, StepError, StepResult, UNANNOUNCED_INCARNATION},
     durable::{RecordScan, Row, load_ledger, load_member_index},
+    fragment_retention::{FragmentReports, FragmentSet},
     shard::Shard,
 };
 use crate::{
@@ -37,6 +39,7 @@ pub(super) struct Retirement {
     awaited_dealers: BTreeSet<(u64, PeerId)>,
     /// The held earlier configurations, by number.
     superseded: BTreeMap<u64, SupersededConfiguration>,
+    fragment_reports: FragmentReports,
     timer: RetryTimer,
 }
 
@@ -48,6 +51,8 @@ struct SupersededConfiguration {
     reports: BTreeMap<PeerId, (Digest, bool)>,
     /// The hash of the dependency to which the stored rows are already reduced.
     reduced_to: Option<Digest>,
+    /// The fragments that the reduction kept, because the active members needed them.
+    retained_fragments: FragmentSet,
 }
 
 impl Retirement {
@@ -61,6 +66,10 @@ impl Retirement {
     pub fn into_successor(mut self) -> Self {
         self.superseded.values_mut().for_each(|superseded| superseded.reports.clear());
         Self { superseded: self.superseded, ..Self::default() }
+    }
+
+    pub fn iter_retained_fragments(&self) -> impl Iterator<Item = (FragmentId, PieceCommitment)> {
+        self.superseded.values().flat_map(|superseded| superseded.retained_fragments.clone())
     }
 
     pub fn may_be_unresolved(&self, number: u64) -> bool {
@@ -107,6 +116,7 @@ impl Shard {
                 superseded_at: self.created_at,
                 reports: BTreeMap::new(),
                 reduced_to: None,
+                retained_fragments: FragmentSet::new(),
             });
         }
         if !self.retirement.superseded.is_empty()
@@ -137,10 +147,15 @@ impl Shard {
                 .iter()
                 .any(|&number| self.retirement.awaited_dealers.contains(&(number, requester)));
         if let Some(unresolved) = self.retirement.unresolved.clone() {
-            // Any owner can cause a later gap or an unavailable fragment, and no earlier
-            // configuration repairs either.
+            // Any owner can cause a later gap or an unavailable fragment, and no earlier share
+            // repairs either.
             let is_complete = self.retirement.has_carried_shares && self.repair.is_idle();
-            let status = MemberStatus { is_complete, unresolved };
+            let member_index = self.active.find_member_index(context.peer_id);
+            let missing_fragments = (self.repair.iter_missing_fragments())
+                .filter(|id| Some(id.member_index) == member_index)
+                .map(|id| id.compute_tag(self.active.id))
+                .collect();
+            let status = MemberStatus { is_complete, unresolved, missing_fragments };
             context.send_message(requester, self.active.id, &[], Message::Status(status));
         }
     }
@@ -152,6 +167,8 @@ impl Shard {
         status: MemberStatus,
     ) -> StepResult {
         let members = self.active.seats.map(|seat| seat.peer_id);
+        let member_index = self.active.find_member_index(from).ok_or(StepError::Ignored)?;
+        self.retirement.fragment_reports.insert(member_index, &status)?;
         let mut confirmed = Vec::new();
         for (&number, superseded) in &mut self.retirement.superseded {
             let hash = hash_value("tiwa/1/dependency", &status.unresolved.get(&number));
@@ -166,11 +183,18 @@ impl Shard {
                 superseded.reports.values().filter(|&&(other, _)| other == hash).count()
                     >= THRESHOLD
             };
-            if is_confirmed && superseded.reduced_to != Some(hash) {
+            if is_confirmed {
                 confirmed.push((number, hash));
             }
         }
         for (number, hash) in confirmed {
+            let superseded = &self.retirement.superseded[&number];
+            let mut retained = superseded.retained_fragments.keys();
+            if superseded.reduced_to == Some(hash)
+                && retained.all(|&id| self.is_fragment_needed(number, id, context.now))
+            {
+                continue;
+            }
             match status.unresolved.get(&number) {
                 None => self.erase_records(context, number, &BTreeSet::new())?,
                 Some(Dependency::Records(tags)) => self.erase_records(context, number, tags)?,
@@ -180,11 +204,22 @@ impl Shard {
                 superseded.reduced_to = Some(hash);
             }
         }
-        Ok(())
+        self.send_retained_fragments(context, from, &status)
+    }
+
+    /// Whether the active members may be unable to rebuild a version without fragment `id` of
+    /// configuration `number`.
+    fn is_fragment_needed(&self, number: u64, id: FragmentId, now: MonotonicTime) -> bool {
+        self.retirement.superseded.get(&number).is_some_and(|superseded| {
+            let is_overdue = now >= superseded.superseded_at + UNANIMITY_TIMEOUT;
+            let min_holder_count = if is_overdue { THRESHOLD } else { QUORUM };
+            self.retirement.fragment_reports.is_needed(self.active.id, id, min_holder_count)
+        })
     }
 
     /// Erases every record of configuration `number` whose tag is not in `retained_tags`, and
-    /// deletes the fragments that nothing else lists.
+    /// deletes the fragments that nothing else lists. A record whose fragment the active members
+    /// need loses only its shares.
     fn erase_records(
         &mut self,
         context: &mut Context,
@@ -198,15 +233,27 @@ impl Shard {
         let is_retained = |record_id: &_| {
             retained_tags.contains(&Dependency::compute_tag(configuration, record_id))
         };
-        scan.states.retain(|record_id, _| is_retained(record_id));
-        for (id, _) in scan.iter_fragments() {
-            fragments.remove(&id);
-        }
+        let mut needed = scan.list_stored_fragments();
+        needed.retain(|&id, _| self.is_fragment_needed(number, id, context.now));
         for &other_number in self.held.iter().filter(|&&other| other != number) {
             let other = self.get_configuration_id(other_number);
             let mut retained = load_ledger(context.store, other);
-            retained.extend(RecordScan::load(context.store, other).iter_fragments());
+            let other_scan = RecordScan::load(context.store, other);
+            retained.extend(other_scan.iter_fragments());
             fragments.retain(|id, _| !retained.contains_key(id));
+            if other_number > number && !needed.is_empty() {
+                let later = other_scan.list_stored_fragments();
+                needed.retain(|id, _| !later.contains_key(id));
+            }
+        }
+        let needed_records: BTreeSet<_> = needed.keys().map(|id| id.record_id).collect();
+        scan.states.retain(|id, _| is_retained(id) || needed_records.contains(id));
+        for (&record_id, state) in scan.states.iter_mut().filter(|(id, _)| !is_retained(id)) {
+            state.remove_shares();
+            state.save(context.store, &RecordKey { configuration, record_id });
+        }
+        for (id, _) in scan.iter_fragments() {
+            fragments.remove(&id);
         }
         for (id, stripe_count) in fragments {
             (0..stripe_count).for_each(|stripe_index| {
@@ -214,9 +261,11 @@ impl Shard {
             });
         }
         let (keys, _) = context.store.list_configuration(configuration);
-        let mut retained_keys: BTreeSet<RecordKey> =
-            keys.into_iter().filter(|key| is_retained(&key.record_id)).collect();
-        if retained_tags.is_empty() {
+        let mut retained_keys: BTreeSet<RecordKey> = keys
+            .into_iter()
+            .filter(|key| is_retained(&key.record_id) || needed_records.contains(&key.record_id))
+            .collect();
+        if retained_tags.is_empty() && needed.is_empty() {
             context.store.erase_configuration(configuration)?;
             self.held.remove(&number);
             self.retirement.superseded.remove(&number);
@@ -227,6 +276,10 @@ impl Shard {
             Row::ReducedTenure.save(context.store, configuration, &member_index);
             retained_keys.insert(Row::ReducedTenure.get_key(configuration));
         }
-        Ok(context.store.retain_records(configuration, &retained_keys)?)
+        context.store.retain_records(configuration, &retained_keys)?;
+        if let Some(superseded) = self.retirement.superseded.get_mut(&number) {
+            superseded.retained_fragments = needed;
+        }
+        Ok(())
     }
 }

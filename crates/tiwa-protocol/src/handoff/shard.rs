@@ -301,11 +301,15 @@ impl Shard {
     }
 
     pub fn get_status(&self) -> ShardStatus {
+        let mut loss = self.loss.report;
+        let unrepairable_count = self.repair.count_unrepairable_records();
+        loss.unreadable_record_count += unrepairable_count;
+        loss.lacks_fragments = unrepairable_count > 0;
         ShardStatus {
             configuration: self.active.id,
             is_serving: self.has_served && self.sealed_at.is_none(),
             has_all_shares: self.has_all_shares(|_| false),
-            loss: self.loss.report,
+            loss,
             sealed_at: self.sealed_at,
             last_seal_duration: self.last_seal_duration,
             unerased_count: self.held.range(..self.active.id.number).count(),
@@ -313,7 +317,9 @@ impl Shard {
     }
 
     pub fn has_all_shares(&self, is_exempt: impl Fn(&RecordId) -> bool) -> bool {
-        self.has_served && !self.has_gap && self.repair.iter_missing_records().all(is_exempt)
+        self.has_served
+            && !self.has_gap
+            && self.repair.iter_missing_fragments().all(|id| is_exempt(&id.record_id))
     }
 
     pub fn is_handoff_allowed(&self, now: MonotonicTime) -> bool {
@@ -368,6 +374,7 @@ impl Shard {
         self.loss.report = LossReport {
             unreadable_record_count: manifest.count_unreadable_records(),
             awaits_members: manifest.has_earlier_sources(),
+            ..LossReport::default()
         };
         context.shared.member.start_serving(
             context.directory.shard_count(),

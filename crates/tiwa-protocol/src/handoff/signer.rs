@@ -385,6 +385,7 @@ impl Shard {
         });
         self.queue_missing_fragments(context, recipient, fragments, VersionStatus::Committed);
         self.repair.is_urgent = true;
+        self.repair.dealers = dealers.into_iter().collect();
         Ok(Ok(manifest_hash))
     }
 

@@ -60,6 +60,8 @@ pub struct PeerHealth {
     pub has_stopped_voting: bool,
     /// Its shards that have unconfirmed records until earlier members return or are abandoned.
     pub unconfirmed_shards: Vec<ShardId>,
+    /// Its shards in which it lacks a fragment that it cannot rebuild.
+    pub unrepairable_shards: Vec<ShardId>,
 }
 
 /// What happened to a circuit.

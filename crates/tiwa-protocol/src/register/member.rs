@@ -15,8 +15,9 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Commit, Part, Proposal, ReadKind, ReadRequest, Receipt, RecordKey, RecordStore, Refusal, Reply,
-    ReplyBody, Request, SignedProposal, StoreError, StoreRequest, Uncertainty, Version,
+    Commit, Part, Proposal, ReadKind, ReadRequest, Receipt, RecordKey, RecordStore, Refusal,
+    RepairHints, Reply, ReplyBody, Request, SignedProposal, StoreError, StoreRequest, Uncertainty,
+    Version,
     member_release::{ReleaseSchedule, build_fired_reply},
     record_state::RecordState,
 };
@@ -75,6 +76,7 @@ pub(super) struct ServedSeat {
     pub member_index: MemberIndex,
     pub uncertainty: ShardUncertainty,
     pub schedule: ReleaseSchedule,
+    pub repair_hints: RepairHints,
 }
 
 struct Cleanup {
@@ -118,7 +120,13 @@ impl Member {
         self.shard_count = shard_count;
         self.seats.insert(
             configuration.shard,
-            ServedSeat { configuration, member_index, uncertainty, schedule: Default::default() },
+            ServedSeat {
+                configuration,
+                member_index,
+                uncertainty,
+                schedule: Default::default(),
+                repair_hints: Default::default(),
+            },
         );
     }
 
@@ -215,6 +223,9 @@ impl Member {
                 self.handle_status_query(&record, now)
             }
             Request::Attest(_) => Ok(self.attest_record(&record)),
+            Request::MissedWrite { commit, members } => {
+                Ok(self.handle_missed_write(&record, &commit, &members))
+            }
             Request::Admitted(..) | Request::Issue(_) => Err(Refusal::Malformed),
             Request::CheckIn { check_in, extension_ms } => {
                 self.handle_check_in(store, record, (check_in, extension_ms), now)
@@ -257,6 +268,7 @@ impl Member {
         ) {
             (Some(held), Some(stripe_index)) => held
                 .get_part(store, stripe_index)
+                .inspect_err(|_| self.record_damaged_piece(&record.key))
                 .map_err(|error| self.record_store_error(error))?,
             _ => None,
         };

@@ -2,13 +2,15 @@
 //!
 //! Variants are encoded by index: add new ones at the end.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
     erasure::Piece,
     keys::RecordId,
     onion::CircuitBinding,
     signature::{InvalidSignature, Signature, SigningKey, VerifyingKey},
-    vss::Share,
+    vss::{MemberIndex, Share},
 };
 
 use super::{
@@ -103,6 +105,14 @@ pub enum Request {
     Attest(RecordId),
     /// For the issuer, which answers with a [`crate::token::IssuerReply`] instead of a [`Reply`].
     Issue(Box<IssuerRequest>),
+    /// Asks a holder of a saved write to tell the members that its writer could not reach.
+    /// Answered by [`ReplyBody::Committed`] with no receipt.
+    MissedWrite {
+        /// The saved write.
+        commit: Commit,
+        /// At most 2 members.
+        members: BTreeSet<MemberIndex>,
+    },
 }
 
 /// A member's reply. The circuit authenticates its sender.
@@ -268,6 +278,7 @@ impl Request {
             | Self::CheckIn { .. }
             | Self::Admitted(..)
             | Self::Attest(_)
+            | Self::MissedWrite { .. }
             | Self::Issue(_) => None,
             Self::Store(request) => Some(&request.authorization.proposal),
             Self::Commit(request) => Some(&request.authorization.proposal),
@@ -279,6 +290,7 @@ impl Request {
         Some(match self {
             Self::Admitted(..) | Self::Issue(_) => return None,
             Self::Attest(record_id) => *record_id,
+            Self::MissedWrite { commit, .. } => commit.proposal.record_id(),
             Self::Read { request, .. }
             | Self::Collect { request, .. }
             | Self::ReleaseStatus { request, .. } => request.record_id,

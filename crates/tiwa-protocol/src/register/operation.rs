@@ -197,7 +197,8 @@ pub trait Operation {
     /// The configuration that the operation addresses. It verifies a saved write's proof.
     fn configuration(&self) -> &Configuration;
 
-    /// Makes a read that has sent no request yet ask `members` for pieces last.
+    /// Makes a read that has sent no request yet ask `members` for pieces last, and a write omit
+    /// them when it reports the members that it missed.
     fn deprioritize_members(&mut self, _members: &[PeerId]) {}
 
     /// Returns the size class of the pieces that a read expects, if it knows that.

@@ -160,6 +160,11 @@ impl RecordState {
         store.put_record(key, &Zeroizing::new(encode(&EncodedRecordState::V1(&*self))));
     }
 
+    /// Keeps only what lists the pieces.
+    pub fn remove_shares(&mut self) {
+        self.versions.iter_mut().for_each(|held| held.share = None);
+    }
+
     pub fn versions(&self) -> &[HeldVersion] {
         &self.versions
     }

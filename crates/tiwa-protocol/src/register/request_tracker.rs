@@ -54,6 +54,7 @@ pub(crate) enum TaskKind {
     Read,
     Store,
     Commit,
+    MissedWrite,
     /// The value is the index of the attempt.
     CheckIn(u8),
 }

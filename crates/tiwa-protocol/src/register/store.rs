@@ -100,6 +100,9 @@ pub trait RecordStore {
     /// Reads a piece.
     fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError>;
 
+    /// Whether a piece is listed, without reading it. An unreadable list yields false.
+    fn contains_piece(&mut self, key: &PieceKey) -> bool;
+
     /// Writes a piece. A failure is reported by the next [`Self::sync`].
     fn put_piece(&mut self, key: &PieceKey, value: &[u8]);
 
@@ -129,6 +132,8 @@ pub struct MemoryStore {
     pub is_full: bool,
     /// The negation of [`RecordStore::has_piece_space`].
     pub lacks_piece_space: bool,
+    /// The keys of the existing pieces that [`RecordStore::delete_piece`] was called for.
+    pub deleted_pieces: Vec<PieceKey>,
 }
 
 #[derive(Clone, Debug)]
@@ -220,11 +225,19 @@ impl RecordStore for MemoryStore {
         Ok(self.pieces.get_value(key))
     }
 
+    fn contains_piece(&mut self, key: &PieceKey) -> bool {
+        let MemoryTable { synced, unsynced } = &self.pieces;
+        unsynced.get(key).map_or_else(|| synced.contains_key(key), Option::is_some)
+    }
+
     fn put_piece(&mut self, key: &PieceKey, value: &[u8]) {
         self.pieces.unsynced.insert(*key, Some(value.to_vec()));
     }
 
     fn delete_piece(&mut self, key: &PieceKey) {
+        if self.contains_piece(key) {
+            self.deleted_pieces.push(*key);
+        }
         self.pieces.unsynced.insert(*key, None);
     }
 

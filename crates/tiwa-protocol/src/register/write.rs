@@ -20,6 +20,7 @@ use super::{
     request_tracker::{RequestTracker, Task, TaskKind, TaskStatus},
 };
 use crate::{
+    directory::PeerId,
     placement::{Configuration, QUORUM},
     release::ReleaseDraft,
     time::MonotonicTime,
@@ -36,6 +37,10 @@ pub const CONTENTION_TIMEOUT: Duration = Duration::from_secs(10);
 const CONTENTION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a saved write keeps trying to reach the remaining members.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long it then keeps trying to report the members that it missed.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The signers that get that report. Two may be faulty.
+const REPORT_RECIPIENT_COUNT: usize = 3;
 
 /// Which existing version a write may replace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +91,8 @@ pub struct WriteOperation {
     has_committed: bool,
     is_commit_deferred: bool,
     receipts: BTreeMap<MemberIndex, Receipt>,
+    /// The members to which the driver sends no request.
+    substituted_members: Vec<PeerId>,
     phase: Phase,
     result: Option<Result<WriteOutcome, OperationError>>,
 }
@@ -123,6 +130,10 @@ enum Phase {
     Saving,
     /// Saved, and still sending to the remaining members.
     Completing {
+        until: MonotonicTime,
+    },
+    /// Saved, and telling signers which members it missed.
+    Reporting {
         until: MonotonicTime,
     },
     Ended,
@@ -222,6 +233,7 @@ impl WriteOperation {
             has_committed: false,
             is_commit_deferred: false,
             receipts: BTreeMap::new(),
+            substituted_members: Vec::new(),
             phase: Phase::Saving,
             result: None,
         })
@@ -355,6 +367,7 @@ impl WriteOperation {
                 self.add_receipt(task.member_index, receipt)?
             }
             (_, ReplyBody::Incomplete | ReplyBody::Fired { .. })
+            | (TaskKind::MissedWrite, _)
             | (TaskKind::Commit, ReplyBody::Committed(None) | ReplyBody::Conflict(_)) => {}
             _ => return Err(FaultKind::MalformedReply),
         }
@@ -504,7 +517,44 @@ impl WriteOperation {
         }
         if matches!(self.phase, Phase::Completing { until } if until <= now || undecided_count == 0)
         {
-            self.phase = Phase::Ended;
+            self.phase = Phase::Reporting { until: now + REPORT_TIMEOUT };
+        }
+        if let Phase::Reporting { until } = self.phase {
+            let is_completed = |task| self.tracker.get_status(task) == TaskStatus::Completed;
+            if until <= now
+                || self.list_missed_members().is_empty()
+                || self.list_report_tasks().iter().all(is_completed)
+            {
+                self.phase = Phase::Ended;
+            }
+        }
+    }
+
+    /// Lists the members that were sent the version, and have not acknowledged a share of it.
+    fn list_missed_members(&self) -> BTreeSet<MemberIndex> {
+        let Attempt { staged_members, carrying_members, .. } = &self.attempt;
+        let is_missed = |index: &MemberIndex| {
+            let peer_id = self.tracker.configuration.get_seat(*index).peer_id;
+            !staged_members.contains(index)
+                && !carrying_members.contains(index)
+                && !self.substituted_members.contains(&peer_id)
+        };
+        MemberIndex::ALL.into_iter().filter(is_missed).collect()
+    }
+
+    fn list_report_tasks(&self) -> Vec<Task> {
+        let signers = self.receipts.keys().take(REPORT_RECIPIENT_COUNT);
+        signers
+            .map(|&index| Task { kind: TaskKind::MissedWrite, ..self.get_commit_task(index) })
+            .collect()
+    }
+
+    fn send_reports(&mut self) {
+        let Some(SaveProof { commit, .. }) = self.get_proof() else { return };
+        let request = Request::MissedWrite { commit, members: self.list_missed_members() };
+        for task in self.list_report_tasks() {
+            self.tracker
+                .send_if_ready(task, || RequestTemplate::Complete(Box::new(request.clone())));
         }
     }
 }
@@ -560,11 +610,19 @@ impl Operation for WriteOperation {
         &self.tracker.configuration
     }
 
+    fn deprioritize_members(&mut self, members: &[PeerId]) {
+        self.substituted_members = members.to_vec();
+    }
+
     fn poll_requests(&mut self, now: MonotonicTime) -> Vec<OutgoingRequest> {
         self.tracker.set_time(now);
         self.advance_phase(now);
         if matches!(self.phase, Phase::Delayed { .. } | Phase::Ended) {
             return Vec::new();
+        }
+        if matches!(self.phase, Phase::Reporting { .. }) {
+            self.send_reports();
+            return self.tracker.take_requests();
         }
         for member_index in MemberIndex::ALL {
             if !self.attempt.staged_members.contains(&member_index) {
@@ -596,7 +654,9 @@ impl Operation for WriteOperation {
         match self.phase {
             Phase::Delayed { until } => Some(until),
             Phase::Saving => Some(self.tracker.get_next_timeout()),
-            Phase::Completing { until } => Some(self.tracker.get_next_timeout().min(until)),
+            Phase::Completing { until } | Phase::Reporting { until } => {
+                Some(self.tracker.get_next_timeout().min(until))
+            }
             Phase::Ended => None,
         }
     }

@@ -172,6 +172,7 @@ fn build_handoff_messages(
             Message::Status(MemberStatus {
                 is_complete: false,
                 unresolved: [(16, Dependency::All)].into(),
+                missing_fragments: [17].into(),
             }),
         ),
         ("request_handoff", Message::RequestHandoff),

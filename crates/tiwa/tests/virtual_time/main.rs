@@ -3,6 +3,7 @@
 //! TLS, the overlay, consensus and SQLite are real. QUIC, threads and the command line are not
 //! covered, and the code under test draws its own random numbers, so a run does not replay.
 
+mod avoided_members;
 mod cluster;
 mod directory_recovery;
 mod faulty_peers;

@@ -8,7 +8,7 @@ use std::{
 use rand::RngExt;
 use tiwa_crypto::encoding::encode;
 use tiwa_protocol::{
-    directory::Directory,
+    directory::{Directory, PeerId},
     register::{FaultKind, IncomingRequest, MemberFault, Refusal, RequestEvent},
     time::MonotonicTime,
 };
@@ -39,6 +39,8 @@ pub(super) struct Clients {
     /// That a random operation starts in one tick.
     pub load_probability: f64,
     pub records: Vec<SimulatedRecord>,
+    /// Peers that reach other peers, but get no client's request.
+    pub unreachable_peers: Vec<PeerId>,
     /// Each operation with its record's index and its start time.
     operations: BTreeMap<usize, (ClientOperation, usize, MonotonicTime)>,
     started_count: usize,
@@ -54,6 +56,7 @@ impl Clients {
             },
             load_probability: 0.0,
             records: (0..record_count).map(|_| SimulatedRecord::generate(directory, rng)).collect(),
+            unreachable_peers: Vec::new(),
             operations: BTreeMap::new(),
             started_count: 0,
         }
@@ -104,7 +107,9 @@ impl Cluster {
 
     pub fn handle_client_event(&mut self, event: ClientEvent) {
         match event {
-            ClientEvent::Request(circuit, _) if !self.get_peer(circuit.peer_id).is_reachable() => {}
+            ClientEvent::Request(circuit, _)
+                if !self.get_peer(circuit.peer_id).is_reachable()
+                    || self.clients.unreachable_peers.contains(&circuit.peer_id) => {}
             ClientEvent::Request(circuit, message) => {
                 let requests = [IncomingRequest {
                     message: encode(&message.request),

@@ -8,6 +8,7 @@ mod byzantine_scripts;
 mod clients;
 mod cluster;
 mod fault_scripts;
+mod fragment_scripts;
 mod obstruction_scripts;
 mod release;
 mod resource_scripts;

@@ -13,7 +13,7 @@ use super::{
     adversary::Misbehavior,
     byzantine_scripts,
     cluster::{Cluster, Peer},
-    fault_scripts, obstruction_scripts,
+    fault_scripts, fragment_scripts, obstruction_scripts,
     release::{scripts as release_scripts, splicing},
     resource_scripts,
 };
@@ -42,6 +42,14 @@ pub enum ChurnScenario {
     LateSeals,
     /// One member misses writes, and another loses pieces.
     SilentDamage,
+    /// Five members are removed, and the only ones that return cannot join again.
+    RefusedReturns,
+    /// The holder of a fifth fragment departs, and cannot send it until it has joined again.
+    StalledHolder,
+    /// Pairs of members lose pieces that their record states list, between handoffs.
+    LostPieces,
+    /// Two healthy members miss writes, and 35 s later 3 holders lose their disks.
+    MissedWrites,
     /// A fifth of the peers are cut off for a minute.
     MassPartition,
     /// A day passes without a handoff.
@@ -162,6 +170,10 @@ impl ChurnScenario {
             Self::NetworkRestart => fault_scripts::restart_network,
             Self::LateSeals => fault_scripts::delay_seals,
             Self::SilentDamage => fault_scripts::damage_members,
+            Self::RefusedReturns => fragment_scripts::refuse_returning_members,
+            Self::StalledHolder => fragment_scripts::stall_last_holder,
+            Self::LostPieces => fragment_scripts::lose_listed_pieces,
+            Self::MissedWrites => fragment_scripts::miss_writes,
             Self::MassPartition => fault_scripts::partition_many_peers,
             Self::Refresh => fault_scripts::skip_one_day,
             Self::Departure => fault_scripts::leave_network,

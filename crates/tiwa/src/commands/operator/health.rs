@@ -47,7 +47,7 @@ pub struct StatusArguments {
 enum NetworkState {
     Healthy,
     /// An authority or an issuer is unreachable, no guard serves, a peer lacks a link, or a shard has
-    /// under 9 live members or unconfirmed records.
+    /// under 9 live members, unconfirmed records or records with under 5 fragments.
     Degraded,
     /// The authorities make no epoch.
     Stalled,
@@ -82,6 +82,8 @@ struct NetworkHealth {
     abandoned_shard_count: usize,
     /// The shards that serve, but wait for earlier members.
     unconfirmed_shards: BTreeSet<ShardId>,
+    /// The shards whose members hold under 5 fragments of a record.
+    unrepairable_shards: BTreeSet<ShardId>,
     shard_count: u32,
     /// Shards with under 7 live members, which refuse requests.
     unavailable_shard_count: usize,
@@ -166,7 +168,10 @@ impl NetworkHealth {
             .count();
         let disconnected_peers: Vec<_> =
             answers.iter().filter(|(_, it)| !it.is_connected).map(|(&id, _)| id).collect();
-        let unconfirmed_shards = collect_unconfirmed_shards(directory, answers);
+        let unconfirmed_shards =
+            collect_reported_shards(directory, answers, |it| &it.unconfirmed_shards);
+        let unrepairable_shards =
+            collect_reported_shards(directory, answers, |it| &it.unrepairable_shards);
         let state = if !is_advancing {
             NetworkState::Stalled
         } else if degraded_shards.is_empty()
@@ -175,6 +180,7 @@ impl NetworkHealth {
             && live_guard_count > 0
             && disconnected_peers.is_empty()
             && unconfirmed_shards.is_empty()
+            && unrepairable_shards.is_empty()
         {
             NetworkState::Healthy
         } else {
@@ -207,6 +213,7 @@ impl NetworkHealth {
                 .collect(),
             abandoned_shard_count: directory.iter_abandoned_configurations().count(),
             unconfirmed_shards,
+            unrepairable_shards,
             shard_count: directory.shard_count(),
             unavailable_shard_count: degraded_shards
                 .partition_point(|shard| shard.live_member_count < QUORUM),
@@ -242,6 +249,7 @@ impl NetworkHealth {
             (self.live_guard_count == 0, "no guard is live, so no user can connect".to_owned()),
             (!disconnected.is_empty(), format!("peers {disconnected:?} lack a link; if that lasts, a firewall blocks UDP at one end")),
             (!self.unconfirmed_shards.is_empty(), format!("{} shards have unconfirmed records; if their missing members will not return, decide `abandon-shards`", self.unconfirmed_shards.len())),
+            (!self.unrepairable_shards.is_empty(), format!("{} shards have records with under {THRESHOLD} fragments; start the peers that have stopped or left, which keep theirs", self.unrepairable_shards.len())),
             (self.abandoned_shard_count > 0, format!("{} shards were abandoned, and may have lost records", self.abandoned_shard_count)),
             (self.stable_address_count == 0, "no group lists a stable address for returning devices; run `tiwa group set-addresses`".to_owned()),
             (self.changes_since_checkpoint >= CHECKPOINT_INTERVAL, format!("the authorities have changed {} times since the last checkpoint; decide `checkpoint`", self.changes_since_checkpoint)),
@@ -312,19 +320,20 @@ impl NetworkHealth {
     }
 }
 
-/// Returns the shards that at least 5 of their members, and so an honest one, report as unconfirmed.
-fn collect_unconfirmed_shards(
+/// Returns the shards that at least 5 of their members, and so an honest one, list in `get_shards`.
+fn collect_reported_shards(
     directory: &Directory,
     answers: &BTreeMap<PeerId, PeerHealth>,
+    get_shards: impl Fn(&PeerHealth) -> &[ShardId],
 ) -> BTreeSet<ShardId> {
     let reports: BTreeSet<_> = (answers.iter())
-        .flat_map(|(&id, answer)| answer.unconfirmed_shards.iter().map(move |&shard| (shard, id)))
+        .flat_map(|(&id, answer)| get_shards(answer).iter().map(move |&shard| (shard, id)))
         .collect();
-    let is_unconfirmed = |&shard: &ShardId| {
+    let is_reported = |&shard: &ShardId| {
         let seats = directory.get_configuration(shard).seats;
         seats.iter().filter(|seat| reports.contains(&(shard, seat.peer_id))).count() >= THRESHOLD
     };
-    (0..directory.shard_count()).map(ShardId).filter(is_unconfirmed).collect()
+    (0..directory.shard_count()).map(ShardId).filter(is_reported).collect()
 }
 
 async fn poll_peers(directory: &Directory) -> BTreeMap<PeerId, PeerHealth> {

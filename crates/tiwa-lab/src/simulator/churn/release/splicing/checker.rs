@@ -10,6 +10,7 @@ use tiwa_crypto::{
     vss::{Commitments, MemberIndex, Polynomial, Share},
 };
 use tiwa_protocol::{
+    directory::PeerId,
     placement::{ConfigurationId, get_shard},
     register::{MemoryStore, ReadOperation, ReadOutcome, ReadValue, RecordStore},
 };
@@ -56,6 +57,12 @@ impl Cluster {
             _ => false,
         };
         is_reduced && !party.members.is_empty()
+    }
+
+    /// Counts the shares in the record states of `peer_id`.
+    pub fn count_stored_shares(&mut self, peer_id: PeerId) -> usize {
+        let versions = list_stored_versions(&mut self.get_peer(peer_id).store);
+        versions.iter().filter(|stored| stored.share.is_some()).count()
     }
 
     /// Reports each secret and envelope of an unfired honest version that the faulty party has.

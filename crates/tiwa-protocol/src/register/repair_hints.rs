@@ -1,0 +1,50 @@
+//! What requests of clients show about missing shares and pieces, so that no repair waits for an audit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tiwa_crypto::{
+    keys::RecordId,
+    vss::{MemberIndex, SHARE_COUNT},
+};
+
+use super::{Commit, Member, RecordKey, ReplyBody, member::OpenRecord};
+use crate::placement::{QUORUM, ShardId};
+
+/// The hints of one seat since the latest tick.
+#[derive(Default)]
+pub(crate) struct RepairHints {
+    /// The commits that each other member has not acknowledged to their writers.
+    pub missed_commits: BTreeMap<MemberIndex, BTreeMap<RecordId, Commit>>,
+    /// The records of which this member could not read a piece.
+    pub damaged_records: BTreeSet<RecordId>,
+}
+
+impl Member {
+    pub(crate) fn take_repair_hints(&mut self, shard: ShardId) -> Option<RepairHints> {
+        self.seats.get_mut(&shard).map(|seat| std::mem::take(&mut seat.repair_hints))
+    }
+
+    /// The reply is the same whether or not the member holds `commit`.
+    pub(super) fn handle_missed_write(
+        &mut self,
+        record: &OpenRecord,
+        commit: &Commit,
+        members: &BTreeSet<MemberIndex>,
+    ) -> ReplyBody {
+        if record.state.get_highest_commit().as_ref() == Some(commit)
+            && let Some(seat) = self.seats.get_mut(&record.key.configuration.shard)
+        {
+            for &member_index in members.iter().take(SHARE_COUNT - QUORUM) {
+                let commits = seat.repair_hints.missed_commits.entry(member_index).or_default();
+                commits.insert(record.key.record_id, commit.clone());
+            }
+        }
+        ReplyBody::Committed(None)
+    }
+
+    pub(super) fn record_damaged_piece(&mut self, key: &RecordKey) {
+        if let Some(seat) = self.seats.get_mut(&key.configuration.shard) {
+            seat.repair_hints.damaged_records.insert(key.record_id);
+        }
+    }
+}

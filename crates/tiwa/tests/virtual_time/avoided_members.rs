@@ -1,0 +1,56 @@
+//! Writes of a device that has just shown its address to 2 members.
+
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+
+use futures_util::{FutureExt, future::BoxFuture};
+use tiwa_client::{Plaintext, Precondition, RecordKeys, Vault};
+use tiwa_transport::{ByteStream, Dialer};
+use tokio::time::{Instant, sleep_until};
+
+use crate::{
+    cluster::{Cluster, run_scenario, sleep_s},
+    network::VirtualDialer,
+    owner::{Owner, count_received_releases, read_text, save_text, set_release},
+};
+
+/// The 3 guards time out after 9 s, and the second storage peer is contacted 2 s later.
+const OUTAGE_DURATION: Duration = Duration::from_secs(17);
+
+#[derive(Debug)]
+struct InterruptedDialer {
+    dialer: VirtualDialer,
+    restored_at: Instant,
+}
+
+impl Dialer for InterruptedDialer {
+    fn open_stream(&self, address: SocketAddr) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
+        sleep_until(self.restored_at).then(move |()| self.dialer.open_stream(address)).boxed()
+    }
+}
+
+async fn read_across_outage(cluster: &Cluster, owner: &Owner, vault: Vault) -> Vault {
+    let vault = cluster.reopen_device(owner, vault).await;
+    let (dialer, restored_at) = (cluster.create_user_dialer(), Instant::now() + OUTAGE_DURATION);
+    let vault = vault.with_dialer(Arc::new(InterruptedDialer { dialer, restored_at }));
+    assert_eq!(read_text(&vault, "notes").await, "content");
+    vault
+}
+
+#[test]
+fn write_after_a_link_outage_reaches_9_members_and_a_cancellation_does_not_wait() {
+    run_scenario(12, 1, async |cluster| {
+        let (owner, vault) = cluster.create_owner();
+        save_text(&vault, "notes", "content").await;
+        set_release(&vault, "notes", Duration::from_secs(55)).await;
+        let vault = read_across_outage(cluster, &owner, vault).await;
+        assert!(vault.cancel_release("notes").await.unwrap());
+
+        let client = tiwa_client::Client::new(vault.network(), &owner.seed);
+        let keys = RecordKeys::derive(&owner.seed, &vault.network().directory().network_id(), 99);
+        let plaintext = Plaintext { name: String::new(), content: vec![1] };
+        let saved = client.write(&keys, Some(plaintext), Precondition::Overwrite(None)).await;
+        assert_eq!(saved.unwrap().wait_for_all_receipts().await.receipts.len(), 9);
+        sleep_s(20).await;
+        assert_eq!(count_received_releases(&vault).await, 0);
+    });
+}
