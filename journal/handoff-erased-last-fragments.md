@@ -31,7 +31,8 @@ Five members with a failed repair make `network status` `degraded`. Records that
 ## Tests
 
 The simulator now checks each deletion of a piece, in every scenario: it must leave 5 pieces of that stripe of the latest saved
-version. `refused-returns` is the tester's case, and `stalled-holder` the general one.
+version. `refused-returns` is the tester's case, and `stalled-holder` the general one. Both lose records in 6 of 6 seeds
+without the fix. The first version of the check never applied, because it compared a field that these scenarios do not set.
 
 ## Cost
 

@@ -11,7 +11,7 @@ use tiwa_protocol::{
 };
 
 use super::{adversary::Misbehavior, cluster::Cluster};
-use crate::simulator::invariants::WriteActivity;
+use crate::history::{Action, WriteResult};
 
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(180);
 /// The documented time from a saved write until the handoff for the members that missed it ends.
@@ -91,14 +91,7 @@ impl Cluster {
     /// pieces of a stripe of a record's latest version.
     pub fn check_deleted_pieces(&mut self, deleted_keys: &[PieceKey]) {
         for &key in deleted_keys {
-            let is_latest = self.clients.records.iter().any(|record| {
-                let WriteActivity { started_count, ended_count, highest_proposed, highest_saved } =
-                    record.activity;
-                [highest_proposed, highest_saved] == [Some(key.version); 2]
-                    && started_count == ended_count
-                    && record.keys.record_id() == key.record_id
-            });
-            if !is_latest {
+            if !self.is_latest_version(&key) {
                 continue;
             }
             let mut indexes = MemberIndex::ALL.to_vec();
@@ -111,6 +104,23 @@ impl Cluster {
                 "no peer deletes one of the last 5 fragments of a saved version",
             );
         }
+    }
+
+    /// Whether the version of `key` was saved after every other write of its record had ended.
+    fn is_latest_version(&self, key: &PieceKey) -> bool {
+        let mut writes = self.report.history.iter().rev().filter(|entry| {
+            entry.record_id == key.record_id && matches!(entry.action, Action::Write { .. })
+        });
+        let Some(last) = writes.next() else { return false };
+        let Action::Write { outcome: WriteResult::Saved { version, .. }, .. } = last.action else {
+            return false;
+        };
+        version == key.version
+            && writes.all(|other| other.end_us <= last.start_us)
+            && self.clients.records.iter().any(|record| {
+                record.activity.started_count == record.activity.ended_count
+                    && record.activity.highest_saved == Some(version)
+            })
     }
 
     fn delete_first_pieces(&mut self, peer_id: PeerId) {
