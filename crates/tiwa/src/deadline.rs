@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use jiff::{Timestamp, ZonedDateTime, civil::DateTime, tz::TimeZone};
+use jiff::{Timestamp, ZonedDateTime, civil::DateTime, fmt::temporal::Pieces, tz::TimeZone};
 
 /// Each unit's seconds, the name that is shown, and its other spellings.
 const UNITS: [(u64, &str, &[&str]); 5] = [
@@ -61,22 +61,23 @@ pub fn parse_time(text: &str) -> Result<u64, String> {
 fn parse_time_in(text: &str, local_zone: Option<TimeZone>) -> Result<u64, String> {
     let mut words = text.split_whitespace();
     let mut text = words.next().unwrap_or_default().to_owned();
+    let format_error = || format!("this is not a valid date and time; {TIME_FORMAT}");
     for word in words {
-        text += if text.contains(':') { "" } else { "T" };
+        // The date has no letter, so one shows that the time has started.
+        let is_suffix = text.contains(['T', 't']) && !word.starts_with(char::is_numeric);
+        text += if is_suffix && !word.starts_with(':') { "" } else { "T" };
         text += if word.eq_ignore_ascii_case("utc") { "Z" } else { word };
     }
+    // The parser skips annotations such as `[u-ca=hebrew]`.
+    let pieces = Pieces::parse(&text).ok().filter(|_| !text.contains('='));
+    let pieces = pieces.ok_or_else(format_error)?;
     // A date alone could mean the start or the end of that day.
-    let Some((_, suffix)) = text.split_once(':') else {
-        return Err(format!("the time of day is missing; {TIME_FORMAT}"));
-    };
-    let describe_error = |_| format!("this is not a valid date and time; {TIME_FORMAT}");
-    let (offset, zone_name) = suffix
-        .split_once('[')
-        .map_or((suffix, None), |(offset, zone)| (offset, Some(zone.trim_end_matches(']'))));
-    let timestamp = match zone_name {
-        _ if !offset.contains(['Z', 'z', '+', '-']) => {
-            let time: DateTime = text.parse().map_err(describe_error)?;
-            let zone = zone_name.map_or(local_zone, |name| TimeZone::get(name).ok());
+    let time = pieces.time().ok_or(format!("the time of day is missing; {TIME_FORMAT}"))?;
+    let describe_error = |_| format_error();
+    let timestamp = match pieces.time_zone_annotation() {
+        annotation if pieces.offset().is_none() => {
+            let time = DateTime::from_parts(pieces.date(), time);
+            let zone = annotation.map_or(local_zone, |annotation| annotation.to_time_zone().ok());
             let zone =
                 zone.ok_or("the time zone is unknown; add UTC or an offset such as +01:00")?;
             zone.to_ambiguous_timestamp(time).unambiguous().map_err(|_| {
@@ -182,6 +183,52 @@ mod tests {
             );
         }
         assert!(parse_time_in("2031-03-14 18:00", None).unwrap_err().contains("zone is unknown"));
+    }
+
+    /// Covers every combination of the spellings of each part.
+    #[test]
+    fn every_part_of_a_time_is_applied_or_the_time_is_refused() {
+        const MIDNIGHT_S: i64 = 1_931_212_800;
+        let dates = ["2031-03-14T", "2031-03-14t", "2031-03-14 ", "20310314T", "20310314 "];
+        let times =
+            [("18", 0), ("1830", 1800), ("18:30", 1800), ("183015", 1815), ("18:30:15", 1815)];
+        let offsets = [
+            ("", None),
+            ("Z", Some(0)),
+            ("UTC", Some(0)),
+            ("-05", Some(-18_000)),
+            ("-0500", Some(-18_000)),
+            ("-05:00", Some(-18_000)),
+            ("+05:30", Some(19_800)),
+            ("+05:30:10", Some(19_810)),
+        ];
+        let zones = [("", None), ("[UTC]", Some(0)), ("[-05:00]", Some(-18_000))];
+        let verify_text = |text: &str, expected_s: Option<i64>| {
+            let result = parse_time_in(text, Some(get_zone()));
+            if let Ok(time_ms) = result {
+                assert_eq!(Some(time_ms as i64 / 1000), expected_s, "{text}");
+            }
+            for suffix in ["[u-ca=hebrew]", "[UTC][UTC]", " pm", " 30", " :30"] {
+                let text = format!("{text}{suffix}");
+                assert!(parse_time_in(&text, Some(get_zone())).is_err(), "{text}");
+            }
+            result.is_ok()
+        };
+        assert!(verify_text("2031-03-14T18-05:00", Some(MIDNIGHT_S + 23 * 3600)));
+        for (offset, offset_s) in offsets {
+            for (zone, zone_s) in zones {
+                // `Z` fixes the instant, and a zone after it only says how to display that.
+                let is_consistent =
+                    offset_s.zip(zone_s).is_none_or(|(left, right)| left == 0 || left == right);
+                let hour_s = MIDNIGHT_S + 18 * 3600 - offset_s.or(zone_s).unwrap_or(3600);
+                for (time, time_s) in times {
+                    for (date, space) in dates.iter().flat_map(|date| [(date, ""), (date, " ")]) {
+                        let text = format!("{date}{time}{space}{offset}{space}{zone}");
+                        verify_text(&text, is_consistent.then_some(hour_s + time_s));
+                    }
+                }
+            }
+        }
     }
 
     #[test]
