@@ -1,9 +1,9 @@
 //! `tiwa address` and `tiwa inbox`.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     fs::File,
-    io::Read,
+    io::{ErrorKind, Read},
     path::{Path, PathBuf},
     sync::atomic::AtomicU64,
     time::{Duration, Instant},
@@ -109,20 +109,21 @@ struct Collector<'a> {
 }
 
 impl Collector<'_> {
-    /// Ends only if printing fails or a scan error is not retryable, never because of one envelope.
+    /// Retries after every error of the network or a disk, and never ends because of one envelope.
     async fn watch_feeds(&mut self, is_json: bool) -> Result<Report> {
-        let mut last_warning = None;
+        let (mut last_warning, mut unprinted_reports) = (None, VecDeque::new());
         loop {
             let result = self.collect_new_releases().await;
             let PartialReport { report, error } = match result {
-                Err(error) if error.downcast_ref().is_some_and(VaultError::is_retryable) => {
+                Err(error) if error.downcast_ref().is_some_and(is_scan_retryable) => {
                     PartialReport { error: Some(error), ..PartialReport::default() }
                 }
                 result => result?,
             };
             if !report.text.is_empty() {
-                report.print_as(is_json)?;
+                unprinted_reports.push_back(report);
             }
+            let error = print_reports(&mut unprinted_reports, is_json).err().or(error);
             let warning = error.as_ref().map(|error| format!("warning: {error:#}; retrying"));
             warning
                 .iter()
@@ -145,7 +146,7 @@ impl Collector<'_> {
             stream::iter(&inbox.envelopes).map(|envelope| self.collect_release(envelope));
         let results: Vec<_> = collections.buffered(MAX_CONCURRENT_COLLECTIONS).collect().await;
         let (mut report, mut rows) = (Report::default(), Vec::new());
-        let mut error: Option<anyhow::Error> = None;
+        let mut errors = Vec::new();
         let release_times_ms = self.vault.load_release_times_ms();
         for (envelope, result) in inbox.envelopes.iter().zip(results) {
             let id = envelope.get_id();
@@ -160,7 +161,7 @@ impl Collector<'_> {
                     }
                     report.text += &(escape_controls(&text, &[]) + "\n");
                     if json["state"] == "deferred" {
-                        error.get_or_insert_with(|| anyhow!("release {id} was not downloaded"));
+                        errors.insert(0, anyhow!("release {id} was not downloaded"));
                         self.retry_times
                             .insert(id, Instant::now() + PERSISTENT_FAILURE_RETRY_DELAY);
                     } else {
@@ -174,16 +175,15 @@ impl Collector<'_> {
                         self.retry_times
                             .insert(id, Instant::now() + PERSISTENT_FAILURE_RETRY_DELAY);
                     }
-                    if let Some(previous) = error.replace(cause).filter(is_persistent_failure) {
-                        print_progress(&format!("warning: {previous:#}"));
-                    }
+                    errors.push(cause);
                 }
             }
         }
         let feed_count = inbox.unread_feed_count + inbox.unconfirmed_feed_count;
         if feed_count > 0 {
-            error.get_or_insert(VaultError::IncompleteFeeds(feed_count).into());
+            errors.insert(0, VaultError::IncompleteFeeds(feed_count).into());
         }
+        let error = select_error(errors);
         report.json = json!({ "releases": rows, "complete": error.is_none() });
         Ok(PartialReport { report, error })
     }
@@ -247,6 +247,32 @@ impl Collector<'_> {
     }
 }
 
+/// A missing state directory was wiped, so it does not return.
+fn is_scan_retryable(error: &VaultError) -> bool {
+    error.is_retryable()
+        || matches!(error, VaultError::Io { source, .. } if source.kind() != ErrorKind::NotFound)
+}
+
+/// Prints and removes `reports` in order, up to the first failure.
+fn print_reports(reports: &mut VecDeque<Report>, is_json: bool) -> Result<()> {
+    while let Some(report) = reports.front() {
+        report.print_as(is_json)?;
+        reports.pop_front();
+    }
+    Ok(())
+}
+
+/// Returns the last retryable error, whose exit code says that a release may be missing, or else
+/// the last error. It prints the other persistent failures as warnings.
+fn select_error(mut errors: Vec<anyhow::Error>) -> Option<anyhow::Error> {
+    errors.sort_by_key(|error| error.downcast_ref().is_some_and(VaultError::is_retryable));
+    let selected = errors.pop();
+    for error in errors.into_iter().filter(is_persistent_failure) {
+        print_progress(&format!("warning: {error:#}"));
+    }
+    selected
+}
+
 /// Whether `error` will probably recur in the next scan.
 fn is_persistent_failure(error: &anyhow::Error) -> bool {
     let cause = error.downcast_ref::<VaultError>();
@@ -271,6 +297,13 @@ fn read_identity_file(path: &Path) -> Result<Vec<Identity>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn incomplete_scan_outranks_a_deferred_release() {
+        let errors = vec![VaultError::IncompleteFeeds(1).into(), anyhow!("not downloaded")];
+        let error = select_error(errors).unwrap();
+        assert!(matches!(error.downcast_ref(), Some(VaultError::IncompleteFeeds(1))));
+    }
 
     #[test]
     fn missing_chunks_and_io_errors_are_persistent_failures() {

@@ -89,7 +89,13 @@ fn fire_and_collect(network: &TestNetwork, recipient: &Device) -> Value {
     fs::write(owner.get_path("key.txt"), format!("\u{feff}# created\r\n{AGE_IDENTITY}\r\n"))
         .unwrap();
     let mut command = owner.build_command("inbox --watch --identity key.txt");
-    let mut watcher = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    // Like a full disk, this makes every update of the state fail.
+    let lock_path = owner.get_path("home/index.lock");
+    fs::remove_file(&lock_path).and_then(|()| fs::create_dir(&lock_path)).unwrap();
+    let mut watcher = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut warnings = BufReader::new(watcher.stderr.take().unwrap()).lines();
+    assert!(warnings.any(|line| line.unwrap().contains("index.lock")));
+    fs::remove_dir(lock_path).unwrap();
     let line = BufReader::new(watcher.stdout.take().unwrap()).lines().next();
     watcher.kill().unwrap();
     watcher.wait().unwrap();
