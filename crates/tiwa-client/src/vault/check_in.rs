@@ -147,7 +147,7 @@ impl Vault {
         let cache = self.state.load_releases([])?;
         let pass = Pass::new(cache, true, options.retry_timeout, &on_progress);
         let vault = self.fork_connection();
-        let report = tokio::select! {
+        let mut report = tokio::select! {
             biased;
             never = self.pause_transfers() => match never {},
             report = vault.visit_releases(&pass, options.spread) => report,
@@ -155,6 +155,7 @@ impl Vault {
         };
         // The checkpoint is only a cache, and a full disk must not hide the outcome.
         let _ = vault.close().await;
+        self.acknowledge_reported_firings(&mut report);
         Ok(report)
     }
 
@@ -185,7 +186,7 @@ impl Vault {
         let (visits, mut discovery) = tokio::join!(visits, discover);
         let versions: Vec<_> = visits.iter().map(Visit::to_version).collect();
         let (report, index_result) = tokio::join!(
-            self.build_report(&pass.cache, visits, pass.is_check_in),
+            self.build_report(&pass.cache, visits),
             self.reconcile_release_index(&mut discovery, &versions)
         );
         ReleaseReport {

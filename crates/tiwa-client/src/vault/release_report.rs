@@ -52,7 +52,7 @@ pub enum ReleaseState {
     Postponed,
     /// The release has fired.
     Fired {
-        /// Whether neither an earlier check-in nor [`Vault::acknowledge_firing`] has reported it.
+        /// Whether neither a check-in without errors nor [`Vault::acknowledge_firing`] has reported it.
         /// It is false in a check-in that cannot store that, because each later one would repeat it.
         is_new: bool,
     },
@@ -126,26 +126,45 @@ impl Vault {
             || index.records.get(&record_index).and_then(CachedRecord::as_release).is_some()
             || index.intents.contains(&Intent::for_release(record_index));
         let discovery_error = visit.state.take_if(|_| !may_have_release).and_then(Result::err);
-        Ok(ReleaseReport { discovery_error, ..self.build_report(&index, vec![visit], false).await })
+        Ok(ReleaseReport { discovery_error, ..self.build_report(&index, vec![visit]).await })
     }
 
     /// Records that the owner knows that the release of `name` has fired, if this device knows it.
     pub fn acknowledge_firing(&self, name: &str) -> Result<(), VaultError> {
-        let record_index = derive_record_index(&self.seed, &normalize_name(name)?);
+        self.acknowledge_firings(&[&normalize_name(name)?])
+    }
+
+    fn acknowledge_firings(&self, names: &[&str]) -> Result<(), VaultError> {
         let update = |index: &mut Index| {
-            let fired = index.records.get_mut(&record_index).filter(|record| record.is_fired());
-            fired.into_iter().for_each(|record| record.record_firing(Firing::Acknowledged));
+            for name in names {
+                let record = index.records.get_mut(&derive_record_index(&self.seed, name));
+                let fired = record.filter(|record| record.is_fired());
+                fired.into_iter().for_each(|record| record.record_firing(Firing::Acknowledged));
+            }
         };
         self.update_index(update).map(drop)
     }
 
+    /// Acknowledges the new firings in the `report` of a check-in, unless it has an error: its caller
+    /// then reports that error, and repeats the check-in.
+    pub(super) fn acknowledge_reported_firings(&self, report: &mut ReleaseReport) {
+        let has_error = report.discovery_error.is_some()
+            || report.releases.iter().any(|release| release.state.is_err());
+        let new_firings: Vec<_> = (report.releases.iter_mut())
+            .filter(|release| matches!(release.state, Ok(ReleaseState::Fired { is_new: true })))
+            .collect();
+        let names = Vec::from_iter(new_firings.iter().map(|release| release.name.as_str()));
+        if self.state.is_in_memory()
+            || (!has_error && !names.is_empty() && self.acknowledge_firings(&names).is_err())
+        {
+            for release in new_firings {
+                release.state = Ok(ReleaseState::Fired { is_new: false });
+            }
+        }
+    }
+
     /// Stores what `visits` found, with one update of the index if it differs from `index`.
-    pub(super) async fn build_report(
-        &self,
-        index: &Index,
-        visits: Vec<Visit>,
-        is_check_in: bool,
-    ) -> ReleaseReport {
+    pub(super) async fn build_report(&self, index: &Index, visits: Vec<Visit>) -> ReleaseReport {
         let reads = stream::iter(visits)
             .map(|visit: Visit| async { (self.read_visited_version(index, &visit).await, visit) });
         let visits: Vec<_> = reads.buffer_unordered(MAX_CONCURRENT_READS).collect().await;
@@ -154,18 +173,19 @@ impl Vault {
             check_in_times.extend(visit.check_in_ms.map(|time_ms| (visit.record_index, time_ms)));
             let Some(mut record) = record.clone() else { continue };
             if matches!(visit.state, Some(Err(VaultError::Fired))) {
-                record.record_firing(if is_check_in { Firing::Acknowledged } else { Firing::Seen });
+                record.record_firing(Firing::Seen);
             }
             if index.records.get(&visit.record_index) != Some(&record) {
                 changed_records.push((visit.record_index, record));
             }
         }
         // These are only caches, and a full disk must not hide the outcome.
-        let is_stored = changed_records.is_empty() || self.cache_records(&changed_records).is_ok();
+        if !changed_records.is_empty() {
+            let _ = self.cache_records(&changed_records);
+        }
         let _ = self.cache_check_in_times(&check_in_times);
-        let reports_new_firings = !is_check_in || (is_stored && !self.state.is_in_memory());
-        let releases = (visits.into_iter())
-            .filter_map(|(record, visit)| describe_visit(visit, record, reports_new_firings));
+        let releases =
+            (visits.into_iter()).filter_map(|(record, visit)| describe_visit(visit, record));
         ReleaseReport::new(releases.collect(), index)
     }
 
@@ -184,16 +204,12 @@ impl Vault {
 }
 
 /// Adds the terms in `record`, the visited version. Returns `None` if it has no release.
-fn describe_visit(
-    visit: Visit,
-    record: Option<CachedRecord>,
-    reports_new_firings: bool,
-) -> Option<ReleaseInfo> {
+fn describe_visit(visit: Visit, record: Option<CachedRecord>) -> Option<ReleaseInfo> {
     let release = record.as_ref().and_then(CachedRecord::as_release);
     let state = match visit.state? {
         Err(VaultError::Fired) => {
             let is_new = release.is_none_or(|release| release.firing < Firing::Acknowledged);
-            Ok(ReleaseState::Fired { is_new: is_new && reports_new_firings })
+            Ok(ReleaseState::Fired { is_new })
         }
         Ok(ReleaseState::Pending { deadline_ms, remaining_ms }) => {
             let age_ms = visit.saved_at.map_or(0, |time| time.elapsed().as_millis() as u64);
