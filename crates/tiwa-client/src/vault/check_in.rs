@@ -3,19 +3,20 @@
 use std::{
     collections::BTreeSet,
     convert::Infallible,
+    future::pending,
     sync::{Mutex, PoisonError},
     time::Duration,
 };
 
 use futures_util::{StreamExt, stream};
 use tokio::{
-    sync::{Semaphore, mpsc},
-    time::sleep,
+    sync::{Notify, Semaphore, mpsc},
+    time::{sleep, timeout},
 };
 
 use super::{
     ReleaseInfo, ReleaseReport, Vault, VaultError,
-    deadlines::schedule_check_ins,
+    deadlines::CheckInSchedule,
     index::{Index, Intent},
     outage::{OUTAGE_TIMEOUT, Outage},
     release_index::ReleaseEntries,
@@ -26,13 +27,14 @@ use super::{
 const FIRST_REMINDER_DELAY: Duration = Duration::from_secs(10);
 /// With a spread, the interval is a tenth of that if it is longer.
 const MIN_REMINDER_INTERVAL: Duration = Duration::from_secs(30);
+/// No check-in is delayed further if the network's time or the release index takes longer to read.
+const SCHEDULE_VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The timing of [`Vault::check_in_with`].
 #[derive(Clone, Copy, Debug)]
 pub struct CheckInOptions {
     /// The releases that this device knows are postponed at random times within this, or within 1% of
-    /// the time until the earliest of their cached deadlines if that is less. A deadline that another
-    /// device has brought forward may pass meanwhile. The default is 0.
+    /// the time until the earliest of their deadlines if that is less. The default is 0.
     pub spread: Duration,
     /// No retry starts later than this after a release's first failure. The default is 10 minutes.
     pub retry_timeout: Duration,
@@ -163,12 +165,16 @@ impl Vault {
     /// for a write of that index or the download of a record.
     pub(super) async fn visit_releases(&self, pass: &Pass<'_>, spread: Duration) -> ReleaseReport {
         self.store_own_terms(&pass.cache);
-        let known_targets = self.list_known_targets(pass, spread);
+        let schedule = &CheckInSchedule::new(self.list_cached_deadlines(&pass.cache), spread);
+        let (known_targets, entries_read) =
+            (self.list_known_targets(pass, schedule), &Notify::new());
         let (sender, mut found_targets) = mpsc::unbounded_channel();
         let known_names = known_targets.iter().map(|target| target.name.clone());
         let names = Mutex::new(BTreeSet::from_iter(known_names));
         // Dropping this closure ends `found_targets`.
         let add_targets = move |mut entries: ReleaseEntries| {
+            schedule.apply_entries(&entries);
+            entries_read.notify_one();
             let mut names = names.lock().unwrap_or_else(PoisonError::into_inner);
             entries.retain(|name, _| names.insert(name.clone()));
             let release_count = names.len();
@@ -177,13 +183,28 @@ impl Vault {
                 let _ = sender.send(Target { interval_ms, ..Target::new(name, release_count) });
             }
         };
-        let discover = async move { self.discover_releases(pass, &add_targets).await };
+        let discover = async move {
+            let discovery = self.discover_releases(pass, &add_targets).await;
+            if discovery.error.is_some() {
+                schedule.cancel_delays();
+            }
+            discovery
+        };
         let visits = stream::iter(known_targets)
             .chain(stream::poll_fn(move |context| found_targets.poll_recv(context)))
-            .map(|target: Target| self.visit_until_answered(pass, target))
+            .map(|target: Target| async move {
+                if target.is_scheduled {
+                    schedule.wait_until_due(&target.name).await;
+                }
+                self.visit_until_answered(pass, target).await
+            })
             .buffer_unordered(usize::MAX)
             .collect::<Vec<Visit>>();
-        let (visits, mut discovery) = tokio::join!(visits, discover);
+        let (visits, mut discovery) = tokio::select! {
+            biased;
+            results = async { tokio::join!(visits, discover) } => results,
+            never = self.verify_schedule(schedule, entries_read), if pass.is_check_in && schedule.has_delay() => match never {},
+        };
         let versions: Vec<_> = visits.iter().map(Visit::to_version).collect();
         let (report, index_result) = tokio::join!(
             self.build_report(&pass.cache, visits),
@@ -197,14 +218,33 @@ impl Vault {
         }
     }
 
+    /// Applies a random committee's time to `schedule`, and cancels its delays unless that time and
+    /// `entries_read` arrive promptly. Reading the releases instead would let members relate them.
+    async fn verify_schedule(
+        &self,
+        schedule: &CheckInSchedule,
+        entries_read: &Notify,
+    ) -> Infallible {
+        let verification = async {
+            schedule.apply_network_time(self.client.get_network_time_ms().await.ok()?);
+            entries_read.notified().await;
+            Some(())
+        };
+        if self.client.connect().await.is_err()
+            || timeout(SCHEDULE_VERIFICATION_TIMEOUT, verification).await != Ok(Some(()))
+        {
+            schedule.cancel_delays();
+        }
+        pending().await
+    }
+
     /// Lists the cached releases in the order of their deadlines, then the fired ones and those that
     /// an interrupted [`Self::set_release`] may have set.
-    fn list_known_targets(&self, pass: &Pass<'_>, spread: Duration) -> Vec<Target> {
-        let deadlines = self.list_cached_deadlines(&pass.cache);
-        let schedule = schedule_check_ins(&deadlines, spread, &mut rand::rng());
-        let release_count = schedule.len();
-        let scheduled = schedule.into_iter().map(|(name, delay)| Target {
-            scheduled_delay: pass.is_check_in.then_some(delay),
+    fn list_known_targets(&self, pass: &Pass<'_>, schedule: &CheckInSchedule) -> Vec<Target> {
+        let names = schedule.list_names();
+        let release_count = names.len();
+        let scheduled = names.into_iter().map(|name| Target {
+            is_scheduled: pass.is_check_in,
             ..Target::new(name, release_count)
         });
         let unscheduled = pass.cache.records.iter().filter_map(|(&record_index, record)| {

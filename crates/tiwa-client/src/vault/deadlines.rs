@@ -2,9 +2,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use rand::{Rng, RngExt};
+use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
 
-use super::{Vault, VaultError, index::Index};
+use super::{Vault, VaultError, index::Index, release_index::ReleaseEntries};
+use crate::Version;
 
 /// Holds the highest known check-in time of each release, by record index.
 pub const CHECK_IN_FILE_NAME: &str = "check-in";
@@ -24,6 +29,7 @@ pub struct ApproachingDeadline {
     /// By this device's estimate of the network's clock. It is 0 after the deadline.
     pub remaining_ms: u64,
     interval_ms: u64,
+    version: Version,
 }
 
 /// Draws the delay of one of `release_count` check-ins, so that they do not reach their committees
@@ -48,7 +54,7 @@ fn limit_spread(deadlines: &[ApproachingDeadline], requested_spread: Duration) -
 
 /// Returns a delay for each name, in the order of the deadlines. Sorting the delays keeps each
 /// within its limit, because the limits are sorted too.
-pub fn schedule_check_ins(
+fn schedule_check_ins(
     deadlines: &[ApproachingDeadline],
     requested_spread: Duration,
     rng: &mut impl Rng,
@@ -64,6 +70,91 @@ pub fn schedule_check_ins(
         .collect();
     delays.sort_unstable();
     deadlines.into_iter().map(|deadline| deadline.name).zip(delays).collect()
+}
+
+/// The delays of one check-in. They start from the cache and the device's clock, either of which
+/// can overstate the remaining times, so they shrink as the network's replies arrive.
+pub struct CheckInSchedule {
+    started_at: Instant,
+    spread: Duration,
+    /// Each revision repeats the same random numbers, so that the delays stay uniform.
+    seed: [u8; 32],
+    state: watch::Sender<ScheduleState>,
+}
+
+struct ScheduleState {
+    deadlines: Vec<ApproachingDeadline>,
+    /// By name.
+    delays: BTreeMap<String, Duration>,
+}
+
+impl CheckInSchedule {
+    pub fn new(mut deadlines: Vec<ApproachingDeadline>, spread: Duration) -> Self {
+        deadlines.sort_by_key(|deadline| deadline.deadline_ms);
+        let state = watch::Sender::new(ScheduleState { deadlines, delays: BTreeMap::new() });
+        let schedule = Self { started_at: Instant::now(), spread, seed: rand::random(), state };
+        schedule.revise_deadlines(|_| {});
+        schedule
+    }
+
+    /// Lists the names in the order of their cached deadlines.
+    pub fn list_names(&self) -> Vec<String> {
+        self.state.borrow().deadlines.iter().map(|deadline| deadline.name.clone()).collect()
+    }
+
+    pub fn has_delay(&self) -> bool {
+        self.state.borrow().delays.values().any(|delay| !delay.is_zero())
+    }
+
+    /// Returns when the check-in of `name` is due, or at once if it is not scheduled.
+    pub async fn wait_until_due(&self, name: &str) {
+        let mut receiver = self.state.subscribe();
+        loop {
+            let delay = receiver.borrow_and_update().delays.get(name).copied().unwrap_or_default();
+            if delay.is_zero()
+                || timeout_at(self.started_at + delay, receiver.changed()).await.is_err()
+            {
+                return;
+            }
+        }
+    }
+
+    /// Applies a committee's `time_ms`.
+    pub fn apply_network_time(&self, time_ms: u64) {
+        self.revise_deadlines(|due| {
+            due.remaining_ms = due.remaining_ms.min(due.deadline_ms.saturating_sub(time_ms));
+        });
+    }
+
+    /// Treats a release as due now if its entry has a shorter interval than its cached version,
+    /// and is not older. The entry does not tell the new deadline.
+    pub fn apply_entries(&self, entries: &ReleaseEntries) {
+        let is_shortened = |due: &ApproachingDeadline| {
+            entries.get(&due.name).is_some_and(|entry| {
+                entry.interval_ms < due.interval_ms && entry.base_version >= due.version
+            })
+        };
+        let needs_revision = self.state.borrow().deadlines.iter().any(is_shortened);
+        if needs_revision {
+            self.revise_deadlines(|due| {
+                if is_shortened(due) {
+                    (due.deadline_ms, due.remaining_ms) = (0, 0);
+                }
+            });
+        }
+    }
+
+    pub fn cancel_delays(&self) {
+        self.revise_deadlines(|due| due.remaining_ms = 0);
+    }
+
+    fn revise_deadlines(&self, update: impl Fn(&mut ApproachingDeadline)) {
+        self.state.send_modify(|ScheduleState { deadlines, delays }| {
+            deadlines.iter_mut().for_each(update);
+            let rng = &mut StdRng::from_seed(self.seed);
+            *delays = schedule_check_ins(deadlines, self.spread, rng).into_iter().collect();
+        });
+    }
 }
 
 impl Vault {
@@ -91,6 +182,7 @@ impl Vault {
                 deadline_ms,
                 remaining_ms: deadline_ms.saturating_sub(time_ms),
                 interval_ms: policy.interval_ms,
+                version: record.version,
             })
         });
         deadlines.collect()
@@ -127,6 +219,7 @@ mod tests {
             deadline_ms: index * 100_000,
             remaining_ms: index * 100_000,
             interval_ms: u64::MAX - index,
+            version: Version::start_generation(0),
         };
         let deadlines: Vec<_> = (0..40).rev().map(build_deadline).collect();
         let rng = &mut ChaCha8Rng::seed_from_u64(1);

@@ -40,8 +40,8 @@ impl Vault {
     }
 
     /// Saves the planned release as a new version, and returns once 7 members have signed receipts.
-    /// A new release is first added to the release index, whose creation takes a storage token. See
-    /// also [`Self::build_release_index`].
+    /// A new or shortened release is first added to the release index, whose creation takes a storage
+    /// token. See also [`Self::build_release_index`].
     ///
     /// The new version and this device drop the owner keys of any chunks, so nobody can delete those.
     pub async fn set_release(&self, mut plan: ReleasePlan) -> Result<RecordInfo, VaultError> {
@@ -49,7 +49,7 @@ impl Vault {
         if !plan.age.is_within(MAX_PLAN_AGE) {
             self.check_deadline(record_index, plan.deadline_ms).await?;
         }
-        if !plan.record.has_release {
+        if plan.needs_index_entry {
             let (base_version, interval_ms) = (plan.record.version, plan.interval_ms());
             let (entry, stopwatch) =
                 (ReleaseEntry { base_version, interval_ms }, Stopwatch::start());

@@ -133,7 +133,9 @@ impl Vault {
             index.is_complete |= scanned_generation == Some(index.generation);
             // An unconfirmed index is saved as incomplete, so that the next scan counts.
             Ok((scanned_generation.is_some() && !previous.is_complete)
-                || !index.entries.keys().eq(previous.entries.keys()))
+                || !index.entries.keys().eq(previous.entries.keys())
+                || (index.entries.values().zip(previous.entries.values()))
+                    .any(|(entry, previous)| entry.interval_ms < previous.interval_ms))
         };
         if update(&mut index)? { self.update_release_index(update).await } else { Ok(()) }
     }

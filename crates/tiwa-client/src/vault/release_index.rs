@@ -40,7 +40,8 @@ pub type ReleaseEntries = BTreeMap<String, ReleaseEntry>;
 pub struct ReleaseEntry {
     /// The version that the release replaces, or one that has it.
     pub base_version: Version,
-    /// Scales the random extension of a check-in whose record is unreadable. It may be out of date.
+    /// Scales the random extension of a check-in whose record is unreadable, and tells other devices
+    /// of a shortened release. It is not updated when the interval grows.
     pub interval_ms: u64,
 }
 
@@ -61,10 +62,10 @@ impl ReleaseEntry {
 }
 
 impl ReleaseIndex {
-    /// Keeps the higher `base_version`, since devices finish in any order.
+    /// Keeps the higher `base_version`, and then the shorter interval, since devices finish in any order.
     pub fn merge_entry(&mut self, name: &str, entry: ReleaseEntry) {
         let listed = self.entries.entry(name.to_owned()).or_insert(entry);
-        if entry.base_version >= listed.base_version {
+        if (entry.base_version, listed.interval_ms) > (listed.base_version, entry.interval_ms) {
             *listed = entry;
         }
     }

@@ -43,6 +43,8 @@ pub struct ReleasePlan {
     pub deadline_ms: u64,
     /// The recipients of the release that this one replaces.
     pub replaced_recipients: Vec<Recipient>,
+    /// Whether the release is new, or has a shorter interval than the one that it replaces.
+    pub(super) needs_index_entry: bool,
     pub(super) plaintext: Plaintext,
     pub(super) root: Option<Root>,
     pub(super) draft: ReleaseDraft,
@@ -158,6 +160,7 @@ impl Vault {
             record: record.to_info().ok_or(VaultError::NotFound)?,
             deadline_ms: draft.policy.compute_deadline_ms(status.check_in_ms),
             replaced_recipients: current_note.recipients,
+            needs_index_entry: current.is_none_or(|old| interval_ms < old.policy.interval_ms),
             root,
             plaintext,
             draft,

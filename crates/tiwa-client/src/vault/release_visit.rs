@@ -1,6 +1,6 @@
 //! Reads one record's release, and in a check-in postpones it.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tokio::{sync::SemaphorePermit, time::sleep};
 
@@ -19,8 +19,8 @@ pub struct Target {
     pub name: String,
     /// The number of releases that are visited together.
     pub release_count: usize,
-    /// Every request waits for it. Without it, the deadline is read first.
-    pub scheduled_delay: Option<Duration>,
+    /// Whether the whole visit is delayed. Otherwise the deadline is read before any delay.
+    pub is_scheduled: bool,
     /// Scales the random extension if no policy is readable or cached.
     pub interval_ms: u64,
 }
@@ -43,7 +43,7 @@ pub struct Visit {
 
 impl Target {
     pub fn new(name: String, release_count: usize) -> Self {
-        Self { name, release_count, scheduled_delay: None, interval_ms: 0 }
+        Self { name, release_count, is_scheduled: false, interval_ms: 0 }
     }
 }
 
@@ -73,9 +73,6 @@ impl Visit {
 impl Vault {
     /// Retries as `pass` allows, and reports a saved check-in at once.
     pub(super) async fn visit_until_answered(&self, pass: &Pass<'_>, target: Target) -> Visit {
-        if let Some(delay) = target.scheduled_delay.filter(|delay| !delay.is_zero()) {
-            sleep(delay).await;
-        }
         let mut outage = pass.create_outage();
         loop {
             let mut visit = self.visit_record(pass, &target).await;
@@ -104,7 +101,7 @@ impl Vault {
             return Visit { version, policy: cached_policy, state, ..visit };
         }
         let permit = pass.read_permits.acquire().await.expect("the semaphore is never closed");
-        let spread_count = if target.scheduled_delay.is_some() { 1 } else { target.release_count };
+        let spread_count = if target.is_scheduled { 1 } else { target.release_count };
         delay_read(spread_count).await;
         let header = self.read_checked(record_index, cached, ReadHint::HeaderOnly).await;
         if let Ok(header) = &header {

@@ -26,8 +26,7 @@ pub struct CheckInArguments {
     /// The network file, for use with the recovery phrase [default: network.toml]
     #[arg(long, value_name = "FILE", requires = "ephemeral")]
     network: Option<PathBuf>,
-    /// Keep running for up to this long, such as 1h, so that peers need more check-ins to relate your records;
-    /// do not use it after another device has brought a deadline forward
+    /// Keep running for up to this long, such as 1h, so that peers need more check-ins to relate your records
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, conflicts_with = "network")]
     spread: Option<Duration>,
     /// In an outage, keep trying for this long [default: 10min]
