@@ -17,7 +17,7 @@ use tokio::{
 use super::{
     ReleaseInfo, ReleaseReport, Vault, VaultError,
     deadlines::CheckInSchedule,
-    index::{Index, Intent},
+    index::{Index, Intent, derive_record_index},
     outage::{OUTAGE_TIMEOUT, Outage},
     release_index::ReleaseEntries,
     release_visit::{Target, Visit},
@@ -157,6 +157,7 @@ impl Vault {
         };
         // The checkpoint is only a cache, and a full disk must not hide the outcome.
         let _ = vault.close().await;
+        self.store_reported_names(&report);
         self.acknowledge_reported_firings(&mut report);
         Ok(report)
     }
@@ -200,11 +201,14 @@ impl Vault {
             })
             .buffer_unordered(usize::MAX)
             .collect::<Vec<Visit>>();
-        let (visits, mut discovery) = tokio::select! {
+        let (mut visits, mut discovery) = tokio::select! {
             biased;
             results = async { tokio::join!(visits, discover) } => results,
             never = self.verify_schedule(schedule, entries_read), if pass.is_check_in && schedule.has_delay() => match never {},
         };
+        for visit in &mut visits {
+            self.resolve_release_intent(pass, visit, discovery.index.as_ref());
+        }
         let versions: Vec<_> = visits.iter().map(Visit::to_version).collect();
         let (report, index_result) = tokio::join!(
             self.build_report(&pass.cache, visits),
@@ -238,8 +242,8 @@ impl Vault {
         pending().await
     }
 
-    /// Lists the cached releases in the order of their deadlines, then the fired ones and those that
-    /// an interrupted [`Self::set_release`] may have set.
+    /// Lists the cached releases in the order of their deadlines, then the fired ones, those that an
+    /// interrupted [`Self::set_release`] may have set, and the seen ones that are no longer cached.
     fn list_known_targets(&self, pass: &Pass<'_>, schedule: &CheckInSchedule) -> Vec<Target> {
         let names = schedule.list_names();
         let release_count = names.len();
@@ -250,10 +254,14 @@ impl Vault {
         let unscheduled = pass.cache.records.iter().filter_map(|(&record_index, record)| {
             let is_set_unresolved = record.as_release().is_none()
                 && pass.cache.intents.contains(&Intent::for_release(record_index));
-            let name = record.get_name().filter(|_| is_set_unresolved || record.is_fired())?;
-            let interval_ms = self.find_seen_interval_ms(record_index).unwrap_or_default();
-            Some(Target { interval_ms, ..Target::new(name.to_owned(), release_count + 1) })
+            record.get_name().filter(|_| is_set_unresolved || record.is_fired()).map(str::to_owned)
         });
+        let unscheduled =
+            unscheduled.chain(self.list_uncached_seen_names(&pass.cache)).map(|name| {
+                let record_index = derive_record_index(&self.seed, &name);
+                let interval_ms = self.find_seen_interval_ms(record_index).unwrap_or_default();
+                Target { interval_ms, ..Target::new(name, release_count + 1) }
+            });
         scheduled.chain(unscheduled).collect()
     }
 }

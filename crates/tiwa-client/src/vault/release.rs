@@ -8,13 +8,13 @@ use super::{
     Hazard, MAX_WRITE_ATTEMPTS, RecordInfo, ReleasePlan, ReleaseTerms, Vault, VaultError,
     check_name,
     export::format_release_id,
-    index::{CachedRecord, CachedRelease, Intent, derive_record_index, normalize_name},
+    index::{CachedRecord, CachedRelease, derive_record_index, normalize_name},
     release_index::ReleaseEntry,
     root::StructuredContent,
 };
 use crate::{
-    Fingerprint, Plaintext, ReadHint, Recipient, RecordKeys, ReleaseDraft, ReleaseNote,
-    ReleaseStatus, Secret, stopwatch::Stopwatch,
+    Fingerprint, OperationError, Plaintext, ReadHint, Recipient, RecordKeys, ReleaseDraft,
+    ReleaseNote, ReleaseStatus, Secret, stopwatch::Stopwatch,
 };
 
 /// The deadline of an older plan is checked again before it is set.
@@ -69,11 +69,23 @@ impl Vault {
         }
         let terms = ReleaseTerms::new(&plan.draft.policy, plan.note());
         let content = Some((plan.plaintext, Some(plan.draft)));
-        self.update_index(|index| index.add_intent(Intent::for_release(record_index)))?;
-        self.store_seen_terms([(plan.record.name.as_str(), terms)]);
+        let snapshot = self.store_pending_terms(&plan.record.name, &terms)?;
         match self.write_version(record_index, content, Some(plan.record.version), true).await {
-            Err(error) if error.is_conflict() => Err(VaultError::OutdatedPlan),
-            result => Ok(result?.to_info().expect("the saved version has content")),
+            Ok(record) => {
+                self.store_seen_terms([(plan.record.name.as_str(), terms)]);
+                Ok(record.to_info().expect("the saved version has content"))
+            }
+            Err(error) => {
+                let may_be_set = matches!(error, VaultError::Fired)
+                    || matches!(
+                        error.as_operation_error(),
+                        Some(OperationError::OutcomeUnknown(_))
+                    );
+                if !may_be_set {
+                    self.restore_terms(&snapshot);
+                }
+                Err(if error.is_conflict() { VaultError::OutdatedPlan } else { error })
+            }
         }
     }
 

@@ -20,7 +20,7 @@ pub struct Discovery {
     /// Why a release may be missing.
     pub error: Option<VaultError>,
     /// The latest index that was read.
-    index: Option<ReleaseIndex>,
+    pub index: Option<ReleaseIndex>,
     /// Why a scan has replaced the index.
     index_error: Option<VaultError>,
     index_failure_count: usize,

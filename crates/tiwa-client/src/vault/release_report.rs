@@ -1,6 +1,9 @@
 //! Lists an owner's releases, and describes the outcome of a check-in.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures_util::{StreamExt, stream};
 
@@ -25,6 +28,8 @@ pub struct ReleaseReport {
     pub has_lost_entries: bool,
     /// Why the release index was not brought up to date. This report is not affected.
     pub index_error: Option<VaultError>,
+    /// The visited records of which a quorum confirmed that they have no release.
+    pub(super) cancelled_indexes: BTreeSet<u64>,
 }
 
 /// One record that has, or may have, a release.
@@ -62,7 +67,13 @@ impl ReleaseReport {
     fn new(mut releases: Vec<ReleaseInfo>, index: &Index) -> Self {
         releases.sort_by(|left, right| left.name.cmp(&right.name));
         let has_lost_entries = index.has_lost_entries();
-        Self { releases, discovery_error: None, has_lost_entries, index_error: None }
+        Self {
+            releases,
+            discovery_error: None,
+            has_lost_entries,
+            index_error: None,
+            cancelled_indexes: BTreeSet::new(),
+        }
     }
 
     /// Whether no release can be missing.
@@ -117,6 +128,7 @@ impl Vault {
         let record_index = derive_record_index(&self.seed, &name);
         let pass = Pass::for_listing(self.state.load_releases([record_index])?);
         let mut visit = self.visit_until_answered(&pass, Target::new(name, 2)).await;
+        self.resolve_release_intent(&pass, &mut visit, None);
         if visit.version > pass.cache.records.get(&record_index).map(|record| record.version) {
             // A failed download must not hide the deadline that was read.
             let _ = self.refresh_records(vec![record_index]).await;
@@ -165,6 +177,8 @@ impl Vault {
 
     /// Stores what `visits` found, with one update of the index if it differs from `index`.
     pub(super) async fn build_report(&self, index: &Index, visits: Vec<Visit>) -> ReleaseReport {
+        let cancelled = visits.iter().filter(|visit| visit.state.is_none());
+        let cancelled_indexes = cancelled.map(|visit| visit.record_index).collect();
         let reads = stream::iter(visits)
             .map(|visit: Visit| async { (self.read_visited_version(index, &visit).await, visit) });
         let visits: Vec<_> = reads.buffer_unordered(MAX_CONCURRENT_READS).collect().await;
@@ -186,7 +200,7 @@ impl Vault {
         let _ = self.cache_check_in_times(&check_in_times);
         let releases =
             (visits.into_iter()).filter_map(|(record, visit)| describe_visit(visit, record));
-        ReleaseReport::new(releases.collect(), index)
+        ReleaseReport { cancelled_indexes, ..ReleaseReport::new(releases.collect(), index) }
     }
 
     /// Returns the visited version of a record that has or had a release. It downloads that version

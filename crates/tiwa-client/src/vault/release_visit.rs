@@ -9,7 +9,7 @@ use super::{
     check_in::{CheckInProgress, Pass},
     deadlines::draw_check_in_delay,
     index::{CachedRecord, Intent, derive_record_index},
-    release_index::ReleaseEntry,
+    release_index::{ReleaseEntry, ReleaseIndex},
     remote::delay_read,
 };
 use crate::{ClientError, Policy, ReadHint, Version};
@@ -37,6 +37,8 @@ pub struct Visit {
     pub check_in_ms: Option<u64>,
     /// When this call saved a check-in.
     pub saved_at: Option<Instant>,
+    /// Whether the version has no release, but an interrupted [`Vault::set_release`] may set one.
+    pub has_unresolved_intent: bool,
     /// `None` if a quorum confirmed that there is no release.
     pub state: Option<Result<ReleaseState, VaultError>>,
 }
@@ -59,6 +61,13 @@ pub struct VisitedVersion {
 }
 
 impl Visit {
+    fn report_saved_check_in(&self, pass: &Pass<'_>) {
+        if let (Some(Ok(state)), Some(_)) = (&self.state, self.saved_at) {
+            let release = ReleaseInfo { name: self.name.clone(), terms: None, state: Ok(*state) };
+            pass.report_progress(CheckInProgress::Saved(Box::new(release)));
+        }
+    }
+
     pub fn to_version(&self) -> VisitedVersion {
         let entry = self.version.zip(self.policy).map(|(base_version, policy)| ReleaseEntry {
             base_version,
@@ -71,7 +80,8 @@ impl Visit {
 }
 
 impl Vault {
-    /// Retries as `pass` allows, and reports a saved check-in at once.
+    /// Retries as `pass` allows, and reports a saved check-in at once unless it may be void. The
+    /// caller then calls [`Self::resolve_release_intent`].
     pub(super) async fn visit_until_answered(&self, pass: &Pass<'_>, target: Target) -> Visit {
         let mut outage = pass.create_outage();
         loop {
@@ -83,12 +93,36 @@ impl Vault {
                 },
                 state => state,
             };
-            if let (Some(Ok(state)), Some(_)) = (&visit.state, visit.saved_at) {
-                let release = ReleaseInfo { name: target.name, terms: None, state: Ok(*state) };
-                pass.report_progress(CheckInProgress::Saved(Box::new(release)));
+            if !visit.has_unresolved_intent {
+                visit.report_saved_check_in(pass);
             }
             return visit;
         }
+    }
+
+    /// Drops the intent of an interrupted [`Self::set_release`] if the visited version, which has no
+    /// release, has replaced the base of that write. The base of a change has a release, and that
+    /// of a new release is in `index`.
+    pub(super) fn resolve_release_intent(
+        &self,
+        pass: &Pass<'_>,
+        visit: &mut Visit,
+        index: Option<&ReleaseIndex>,
+    ) {
+        if !visit.has_unresolved_intent {
+            return;
+        }
+        let cached = pass.cache.records.get(&visit.record_index);
+        let is_base_replaced = cached.and_then(CachedRecord::as_release).is_some()
+            || index.filter(|index| index.is_complete).is_some_and(|index| {
+                let entry = index.entries.get(&visit.name);
+                entry.zip(visit.version).is_none_or(|(entry, version)| version > entry.base_version)
+            });
+        if is_base_replaced {
+            self.remove_release_intent(visit.record_index);
+            visit.state = None;
+        }
+        visit.report_saved_check_in(pass);
     }
 
     async fn visit_record(&self, pass: &Pass<'_>, target: &Target) -> Visit {
@@ -109,6 +143,7 @@ impl Vault {
             visit.policy = header.release.as_ref().map(|release| release.policy);
         }
         let is_set_unresolved = pass.cache.intents.contains(&Intent::for_release(record_index));
+        visit.has_unresolved_intent = is_set_unresolved && header.is_ok() && visit.policy.is_none();
         let state = match header.map(|header| header.release) {
             Ok(Some(release)) if release.is_fired => Err(VaultError::Fired),
             Ok(Some(release)) => {

@@ -37,7 +37,8 @@ pub struct ExternalChange {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct SeenRelease {
     name: String,
-    /// Oldest first.
+    /// The last are the seen terms. Any before them are those of unresolved changes, oldest first.
+    /// It is empty if only a check-in has reported the release.
     terms: Vec<ReleaseTerms>,
 }
 
@@ -57,33 +58,81 @@ impl CachedRelease {
     }
 }
 
+impl SeenRelease {
+    /// Returns the terms that need no warning. Those of a change count only while it is unresolved.
+    fn get_accepted_terms(&self, is_set_unresolved: bool) -> &[ReleaseTerms] {
+        &self.terms[if is_set_unresolved { 0 } else { self.terms.len().saturating_sub(1) }..]
+    }
+}
+
+impl ReleaseReport {
+    /// Lists the terms that were readable, by name.
+    pub fn list_terms(&self) -> BTreeMap<String, ReleaseTerms> {
+        let terms = self.releases.iter().filter_map(|release| {
+            let (policy, note) = release.terms.as_ref()?;
+            Some((release.name.clone(), ReleaseTerms::new(policy, note)))
+        });
+        terms.collect()
+    }
+}
+
+/// The state before [`Vault::store_pending_terms`].
+pub(super) struct TermsSnapshot {
+    record_index: u64,
+    had_intent: bool,
+    seen: Option<SeenRelease>,
+}
+
 impl Vault {
     /// Records that the application has shown the owner the terms in `report`, so that changing
     /// those releases needs no consent. After a disk error, it still does.
     pub fn mark_releases_seen(&self, report: &ReleaseReport) {
-        self.store_seen_terms(report.releases.iter().filter_map(|release| {
-            let (policy, note) = release.terms.as_ref()?;
-            Some((release.name.as_str(), ReleaseTerms::new(policy, note)))
-        }));
+        self.mark_terms_seen(&report.list_terms());
     }
 
-    /// Compares the cache with the seen terms, after a check-in or a listing of the releases. It
-    /// returns a cancellation once, and other terms until [`Self::mark_releases_seen`].
-    pub fn take_external_changes(&self) -> Result<Vec<ExternalChange>, VaultError> {
-        let seen: SeenReleases = self.state.load_cache(SEEN_RELEASES_FILE_NAME)?;
-        let (index, mut changes) = (self.state.load_releases(seen.keys().copied())?, Vec::new());
-        for (record_index, SeenRelease { name, terms }) in seen {
-            let Some(record) = index.records.get(&record_index) else { continue };
-            let is_cancelled = record.as_release().is_none()
-                && !index.intents.contains(&Intent::for_release(record_index));
-            if is_cancelled {
-                self.remove_seen_terms(record_index);
-            }
-            if is_cancelled || (find_unseen_terms(record, &terms).is_some() && !record.is_fired()) {
-                changes.push(ExternalChange { name, is_cancelled });
-            }
+    /// Like [`Self::mark_releases_seen`], for the result of [`ReleaseReport::list_terms`].
+    pub fn mark_terms_seen(&self, terms: &BTreeMap<String, ReleaseTerms>) {
+        self.store_seen_terms(terms.iter().map(|(name, terms)| (name.as_str(), terms.clone())));
+    }
+
+    /// Records that the application has shown the owner the cancellations among `changes`.
+    pub fn mark_cancellations_seen(&self, changes: &[ExternalChange]) {
+        for change in changes.iter().filter(|change| change.is_cancelled) {
+            self.remove_seen_terms(derive_record_index(&self.seed, &change.name));
         }
-        Ok(changes)
+    }
+
+    /// Compares the seen terms with `report`, or with the cache for a record that it lacks. It returns
+    /// a cancellation until [`Self::mark_cancellations_seen`], and other terms until
+    /// [`Self::mark_releases_seen`].
+    pub fn list_external_changes(
+        &self,
+        report: &ReleaseReport,
+    ) -> Result<Vec<ExternalChange>, VaultError> {
+        let seen: SeenReleases = self.state.load_cache(SEEN_RELEASES_FILE_NAME)?;
+        let index = self.state.load_releases(seen.keys().copied())?;
+        let reported = BTreeMap::from_iter(report.releases.iter().map(|it| (&it.name, it)));
+        let changes = seen.into_iter().filter_map(|(record_index, seen)| {
+            let (record, reported) = (index.records.get(&record_index), reported.get(&seen.name));
+            let is_set_unresolved = index.intents.contains(&Intent::for_release(record_index));
+            let cached_terms = record.and_then(|record| Some(record.as_release()?.to_terms()));
+            let is_cancelled = report.cancelled_indexes.contains(&record_index)
+                || (reported.is_none()
+                    && record.is_some()
+                    && cached_terms.is_none()
+                    && !is_set_unresolved);
+            let own_terms = record.and_then(find_own_terms);
+            let terms = (reported.and_then(|release| release.terms.as_ref()))
+                .map(|(policy, note)| ReleaseTerms::new(policy, note))
+                .or(cached_terms);
+            let is_changed = !seen.terms.is_empty()
+                && !record.is_some_and(CachedRecord::is_fired)
+                && terms != own_terms
+                && terms
+                    .is_some_and(|it| !seen.get_accepted_terms(is_set_unresolved).contains(&it));
+            (is_cancelled || is_changed).then_some(ExternalChange { name: seen.name, is_cancelled })
+        });
+        Ok(changes.collect())
     }
 
     /// Returns a hazard if `record` has a release whose terms this device has not shown.
@@ -92,26 +141,95 @@ impl Vault {
         record_index: u64,
         record: &CachedRecord,
     ) -> Result<Option<Hazard>, VaultError> {
-        let mut seen: SeenReleases = self.state.load_cache(SEEN_RELEASES_FILE_NAME)?;
-        let seen_terms = seen.remove(&record_index).unwrap_or_default().terms;
-        Ok(find_unseen_terms(record, &seen_terms).map(Hazard::UnseenRelease))
+        let Some(release) = record.as_release().filter(|_| record.proof.is_none()) else {
+            return Ok(None);
+        };
+        let TermsSnapshot { had_intent, seen, .. } = self.load_terms_snapshot(record_index)?;
+        let terms = release.to_terms();
+        let is_seen = seen.unwrap_or_default().get_accepted_terms(had_intent).contains(&terms);
+        Ok((!is_seen).then_some(Hazard::UnseenRelease(terms)))
+    }
+
+    /// Lists the seen releases that `index` lacks. Only a read tells whether they were removed.
+    pub(super) fn list_uncached_seen_names(&self, index: &Index) -> Vec<String> {
+        let seen: SeenReleases = self.state.load_cache(SEEN_RELEASES_FILE_NAME).unwrap_or_default();
+        let uncached = seen.iter().filter(|&(record_index, _)| {
+            index.records.get(record_index).and_then(CachedRecord::get_name).is_none()
+        });
+        uncached.map(|(_, seen)| seen.name.clone()).collect()
     }
 
     /// Returns the interval that this device last set or showed for a record.
     pub(super) fn find_seen_interval_ms(&self, record_index: u64) -> Option<u64> {
         let seen: SeenReleases = self.state.load_cache(SEEN_RELEASES_FILE_NAME).ok()?;
-        Some(seen.get(&record_index)?.terms.last()?.interval_ms)
+        seen.get(&record_index)?.terms.iter().map(|terms| terms.interval_ms).min()
     }
 
     /// Adds the releases that this device saved, which a state without the file has only in `index`.
     pub(super) fn store_own_terms(&self, index: &Index) {
-        let own_records = index.records.values().filter(|record| record.proof.is_some());
-        self.store_seen_terms(
-            own_records
-                .filter_map(|record| Some((record.get_name()?, record.as_release()?.to_terms()))),
-        );
+        let records = index.records.values();
+        self.store_seen_terms(records.filter_map(|it| it.get_name().zip(find_own_terms(it))));
     }
 
+    /// Makes the cancellation of each release in `report` an external change, even if its terms are
+    /// not shown. It ignores a disk error, which must not hide the outcome of a check-in.
+    pub(super) fn store_reported_names(&self, report: &ReleaseReport) {
+        let _ = self.state.update_cache(SEEN_RELEASES_FILE_NAME, |seen: &mut SeenReleases| {
+            for release in report.releases.iter().filter(|release| release.terms.is_some()) {
+                let entry = seen.entry(derive_record_index(&self.seed, &release.name)).or_default();
+                entry.name.clone_from(&release.name);
+            }
+        });
+    }
+
+    /// Records, before the write, that `terms` may become those of `name`.
+    pub(super) fn store_pending_terms(
+        &self,
+        name: &str,
+        terms: &ReleaseTerms,
+    ) -> Result<TermsSnapshot, VaultError> {
+        let record_index = derive_record_index(&self.seed, name);
+        let snapshot = self.load_terms_snapshot(record_index)?;
+        let _ = self.state.update_cache(SEEN_RELEASES_FILE_NAME, |seen: &mut SeenReleases| {
+            let entry = seen.entry(record_index).or_default();
+            let mut accepted = entry.get_accepted_terms(snapshot.had_intent).to_vec();
+            if !accepted.contains(terms) {
+                accepted.insert(accepted.len().saturating_sub(1), terms.clone());
+                accepted.drain(..accepted.len().saturating_sub(MAX_TERMS_PER_RECORD));
+            }
+            *entry = SeenRelease { name: name.to_owned(), terms: accepted };
+        });
+        let result = self.update_index(|index| index.add_intent(Intent::for_release(record_index)));
+        result.inspect_err(|_| self.restore_terms(&snapshot))?;
+        Ok(snapshot)
+    }
+
+    /// Undoes [`Self::store_pending_terms`] after a write that changed nothing. A disk error leaves
+    /// the same state as a crash.
+    pub(super) fn restore_terms(&self, snapshot: &TermsSnapshot) {
+        let _ = self.state.update_cache(SEEN_RELEASES_FILE_NAME, |seen: &mut SeenReleases| {
+            seen.remove(&snapshot.record_index);
+            seen.extend(snapshot.seen.clone().map(|entry| (snapshot.record_index, entry)));
+        });
+        if !snapshot.had_intent {
+            self.remove_release_intent(snapshot.record_index);
+        }
+    }
+
+    /// Ignores a disk error, after which a later visit resolves the intent.
+    pub(super) fn remove_release_intent(&self, record_index: u64) {
+        let intent = Intent::for_release(record_index);
+        let _ = self.update_index(|index| index.intents.retain(|other| *other != intent));
+    }
+
+    fn load_terms_snapshot(&self, record_index: u64) -> Result<TermsSnapshot, VaultError> {
+        let mut seen: SeenReleases = self.state.load_cache(SEEN_RELEASES_FILE_NAME)?;
+        let intents = self.state.load_releases([])?.intents;
+        let had_intent = intents.contains(&Intent::for_release(record_index));
+        Ok(TermsSnapshot { record_index, had_intent, seen: seen.remove(&record_index) })
+    }
+
+    /// Replaces the seen terms of `releases`.
     /// Ignores a disk error, which must not stop a check-in and only causes a request for consent.
     pub(super) fn store_seen_terms<'a>(
         &self,
@@ -122,9 +240,8 @@ impl Vault {
             for (name, terms) in &releases {
                 let entry = seen.entry(derive_record_index(&self.seed, name)).or_default();
                 entry.name = (*name).to_owned();
-                if !entry.terms.contains(terms) {
-                    entry.terms.push(terms.clone());
-                    entry.terms.drain(..entry.terms.len().saturating_sub(MAX_TERMS_PER_RECORD));
+                if entry.terms.last() != Some(terms) {
+                    entry.terms = vec![terms.clone()];
                 }
             }
         });
@@ -139,7 +256,6 @@ impl Vault {
 }
 
 /// The owner has set or accepted the release of each version that this device saved.
-fn find_unseen_terms(record: &CachedRecord, seen_terms: &[ReleaseTerms]) -> Option<ReleaseTerms> {
-    let terms = record.as_release()?.to_terms();
-    (record.proof.is_none() && !seen_terms.contains(&terms)).then_some(terms)
+fn find_own_terms(record: &CachedRecord) -> Option<ReleaseTerms> {
+    record.as_release().filter(|_| record.proof.is_some()).map(CachedRelease::to_terms)
 }

@@ -14,7 +14,7 @@ use super::{
     init::read_network,
     input::read_recovery_phrase,
     output::{Report, print_progress},
-    release::{describe_release, report_releases, take_external_changes},
+    release::{describe_release, report_releases},
     session::{Session, get_state_directory},
 };
 
@@ -60,7 +60,7 @@ pub async fn check_in(arguments: CheckInArguments, session: &mut Session) -> Res
         !matches!(release.state, Ok(ReleaseState::Pending { .. } | ReleaseState::Postponed))
     });
     let text = unsaved.map(|release| describe_release(release, true).0).collect();
-    let mut outcome = report_releases(report, take_external_changes(vault), true, session);
+    let mut outcome = report_releases(report, vault.clone(), true, session);
     outcome.report.text = text;
     outcome.into_result(session)
 }

@@ -112,7 +112,11 @@ pub fn print_outcome(result: Result<Report>, session: &Session) -> ExitCode {
         report.json["faults"] = faults.iter().map(describe_fault).collect();
     }
     warn_of_deadlines(session, &mut report);
-    report.print(session).map_or_else(|error| report_error(&error).1, |()| exit_code)
+    if let Err(error) = report.print(session) {
+        return report_error(&error).1;
+    }
+    session.on_printed.iter().for_each(|on_printed| on_printed());
+    exit_code
 }
 
 fn warn_of_deadlines(session: &Session, report: &mut Report) {

@@ -50,11 +50,9 @@ pub async fn run_command(command: ReleaseCommand, session: &mut Session) -> Resu
         ReleaseCommand::Set(arguments) => set_release(arguments, session).await,
         ReleaseCommand::Rehearse(arguments) => rehearse_release(arguments, session).await,
         ReleaseCommand::List => {
-            let vault = session.open_vault()?;
-            let report = vault.list_releases().await?;
-            let changes = take_external_changes(vault);
-            vault.mark_releases_seen(&report);
-            report_releases(report, changes, false, session).into_result(session)
+            let vault = session.open_vault()?.clone();
+            report_releases(vault.list_releases().await?, vault, false, session)
+                .into_result(session)
         }
         ReleaseCommand::Cancel { name } => {
             let had_release = cancel_release(session.open_vault()?, &name).await?;
@@ -77,8 +75,8 @@ pub async fn cancel_release(vault: &Vault, name: &str) -> Result<bool> {
 }
 
 /// A failure is only a warning, because it must not hide the outcome of a check-in.
-pub fn take_external_changes(vault: &Vault) -> Vec<ExternalChange> {
-    vault.take_external_changes().unwrap_or_else(|error| {
+pub fn list_external_changes(vault: &Vault, report: &ReleaseReport) -> Vec<ExternalChange> {
+    vault.list_external_changes(report).unwrap_or_else(|error| {
         print_progress(&format!("warning: cannot detect changes by other devices: {error}"));
         Vec::new()
     })
@@ -91,10 +89,10 @@ pub fn describe_external_changes(changes: &[ExternalChange]) -> Value {
         .collect()
 }
 
-/// Prints the warnings, and returns the result.
+/// Prints the warnings, and returns the result. Both count as seen once the result is printed.
 pub fn report_releases(
     report: ReleaseReport,
-    changes: Vec<ExternalChange>,
+    vault: Vault,
     is_check_in: bool,
     session: &mut Session,
 ) -> PartialReport {
@@ -104,6 +102,7 @@ pub fn report_releases(
     if let Some(error) = report.index_error.as_ref().filter(|_| report.is_complete()) {
         warn_of_outdated_index(error);
     }
+    let changes = list_external_changes(&vault, &report);
     for ExternalChange { name, is_cancelled } in &changes {
         print_progress(&if *is_cancelled {
             format!(
@@ -115,8 +114,13 @@ pub fn report_releases(
             )
         });
     }
+    let shown_terms = (!is_check_in).then(|| report.list_terms());
     let mut outcome = describe_releases(report, is_check_in);
     outcome.report.json["changes"] = describe_external_changes(&changes);
+    session.on_printed = Some(Box::new(move || {
+        vault.mark_cancellations_seen(&changes);
+        shown_terms.iter().for_each(|terms| vault.mark_terms_seen(terms));
+    }));
     session.shows_deadlines = outcome.error.is_none();
     outcome
 }

@@ -26,6 +26,8 @@ pub struct Session {
     vault: Option<Vault>,
     /// Printed if the command fails.
     pub partial_report: Report,
+    /// Called once the report is printed, to record what the user has seen.
+    pub on_printed: Option<Box<dyn Fn() + Send + Sync>>,
     /// Removed when the command ends.
     pub temporary_directory: Option<tempfile::TempDir>,
 }
@@ -46,6 +48,7 @@ impl Session {
             shows_deadlines: false,
             vault: None,
             partial_report: Report::default(),
+            on_printed: None,
             temporary_directory: None,
         }
     }

@@ -7,7 +7,7 @@ use tiwa_client::{Vault, vault::ReleaseReport};
 use super::unlocked::{UnlockedVault, describe_failure};
 use crate::commands::{
     output::PartialReport,
-    release::{describe_release, describe_releases, take_external_changes},
+    release::{describe_release, describe_releases, list_external_changes},
 };
 
 /// Maps each name to whether its release was cancelled, rather than changed.
@@ -20,11 +20,13 @@ pub fn describe_cached_releases(vault: &Vault) -> Result<Value> {
 /// Describes a report from the network. A release whose deadline it lacks gets the cached one,
 /// without `is_confirmed`. Changes stay in the status until they are dismissed, so a reload keeps them.
 pub fn publish_report(unlocked: &UnlockedVault, report: ReleaseReport, is_check_in: bool) -> Value {
-    for change in take_external_changes(&unlocked.vault) {
+    let changes = list_external_changes(&unlocked.vault, &report);
+    for change in &changes {
         unlocked.update_status(|status| {
             status[CHANGES_FIELD][&change.name] = json!(change.is_cancelled)
         });
     }
+    unlocked.vault.mark_cancellations_seen(&changes);
     let cached = unlocked.vault.list_cached_releases().map_or(Vec::new(), |cached| cached.releases);
     let mut json = convert_report(report, is_check_in);
     for row in json["releases"].as_array_mut().into_iter().flatten() {

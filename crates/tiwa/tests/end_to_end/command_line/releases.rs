@@ -175,7 +175,13 @@ fn change_from_two_devices(network: &TestNetwork, recipient: &Device) {
     desktop.build_put("notes --overwrite", "third").expect_error(0, "no longer has a release");
     assert_eq!(laptop.build_command("release list").expect_json(0)["releases"], json!([]));
 
-    let list_changes = || desktop.build_command("check-in").expect_json(0)["changes"].take();
+    let list_changes = || {
+        // A listing that cannot be printed shows nothing.
+        let mut listing = desktop.build_command("release list --json");
+        let full_device = fs::File::options().write(true).open("/dev/full").unwrap();
+        assert!(!listing.stdout(full_device).output().unwrap().status.success());
+        desktop.build_command("check-in").expect_json(0)["changes"].take()
+    };
     assert_eq!(list_changes(), json!([{ "name": "notes", "cancelled": true }]));
     assert_eq!(list_changes(), json!([]));
 
