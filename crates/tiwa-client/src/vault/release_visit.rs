@@ -12,7 +12,7 @@ use super::{
     release_index::{ReleaseEntry, ReleaseIndex},
     remote::delay_read,
 };
-use crate::{ClientError, Policy, ReadHint, Version};
+use crate::{ClientError, OperationError, Policy, ReadHint, Version};
 
 /// A record that has a release, according to the cache or the release index.
 pub struct Target {
@@ -144,7 +144,8 @@ impl Vault {
         }
         let is_set_unresolved = pass.cache.intents.contains(&Intent::for_release(record_index));
         visit.has_unresolved_intent = is_set_unresolved && header.is_ok() && visit.policy.is_none();
-        let state = match header.map(|header| header.release) {
+        let is_lost = matches!(header, Err(VaultError::Lost { .. }));
+        let mut state = match header.map(|header| header.release) {
             Ok(Some(release)) if release.is_fired => Err(VaultError::Fired),
             Ok(Some(release)) => {
                 let spread_count = pass.is_check_in.then_some(spread_count);
@@ -152,16 +153,36 @@ impl Vault {
             }
             Ok(None) if !(pass.is_check_in && is_set_unresolved) => return visit,
             Err(error @ VaultError::Client(ClientError::GuardUnreachable(_))) => Err(error),
+            // The members know of a firing even if they cannot serve the fired version.
+            Err(error @ (VaultError::Lost { .. } | VaultError::Unconfirmed))
+                if !pass.is_check_in =>
+            {
+                match self.query_status(record_index).await {
+                    Err(VaultError::Fired) => Err(VaultError::Fired),
+                    _ => Err(error),
+                }
+            }
             Err(error) if !pass.is_check_in => Err(error),
             // A check-in names no version, so it needs no read.
-            _ => {
+            header => {
                 drop(permit);
                 let interval_ms =
                     cached_policy.map_or(target.interval_ms, |policy| policy.interval_ms);
                 let result = self.save_check_in(&mut visit, interval_ms, 0).await;
-                result.map(|()| ReleaseState::Postponed)
+                result.and(match header {
+                    // The check-in covers any surviving version, but the cached release may be gone.
+                    Err(error) if error.is_data_loss() && cached_policy.is_some() => Err(error),
+                    _ => Ok(ReleaseState::Postponed),
+                })
             }
         };
+        // The fired version will never be cached, so only a cached release can record its firing.
+        if is_lost && matches!(state, Err(VaultError::Fired)) {
+            match cached.filter(|_| cached_policy.is_some()) {
+                Some(record) => visit.version = Some(record.version),
+                None => state = Ok(ReleaseState::Fired { is_new: false }),
+            }
+        }
         Visit { state: Some(state), ..visit }
     }
 
@@ -203,6 +224,9 @@ impl Vault {
     ) -> Result<(), VaultError> {
         let keys = self.derive_keys(visit.record_index);
         let result = self.client.check_in_at(&keys, interval_ms, min_time_ms).await;
+        if let Err(ClientError::Operation { error: OperationError::Fired(version), .. }) = result {
+            visit.version = visit.version.or(Some(version));
+        }
         let saved = self.collect_faults(result, |completed| &completed.faults)?.saved;
         visit.check_in_ms = visit.check_in_ms.max(Some(saved.check_in.time_ms));
         visit.saved_at = Some(Instant::now());

@@ -132,6 +132,7 @@ impl WriteResult {
             | OperationError::Fired(_)
             | OperationError::CheckInUnsaved
             | OperationError::NotReleased
+            | OperationError::UnconfirmedRelease(_)
             | OperationError::InvalidDealing(_) => Self::Refused,
         }
     }

@@ -217,7 +217,9 @@ impl Member {
             {
                 self.handle_read(store, record, &request, now)
             }
-            Request::Collect { .. } => Ok(ReplyBody::NotReleased),
+            Request::Collect { .. } => {
+                Ok(record.build_unconfirmed_reply().unwrap_or(ReplyBody::NotReleased))
+            }
             Request::ReleaseStatus { request, proof } => {
                 record.verify_read_proof(ReadKind::ReleaseStatus, &request, &proof, binding)?;
                 self.handle_status_query(&record, now)
@@ -260,7 +262,9 @@ impl Member {
     ) -> Result<ReplyBody, Refusal> {
         let commit = record.state.get_highest_commit();
         let version = request.version.or(commit.as_ref().map(|commit| commit.proposal.version()));
-        let fired = record.state.release.fired_version;
+        // A fired version that a handoff could not reshare reads like any other such version.
+        let is_missing = record.state.is_unconfirmed && record.state.get_fired_version().is_none();
+        let fired = record.state.release.fired_version.filter(|_| !is_missing);
         let version = version.filter(|&version| fired.is_none_or(|fired| fired == version));
         let part = match (
             version.and_then(|version| record.state.find_version(version)),

@@ -10,8 +10,9 @@ use tiwa_crypto::{
 };
 
 use super::{
-    CarriedRecord, Commit, Member, Part, ReadKind, ReadRequest, RecordKey, RecordState,
-    RecordStore, Refusal, ReplyBody, Request, StoreRequest, Uncertainty, member::OpenRecord,
+    CarriedRecord, CarriedVersion, Commit, Member, Part, ReadKind, ReadRequest, RecordKey,
+    RecordState, RecordStore, Refusal, ReplyBody, Request, StoreRequest, Uncertainty,
+    member::OpenRecord,
 };
 use crate::{
     placement::{ConfigurationId, ShardId},
@@ -117,12 +118,12 @@ impl Member {
         record.state.release.add_check_in(check_in);
         record.state.save(store, &record.key);
         // A late seal may show that the release has fired. The check-in counts only if none does.
-        if record.uncertainty.covers_absent_records
-            && (record.state.is_unconfirmed || record.state.get_highest_commit().is_none())
+        // The release of a lost record is suspended, so no check-in gives it a deadline.
+        if (record.uncertainty.covers_absent_records
+            || record.uncertainty.kind == Uncertainty::Permanent)
+            && let Some(reply) = record.build_unconfirmed_reply()
         {
-            let uncertainty = Some(record.uncertainty.kind);
-            let record = Box::new(CarriedRecord { surviving: None, uncertainty });
-            return Ok(ReplyBody::CarriedState { record, part: None });
+            return Ok(reply);
         }
         let receipt = check_in.sign_receipt(record.key.configuration, &self.identity_key);
         Ok(ReplyBody::CheckedIn { time_ms, receipt: Some(receipt) })
@@ -143,6 +144,13 @@ impl Member {
 }
 
 impl OpenRecord {
+    /// Reports only the uncertainty of the record. Returns `None` if the record is confirmed.
+    pub(super) fn build_unconfirmed_reply(&self) -> Option<ReplyBody> {
+        let uncertainty = Some(self.state.get_carried_record(self.uncertainty)?.uncertainty?);
+        let record = Box::new(CarriedRecord { surviving: None, uncertainty });
+        Some(ReplyBody::CarriedState { record, part: None })
+    }
+
     /// Whether the member has voted on a version other than the one that `request` writes. Only a
     /// request that the owner signed learns this.
     pub(super) fn is_frozen_against(&self, request: &Request) -> Result<bool, Refusal> {
@@ -180,11 +188,17 @@ impl OpenRecord {
     }
 }
 
-/// Reports the fired version, or refuses until there is one.
+/// Reports the fired version, even if too few of its shares survive, or refuses until there is one.
 pub(super) fn build_fired_reply(
     state: &RecordState,
     part: Option<Part>,
 ) -> Result<ReplyBody, Refusal> {
     let version = state.get_fired_version().and_then(|held| held.to_carried_version());
+    let version = version.or_else(|| {
+        let commit = state.pending.clone()?;
+        let coefficient_commitments = commit.proposal.coefficient_commitments;
+        (Some(commit.proposal.version()) == state.release.fired_version)
+            .then_some(CarriedVersion { commit, coefficient_commitments })
+    });
     Ok(ReplyBody::Fired { version: Box::new(version.ok_or(Refusal::Firing)?), part })
 }

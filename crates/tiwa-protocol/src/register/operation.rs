@@ -169,6 +169,12 @@ pub enum OperationError {
     /// Seven members deny that a release with this collection key has fired.
     #[error("the record's members have not released it to this envelope")]
     NotReleased,
+    /// The record of an envelope is unconfirmed, so its members can neither serve nor deny the release.
+    #[error("{}", match .0 {
+        Uncertainty::Temporary => "the released record is unconfirmed, because too many of its members are missing",
+        Uncertainty::Permanent => "the network has lost data, which may include the released record",
+    })]
+    UnconfirmedRelease(Uncertainty),
 }
 
 /// A client's state machine for one read or write.

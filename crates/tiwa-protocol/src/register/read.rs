@@ -136,7 +136,8 @@ impl ReadOperation {
     }
 
     /// Starts collecting the version that `grant` opens. It writes nothing back, and fails with
-    /// [`OperationError::NotReleased`] unless that version's release has fired.
+    /// [`OperationError::NotReleased`] unless that version's release has fired, or with
+    /// [`OperationError::UnconfirmedRelease`] if the members cannot tell or cannot serve it.
     pub fn for_recipient(
         grant: &Grant,
         configuration: Configuration,
@@ -267,6 +268,10 @@ impl ReadOperation {
                 self.fired_replies.push((task.member_index, *version, part));
                 self.collect_fired_parts()
             }
+            ReplyBody::CarriedState { record, part: None } if record.surviving.is_none() => {
+                self.carried.add_report(task.member_index, *record);
+                Ok(())
+            }
             ReplyBody::NotReleased => {
                 self.denying_members.insert(task.member_index);
                 Ok(())
@@ -377,7 +382,11 @@ impl ReadOperation {
         if self.denying_members.len() >= QUORUM {
             return Err(OperationError::NotReleased);
         }
-        if self.member_versions.len() < QUORUM || matches!(self.reader, Reader::Recipient { .. }) {
+        if matches!(self.reader, Reader::Recipient { .. }) {
+            let uncertainty = self.carried.agreed.as_ref().and_then(|agreed| agreed.uncertainty);
+            return uncertainty.map(OperationError::UnconfirmedRelease).map_or(Ok(None), Err);
+        }
+        if self.member_versions.len() < QUORUM {
             return Ok(None);
         }
         let committed =

@@ -16,7 +16,7 @@ use crate::{
     owner::{check_in, count_received_releases, read_text, save_text, set_release},
 };
 
-async fn erase_stores(cluster: &mut Cluster, indexes: &[usize]) {
+pub async fn erase_stores(cluster: &mut Cluster, indexes: &[usize]) {
     cluster.kill_peers(indexes).await;
     for &index in indexes {
         std::fs::remove_dir_all(cluster.get_config(index).get_store_path()).unwrap();
@@ -25,7 +25,7 @@ async fn erase_stores(cluster: &mut Cluster, indexes: &[usize]) {
     sleep_s(20).await;
 }
 
-async fn abandon_all_shards(cluster: &Cluster) {
+pub async fn abandon_all_shards(cluster: &Cluster) {
     let decision = cluster.decide_change(|directory| {
         let shards = (0..directory.shard_count()).map(ShardId);
         ParameterChange::AbandonShards(

@@ -1,0 +1,98 @@
+//! What owners and recipients are told of a release during an outage, and after a loss of data.
+
+use std::time::Duration;
+
+use tiwa_client::{
+    Vault,
+    vault::{CheckInOptions, ReleaseState, VaultError},
+};
+use tiwa_protocol::placement::ShardId;
+
+use crate::{
+    cluster::{Cluster, run_scenario, sleep_s},
+    lost_shards::{abandon_all_shards, erase_stores},
+    owner::{count_received_releases, read_text, save_text, set_release},
+};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+async fn fire_release(vault: &Vault, name: &str) {
+    save_text(vault, name, "content").await;
+    set_release(vault, name, Duration::from_secs(8)).await;
+    while count_received_releases(vault).await == 0 {
+        sleep_s(4).await;
+    }
+}
+
+/// Returns the state of the first release, in name order.
+async fn attempt_check_in(vault: &Vault) -> Result<ReleaseState, VaultError> {
+    let options = CheckInOptions { retry_timeout: Duration::ZERO, ..CheckInOptions::default() };
+    vault.check_in_with(options, |_| {}).await.unwrap().releases.remove(0).state
+}
+
+async fn list_members(cluster: &Cluster) -> Vec<usize> {
+    let seats = cluster.fetch_directory().await.get_configuration(ShardId(0)).seats;
+    cluster.find_peers(|status| seats.iter().any(|seat| status.peer_id == Some(seat.peer_id)))
+}
+
+#[test]
+fn firing_stays_new_until_a_check_in_without_failures_reports_it() {
+    run_scenario(12, 1, async |cluster| {
+        let (_, vault) = cluster.create_owner();
+        fire_release(&vault, "story").await;
+        read_text(&vault, "story").await;
+        let peers = cluster.list_running_peers();
+        cluster.kill_peers(&peers).await;
+        assert_eq!(attempt_check_in(&vault).await.unwrap(), ReleaseState::Fired { is_new: true });
+        cluster.start_peers(&peers);
+        cluster.wait_until_settled().await;
+        for is_new in [true, false] {
+            let state = vault.check_in().await.unwrap().releases.remove(0).state;
+            assert_eq!(state.unwrap(), ReleaseState::Fired { is_new });
+        }
+    });
+}
+
+#[test]
+fn check_in_fails_for_a_lost_record_in_a_confirmed_shard() {
+    run_scenario(16, 1, async |cluster| {
+        let (_, vault) = cluster.create_owner();
+        save_text(&vault, "story", "first").await;
+        set_release(&vault, "story", HOUR).await;
+        let members = list_members(cluster).await;
+        cluster.kill_peers(&members[..2]).await;
+        save_text(&vault, "story", "second").await;
+        cluster.kill_peers(&members[2..5]).await;
+        cluster.start_peers(&members[..2]);
+        while !matches!(vault.get("story").await.unwrap_err(), VaultError::Unconfirmed) {
+            sleep_s(2).await;
+        }
+        abandon_all_shards(cluster).await;
+        assert!(matches!(vault.get("story").await, Err(VaultError::Lost { .. })));
+        let error = attempt_check_in(&vault).await.unwrap_err();
+        assert!(error.is_retryable() && error.to_string().contains("has lost data"), "{error}");
+    });
+}
+
+#[test]
+fn lost_fired_record_is_fired_for_its_owner_and_lost_for_its_recipient() {
+    run_scenario(12, 1, async |cluster| {
+        let (_, vault) = cluster.create_owner();
+        fire_release(&vault, "story").await;
+        let envelope = vault.scan_inbox(&[]).await.unwrap().envelopes.remove(0);
+        let members = list_members(cluster).await;
+        erase_stores(cluster, &members[..5]).await;
+        abandon_all_shards(cluster).await;
+
+        let error = vault.collect(&envelope).await.unwrap_err();
+        assert!(error.is_retryable() && !error.is_invalid_release(), "{error}");
+        assert!(error.to_string().contains("has lost data"), "{error}");
+        assert!(matches!(vault.get("story").await, Err(VaultError::Lost { .. })));
+        for is_new in [true, false] {
+            assert_eq!(attempt_check_in(&vault).await.unwrap(), ReleaseState::Fired { is_new });
+        }
+        assert!(matches!(vault.remove("story").await, Err(VaultError::Fired)));
+        let state = vault.list_releases().await.unwrap().releases.remove(0).state;
+        assert_eq!(state.unwrap(), ReleaseState::Fired { is_new: false });
+    });
+}
