@@ -52,6 +52,17 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             "the release is suspended, and does not fire; renew it with `tiwa release set NAME`, or \
              end it with `tiwa release cancel NAME`",
         ),
+        Some(VaultError::Client(ClientError::Operation {
+            error: OperationError::UnconfirmedRelease(uncertainty),
+            ..
+        })) => match uncertainty {
+            Uncertainty::Temporary => {
+                (EXIT_RETRYABLE, "unconfirmed", "retry later, in case the members return")
+            }
+            Uncertainty::Permanent => {
+                (EXIT_RETRYABLE, "lost", "ask the sender or another recipient for the content")
+            }
+        },
         Some(VaultError::Lost { has_surviving_version: false }) => (
             EXIT_RETRYABLE,
             "lost",

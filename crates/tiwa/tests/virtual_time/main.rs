@@ -11,5 +11,8 @@ mod lost_shards;
 mod network;
 mod owner;
 mod reclaiming;
+mod release_deadlines;
+mod release_model;
+mod release_outages;
 mod returning_devices;
 mod rollback;
