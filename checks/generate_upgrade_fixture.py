@@ -20,8 +20,6 @@ from typing import Any
 GROUP_COUNT = 6
 FOUNDER_COUNT = 13
 JOINED_PEER_INDEX = FOUNDER_COUNT
-# The genesis signs the addresses. These ports are below the range that local clusters use.
-FIRST_PORT = 9740
 CHUNK_BYTES = 512 << 10
 TIMEOUT_S = 300
 # The time that members get to erase the previous configuration after a handoff.
@@ -76,16 +74,16 @@ def wait_until(condition: Callable[[], bool]) -> None:
 class Network:
     """A network that partner groups found by exchanging files."""
 
-    def __init__(self, executable: Path, root: Path) -> None:
+    def __init__(self, executable: Path, root: Path, first_port: int) -> None:
         self.executable = executable
         self.root = root
         self.coordinator = self.create_machine("coordinator")
         self.groups = [self.create_machine(f"group-{index}") for index in range(GROUP_COUNT)]
         self.peers = [self.create_machine(f"peer-{index}") for index in range(FOUNDER_COUNT + 1)]
-        self.addresses = [f"127.0.0.1:{FIRST_PORT + index}" for index in range(len(self.peers))]
+        self.addresses = [f"127.0.0.1:{first_port + index}" for index in range(len(self.peers))]
         self.processes: dict[Machine, subprocess.Popen[bytes]] = {}
         for index in range(len(self.peers)):
-            socket.create_server(("127.0.0.1", FIRST_PORT + index)).close()
+            socket.create_server(("127.0.0.1", first_port + index)).close()
 
     def create_machine(self, name: str) -> Machine:
         (self.root / name).mkdir()
@@ -156,14 +154,14 @@ class Network:
         self.coordinator.run_command(self.propose_change("issuers.toml", "set-issuers issuer.toml"))
 
     def replace_peer(self) -> None:
-        """Admits a volunteer, and lets a founder leave."""
+        """Admits a designated machine, which replaces a leaving founder as an authority."""
         departing_peer, joining_peer = self.list_storage_peers()[-1], self.peers[JOINED_PEER_INDEX]
         self.initialize_peer(
             JOINED_PEER_INDEX, "--network network.toml --max-disk 1GB --max-monthly-traffic 900TB"
         )
         path = f"../peer-{JOINED_PEER_INDEX}"
         self.groups[1].run_command(
-            f"group admit {path}/join-request.toml -o {path}/credential.toml"
+            f"group admit --designate {path}/join-request.toml -o {path}/credential.toml"
         )
         joining_peer.run_command("peer join credential.toml")
         self.start_peer(joining_peer)
@@ -232,7 +230,7 @@ class Owner:
 
 def populate_network(network: Network) -> dict[str, Any]:
     """Saves records and releases on both sides of a handoff, and returns the expected state."""
-    quotas = {"reporter": 32, "absent": 16, "late": 2, "recipient": 2}
+    quotas = {"reporter": 32, "absent": 16, "late": 3, "recipient": 2}
     owners = {name: Owner(network, name, quota) for name, quota in quotas.items()}
     reporter, absent, late, recipient = owners.values()
     address = recipient.identity["address"]
@@ -290,15 +288,24 @@ def filter_archive_entry(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
     return None if entry.name.endswith("/peer.log") else entry
 
 
+def write_archive(root: Path, output_path: Path) -> None:
+    # A reserve is random filler that no peer reads, and would add 10 MB for each peer.
+    for path in root.glob("peer-*/data/*/reserve"):
+        path.write_bytes(bytes(path.stat().st_size))
+    with tarfile.open(output_path, "w:xz", preset=9) as archive:
+        archive.add(root, ".", filter=filter_archive_entry)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("executable", type=Path, help="the released tiwa binary")
     parser.add_argument("output_path", type=Path, help="the .tar.xz archive to write")
+    parser.add_argument("first_port", type=int, help="the first of the peers' 14 ports")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         root = Path(directory)
         (root / "passphrase").write_text("fixture passphrase\n")
-        network = Network(arguments.executable.resolve(), root)
+        network = Network(arguments.executable.resolve(), root, arguments.first_port)
         create_local_cluster(network.create_machine("local-cluster"))
         try:
             network.found_network()
@@ -311,14 +318,14 @@ def main() -> None:
                     peer.directory.name: peer.run_command("peer status")["peer_id"]
                     for peer in network.processes
                 },
+                "has_release_indexes": True,
                 "addresses": network.addresses,
                 "stop_time_unix_s": int(time.time()),
             }
         finally:
             network.stop_peers()
         (root / "manifest.json").write_text(json.dumps(manifest, indent=1))
-        with tarfile.open(arguments.output_path, "w:xz", preset=9) as archive:
-            archive.add(root, ".", filter=filter_archive_entry)
+        write_archive(root, arguments.output_path)
 
 
 if __name__ == "__main__":

@@ -27,6 +27,9 @@ pub struct Manifest {
     pub network: Value,
     /// Peer IDs by machine name.
     pub peers: BTreeMap<String, u64>,
+    /// Whether the released binary saved a release index for each owner of a release.
+    #[serde(default)]
+    pub has_release_indexes: bool,
     addresses: Vec<SocketAddr>,
     stop_time_unix_s: i64,
 }
@@ -56,7 +59,8 @@ pub struct Fixture {
 impl Fixture {
     pub fn extract_archive(archive_name: &str) -> Self {
         // The genesis signs the ports, so test processes on one machine use them in turn.
-        let port_lock = File::create(std::env::temp_dir().join("tiwa-upgrade-test.lock")).unwrap();
+        let lock_name = format!("tiwa-upgrade-test-{archive_name}.lock");
+        let port_lock = File::create(std::env::temp_dir().join(lock_name)).unwrap();
         port_lock.lock().unwrap();
         let (directory, source_directory) = (TempDir::new().unwrap(), Path::new(SOURCE_DIRECTORY));
         let mut tar = Command::new("tar");

@@ -22,6 +22,8 @@ use crate::command_line::{
     support::{CommandAssertions, lock_clusters},
 };
 
+/// One for each released commit.
+const ARCHIVE_NAMES: [&str; 2] = ["9adaa6b.tar.xz", "2af9775.tar.xz"];
 /// P4's limit.
 const FIRING_TIMEOUT: Duration = Duration::from_secs(600);
 const INBOX_POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -86,11 +88,12 @@ fn verify_offline_state(fixture: &Fixture) {
 }
 
 fn check_in_during_grace_period(fixture: &Fixture) {
-    // An ephemeral state has no token with which to create the release index.
+    // An ephemeral state has no token with which to create a missing release index.
     let output = fixture.build_command("late", "check-in --ephemeral").expect_exit(0);
     assert!(output.stdout.starts_with(b"postponed-in-grace: saved"), "{output:?}");
-    assert!(
+    assert_eq!(
         String::from_utf8_lossy(&output.stderr).contains("needs a storage token"),
+        !fixture.manifest.has_release_indexes,
         "{output:?}"
     );
     let result = fixture.run_command("late", "check-in");
@@ -205,10 +208,9 @@ fn verify_firing(fixture: &Fixture, deadline: Instant) {
     assert_eq!(list_states(&result), [("postponed-in-grace", "pending")]);
 }
 
-#[test]
-fn upgrade_keeps_all_state_and_fires_overdue_releases() {
+fn verify_upgrade(archive_name: &str) {
     let cluster_lock = lock_clusters();
-    let mut fixture = Fixture::extract_archive("9adaa6b.tar.xz");
+    let mut fixture = Fixture::extract_archive(archive_name);
     verify_offline_state(&fixture);
     let start_time = Instant::now();
     fixture.start_peers();
@@ -220,6 +222,17 @@ fn upgrade_keeps_all_state_and_fires_overdue_releases() {
     });
     drop(cluster_lock);
     verify_firing(&fixture, start_time + FIRING_TIMEOUT);
+}
+
+/// One test opens all archives, so that their grace periods overlap and occupy one test thread.
+#[test]
+fn upgrade_keeps_all_state_and_fires_overdue_releases() {
+    thread::scope(|scope| {
+        for archive_name in ARCHIVE_NAMES {
+            let builder = thread::Builder::new().name(archive_name.to_owned());
+            builder.spawn_scoped(scope, move || verify_upgrade(archive_name)).unwrap();
+        }
+    });
 }
 
 #[test]
