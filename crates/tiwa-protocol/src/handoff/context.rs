@@ -130,7 +130,7 @@ impl Context<'_> {
     ) {
         let may_be_bulk = matches!(message, Message::Fragments(_) | Message::Inventory { .. });
         // A former peer needs the members' statuses to erase its shares.
-        let is_status = matches!(message, Message::Status(_));
+        let is_status = matches!(message, Message::Status(_) | Message::LateSignerStatus(..));
         let envelope = Envelope::V1 { active, skipped: skipped.to_vec(), message };
         if to == self.peer_id {
             self.shared.loopback.push_back(envelope);

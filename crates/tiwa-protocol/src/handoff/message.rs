@@ -16,7 +16,7 @@ use tiwa_crypto::{
 };
 
 use super::{
-    CommitSummary, Complaint, Contribution, Manifest, Seal, SealedPart,
+    AwaitedSource, CommitSummary, Complaint, Contribution, Manifest, Seal, SealedPart,
     context::{StepResult, ignore_unless},
 };
 use crate::{
@@ -128,6 +128,8 @@ pub enum Message {
     ForwardedOffer(MemberIndex, Offer),
     /// From a coordinator to a member that has not signed: 5 or more signatures on its proposal.
     ForwardedSignatures(BTreeMap<MemberIndex, Signature>),
+    /// As `Status`, with the configurations that await the requester but that it cannot seal.
+    LateSignerStatus(MemberStatus, BTreeMap<u64, AwaitedSource>),
 }
 
 /// A new member's ephemeral keys for one handoff.

@@ -15,6 +15,7 @@ mod forwarding;
 mod fragment_retention;
 mod host;
 mod host_releases;
+mod late_signer;
 mod loss;
 mod manifest;
 mod message;
@@ -33,6 +34,7 @@ pub use commit_summary::CommitSummary;
 pub use contribution::{Complaint, Contribution, Seal, SealedPart, SignedSeal};
 pub use durable::is_completeness_proof;
 pub use host::{DEFAULT_REPAIR_BYTES_PER_S, HostAction, ShardHost, ShardStatus};
+pub use late_signer::AwaitedSource;
 pub use loss::LossReport;
 pub use manifest::Manifest;
 pub use message::{

@@ -156,7 +156,8 @@ impl Shard {
                 .map(|id| id.compute_tag(self.active.id))
                 .collect();
             let status = MemberStatus { is_complete, unresolved, missing_fragments };
-            context.send_message(requester, self.active.id, &[], Message::Status(status));
+            let message = self.late_signer.build_status_message(status, requester, sealable);
+            context.send_message(requester, self.active.id, &[], message);
         }
     }
 

@@ -20,6 +20,7 @@ use super::{
     coordinator::Coordinator,
     dealer::DealerState,
     durable::{Row, StoredManifest, Tenure, load_ledger},
+    late_signer::LateSignerState,
     loss::{LossReport, LossState},
     pacing::QueuePosition,
     repair::RepairQueue,
@@ -100,6 +101,7 @@ pub(super) struct Shard {
     pub seal_demands: SealDemands,
     pub dealer: DealerState,
     pub signer: SignerState,
+    pub late_signer: LateSignerState,
     pub repair: RepairQueue,
     pub audit: Audit,
     pub retirement: Retirement,
@@ -140,6 +142,7 @@ impl Shard {
             seal_demands: SealDemands::default(),
             dealer: DealerState::default(),
             signer: SignerState::new(context),
+            late_signer: LateSignerState::default(),
             repair: RepairQueue::default(),
             audit: Audit::new(context),
             retirement: Retirement::default(),
@@ -249,6 +252,9 @@ impl Shard {
             }
             Message::Status(status) if is_old_member => {
                 self.handle_status(context, from, status)?
+            }
+            Message::LateSignerStatus(status, sources) if is_old_member => {
+                self.handle_late_signer_status(context, from, status, &sources)?
             }
             Message::SharesStored(manifest_hash) if is_new_member => {
                 self.confirmations.stored_manifests.insert(from, manifest_hash);
@@ -365,7 +371,7 @@ impl Shard {
             shares.as_ref().map_or(0, BTreeMap::len) == manifest.count_content_records();
         // A later incarnation installs only shares that it finds. Its store may have been wiped.
         if seat.is_some() || shares.is_some() {
-            self.install_manifest(context, &manifest, shares)?;
+            self.install_manifest(context, &manifest, self.manifest_hash, shares)?;
         }
         let Some(member_index) = seat else {
             self.base = Some(Arc::new(manifest));
@@ -383,21 +389,23 @@ impl Shard {
             manifest.get_uncertainty(),
         );
         self.retirement.set_manifest(&manifest, has_carried_shares);
+        self.late_signer.set_manifest(&manifest);
         self.has_served = true;
         Ok(())
     }
 
-    /// Writes the first state of every record in the active configuration.
-    fn install_manifest(
+    /// Writes the first state of every record in the configuration of `manifest`.
+    pub fn install_manifest(
         &mut self,
         context: &mut Context,
         manifest: &Manifest,
+        manifest_hash: Option<Digest>,
         shares: Option<BTreeMap<RecordId, Share>>,
     ) -> StepResult {
         let member_index =
-            self.active.find_member_index(context.peer_id).ok_or(StepError::Ignored)?;
-        let configuration = self.active.id;
-        if let Some(hash) = self.manifest_hash {
+            manifest.configuration.find_member_index(context.peer_id).ok_or(StepError::Ignored)?;
+        let configuration = manifest.configuration.id;
+        if let Some(hash) = manifest_hash {
             // A signer has already stored the manifest.
             if shares.is_none() {
                 Row::Manifest(hash).save(context.store, configuration, manifest);
@@ -418,7 +426,7 @@ impl Shard {
                 let held = state.insert_carried_version(surviving, member_index, share);
                 if self.has_fragment(context, &ledger, proposal, member_index) {
                     held.mark_pieces_stored();
-                } else {
+                } else if configuration == self.active.id {
                     self.repair.add_fragment(
                         proposal,
                         member_index,
