@@ -9,6 +9,7 @@ mod clients;
 mod cluster;
 mod fault_scripts;
 mod fragment_scripts;
+mod late_signer_scripts;
 mod obstruction_scripts;
 mod release;
 mod resource_scripts;

@@ -13,7 +13,7 @@ use super::{
     adversary::Misbehavior,
     byzantine_scripts,
     cluster::{Cluster, Peer},
-    fault_scripts, fragment_scripts, obstruction_scripts,
+    fault_scripts, fragment_scripts, late_signer_scripts, obstruction_scripts,
     release::{scripts as release_scripts, splicing},
     resource_scripts,
 };
@@ -40,6 +40,10 @@ pub enum ChurnScenario {
     NetworkRestart,
     /// The whole network restarts, 2 or 4 disks roll back, and 3 members return late or never.
     LateSeals,
+    /// All peers crash during an activation, and 3 signers return after the next one.
+    LateSigners,
+    /// A signer misses an activation, and returns after the next one as the fifth dealer.
+    LateDealer,
     /// One member misses writes, and another loses pieces.
     SilentDamage,
     /// Five members are removed, and the only ones that return cannot join again.
@@ -169,6 +173,8 @@ impl ChurnScenario {
             Self::HiddenHolders => fault_scripts::hide_holders,
             Self::NetworkRestart => fault_scripts::restart_network,
             Self::LateSeals => fault_scripts::delay_seals,
+            Self::LateSigners => late_signer_scripts::restart_during_activation,
+            Self::LateDealer => late_signer_scripts::delay_fifth_dealer,
             Self::SilentDamage => fault_scripts::damage_members,
             Self::RefusedReturns => fragment_scripts::refuse_returning_members,
             Self::StalledHolder => fragment_scripts::stall_last_holder,
