@@ -4,7 +4,11 @@ use std::{
     os::unix::process::CommandExt,
     path::Path,
     process::Command,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
 };
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -44,6 +48,8 @@ use crate::{
 const MAX_QUEUED_REQUESTS: usize = 1024;
 /// Most entries of each other queue between threads.
 const MAX_QUEUED_COMMANDS: usize = 4096;
+/// A peer whose storage thread has not sealed after this long exits as in a crash.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What all threads of a peer share.
 pub(crate) struct PeerContext {
@@ -59,6 +65,8 @@ pub(crate) struct PeerContext {
     pub directory_commands: mpsc::Sender<DirectoryCommand>,
     /// Set while the peer is a guard and its store holds no share.
     pub accepts_clients: AtomicBool,
+    /// Set to make the storage thread seal its configurations and return.
+    pub is_shutting_down: AtomicBool,
     pub circuit_observer: CircuitObserver,
 }
 
@@ -104,11 +112,13 @@ fn run_incarnation(config_path: &Path, observer: CircuitObserver) -> Result<(), 
         if let Err(error) = raise_open_file_limit() {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
-        tokio::select! {
-            result = run_tasks(config, config_path, None, status, leave, observer) => result,
-            _ = terminate.recv() => Ok(()),
-            _ = interrupt.recv() => Ok(()),
-        }
+        let shutdown = async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        };
+        run_tasks(config, config_path, None, status, leave, shutdown, observer).await
     })
 }
 
@@ -126,6 +136,7 @@ pub(crate) async fn run_tasks(
     host: Option<EmbeddedHost>,
     status: SharedStatus,
     leave: impl Future<Output = ()>,
+    shutdown: impl Future<Output = ()>,
     circuit_observer: CircuitObserver,
 ) -> Result<(), PeerError> {
     let network = read_network_file(&config.network_file)?;
@@ -151,6 +162,7 @@ pub(crate) async fn run_tasks(
         view,
         directory_commands,
         accepts_clients: AtomicBool::new(false),
+        is_shutting_down: AtomicBool::new(false),
         circuit_observer,
     });
 
@@ -190,14 +202,23 @@ pub(crate) async fn run_tasks(
         let _ = context.directory_commands.send(DirectoryCommand::Leave).await;
         std::future::pending().await
     };
+    let forward_shutdown = async {
+        shutdown.await;
+        context.is_shutting_down.store(true, Ordering::Relaxed);
+        tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
+    };
     tokio::select! {
         never = forward_leave => never,
+        () = forward_shutdown => Ok(()),
         result = run_task("directory", is_embedded, || run_directory(directory_channels)) => result,
         result = run_task("storage", is_embedded, || run_storage(storage_channels)) => result,
         result = run_task("monitor", is_embedded, || monitor.run()) => result,
         result = run_task("issuer", is_embedded, || issuer.run()) => result,
         never = run_overlay(&context, overlay_links, request_sender, issuer_queue, replies) => never,
     }?;
+    if context.is_shutting_down.load(Ordering::Relaxed) {
+        return Ok(());
+    }
     publish_membership(&context).map_or(Ok(()), |cause| Err(PeerError::Departed(cause)))
 }
 

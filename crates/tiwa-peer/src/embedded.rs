@@ -29,5 +29,6 @@ pub async fn run_embedded_peer(
     leave: impl Future<Output = ()>,
 ) -> Result<(), PeerError> {
     let config = PeerConfig::load(config_path)?;
-    run_tasks(config, config_path, Some(host), status, leave, |_, _| {}).await
+    run_tasks(config, config_path, Some(host), status, leave, std::future::pending(), |_, _| {})
+        .await
 }

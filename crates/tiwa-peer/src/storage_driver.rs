@@ -51,7 +51,7 @@ pub struct StorageChannels {
     pub replies: mpsc::Sender<(CircuitHandle, Vec<u8>)>,
 }
 
-/// Runs until the peer has left the network and erased every share.
+/// Runs until a shutdown, or until the peer has left the network and erased every share.
 pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError> {
     let context = channels.context.clone();
     let path = context.config.get_store_path();
@@ -96,6 +96,10 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
             channels.replies.send(reply).await.map_err(|_| PeerError::ThreadStopped)?;
         }
         store.defer_syncs(true);
+        if context.is_shutting_down.load(Ordering::Relaxed) {
+            host.handle_shutdown(&mut store, clock.now(), &mut rng);
+            return store.finish_batch().map_err(PeerError::for_file(&path));
+        }
         host.set_backlogged(clock.now() >= inbox_empty_at + BACKLOG_THRESHOLD);
         // An unanswered demand removes this peer, so all of them precede other handoff work.
         while let Some(configuration) =

@@ -254,6 +254,24 @@ impl ShardHost {
         });
     }
 
+    /// Seals every configuration that this process serves. The driver calls this before it exits.
+    ///
+    /// No later process serves them, so a store with such a seal has everything that the member
+    /// acknowledged. A copy from before the stop lacks the seal, as does the store after a crash.
+    pub fn handle_shutdown(
+        &mut self,
+        store: &mut impl RecordStore,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) {
+        self.run_step(store, now, rng, |shards, context| {
+            for shard in shards.values_mut().filter(|shard| shard.has_served) {
+                let result = shard.seal_configuration(context);
+                context.record_error(result);
+            }
+        });
+    }
+
     /// States whether messages from peers have been queued for over a second. While they are, the
     /// host accuses no peer of silence, and takes over handoffs later.
     pub fn set_backlogged(&mut self, is_backlogged: bool) {
