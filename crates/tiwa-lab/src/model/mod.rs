@@ -7,6 +7,7 @@
 mod protocol;
 mod release;
 mod release_tests;
+mod restart;
 mod seals;
 
 use std::{fmt::Debug, hash::Hash};

@@ -17,6 +17,8 @@ use tiwa_protocol::{
 use super::{ClusterPeer, LocalCluster, PeerState, Signal};
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
+/// Longer than a peer waits for its own store at a shutdown.
+const TERMINATION_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -149,6 +151,22 @@ impl LocalCluster {
         );
         self.signal_peer(index, Signal::SIGUSR1)?;
         self.wait_until_down(index, POLL_INTERVAL)
+    }
+
+    /// Stops every peer with SIGTERM, so that it seals its shards. Kills those that remain after 10 s.
+    pub fn terminate_peers(&mut self) -> Result<()> {
+        let deadline = Instant::now() + TERMINATION_TIMEOUT;
+        let mut results = vec![self.refresh_bootstrap_peers()];
+        for index in self.list_indexes() {
+            results.push(self.signal_peer(index, Signal::SIGTERM).map(drop));
+        }
+        for index in self.list_indexes() {
+            while matches!(self.find_pid(index), Ok(Some(_))) && Instant::now() < deadline {
+                std::thread::sleep(POLL_INTERVAL);
+            }
+            results.push(self.kill_peer(index));
+        }
+        results.into_iter().collect()
     }
 
     /// Kills every peer at once. Their disks stay.

@@ -97,7 +97,7 @@ pub async fn run_command(command: ClusterCommand, session: &Session) -> Result<R
         }
         ClusterCommand::Down(location) => {
             let mut cluster = location.open_cluster()?;
-            cluster.stop()?;
+            cluster.terminate_peers()?;
             print_progress(&format!("Stopped. The peers' data stays in {:?}.", location.directory));
             Ok(Report::from_json(build_status_report(&cluster)?.json))
         }

@@ -14,7 +14,7 @@ use super::{
     byzantine_scripts,
     cluster::{Cluster, Peer},
     fault_scripts, fragment_scripts, late_signer_scripts, obstruction_scripts,
-    release::{scripts as release_scripts, splicing},
+    release::{clean_stop_scripts, scripts as release_scripts, splicing},
     resource_scripts,
 };
 use crate::{
@@ -44,6 +44,10 @@ pub enum ChurnScenario {
     LateSigners,
     /// A signer misses an activation, and returns after the next one as the fifth dealer.
     LateDealer,
+    /// All peers stop cleanly before a deadline, and 4 members never return.
+    CleanStop,
+    /// All peers stop cleanly, 4 disks roll back, and 3 members return late.
+    RestoredCleanStop,
     /// One member misses writes, and another loses pieces.
     SilentDamage,
     /// Five members are removed, and the only ones that return cannot join again.
@@ -175,6 +179,8 @@ impl ChurnScenario {
             Self::LateSeals => fault_scripts::delay_seals,
             Self::LateSigners => late_signer_scripts::restart_during_activation,
             Self::LateDealer => late_signer_scripts::delay_fifth_dealer,
+            Self::CleanStop => clean_stop_scripts::restart_five_members,
+            Self::RestoredCleanStop => clean_stop_scripts::restore_after_clean_stop,
             Self::SilentDamage => fault_scripts::damage_members,
             Self::RefusedReturns => fragment_scripts::refuse_returning_members,
             Self::StalledHolder => fragment_scripts::stall_last_holder,

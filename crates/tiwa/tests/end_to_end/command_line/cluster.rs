@@ -6,6 +6,7 @@ use std::{
     net::TcpStream,
     path::Path,
     process::{Command, Stdio},
+    time::{Duration, Instant},
 };
 
 use nix::{sys::signal::kill, unistd::Pid};
@@ -14,7 +15,7 @@ use tiwa::cluster::{LocalCluster, Signal};
 
 use super::{
     socks_proxy::SocksProxy,
-    support::{CommandAssertions, EXECUTABLE, lock_clusters},
+    support::{CommandAssertions, EXECUTABLE, TestNetwork, lock_clusters},
 };
 
 /// Runs `cluster down` when it is dropped.
@@ -61,6 +62,31 @@ fn up_restarts_only_the_peers_that_are_down() {
 
     let stopped = directory.build_command("down").expect_json(0);
     assert!(stopped["peers"].as_array().unwrap().iter().all(|peer| peer["state"] == "down"));
+}
+
+#[test]
+fn record_is_confirmed_after_down_although_3_members_stay_absent() {
+    let network = TestNetwork::start_with_shard_count(1);
+    let (device, _) = network.create_owner();
+    device.build_put("notes", "content").expect_exit(0);
+    let mut cluster = network.reopen_cluster();
+    let mut peers = cluster.list_peers().unwrap();
+    peers.sort_by_key(|peer| peer.status.as_ref().unwrap().seat_count == 0);
+    let mut command = device.build_command("cluster down --dir");
+    command.arg(cluster.network_path().parent().unwrap()).expect_exit(0);
+
+    peers[3..].iter().for_each(|peer| cluster.start_peer(peer.index).unwrap());
+    let deadline = Instant::now() + Duration::from_secs(180);
+    let count_serving_members = || {
+        let statuses = cluster.list_peers().unwrap().into_iter().flat_map(|peer| peer.status);
+        statuses.filter(|status| status.is_ready() && status.seat_count > 0).count()
+    };
+    while count_serving_members() < 9 {
+        assert!(Instant::now() < deadline, "the shard has under 9 serving members after 180 s");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    cluster.wait_until_ready().unwrap();
+    assert_eq!(device.get_content("notes"), b"content");
 }
 
 #[test]

@@ -1,0 +1,66 @@
+//! Scenarios in which every peer stops cleanly, and some members never return.
+
+use std::time::Duration;
+
+use tiwa_protocol::directory::PeerId;
+
+use super::scripts::{DEADLINE_MS, copy_stores, restore_stores};
+use crate::simulator::churn::{cluster::Cluster, scenarios::RECORD_COUNT};
+
+pub fn restart_five_members(cluster: &mut Cluster) {
+    cluster.add_releases(2, DEADLINE_MS);
+    cluster.run_for(Duration::from_secs(1));
+    let members = cluster.shuffle_members();
+    restart_cleanly(cluster, &members[5..]);
+    cluster.wait_for_repair();
+    let refusal_count = cluster.read_records();
+    cluster.check_expectation(refusal_count == 0, "5 cleanly stopped members confirm every record");
+}
+
+/// No returning member has the second write: 2 have missed it, and 4 are restored after their stop.
+pub fn restore_after_clean_stop(cluster: &mut Cluster) {
+    let members = cluster.shuffle_members();
+    let snapshots = copy_stores(cluster, &members[..4]);
+    cluster.set_partitioned(&members[4..6], true);
+    cluster.save_records();
+    cluster.run_for(Duration::from_millis(200));
+    cluster.set_partitioned(&members[4..6], false);
+    restart_cleanly(cluster, &members[6..]);
+    restore_stores(cluster, snapshots);
+    cluster.wait_for_repair();
+    let refusal_count = cluster.read_records();
+    cluster.check_expectation(refusal_count == RECORD_COUNT, "reads refuse with 2 intact disks");
+    cluster.save_records();
+    members[6..].iter().for_each(|&member| cluster.get_peer(member).restart_process());
+    cluster.wait_for_handoff();
+}
+
+/// Stops every peer cleanly, and starts all but `absent_members`.
+fn restart_cleanly(cluster: &mut Cluster, absent_members: &[PeerId]) {
+    for peer_id in cluster.list_peer_ids() {
+        cluster.call_host(peer_id, |host, store, now, rng| host.handle_shutdown(store, now, rng));
+        cluster.get_peer(peer_id).restart_process();
+    }
+    absent_members.iter().for_each(|&member| cluster.get_peer(member).host = None);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::simulator::churn::cluster::Peer;
+
+    #[test]
+    #[should_panic(expected = "known issue: a crash of all peers")]
+    fn six_intact_members_confirm_records_after_a_crash() {
+        let mut cluster = Cluster::start(1, 1, RECORD_COUNT);
+        cluster.save_records();
+        cluster.peers.iter_mut().for_each(Peer::restart_process);
+        for &member in &cluster.shuffle_members()[..3] {
+            cluster.get_peer(member).host = None;
+        }
+        cluster.wait_for_repair();
+        let refusal_count = cluster.read_records();
+        assert_eq!(cluster.report.failures, []);
+        assert!(refusal_count == 0, "known issue: a crash of all peers needs 7 returning members");
+    }
+}
