@@ -160,6 +160,8 @@ pub enum Finding {
     SealWithheld(PeerId, ConfigurationId),
     /// The links have this utilization at this rate.
     Utilization(LinkRate, Utilization),
+    /// The authorities' disks lacked the last epochs before the outage with this key.
+    Restore(u32),
 }
 
 /// One authority's confirmation of a finding.

@@ -38,6 +38,10 @@ pub(super) enum TableId {
     RolledBackShards,
     /// Keyed by shard.
     AbandonedShards,
+    /// Keyed by outage: those with an attested restore, but no proof of a lost epoch.
+    Restores,
+    /// Keyed by shard.
+    RestoredShards,
 }
 
 /// One variant for each [`TableId`].
@@ -53,6 +57,8 @@ pub(super) enum ExtensionRow {
     Outage(Box<LogOutage>),
     RolledBackShard { number: u64, proof_epoch: u64 },
     AbandonedShard { number: u64, time_ms: u64 },
+    Restore,
+    RestoredShard { number: u64, verdict_epoch: u64 },
 }
 
 /// The changed tables.

@@ -112,6 +112,7 @@ impl Directory {
                 self.insert_extension_row(TableId::StableAddresses, group.0.into(), row);
             }
             Change::Rollback(key, outage) => self.insert_rollback(key, outage),
+            Change::Restore(key, outage) => self.insert_restore(key, outage),
         }
         if let Entry::GroupDecision(decision @ GroupDecision { change, .. }) = entry {
             match change {

@@ -24,6 +24,7 @@ mod parameters;
 mod peer;
 mod recovery;
 mod recovery_vote;
+mod restore;
 mod revocation;
 mod rollback;
 mod rules_v1;

@@ -32,9 +32,9 @@ pub struct LogOutage {
     /// `end_ms` before any correction of the time.
     original_end_ms: u64,
     /// The first epoch after it.
-    first_epoch: u64,
+    pub(super) first_epoch: u64,
     /// The set that voted on `first_epoch`, on either branch.
-    authorities: AuthoritySet,
+    pub(super) authorities: AuthoritySet,
 }
 
 impl LogOutage {
@@ -98,7 +98,9 @@ impl Directory {
         let (key, outage) = (self.iter_outage_rows())
             .find(|(_, outage)| outage.contains_epoch(&proof.header))
             .ok_or(EntryError::InvalidChange("the epoch is not from an outage of the log"))?;
-        require(!outage.is_rollback && !outage.is_expired(self.time_ms()), EntryError::Obsolete)?;
+        let is_proven =
+            outage.is_rollback && self.extensions.get_row(TableId::Restores, key).is_none();
+        require(!is_proven && !outage.is_expired(self.time_ms()), EntryError::Obsolete)?;
         require(
             proof.has_honest_voter_of(&outage.authorities) && proof.verify(self.network_id).is_ok(),
             EntryError::InvalidChange("the authorities of the outage did not certify the epoch"),
@@ -108,6 +110,7 @@ impl Directory {
 
     pub(super) fn insert_rollback(&mut self, key: u32, outage: LogOutage) {
         self.set_outage(key, outage);
+        self.extensions.remove_row(TableId::Restores, key, self.header.number);
         for (shard, active) in self.shards.clone().iter() {
             let row =
                 ExtensionRow::RolledBackShard { number: active.number, proof_epoch: self.epoch() };
@@ -160,11 +163,11 @@ impl Directory {
         self.complete_header();
     }
 
-    fn set_outage(&mut self, key: u32, outage: LogOutage) {
+    pub(super) fn set_outage(&mut self, key: u32, outage: LogOutage) {
         self.insert_extension_row(TableId::Outages, key, ExtensionRow::Outage(outage.into()));
     }
 
-    fn iter_outage_rows(&self) -> impl Iterator<Item = (u32, &LogOutage)> {
+    pub(super) fn iter_outage_rows(&self) -> impl Iterator<Item = (u32, &LogOutage)> {
         self.extensions.iter_rows(TableId::Outages).filter_map(|(key, row)| match row {
             ExtensionRow::Outage(outage) => Some((key, &**outage)),
             _ => None,

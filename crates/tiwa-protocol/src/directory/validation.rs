@@ -100,6 +100,7 @@ pub(super) enum Change {
     Designation(DesignationRecord),
     StableAddresses(GroupId, ExtensionRow),
     Rollback(u32, LogOutage),
+    Restore(u32, LogOutage),
 }
 
 pub(super) fn require(condition: bool, error: EntryError) -> Result<(), EntryError> {
@@ -254,7 +255,8 @@ impl Directory {
         require(number > active_number, EntryError::Obsolete)?;
         self.require_recent_epoch(proposal.epoch)?;
         // An earlier manifest does not mark the rolled-back records.
-        require(Some(proposal.epoch) >= self.get_rollback_epoch(shard), EntryError::Obsolete)?;
+        let min_epoch = self.get_rollback_epoch(shard).max(self.get_restore_epoch(shard));
+        require(Some(proposal.epoch) >= min_epoch, EntryError::Obsolete)?;
         require(number == active_number + 1, EntryError::WrongPlacement)?;
         require(proposal.skipped.len() <= MAX_SKIPPED_PEERS, EntryError::WrongPlacement)?;
         require_signatures(signatures.len(), QUORUM)?;
@@ -299,6 +301,7 @@ impl Directory {
                 self.get_peer(id).ok_or(EntryError::Obsolete)?.status_changed_ms
             }
             Finding::Utilization(..) => self.get_parameters().link_rate_changed_ms,
+            Finding::Restore(_) => 0,
         };
         let expired_ms = self.header.log_time_ms.saturating_sub(MAX_ATTESTATION_AGE_MS);
         require(log_time_ms >= changed_ms.max(expired_ms), EntryError::Obsolete)?;
@@ -324,6 +327,7 @@ impl Directory {
                 change_status(peer_id, PeerStatus::Removed)
                     .filter(|_| self.is_member(peer_id, configuration) && self.may_demand_seals())
             }
+            Finding::Restore(outage_key) => self.evaluate_restore(outage_key),
             Finding::Slow(peer_id) => {
                 let mut peer = self.get_peer(peer_id).filter(|peer| peer.is_routable())?.clone();
                 peer.slow_until_ms = Some(log_time_ms + SLOW_PERIOD_MS);

@@ -58,7 +58,10 @@ impl Shard {
             self.coordinator = None;
             return;
         };
-        if self.depends_on_silent_members(context) || self.is_queued(now) {
+        if self.depends_on_silent_members(context)
+            || self.is_queued(now)
+            || context.directory.is_restore_undecided(shard)
+        {
             (self.coordinator, self.progressed_at) = (None, now);
             return;
         }

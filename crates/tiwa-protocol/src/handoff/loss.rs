@@ -27,14 +27,21 @@ pub struct LossReport {
 pub(super) struct LossState {
     /// When the directory first showed the active configuration as abandoned or rolled back.
     noticed_at: Option<MonotonicTime>,
+    /// Whether the directory has shown a restore during the active configuration.
+    is_restored: bool,
     /// Whether the shard's base is an empty substitute for a manifest that no member supplied.
     pub has_substitute_base: bool,
     pub report: LossReport,
 }
 
 impl Shard {
-    /// Ends a configuration that is abandoned or rolled back, without a serving period.
+    /// Ends a configuration that is restored, abandoned or rolled back.
     pub fn handle_loss(&mut self, context: &mut Context) -> StepResult {
+        if context.directory.is_restored(self.active.id.shard) && !self.loss.is_restored {
+            // The directory refuses earlier proposals.
+            (self.loss.is_restored, self.coordinator) = (true, None);
+            self.is_handoff_requested = true;
+        }
         let is_rolled_back = context.directory.is_rolled_back(self.active.id.shard);
         if self.loss.noticed_at.is_some()
             || !(is_rolled_back || context.directory.is_abandoned(self.active.id))

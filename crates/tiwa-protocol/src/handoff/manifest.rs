@@ -94,8 +94,12 @@ impl ManifestEntry {
 impl SealedConfiguration {
     /// Whether the merged seals show every saved version.
     fn is_trusted(&self) -> bool {
-        let continuous_count = self.seals.values().filter(|&&is_continuous| is_continuous).count();
-        self.seals.len() >= QUORUM || continuous_count >= MIN_CONTINUOUS_SEALS
+        self.seals.len() >= QUORUM || self.has_continuous_seals()
+    }
+
+    /// Whether they do so even if every other member has an old store.
+    fn has_continuous_seals(&self) -> bool {
+        self.seals.values().filter(|&&is_continuous| is_continuous).count() >= MIN_CONTINUOUS_SEALS
     }
 
     /// Whether saved versions may be lost, and no late seal can settle that.
@@ -220,6 +224,14 @@ impl Manifest {
                 || seals.clone().any(|seal| seal.dealer == index)
         };
         let complete_count = seals.clone().filter(|seal| seal.is_complete).count();
+        let continuous = seals.clone().filter(|seal| seal.is_complete && seal.is_continuous);
+        // A further seal could keep a restored configuration from being closed.
+        if context.directory.is_restored(self.configuration.id.shard)
+            && continuous.count() < MIN_CONTINUOUS_SEALS
+            && !MemberIndex::ALL.into_iter().all(is_accounted_for)
+        {
+            return false;
+        }
         if context.directory.is_abandoned(self.configuration.id) {
             let holder_count = seals.clone().filter(|seal| !seal.sharing_hashes.is_empty()).count();
             // An empty substitute for the manifest would discard what these members can save.
@@ -339,7 +351,9 @@ impl Manifest {
     fn close_sources(&mut self, context: &Context, previous: ConfigurationId) {
         let is_abandoned = context.directory.is_abandoned(previous);
         let is_rolled_back = context.directory.is_rolled_back(previous.shard);
+        let is_restored = context.directory.is_restored(previous.shard);
         for (&number, sealed) in &mut self.unresolved {
+            let is_rolled_back = is_rolled_back || (is_restored && !sealed.has_continuous_seals());
             // With fewer seals than any other handoff merges, one liar could hide a saved version.
             let is_reliable = sealed.is_trusted() && sealed.seals.len() >= THRESHOLD;
             if (is_rolled_back && number == previous.number) || (is_abandoned && !is_reliable) {

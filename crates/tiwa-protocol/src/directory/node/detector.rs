@@ -8,6 +8,7 @@ use std::{
 use super::{
     Message,
     context::Context,
+    skipped_epochs::SkippedEpochs,
     suspects::{RelayedSuspects, relay_suspects},
 };
 use crate::{
@@ -53,6 +54,7 @@ pub(super) struct FailureDetector {
     /// Each peer's latest report, and when it arrived.
     reports: BTreeMap<PeerId, (MonotonicTime, Vec<Finding>)>,
     pub relayed_suspects: RelayedSuspects,
+    pub skipped_epochs: SkippedEpochs,
     investigations: BTreeMap<Finding, Investigation>,
     tick_count: u64,
 }
@@ -104,6 +106,7 @@ fn has_enough_reports(
             let reporting = iter_utilization_sample(directory).filter(|id| reporters.contains(id));
             reporting.count() * 2 > iter_utilization_sample(directory).count()
         }
+        Finding::Restore(_) => false,
     }
 }
 
@@ -173,6 +176,13 @@ impl FailureDetector {
                     SEAL_DEMAND_COUNT + investigation.max_demand_count / SEAL_DEMANDS_PER_TICK
                 }
                 Finding::Slow(_) | Finding::Utilization(..) => 0,
+                Finding::Restore(_) => {
+                    // A build without this finding drops the whole message that contains it.
+                    let attestation =
+                        Attestation::sign(&context.directory, finding, &context.identity_key);
+                    context.send_to_authorities(Message::Attest(vec![(finding, attestation)]));
+                    continue;
+                }
             };
             if investigation.probe_count < required_probe_count {
                 investigation.probe_count += 1;
@@ -206,6 +216,9 @@ impl FailureDetector {
         suspicions.retain(|&finding, reporters| has_enough_reports(directory, finding, reporters));
         for peer_id in self.relayed_suspects.list_reported_peers(context) {
             suspicions.entry(Finding::Silent(peer_id)).or_default();
+        }
+        for finding in self.skipped_epochs.list_findings(context) {
+            suspicions.entry(finding).or_default();
         }
         suspicions.retain(|&finding, _| context.next_epoch.evaluate_finding(finding).is_some());
         // Unannounced and slow peers may have no neighbour, so they are probed without a report.

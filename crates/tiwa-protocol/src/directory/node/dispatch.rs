@@ -152,6 +152,9 @@ impl DirectoryNode {
         let update = directory
             .create_update(context.directory.epoch(), Scope::Peer)
             .expect("an installed directory is certified and later than its predecessor");
+        if let Some(voter) = &mut self.voter {
+            voter.detector.skipped_epochs.record_update(&context.directory, &directory);
+        }
         context.next_epoch = directory.begin_epoch(0);
         context.directory = Arc::new(directory);
         context.persist_record(&if context.record_log.is_checkpoint_due() {

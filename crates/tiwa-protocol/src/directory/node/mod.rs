@@ -15,6 +15,7 @@ mod message;
 mod pacemaker;
 mod pool;
 mod reporter;
+mod skipped_epochs;
 mod steady_clock;
 mod storage;
 mod submitter;

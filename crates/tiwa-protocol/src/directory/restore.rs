@@ -1,0 +1,84 @@
+//! Records that authorities were restored from old disks, and then fetched their lost epochs.
+//!
+//! The log then has no fork that could prove a rollback, but the stores are still old. A quorum
+//! voted on the last epoch before the outage, and each voter had first stored its predecessor. If
+//! a quorum has also skipped that predecessor, an honest authority has lost it.
+
+use super::{
+    Directory, LogOutage,
+    extension::{ExtensionRow, TableId},
+    validation::Change,
+};
+use crate::placement::ShardId;
+
+/// The time after an outage in which the authorities can attest a restore. Without a limit,
+/// unrelated restores of single authorities would add up to a quorum.
+const ATTESTATION_PERIOD_MS: u64 = 600_000;
+/// The time after an outage in which running authorities reach their verdict.
+const VERDICT_DELAY_MS: u64 = 2_000;
+/// Fewer restored members cannot hide a saved version from a handoff.
+const MIN_RESTARTED_MEMBERS: usize = 5;
+
+impl Directory {
+    /// Whether a restarted member of the active configuration of `shard` may have an old store.
+    pub fn is_restored(&self, shard: ShardId) -> bool {
+        self.get_restore_epoch(shard).is_some()
+    }
+
+    /// Whether a handoff of `shard` should wait, because a verdict on a restore may be imminent.
+    pub fn is_restore_undecided(&self, shard: ShardId) -> bool {
+        self.iter_recent_outages().any(|(_, outage)| {
+            // Genesis has no signed time, so an outage precedes epoch 1.
+            outage.first_epoch > 1
+                && self.time_ms() < outage.end_ms.saturating_add(VERDICT_DELAY_MS)
+                && self.has_restarted_committee(shard, outage)
+        })
+    }
+
+    fn has_restarted_committee(&self, shard: ShardId, outage: &LogOutage) -> bool {
+        let members =
+            self.get_configuration(shard).seats.map(|it| self.get_listed_peer(it.peer_id));
+        let restarted = members.iter().filter(|peer| peer.statement_epoch >= outage.first_epoch);
+        restarted.count() >= MIN_RESTARTED_MEMBERS
+    }
+
+    pub(super) fn get_restore_epoch(&self, shard: ShardId) -> Option<u64> {
+        match self.extensions.get_row(TableId::RestoredShards, shard.0)? {
+            &ExtensionRow::RestoredShard { number, verdict_epoch } => {
+                (number == self.shards.get(shard.0)?.number).then_some(verdict_epoch)
+            }
+            _ => None,
+        }
+    }
+
+    /// Iterates over the keys and rows of the outages for which a restore can be attested.
+    pub(super) fn iter_recent_outages(&self) -> impl Iterator<Item = (u32, &LogOutage)> {
+        self.iter_outage_rows().filter(|(_, outage)| {
+            !outage.is_rollback
+                && self.time_ms() <= outage.end_ms.saturating_add(ATTESTATION_PERIOD_MS)
+        })
+    }
+
+    pub(super) fn evaluate_restore(&self, outage_key: u32) -> Option<Change> {
+        let (_, outage) = self.iter_recent_outages().find(|&(key, _)| key == outage_key)?;
+        Some(Change::Restore(outage_key, outage.clone()))
+    }
+
+    pub(super) fn insert_restore(&mut self, outage_key: u32, mut outage: LogOutage) {
+        let epoch = self.epoch();
+        for (shard, active) in self.shards.clone().iter() {
+            let (number, activation) = (active.number, self.get_activation(ShardId(shard)));
+            if activation.is_none_or(|activation| activation.time_ms < outage.end_ms) {
+                let row = ExtensionRow::RestoredShard { number, verdict_epoch: epoch };
+                self.insert_extension_row(TableId::RestoredShards, shard, row);
+            } else if self.has_restarted_committee(ShardId(shard), &outage) {
+                // A handoff since the outage may already have trusted the seals of old stores.
+                let row = ExtensionRow::RolledBackShard { number, proof_epoch: epoch };
+                self.insert_extension_row(TableId::RolledBackShards, shard, row);
+            }
+        }
+        outage.is_rollback = true;
+        self.set_outage(outage_key, outage);
+        self.insert_extension_row(TableId::Restores, outage_key, ExtensionRow::Restore);
+    }
+}

@@ -1,0 +1,81 @@
+//! Peers are restored from a snapshot while others keep running, so the log loses no epoch.
+
+use std::time::Duration;
+
+use tiwa_client::{Vault, vault::VaultError};
+use tiwa_protocol::{directory::Role, placement::ShardId};
+
+use crate::{
+    cluster::{Cluster, run_scenario, sleep_s},
+    owner::{count_received_releases, read_text, save_text, set_release},
+};
+
+/// Restores the peers at `indexes` to before an overwrite and a cancellation, and returns a blank
+/// device of the owner.
+async fn restore_before_updates(cluster: &mut Cluster, indexes: &[usize]) -> Vault {
+    let (owner, vault) = cluster.create_owner();
+    for name in ["cancelled", "edited"] {
+        save_text(&vault, name, "old").await;
+    }
+    set_release(&vault, "cancelled", Duration::from_secs(60)).await;
+    cluster.take_snapshot();
+    assert!(vault.cancel_release("cancelled").await.unwrap());
+    for name in ["edited", "later"] {
+        save_text(&vault, name, "new").await;
+    }
+    drop(vault);
+    sleep_s(10).await;
+    cluster.kill_peers(indexes).await;
+    indexes.iter().for_each(|&index| cluster.restore_snapshot(index));
+    sleep_s(10).await;
+    // Under a quorum runs at first, so these peers fetch the lost epochs and cannot fork the log.
+    let (first_indexes, other_indexes) = indexes.split_at(indexes.len() - 5);
+    let running_index = cluster.list_running_peers()[0];
+    cluster.start_peers(first_indexes);
+    let epoch = cluster.get_status(running_index).epoch;
+    let has_caught_up = || cluster.find_peers(|status| status.epoch < epoch).is_empty();
+    cluster.wait_until("the restored peers fetch the lost epochs", has_caught_up).await;
+    cluster.start_peers(other_indexes);
+    cluster.wait_until_settled().await;
+    sleep_s(10).await;
+    cluster.wait_until_settled().await;
+    cluster.create_blank_device(&owner.seed)
+}
+
+async fn has_recorded_rollback(cluster: &Cluster) -> bool {
+    cluster.fetch_directory().await.iter_outages().any(|outage| outage.is_rollback)
+}
+
+#[test]
+fn running_guard_does_not_hide_a_restore() {
+    run_scenario(13, 2, async |cluster| {
+        let mut indexes = cluster.list_running_peers();
+        indexes.remove(cluster.list_peers_with_role(Role::Guard)[0]);
+        let device = restore_before_updates(cluster, &indexes).await;
+        for name in ["edited", "later"] {
+            let result = device.get(name).await;
+            assert!(matches!(result, Err(VaultError::Lost { .. })), "{name}: {result:?}");
+        }
+        assert!(has_recorded_rollback(cluster).await);
+        // Past the deadline and the grace period.
+        sleep_s(150).await;
+        assert_eq!(count_received_releases(&device).await, 0);
+    });
+}
+
+#[test]
+fn three_running_members_keep_a_restored_shard_open() {
+    run_scenario(13, 1, async |cluster| {
+        let members = cluster.find_peers(|status| status.seat_count > 0);
+        let mut indexes = cluster.list_running_peers();
+        indexes.retain(|index| !members[..3].contains(index));
+        let (owner, vault) = cluster.create_owner();
+        save_text(&vault, "unchanged", "old").await;
+        drop(vault);
+        let device = restore_before_updates(cluster, &indexes).await;
+        assert!(has_recorded_rollback(cluster).await);
+        assert!(!cluster.fetch_directory().await.is_restored(ShardId(0)));
+        assert_eq!(read_text(&cluster.create_blank_device(&owner.seed), "unchanged").await, "old");
+        assert!(device.get("edited").await.is_err(), "the overwrite has at most 3 shares");
+    });
+}
