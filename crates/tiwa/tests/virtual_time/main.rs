@@ -14,5 +14,6 @@ mod reclaiming;
 mod release_deadlines;
 mod release_model;
 mod release_outages;
+mod restore;
 mod returning_devices;
 mod rollback;
