@@ -1,7 +1,7 @@
 //! Decides which chunks of one name an upload may reuse, and which may be deleted.
 //!
-//! A chunk becomes unused only after a saved write whose content omits it, or if no root that holds
-//! it was ever sent. A read is not enough, since a root without receipts can surface later.
+//! A chunk becomes unused only after a saved write whose content omits it. A read is not enough,
+//! since a root without receipts can surface later, and a copy of this device can still write one.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +21,8 @@ pub struct ChunkLedger {
 #[derive(Serialize, Deserialize)]
 struct Upload {
     secret: Secret,
-    /// The record's version when the upload began, or before the latest write of its root.
+    /// The record's version when the upload began, or before the latest write of its root. If that
+    /// write found no version, it is the start of the generation at that time.
     base_version: Option<Version>,
     /// Whether such a write was started.
     is_published: bool,
@@ -45,13 +46,17 @@ pub struct LatestVersion {
     /// Present if the version is chunked and confirmed.
     pub root: Option<Root>,
     pub is_confirmed: bool,
+    /// The generation in which the record would be created after the read.
+    pub generation: u64,
 }
 
 impl ChunkLedger {
     /// Returns the secret of the interrupted upload if no other write has replaced it, and otherwise
-    /// that of a new one. `is_published` is not trusted here, since the file may be from a backup.
+    /// that of a new one.
     pub fn begin_upload(&mut self, latest: &LatestVersion) -> Secret {
-        self.end_outdated_upload(latest);
+        if !latest.is_confirmed || self.is_upload_outdated(latest) {
+            self.end_upload(ChunkState::Replaced);
+        }
         let secret = Secret::generate(&mut rand::rng());
         let upload = Upload { secret, base_version: latest.version, is_published: false };
         self.upload.get_or_insert(upload).secret.clone()
@@ -77,15 +82,11 @@ impl ChunkLedger {
         saved.map(|(secret, _)| secret.derive_keys()).collect()
     }
 
-    /// Makes the upload send a saved chunk again.
-    pub fn record_missing_chunk(&mut self, record_id: RecordId) {
-        self.chunks.entry(record_id).and_modify(|(_, state)| *state = ChunkState::Started(1));
-    }
-
     /// Prepares a write over `latest`.
     pub fn prepare_write(&mut self, latest: &LatestVersion) {
-        if self.upload.as_ref().is_some_and(|upload| upload.is_published) {
-            self.end_outdated_upload(latest);
+        let is_published = self.upload.as_ref().is_some_and(|upload| upload.is_published);
+        if (is_published && !latest.is_confirmed) || self.is_upload_outdated(latest) {
+            self.end_upload(ChunkState::Replaced);
         }
         let Some(Root { chunks, upload_secret: Some(upload_secret), .. }) = &latest.root else {
             return;
@@ -96,10 +97,11 @@ impl ChunkLedger {
         }
     }
 
-    /// Prepares a write of the upload's root over `version`. Returns false if the upload has ended.
-    pub fn publish_upload(&mut self, version: Option<Version>) -> bool {
+    /// Prepares a write of the upload's root over `latest`. Returns false if the upload has ended.
+    pub fn publish_upload(&mut self, latest: &LatestVersion) -> bool {
         let Some(upload) = &mut self.upload else { return false };
-        (upload.base_version, upload.is_published) = (version, true);
+        let version = latest.version.unwrap_or(Version::start_generation(latest.generation));
+        (upload.base_version, upload.is_published) = (Some(version), true);
         true
     }
 
@@ -122,9 +124,13 @@ impl ChunkLedger {
 
     /// Ends the upload unless a root of it may exist.
     pub fn abandon_upload(&mut self) {
-        if self.upload.as_ref().is_some_and(|upload| !upload.is_published) {
+        if self.has_unpublished_upload() {
             self.end_upload(ChunkState::Unused);
         }
+    }
+
+    pub fn has_unpublished_upload(&self) -> bool {
+        self.upload.as_ref().is_some_and(|upload| !upload.is_published)
     }
 
     pub fn list_unused_chunks(&self) -> Vec<(RecordId, ChunkSecret)> {
@@ -132,14 +138,17 @@ impl ChunkLedger {
         unused.map(|(&record_id, (secret, _))| (record_id, secret.clone())).collect()
     }
 
-    /// A device that replaced a root of this upload has also deleted its chunks.
-    fn end_outdated_upload(&mut self, latest: &LatestVersion) {
-        let is_unchanged =
-            self.upload.as_ref().is_some_and(|upload| upload.base_version == latest.version);
-        let is_own = latest.root.as_ref().is_some_and(|root| self.is_own_root(root));
-        if !(latest.is_confirmed && (is_unchanged || is_own)) {
-            self.end_upload(ChunkState::Replaced);
+    /// Whether another write may have made the upload's chunks unused: one that replaced its root, or
+    /// any write by a device with a copy of this ledger.
+    fn is_upload_outdated(&self, latest: &LatestVersion) -> bool {
+        let Some(Upload { base_version, is_published, .. }) = self.upload else { return false };
+        if latest.version.is_none() {
+            // The record is also absent after a removal of the root, once that is reclaimed.
+            let base_version = base_version.unwrap_or(Version::start_generation(0));
+            return is_published && base_version.may_be_reclaimed_in(latest.generation);
         }
+        base_version != latest.version
+            && !latest.root.as_ref().is_some_and(|root| self.is_own_root(root))
     }
 
     /// Whether `root` holds chunks of the current upload.
@@ -147,7 +156,8 @@ impl ChunkLedger {
         root.chunks.iter().any(|chunk| self.get_state(&chunk.record_id) == Some(ChunkState::Saved))
     }
 
-    fn end_upload(&mut self, next_state: ChunkState) {
+    /// The next upload has a new secret, and so reuses no chunk of this one.
+    pub fn end_upload(&mut self, next_state: ChunkState) {
         self.upload = None;
         for (_, state) in self.chunks.values_mut() {
             if matches!(state, ChunkState::Started(_) | ChunkState::Saved) {
@@ -161,7 +171,8 @@ impl ChunkLedger {
 mod tests {
     use super::{super::root::tests::build_root, ChunkState::*, *};
 
-    const ABSENT: LatestVersion = LatestVersion { version: None, root: None, is_confirmed: true };
+    const ABSENT: LatestVersion =
+        LatestVersion { version: None, root: None, is_confirmed: true, generation: 3 };
     const LATER_VERSION: Option<Version> = Some(Version { counter: 2, random: 0 });
 
     fn upload_chunks(
@@ -188,7 +199,7 @@ mod tests {
         let previous = build_root(&Secret::from_bytes([7; 32]), &[1]);
         let first = upload_chunks(&mut ledger, &ABSENT, &[1, 2]);
         ledger.prepare_write(&LatestVersion { root: Some(previous.clone()), ..ABSENT });
-        assert!(ledger.publish_upload(None));
+        assert!(ledger.publish_upload(&ABSENT));
         ledger.abandon_upload();
         assert!(ledger.list_unused_chunks().is_empty());
 
@@ -203,18 +214,21 @@ mod tests {
 
     #[test]
     fn upload_is_not_reused_once_another_device_may_have_deleted_it() {
-        for (is_published, version, is_confirmed, expected) in [
-            (false, LATER_VERSION, true, Saved),
-            (true, None, true, Saved),
-            (true, None, false, Replaced),
-            (true, LATER_VERSION, true, Replaced),
+        for (is_published, version, is_confirmed, generation, expected) in [
+            (false, LATER_VERSION, true, 3, Replaced),
+            (false, None, false, 5, Saved),
+            (true, None, true, 4, Saved),
+            (true, None, true, 5, Replaced),
+            (true, None, false, 3, Replaced),
+            (true, LATER_VERSION, true, 3, Replaced),
         ] {
             let mut ledger = ChunkLedger::default();
             let root = upload_chunks(&mut ledger, &ABSENT, &[1]);
-            assert!(!is_published || ledger.publish_upload(None));
-            ledger.prepare_write(&LatestVersion { version, root: None, is_confirmed });
+            assert!(!is_published || ledger.publish_upload(&ABSENT));
+            let latest = LatestVersion { version, root: None, is_confirmed, generation };
+            ledger.prepare_write(&latest);
             assert_eq!(list_states(&ledger, &root), [Some(expected)]);
-            assert_eq!(ledger.publish_upload(version), expected == Saved);
+            assert_eq!(ledger.publish_upload(&latest), expected == Saved);
         }
     }
 

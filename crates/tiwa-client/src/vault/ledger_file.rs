@@ -9,10 +9,12 @@ use std::{
 use super::{
     ProgressCallback, Vault, VaultError,
     chunk_ledger::ChunkLedger,
+    index::CachedRecord,
     root::CHUNK_BYTES,
     state::StateDirectory,
     transfer::{ChunkJob, Transfer},
 };
+use crate::{Plaintext, ReadHint, Version};
 
 /// A transfer that has not advanced for this long is abandoned.
 const TRANSFER_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
@@ -115,13 +117,39 @@ impl Vault {
             let latest =
                 self.read_root(record_index, index.records.get(&record_index), true).await?;
             latest.root.iter().for_each(|root| file.ledger.forget_chunks(root));
-            if is_expired {
+            // After a failure, such as a lack of tokens, the upload expires again 14 days later.
+            if is_expired
+                && file.ledger.has_unpublished_upload()
+                && Box::pin(self.rewrite_record(record_index, latest.version)).await.is_ok()
+            {
                 file.ledger.abandon_upload();
             }
             file.store_ledger()?;
             self.delete_listed_chunks(&mut file, on_progress).await?;
         }
         Ok(())
+    }
+
+    /// Replaces `version` with the same content and release, or with a deletion if it has no content.
+    /// That ends an upload which a copy of this device has resumed.
+    async fn rewrite_record(
+        &self,
+        record_index: u64,
+        version: Option<Version>,
+    ) -> Result<(), VaultError> {
+        let (record, bytes) = self.read_record(record_index, None, ReadHint::None).await?.unzip();
+        let record = record.as_ref();
+        if record.map(|record| record.version) != version {
+            return Err(VaultError::Contention);
+        } else if record.is_some_and(CachedRecord::is_fired) {
+            return Ok(());
+        }
+        let release = record.and_then(CachedRecord::as_release);
+        let draft =
+            release.map(|release| self.redraft_release(record_index, release)).transpose()?;
+        let name = record.and_then(CachedRecord::get_name).map(str::to_owned);
+        let content = name.zip(bytes).map(|(name, content)| (Plaintext { name, content }, draft));
+        self.write_version(record_index, content, version, false).await.map(drop)
     }
 
     async fn delete_listed_chunks(

@@ -13,7 +13,7 @@ use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
 use super::{
     DirectoryEntry, Progress, ProgressCallback, PutMode, RecordInfo, Vault, VaultError,
     chunk_ledger::{ChunkState, LatestVersion},
-    index::{derive_record_index, hash_content, normalize_name},
+    index::{CachedRecord, derive_record_index, hash_content, normalize_name},
     ledger_file::LedgerFile,
     listing::{encode_listing, sum_file_sizes},
     outage::Outage,
@@ -168,21 +168,61 @@ impl Vault {
             };
             let latest = self.check_upload(&name, mode, kind).await?;
             let root = self.upload_chunks(chunker, &latest, &mut file, on_progress).await?;
-            let (mut file, mut outage) = (Some(file), Outage::default());
-            let mut unknown = UnknownOutcomes::default();
-            loop {
-                match self.apply_change(&name, Change::Chunked(&root), mode, &mut file).await {
-                    Ok(record) => break record,
-                    Err(error) => {
-                        unknown.record_error(&error);
-                        let delay = outage.record_failure(error);
-                        tokio::time::sleep(delay.map_err(|error| unknown.select_error(error))?)
-                            .await
-                    }
-                }
-            }
+            self.save_root(&name, &root, mode, file, on_progress).await?
         };
         Ok(record.to_info().expect("the saved version has content"))
+    }
+
+    /// Writes `root` through an outage, unless one of its chunks is missing before an attempt.
+    async fn save_root(
+        &self,
+        name: &str,
+        root: &Root,
+        mode: PutMode,
+        file: LedgerFile<'_>,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<CachedRecord, VaultError> {
+        let (mut file, mut outage) = (Some(file), Outage::default());
+        let mut unknown = UnknownOutcomes::default();
+        let completed_bytes =
+            (0..root.chunks.len()).map(|it| root.get_chunk_bytes(it) as u64).sum();
+        let report_state = |progress| {
+            on_progress(Progress {
+                completed_bytes,
+                total_bytes: Some(completed_bytes),
+                ..progress
+            })
+        };
+        loop {
+            let attempt = async {
+                let locked_file = file.as_mut().expect("apply_change keeps the lock");
+                self.end_incomplete_upload(locked_file, &report_state).await?;
+                self.apply_change(name, Change::Chunked(root), mode, &mut file).await
+            };
+            match attempt.await {
+                Ok(record) => return Ok(record),
+                Err(error) => {
+                    unknown.record_error(&error);
+                    let delay = outage.record_failure(error);
+                    tokio::time::sleep(delay.map_err(|error| unknown.select_error(error))?).await
+                }
+            }
+        }
+    }
+
+    /// Ends the upload in `file` if a saved chunk is missing. A device with a copy of the ledger can
+    /// delete chunks while the record's version is unchanged, and may go on to delete the others.
+    async fn end_incomplete_upload(
+        &self,
+        file: &mut LedgerFile<'_>,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<(), VaultError> {
+        if self.find_missing_chunks(file.ledger.list_saved_chunks(), on_progress).await?.is_empty()
+        {
+            return Ok(());
+        }
+        file.ledger.end_upload(ChunkState::Replaced);
+        file.store_ledger()
     }
 
     /// Returns the root once every chunk is saved. The ledger lists a chunk before it is sent.
@@ -198,18 +238,13 @@ impl Vault {
         let metadata_bytes = listing_bytes.unwrap_or(0) + copy_range.end - copy_range.start;
         let total_bytes = chunker.expected_bytes.map(|bytes| bytes + metadata_bytes);
         let mut transfer = Transfer::new(self, total_bytes, on_progress);
-        let (upload_secret, mut chunks) = (file.ledger.begin_upload(latest), Vec::new());
         let chunk_count = copy_range.end.div_ceil(CHUNK_BYTES as u64);
         self.check_token_balance(chunk_count.saturating_sub(file.ledger.chunks.len() as u64))?;
         transfer.add_completed_bytes(0);
-        // A ledger from a backup may list chunks that have since been deleted.
         let report_state =
             |progress| on_progress(Progress { completed_bytes: 0, total_bytes, ..progress });
-        for record_id in
-            self.find_missing_chunks(file.ledger.list_saved_chunks(), &report_state).await?
-        {
-            file.ledger.record_missing_chunk(record_id);
-        }
+        self.end_incomplete_upload(file, &report_state).await?;
+        let (upload_secret, mut chunks) = (file.ledger.begin_upload(latest), Vec::new());
         loop {
             while transfer.has_capacity()
                 && let Some(content) = chunker.read_chunk().await?

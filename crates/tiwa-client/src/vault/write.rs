@@ -127,10 +127,12 @@ impl Vault {
             if let Some(file) = ledger_file {
                 let latest = self.read_root(record_index, latest, is_confirmed).await?;
                 file.ledger.prepare_write(&latest);
-                if change.as_root().is_some() && !file.ledger.publish_upload(base_version) {
+                let is_outdated =
+                    change.as_root().is_some() && !file.ledger.publish_upload(&latest);
+                file.store_ledger()?;
+                if is_outdated {
                     return Err(VaultError::Contention);
                 }
-                file.store_ledger()?;
             }
             self.update_index(|index| index.add_intent(intent))?;
             // If the record is still unconfirmed after a conflict, that version is unreadable.
@@ -278,7 +280,8 @@ impl Vault {
             let read = read.filter(|(record, _)| Some(record.version) == version);
             root = Root::from_content(&read.ok_or(VaultError::Contention)?.1)?;
         }
-        Ok(LatestVersion { version, root, is_confirmed })
+        let generation = self.get_generation(&self.derive_keys(record_index));
+        Ok(LatestVersion { version, root, is_confirmed, generation })
     }
 }
 

@@ -1,0 +1,147 @@
+//! An upload never saves a root whose chunks another device has deleted.
+
+use std::{
+    fs::{self, File},
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::{Duration, UNIX_EPOCH},
+};
+
+use futures_util::{StreamExt, stream};
+use tiwa_client::{
+    Secret, Vault,
+    vault::{
+        Progress, PutMode, RecordInfo, VaultError,
+        index::derive_record_index,
+        root::{CHUNK_BYTES, STRUCTURED_PREFIX},
+        state::StateDirectory,
+    },
+};
+
+use crate::{
+    cluster::{Cluster, run_scenario},
+    interruption::{PASSPHRASE, StoredDevice, force_handoffs, poll_until, save_directory},
+    owner::{check_in, read_text, save_text, set_release},
+};
+
+/// Asserts that the upload with `result` saved nothing, and that its repeat saves `content`.
+async fn assert_repeat_is_needed(
+    vault: &Vault,
+    result: Result<RecordInfo, VaultError>,
+    content: &[u8],
+) {
+    assert!(result.as_ref().is_err_and(VaultError::is_retryable), "{result:?}");
+    assert!(matches!(vault.get("story").await, Err(VaultError::NotFound)));
+    save_directory(vault, content, &|_| {}).await.unwrap();
+    let output_directory = tempfile::tempdir().unwrap();
+    let (_, saved) = vault.open_record("story").await.unwrap();
+    let copy = vault.save_new_copy(&saved, output_directory.path(), &|_| {}).await.unwrap();
+    assert!(fs::read(copy.path.join("file")).unwrap() == content);
+}
+
+#[test]
+fn root_is_not_written_again_after_its_removal_is_reclaimed() {
+    run_scenario(12, 1, async |cluster| {
+        let (owner, desktop) = cluster.create_owner();
+        let laptop_address = SocketAddr::from(([198, 19, 2, 1], 1));
+        let mut dialer = cluster.network.create_dialer(laptop_address.ip());
+        // The desktop reads the root before its receipts reach the laptop.
+        dialer.delay = Duration::from_secs(2);
+        let laptop = cluster.add_device(&owner).with_dialer(Arc::new(dialer));
+        let mut upload = Box::pin(save_directory(&laptop, b"content", &|_| {}));
+        let reads = stream::repeat(Duration::from_millis(300))
+            .then(tokio::time::sleep)
+            .map(|()| desktop.open_record("story"))
+            .buffer_unordered(16);
+        tokio::select! {
+            result = &mut upload => panic!("the upload ended before the outage: {result:?}"),
+            _ = Box::pin(reads.any(async |result| result.is_ok())) => {}
+        }
+        cluster.network.isolate_host(laptop_address);
+        desktop.recover_records().await.unwrap();
+        desktop.remove("story").await.unwrap();
+        desktop.delete_unused_chunks(&|_| {}).await.unwrap();
+        force_handoffs(cluster, 2).await;
+        let _listener = cluster.network.bind_listener(laptop_address);
+        assert_repeat_is_needed(&laptop, upload.await, b"content").await;
+    });
+}
+
+/// Resumes an upload in a copy of a device, and calls `discard_upload` with the original meanwhile.
+async fn resume_in_copy(
+    cluster: &mut Cluster,
+    discard_upload: impl AsyncFnOnce(&mut Cluster, &StoredDevice),
+) {
+    let original = StoredDevice::create(cluster, &Secret::generate(&mut rand::rng()));
+    let (content, completed_bytes) = (vec![7; CHUNK_BYTES], AtomicU64::new(0));
+    let on_progress = |it: Progress| completed_bytes.store(it.completed_bytes, Ordering::Relaxed);
+    let has_saved_chunk = || completed_bytes.swap(0, Ordering::Relaxed) > 0;
+    drop(
+        poll_until(save_directory(&original.vault, &content, &on_progress), has_saved_chunk).await,
+    );
+    let copy = original.copy_state(cluster).vault;
+    let upload = poll_until(save_directory(&copy, &content, &on_progress), has_saved_chunk).await;
+    Box::pin(discard_upload(cluster, &original)).await;
+    assert_repeat_is_needed(&copy, upload.await, &content).await;
+}
+
+#[test]
+fn upload_ends_if_a_copy_of_its_device_removes_the_name() {
+    run_scenario(12, 1, async |cluster| {
+        // The original can delete the chunks at any later time.
+        resume_in_copy(cluster, async |_, device| device.vault.remove("story").await.unwrap())
+            .await;
+    });
+}
+
+#[test]
+fn upload_ends_if_a_removal_by_a_copy_of_its_device_is_reclaimed() {
+    run_scenario(12, 1, async |cluster| {
+        let remove_name = async |cluster: &mut Cluster, device: &StoredDevice| {
+            device.vault.remove("story").await.unwrap();
+            device.vault.delete_unused_chunks(&|_| {}).await.unwrap();
+            force_handoffs(cluster, 2).await;
+        };
+        resume_in_copy(cluster, remove_name).await;
+    });
+}
+
+/// Lets the upload of `story` expire, and stops before the first chunk is deleted.
+async fn expire_upload(device: &StoredDevice) {
+    for entry in fs::read_dir(&device.state_path).unwrap() {
+        File::open(entry.unwrap().path()).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    }
+    let (state, identity) = StateDirectory::open(&device.state_path, PASSPHRASE).unwrap();
+    let record_index = derive_record_index(&identity.seed, "story");
+    let is_unused = || !state.load_ledger(record_index).unwrap().list_unused_chunks().is_empty();
+    drop(poll_until(device.vault.delete_unused_chunks(&|_| {}), is_unused).await);
+}
+
+#[test]
+fn upload_ends_if_it_expires_in_a_copy_of_its_device() {
+    run_scenario(12, 1, async |cluster| {
+        resume_in_copy(cluster, async |_, device| expire_upload(device).await).await;
+    });
+}
+
+#[test]
+fn expiry_of_an_overwrite_keeps_the_content_and_its_release() {
+    run_scenario(12, 1, async |cluster| {
+        let device = StoredDevice::create(cluster, &Secret::from_bytes([1; 32]));
+        let vault = &device.vault;
+        save_text(vault, "story", "saved").await;
+        set_release(vault, "story", Duration::from_secs(3600)).await;
+        let content = [STRUCTURED_PREFIX, b"chunked"].concat();
+        let has_ledger = || {
+            let mut paths = fs::read_dir(&device.state_path).unwrap().map(|it| it.unwrap().path());
+            paths.any(|it| it.to_string_lossy().contains("chunks-") && it.extension().is_none())
+        };
+        drop(poll_until(vault.put("story", content, PutMode::Overwrite), has_ledger).await);
+        expire_upload(&device).await;
+        assert_eq!(read_text(vault, "story").await, "saved");
+        assert_eq!(check_in(vault).await, ["story"]);
+    });
+}
