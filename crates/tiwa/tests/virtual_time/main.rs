@@ -5,8 +5,10 @@
 
 mod avoided_members;
 mod cluster;
+mod deleted_chunks;
 mod directory_recovery;
 mod faulty_peers;
+mod interruption;
 mod lost_shards;
 mod network;
 mod owner;
