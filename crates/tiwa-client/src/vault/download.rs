@@ -94,8 +94,15 @@ impl Vault {
         Ok((info, self.read_content(&content).await?))
     }
 
-    /// Downloads a file into memory.
+    /// Downloads a file into memory, and counts it as read.
     pub async fn read_content(&self, content: &Content) -> Result<Vec<u8>, VaultError> {
+        let bytes = self.fetch_content(content).await?;
+        self.mark_seen(content).map(|()| bytes)
+    }
+
+    /// Like [`Self::read_content`], for a caller that can still fail to deliver the bytes. It calls
+    /// [`Self::mark_seen`] once it has delivered them.
+    pub async fn fetch_content(&self, content: &Content) -> Result<Vec<u8>, VaultError> {
         let (sender, receiver) = mpsc::channel(1);
         let (result, bytes) =
             tokio::join!(self.send_content(content, sender, &|_| {}), receive_all(receiver));
@@ -103,7 +110,7 @@ impl Vault {
     }
 
     /// Reads the latest saved version of `name`, always from the network. This device may overwrite
-    /// it once [`Self::send_content`] or [`Self::save_content`] has succeeded.
+    /// it after [`Self::read_content`], [`Self::save_content`] or [`Self::mark_seen`].
     pub async fn open_record(&self, name: &str) -> Result<(RecordInfo, Content), VaultError> {
         let name = normalize_name(name)?;
         let record_index = derive_record_index(&self.seed, &name);
@@ -131,7 +138,8 @@ impl Vault {
         Content::new(self.collect(envelope).await?.plaintext, None)
     }
 
-    /// Sends a file to `output`. Every byte is verified before it is sent.
+    /// Sends a file to `output`. Every byte is verified before it is sent. The caller calls
+    /// [`Self::mark_seen`] once the receiver has delivered every byte.
     pub async fn send_content(
         &self,
         content: &Content,
@@ -139,11 +147,10 @@ impl Vault {
         on_progress: ProgressCallback<'_>,
     ) -> Result<(), VaultError> {
         match &content.body {
-            _ if content.is_directory => return Err(VaultError::IsDirectory),
-            Body::Inline(bytes) => send_bytes(&output, bytes.clone()).await?,
-            Body::Chunked(root) => self.send_chunks(root, output, on_progress).await?,
+            _ if content.is_directory => Err(VaultError::IsDirectory),
+            Body::Inline(bytes) => send_bytes(&output, bytes.clone()).await,
+            Body::Chunked(root) => self.send_chunks(root, output, on_progress).await,
         }
-        self.mark_seen(content)
     }
 
     /// Sends the chunks of `root` to `output`, in order.
@@ -186,7 +193,8 @@ impl Vault {
         read.is_ok_and(|read| read.version > Some(record.version))
     }
 
-    pub(super) fn mark_seen(&self, content: &Content) -> Result<(), VaultError> {
+    /// Records that the owner has received `content`, so this device may overwrite or remove it.
+    pub fn mark_seen(&self, content: &Content) -> Result<(), VaultError> {
         let Some(mut record) = content.own_record.clone() else { return Ok(()) };
         record.mark_seen();
         self.cache_records(&[(derive_record_index(&self.seed, &content.name), record)]).map(drop)

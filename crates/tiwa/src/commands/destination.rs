@@ -28,7 +28,7 @@ pub enum Destination {
 }
 
 impl Destination {
-    /// Checks that `path` is writable, before the record is read and counts as seen.
+    /// Checks that `path` is writable, before the record is read.
     pub fn open(path: &Path) -> Result<Self> {
         if is_standard_stream(path) || path == Path::new("/dev/stdout") {
             return Ok(Self::StandardOutput);
@@ -45,7 +45,8 @@ impl Destination {
         Ok(Self::Path(path))
     }
 
-    /// Downloads `content`. A reader that closes its pipe early, as `head` does, is no error.
+    /// Downloads `content`. A reader that closes its pipe early, as `head` does, is no error, but
+    /// the content then does not count as read.
     pub async fn write_content(self, vault: &Vault, content: &Content) -> Result<()> {
         let on_progress = create_progress_display("Downloading");
         let (is_terminal, stream): (_, Box<dyn Write + Send>) = match self {
@@ -63,7 +64,7 @@ impl Destination {
         match writer.await? {
             Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
             Err(error) => Err(error).context("cannot write the output"),
-            Ok(()) => Ok(result?),
+            Ok(()) => Ok(result.and_then(|()| vault.mark_seen(content))?),
         }
     }
 }

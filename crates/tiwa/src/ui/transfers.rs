@@ -195,8 +195,9 @@ pub async fn read_text(vault: &Vault, source: &ContentSource) -> Result<Value> {
         content.size_bytes <= MAX_VIEWED_BYTES,
         "the file exceeds {MAX_VIEWED_BYTES} bytes; download it instead"
     );
-    let text = String::from_utf8(vault.read_content(&content).await?).ok();
+    let text = String::from_utf8(vault.fetch_content(&content).await?).ok();
     let text = text.context("the file is not UTF-8 text; download it instead")?;
+    vault.mark_seen(&content)?;
     source.mark_read(vault)?;
     Ok(text.into())
 }
