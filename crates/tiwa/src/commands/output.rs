@@ -51,6 +51,11 @@ impl Report {
     }
 
     pub fn print_as(&self, is_json: bool) -> Result<()> {
+        self.write_output(is_json).map(drop)
+    }
+
+    /// Returns false if the reader has closed standard output.
+    fn write_output(&self, is_json: bool) -> Result<bool> {
         let text = if is_json && !self.json.is_null() {
             &(escape_controls(&self.json.to_string(), &[]) + "\n")
         } else {
@@ -60,11 +65,11 @@ impl Report {
     }
 }
 
-/// Writes `bytes` to `stream`. A reader that closes its pipe early, as `head` does, is no error.
-fn write_stream(mut stream: impl Write, bytes: &[u8]) -> io::Result<()> {
+/// Writes `bytes` to `stream`. A reader that closes its pipe early, as `head` does, gives false.
+fn write_stream(mut stream: impl Write, bytes: &[u8]) -> io::Result<bool> {
     match stream.write_all(bytes).and_then(|()| stream.flush()) {
-        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
-        result => result,
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(false),
+        result => result.map(|()| true),
     }
 }
 
@@ -112,10 +117,11 @@ pub fn print_outcome(result: Result<Report>, session: &Session) -> ExitCode {
         report.json["faults"] = faults.iter().map(describe_fault).collect();
     }
     warn_of_deadlines(session, &mut report);
-    if let Err(error) = report.print(session) {
-        return report_error(&error).1;
+    match report.write_output(session.is_json) {
+        Ok(true) => session.on_printed.iter().for_each(|on_printed| on_printed()),
+        Ok(false) => {}
+        Err(error) => return report_error(&error).1,
     }
-    session.on_printed.iter().for_each(|on_printed| on_printed());
     exit_code
 }
 
