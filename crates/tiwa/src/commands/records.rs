@@ -132,9 +132,10 @@ pub async fn get_record(arguments: GetArguments, session: &mut Session) -> Resul
         if record.size_bytes > MAX_CONTENT_BYTES {
             return Err(UsageError("--json embeds at most 2 MiB; pass -o FILE".to_owned()).into());
         }
-        let content = vault.read_content(&content).await.with_context(describe_error)?;
-        json["content"] = json!(str::from_utf8(&content).ok());
-        json["content_hex"] = json!(hex::encode(&content));
+        let bytes = vault.fetch_content(&content).await.with_context(describe_error)?;
+        json["content"] = json!(str::from_utf8(&bytes).ok());
+        json["content_hex"] = json!(hex::encode(&bytes));
+        session.embedded_content = Some(content);
     } else {
         destination.write_content(vault, &content).await.with_context(describe_error)?;
     }

@@ -1,6 +1,11 @@
 //! Several devices of one owner.
 
-use std::{fs, thread};
+use std::{
+    fs,
+    net::Shutdown,
+    os::{fd::OwnedFd, unix::net::UnixStream},
+    thread,
+};
 
 use tiwa_client::{
     Client, ReadHint, ReadValue, RecordKeys, Vault,
@@ -51,11 +56,19 @@ fn unseen_edit_is_a_conflict_until_it_is_read() {
     laptop.build_put("notes", "first").expect_exit(0);
     desktop.build_put("notes", "second").expect_error(1, "already exists");
     desktop.build_put("notes --overwrite", "second").expect_error(1, "conflict");
-    assert_eq!(desktop.get_content("notes"), b"first");
+    assert_eq!(desktop.build_command("get notes").expect_json(0)["content"], "first");
     desktop.build_put("notes --overwrite", "second").expect_exit(0);
 
     assert_eq!(laptop.list_names(), ["notes"]);
     laptop.build_command("get notes -o missing/file").expect_error(1, "cannot write");
+    for arguments in ["get notes", "get notes --json"] {
+        let full_device = fs::File::options().write(true).open("/dev/full").unwrap();
+        laptop.build_command(arguments).stdout(full_device).expect_error(1, "cannot write");
+        // Unlike a closed pipe, it fails even while another test's child process holds a copy.
+        let (_reader, writer) = UnixStream::pair().unwrap();
+        writer.shutdown(Shutdown::Write).unwrap();
+        laptop.build_command(arguments).stdout(OwnedFd::from(writer)).expect_exit(0);
+    }
     laptop.build_put("notes --overwrite", "third").expect_error(1, "tiwa get");
     laptop.build_command("rm notes --yes").expect_error(1, "conflict");
     assert_eq!(laptop.get_content("notes"), b"second");
