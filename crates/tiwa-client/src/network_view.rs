@@ -25,12 +25,23 @@ const MAX_SHARED_EPOCHS: usize = 32;
 /// Verified epochs with their hashes, newest first.
 type SharedEpochs = VecDeque<(Digest, Directory, Arc<Topology>)>;
 
+/// Gives the proxy for each new connection.
+pub(crate) trait ProxySource: std::fmt::Debug + Send + Sync {
+    fn get_proxy(&self) -> Option<SocketAddr>;
+}
+
+impl ProxySource for Option<SocketAddr> {
+    fn get_proxy(&self) -> Option<SocketAddr> {
+        *self
+    }
+}
+
 /// A verified epoch and the links that follow from it. It holds nothing about a user's records.
 #[derive(Clone, Debug)]
 pub struct NetworkView {
     directory: Directory,
     created_at: Instant,
-    proxy: Option<SocketAddr>,
+    pub(crate) proxy: Arc<dyn ProxySource>,
     shared_epochs: Option<Arc<Mutex<SharedEpochs>>>,
     pub(crate) topology: Arc<Topology>,
     pub(crate) network_file: Arc<SignedGenesis>,
@@ -78,7 +89,7 @@ impl NetworkView {
         Self {
             topology: Arc::new(Topology::new(&checkpoint)),
             directory: checkpoint,
-            proxy: None,
+            proxy: Arc::new(None),
             shared_epochs: None,
             created_at: Instant::now(),
             network_file: Arc::new(network.clone()),
@@ -91,6 +102,10 @@ impl NetworkView {
 
     /// With a `proxy`, clients of this view connect only through that SOCKS5 server.
     pub fn with_proxy(&self, proxy: Option<SocketAddr>) -> Self {
+        self.with_proxy_source(Arc::new(proxy))
+    }
+
+    pub(crate) fn with_proxy_source(&self, proxy: Arc<dyn ProxySource>) -> Self {
         Self { proxy, ..self.clone() }
     }
 
@@ -108,13 +123,13 @@ impl NetworkView {
 
     /// The SOCKS5 server, or `None` if clients connect directly.
     pub fn proxy(&self) -> Option<SocketAddr> {
-        self.proxy
+        self.proxy.get_proxy()
     }
 
     /// Returns the connector for every connection of a client.
     pub(crate) fn create_connector(&self) -> Connector {
         Connector::for_client(self.directory.network_id())
-            .with_proxy(self.proxy)
+            .with_proxy(self.proxy())
             .with_dialer(self.dialer.clone())
     }
 

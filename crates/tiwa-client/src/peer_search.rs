@@ -1,6 +1,6 @@
 //! Connects to the peers of a list, each only after the earlier ones have had time to answer.
 
-use std::{io::ErrorKind, net::SocketAddr, time::Duration, vec};
+use std::{io::ErrorKind, net::SocketAddr, sync::Arc, time::Duration, vec};
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tiwa_crypto::signature::VerifyingKey;
@@ -8,7 +8,7 @@ use tiwa_protocol::link::LinkPurpose;
 use tiwa_transport::{Connector, TransportError};
 use tokio::time::{Instant, timeout};
 
-use crate::{NetworkView, guard_link::GuardLink};
+use crate::{NetworkView, guard_link::GuardLink, network_view::ProxySource};
 
 /// The next candidate is contacted when the one before it has not answered for this long.
 const STANDBY_DELAY: Duration = Duration::from_secs(2);
@@ -23,6 +23,7 @@ type Attempt = BoxFuture<'static, (Candidate, Result<GuardLink, TransportError>)
 
 pub struct PeerSearch {
     connector: Connector,
+    proxy: Arc<dyn ProxySource>,
     purpose: LinkPurpose,
     candidates: vec::IntoIter<Candidate>,
     attempts: FuturesUnordered<Attempt>,
@@ -40,6 +41,7 @@ impl PeerSearch {
     pub fn new(network: &NetworkView, candidates: Vec<Candidate>, purpose: LinkPurpose) -> Self {
         Self {
             connector: network.create_connector(),
+            proxy: network.proxy.clone(),
             purpose,
             candidates: candidates.into_iter(),
             attempts: FuturesUnordered::new(),
@@ -85,7 +87,8 @@ impl PeerSearch {
             && Instant::now() < self.deadline
             && let Some(candidate @ (address, identity_key)) = self.candidates.next()
         {
-            let (connector, purpose) = (self.connector.clone(), self.purpose);
+            let connector = self.connector.clone().with_proxy(self.proxy.get_proxy());
+            let purpose = self.purpose;
             let attempt = async move {
                 let started_at = Instant::now();
                 let result = connector.connect(address, identity_key, purpose).await;

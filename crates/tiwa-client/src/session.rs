@@ -1,6 +1,6 @@
 //! The task that keeps a client's guard connection and carries its circuits.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use tiwa_crypto::{
     encoding::{decode, encode},
@@ -58,6 +58,8 @@ pub struct Session {
 struct Connection {
     guard_id: PeerId,
     link: GuardLink,
+    /// The proxy from before the connection was opened.
+    proxy: Option<SocketAddr>,
     originator: Originator<Token, SessionRequest>,
     /// Whether the guard has announced an update that has not arrived. An operation that started
     /// now would restart only if its own shard had changed, and the link would show that.
@@ -91,12 +93,14 @@ impl Session {
     pub async fn run(mut self) {
         let mut failed_guard = None;
         while let Some(command) = self.commands.recv().await {
+            let proxy = self.finder.get_network().proxy();
             match self.finder.connect_to_guard(failed_guard).await {
                 Ok((guard_id, link)) => {
                     let entry_relays = list_entry_relays(&self.finder.get_network(), guard_id);
                     let mut connection = Connection {
                         guard_id,
                         link,
+                        proxy,
                         originator: Originator::new(entry_relays),
                         is_outdated: false,
                         pending_starts: Vec::new(),
@@ -104,7 +108,7 @@ impl Session {
                     };
                     self.handle_command(&mut connection, command);
                     let stable_at = self.clock.now() + MIN_CONNECTION_DURATION;
-                    self.serve_connection(&mut connection).await;
+                    let has_new_proxy = self.serve_connection(&mut connection).await.is_some();
                     // Their first requests open the next connection.
                     for sender in connection.pending_starts.into_iter().filter_map(|start| start.1)
                     {
@@ -112,7 +116,7 @@ impl Session {
                     }
                     let events = connection.originator.close();
                     let has_failed = !events.is_empty() || self.clock.now() < stable_at;
-                    failed_guard = has_failed.then_some(guard_id);
+                    failed_guard = (has_failed && !has_new_proxy).then_some(guard_id);
                     deliver_events(events);
                 }
                 Err(error) => {
@@ -126,7 +130,8 @@ impl Session {
         }
     }
 
-    /// Returns when the guard fails or misbehaves, or the client is dropped.
+    /// Returns `None` when the guard fails or misbehaves, or the client is dropped. Returns `Some`
+    /// instead of starting an operation or a cover read after the proxy has changed.
     async fn serve_connection(&mut self, connection: &mut Connection) -> Option<()> {
         let link_delay = connection.link.delay;
         let acknowledgement_timeout = MIN_ACKNOWLEDGEMENT_TIMEOUT.max(3 * link_delay);
@@ -135,6 +140,11 @@ impl Session {
         let mut cover_at = self.clock.now() + draw_cover_interval();
         let mut pacer = UpdatePacer::new(log_time_ms, self.clock.now());
         loop {
+            if !connection.pending_starts.is_empty()
+                && connection.proxy != self.finder.get_network().proxy()
+            {
+                return Some(());
+            }
             self.start_operations(connection);
             while let Some(message) =
                 { connection.originator.poll_message(self.clock.now(), &mut rand::rng()) }

@@ -130,7 +130,7 @@ fn build_vault_cases() -> Vec<Case> {
         }),
     ];
     let directory = tempfile::tempdir().unwrap();
-    StateDirectory::create(directory.path(), "passphrase", &identity).unwrap();
+    StateDirectory::create(directory.path(), "passphrase", &identity, None).unwrap();
     // The empty passphrase ends the call after the decoder, and before Argon2id.
     cases.extend(build_file_cases(directory.path(), &[IDENTITY_FILE_NAME], |path| {
         let result = StateDirectory::open(path, "");

@@ -67,7 +67,7 @@ pub fn build_cases() -> Vec<Case> {
     let directory = tempfile::tempdir().unwrap();
     let identity =
         tiwa_client::vault::state::Identity { seed: create_secret(), network_toml: String::new() };
-    let state = StateDirectory::create(directory.path(), "passphrase", &identity).unwrap();
+    let state = StateDirectory::create(directory.path(), "passphrase", &identity, None).unwrap();
     state.store_cache(INDEX_FILE_NAME, &index).unwrap();
     let state = std::cell::RefCell::new(state);
     cases.extend(build_file_cases(directory.path(), &[INDEX_FILE_NAME], move |path| {

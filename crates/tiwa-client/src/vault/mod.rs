@@ -206,10 +206,21 @@ impl Vault {
         genesis: &SignedGenesis,
         seed: Secret,
     ) -> Result<Self, VaultError> {
+        Self::create_with_proxy(directory, passphrase, genesis, seed, None)
+    }
+
+    /// Like [`Self::create`], but the state has `proxy` from the moment that it exists.
+    pub fn create_with_proxy(
+        directory: &Path,
+        passphrase: &str,
+        genesis: &SignedGenesis,
+        seed: Secret,
+        proxy: Option<std::net::SocketAddr>,
+    ) -> Result<Self, VaultError> {
         let network = NetworkView::from_genesis(genesis)?;
         let identity = Identity { seed, network_toml: genesis.to_toml() };
-        let state = StateDirectory::create(directory, passphrase, &identity)?;
-        Ok(Self::new(state, network, identity.seed))
+        let state = StateDirectory::create(directory, passphrase, &identity, proxy)?;
+        Self::new(state, network, identity.seed)
     }
 
     /// Unlocks the state in `directory`, without using the network. It blocks to run Argon2id.
@@ -220,8 +231,7 @@ impl Vault {
     pub fn open(directory: &Path, passphrase: &str) -> Result<Self, VaultError> {
         let (state, identity) = StateDirectory::open(directory, passphrase)?;
         let network = state.load_network(SignedGenesis::from_toml(&identity.network_toml)?)?;
-        let network = network.with_proxy(state.load_settings()?.proxy);
-        Ok(Self::new(state, network, identity.seed))
+        Self::new(state, network, identity.seed)
     }
 
     /// Creates a vault whose state is only in memory, to check in or read without using the disk.
@@ -230,7 +240,7 @@ impl Vault {
     ///
     /// Panics outside a Tokio runtime.
     pub fn create_ephemeral(genesis: &SignedGenesis, seed: Secret) -> Result<Self, VaultError> {
-        Ok(Self::new(StateDirectory::in_memory(&seed), NetworkView::from_genesis(genesis)?, seed))
+        Self::new(StateDirectory::in_memory(&seed), NetworkView::from_genesis(genesis)?, seed)
     }
 
     /// Like [`Self::create_ephemeral`], with this vault's seed, directory, proxy and known releases.
@@ -246,8 +256,10 @@ impl Vault {
         Self::connect(self.seed, state.into(), network, self.shared)
     }
 
-    fn new(state: StateDirectory, network: NetworkView, seed: Secret) -> Self {
-        Self::connect(seed, state.into(), network.into(), Arc::default())
+    fn new(state: StateDirectory, network: NetworkView, seed: Secret) -> Result<Self, VaultError> {
+        let state = Arc::new(state);
+        let network = if state.is_in_memory() { network } else { state.attach_proxy(&network)? };
+        Ok(Self::connect(seed, state, network.into(), Arc::default()))
     }
 
     /// Builds a handle with a new client, which connects on first use.

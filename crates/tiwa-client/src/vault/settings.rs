@@ -1,12 +1,17 @@
 //! A device's proxy, its confirmation of the recovery phrase, and an application's own data.
 
-use std::{net::SocketAddr, path::Path, sync::Arc};
+use std::{
+    fmt,
+    net::SocketAddr,
+    path::Path,
+    sync::{Arc, Mutex, PoisonError},
+};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
 use super::{Vault, VaultError, format_recovery_phrase, state::StateDirectory};
-use crate::{Dialer, Secret};
+use crate::{Dialer, NetworkView, Secret, network_view::ProxySource};
 
 pub const SETTINGS_FILE_NAME: &str = "settings";
 /// Is empty, and exists while the phrase is unconfirmed. A wipe cannot decrypt the settings.
@@ -19,7 +24,43 @@ pub struct Settings {
     is_phrase_confirmed: bool,
 }
 
+/// The proxy in the settings file, which another process can replace at any time.
+struct StoredProxy {
+    state: Arc<StateDirectory>,
+    /// Applies while the file is unreadable, so that a wipe neither drops the proxy nor stops a check-in.
+    last_proxy: Mutex<Option<SocketAddr>>,
+}
+
+impl ProxySource for StoredProxy {
+    fn get_proxy(&self) -> Option<SocketAddr> {
+        let mut proxy = self.last_proxy.lock().unwrap_or_else(PoisonError::into_inner);
+        *proxy = self.state.load_settings().map_or(*proxy, |settings| settings.proxy);
+        *proxy
+    }
+}
+
+impl fmt::Debug for StoredProxy {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("StoredProxy")
+    }
+}
+
+impl Settings {
+    pub fn new(proxy: Option<SocketAddr>) -> Self {
+        Self { proxy, is_phrase_confirmed: false }
+    }
+}
+
 impl StateDirectory {
+    /// Returns a copy of `network` whose clients use the proxy that is stored when they connect.
+    pub fn attach_proxy(
+        self: &Arc<Self>,
+        network: &NetworkView,
+    ) -> Result<NetworkView, VaultError> {
+        let last_proxy = self.load_settings()?.proxy.into();
+        Ok(network.with_proxy_source(Arc::new(StoredProxy { state: self.clone(), last_proxy })))
+    }
+
     /// A missing or damaged file is an error, because the default would bypass the proxy.
     pub fn load_settings(&self) -> Result<Settings, VaultError> {
         match self.load_optional_cache(SETTINGS_FILE_NAME) {
@@ -45,6 +86,7 @@ impl StateDirectory {
 
 impl Vault {
     /// Returns a handle that connects only through the SOCKS5 server `proxy`, or directly for `None`.
+    /// It ignores the stored proxy.
     pub fn with_proxy(self, proxy: Option<SocketAddr>) -> Self {
         let network = self.network().with_proxy(proxy);
         Self::connect(self.seed, self.state, network.into(), self.shared)
@@ -56,7 +98,8 @@ impl Vault {
         Self::connect(self.seed, self.state, network.into(), self.shared)
     }
 
-    /// Makes every later [`Self::open`] use the proxy of this handle.
+    /// Stores the proxy of this handle. Vaults that are already open, in any process, use it from
+    /// their next operation.
     pub fn store_proxy(&self) -> Result<(), VaultError> {
         self.state.update_settings(|settings| settings.proxy = self.network().proxy())
     }

@@ -8,6 +8,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File, Permissions},
     io::{self, ErrorKind, Read},
+    net::SocketAddr,
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::{Mutex, MutexGuard, PoisonError},
@@ -137,7 +138,12 @@ impl StateDirectory {
         path.join(IDENTITY_FILE_NAME).symlink_metadata().is_ok()
     }
 
-    pub fn create(path: &Path, passphrase: &str, identity: &Identity) -> Result<Self, VaultError> {
+    pub fn create(
+        path: &Path,
+        passphrase: &str,
+        identity: &Identity,
+        proxy: Option<SocketAddr>,
+    ) -> Result<Self, VaultError> {
         let salt = rand::random();
         let key = derive_passphrase_key(passphrase, &salt)?;
         if passphrase.trim().nfkc().count() < MIN_PASSPHRASE_CHARACTERS {
@@ -150,7 +156,7 @@ impl StateDirectory {
         if Self::exists(path) || path.join(INDEX_FILE_NAME).exists() {
             return Err(VaultError::AlreadyInitialized(path.to_owned()));
         }
-        state.store_cache(SETTINGS_FILE_NAME, &Settings::default())?;
+        state.store_cache(SETTINGS_FILE_NAME, &Settings::new(proxy))?;
         state.restore_phrase_marker();
         state.write_file(IDENTITY_FILE_NAME, &EncodedIdentity::V1 { salt, ciphertext })?;
         Ok(state)
@@ -356,6 +362,7 @@ mod tests {
             path,
             "corner caf\u{e9}",
             &Identity { seed, network_toml: String::new() },
+            None,
         )
     }
 
