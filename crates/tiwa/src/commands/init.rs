@@ -47,7 +47,8 @@ pub async fn create_state(arguments: InitArguments, session: &mut Session) -> Re
     if arguments.update {
         let vault = session.open_vault()?;
         vault.update_bootstrap_peers(&genesis)?;
-        store_proxy(vault, &mut report)?;
+        vault.store_proxy()?;
+        report_proxy(vault, &mut report);
         let peer_count = genesis.bootstrap_peers.len();
         print_progress(&format!("Bootstrap peers stored: {peer_count}."));
         report.json["bootstrap_peer_count"] = json!(peer_count);
@@ -59,13 +60,14 @@ pub async fn create_state(arguments: InitArguments, session: &mut Session) -> Re
         Secret::generate(&mut rand::rng())
     };
     let phrase = format_recovery_phrase(&seed);
-    let vault = session.set_vault(Vault::create(
+    let vault = session.set_vault(Vault::create_with_proxy(
         &directory,
         &read_new_passphrase()?,
         &genesis,
         seed.clone(),
+        session.proxy.flatten(),
     )?);
-    store_proxy(vault, &mut report)?;
+    report_proxy(vault, &mut report);
     print_progress(&format!("Initialized {directory:?}."));
     report.json["recovery_phrase"] = json!(*phrase);
     if arguments.recover {
@@ -90,14 +92,12 @@ pub fn read_network(path: &Path) -> Result<SignedGenesis> {
     tiwa_peer::read_network_file(path).map_err(add_network_hint)
 }
 
-fn store_proxy(vault: &Vault, report: &mut Report) -> Result<()> {
-    vault.store_proxy()?;
+fn report_proxy(vault: &Vault, report: &mut Report) {
     let proxy = vault.network().proxy();
     report.json["proxy"] = json!(proxy);
     if let Some(proxy) = proxy {
         print_progress(&format!("This device connects only through the SOCKS5 proxy {proxy}."));
     }
-    Ok(())
 }
 
 fn add_network_hint(error: impl std::error::Error) -> anyhow::Error {

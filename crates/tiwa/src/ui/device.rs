@@ -129,7 +129,7 @@ impl Device {
                 let directory = self.state_directory.clone();
                 let vault =
                     spawn_blocking(move || Vault::open(&directory, &passphrase.0)).await??;
-                *unlocked = Some(self.start_vault(vault, proxy)?);
+                *unlocked = Some(self.start_vault(self.apply_proxy(vault, proxy)?));
             }
             DeviceCall::Lock => self.close_vault(unlocked).await,
             DeviceCall::Wipe => {
@@ -156,11 +156,13 @@ impl Device {
 
         let seed = recovered_seed.clone().unwrap_or_else(|| Secret::generate(&mut rand::rng()));
         let directory = self.state_directory.clone();
-        let vault =
-            spawn_blocking(move || Vault::create(&directory, &passphrase.0, &genesis, seed))
-                .await??;
+        let proxy = proxy.or(self.proxy_argument).flatten();
+        let vault = spawn_blocking(move || {
+            Vault::create_with_proxy(&directory, &passphrase.0, &genesis, seed, proxy)
+        })
+        .await??;
         recovered_seed.iter().try_for_each(|seed| vault.confirm_phrase(seed))?;
-        let unlocked = self.start_vault(vault, proxy.or(self.proxy_argument))?;
+        let unlocked = self.start_vault(vault);
         // The page can check in while these run.
         if recovered_seed.is_some() {
             unlocked.spawn_task(|unlocked| async move {
@@ -178,14 +180,17 @@ impl Device {
     }
 
     /// Stores `new_proxy`, if it is given. It overrides `--proxy`.
-    fn start_vault(&self, mut vault: Vault, new_proxy: ProxyChoice) -> Result<Arc<UnlockedVault>> {
-        if let Some(proxy) = new_proxy.or(self.proxy_argument) {
-            vault = vault.with_proxy(proxy);
+    fn apply_proxy(&self, vault: Vault, new_proxy: ProxyChoice) -> Result<Vault> {
+        match (new_proxy, self.proxy_argument) {
+            (Some(proxy), _) => vault.clone().with_proxy(proxy).store_proxy()?,
+            (None, Some(proxy)) => return Ok(vault.with_proxy(proxy)),
+            (None, None) => {}
         }
-        if new_proxy.is_some() {
-            vault.store_proxy()?;
-        }
-        Ok(UnlockedVault::start(vault, self.output_directory.clone(), self.status.clone()))
+        Ok(vault)
+    }
+
+    fn start_vault(&self, vault: Vault) -> Arc<UnlockedVault> {
+        UnlockedVault::start(vault, self.output_directory.clone(), self.status.clone())
     }
 
     async fn close_vault(&self, unlocked: &mut Option<Arc<UnlockedVault>>) {

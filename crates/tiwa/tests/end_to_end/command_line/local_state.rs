@@ -11,6 +11,7 @@ use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
+use tiwa_client::Vault;
 
 use super::{
     socks_proxy::SocksProxy,
@@ -82,6 +83,18 @@ fn proxy_is_never_bypassed_or_resolved() {
     status.arg(SocksProxy::start().address.to_string()).expect_error(2, "connect directly");
     fs::remove_file(device.get_path("home/settings")).unwrap();
     device.build_command("ls").expect_error(1, "settings");
+}
+
+#[tokio::test]
+async fn killed_init_has_stored_its_proxy() {
+    let (device, proxy) = (TestNetwork::create().create_blank_device(), SocksProxy::start());
+    let mut init = device.build_command("init --network network.toml --proxy");
+    init.arg(proxy.address.to_string()).stdout(Stdio::null()).stderr(Stdio::null());
+    let (mut child, home) = (init.spawn().unwrap(), device.get_path("home"));
+    while !Vault::exists(&home) && child.try_wait().unwrap().is_none() {}
+    child.kill().and_then(|()| child.wait()).unwrap();
+    let vault = Vault::open(&home, "test passphrase").unwrap();
+    assert_eq!(vault.network().proxy(), Some(proxy.address));
 }
 
 #[test]

@@ -260,6 +260,22 @@ fn resume_upload_from_restored_state(network: &TestNetwork) {
     assert!(laptop.get_content("video") == content);
 }
 
+#[tokio::main(flavor = "current_thread")]
+async fn store_proxy_while_a_vault_is_connected(network: &TestNetwork) {
+    let (proxy, (laptop, _)) = (SocksProxy::start(), network.create_owner());
+    let vault = Vault::open(&laptop.get_path("home"), "test passphrase").unwrap();
+    let direct_vault = vault.clone().with_proxy(None);
+    let is_reachable =
+        async |vault: &Vault| matches!(vault.get("absent").await, Err(VaultError::NotFound));
+    assert!(is_reachable(&vault).await);
+    proxy.lock_state().is_refusing = true;
+    vault.clone().with_proxy(Some(proxy.address)).store_proxy().unwrap();
+    assert!(!is_reachable(&vault).await, "the vault bypassed the stored proxy");
+    assert!(is_reachable(&direct_vault).await);
+    proxy.lock_state().is_refusing = false;
+    assert!(is_reachable(&vault).await);
+}
+
 fn run_library_example(network: &TestNetwork) {
     example::run_example(&network.cluster.network_path()).unwrap();
 }
@@ -274,6 +290,7 @@ fn reporter_stores_releases_and_recovers_through_interruptions() {
             overwrite_and_remove_chunks,
             recover_directory_with_lost_chunks,
             resume_upload_from_restored_state,
+            store_proxy_while_a_vault_is_connected,
             run_library_example,
         ] {
             scope.spawn(move || scenario(network));
