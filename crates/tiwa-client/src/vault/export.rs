@@ -10,11 +10,12 @@ use std::{
 
 use nix::sys::statvfs::statvfs;
 use tiwa_crypto::hash::Digest;
-use tiwa_fs::{create_private_directory, rename_durably};
+use tiwa_fs::{TEMPORARY_PREFIX, create_private_directory, rename_durably, sync_path};
 
 use super::{
     Content, ProgressCallback, Vault, VaultError,
     download::Body,
+    extraction::INCOMPLETE_PREFIX,
     file_name::{MAX_FILE_NAME_BYTES, RENAME_LIST_FILE_NAME, Rename},
 };
 use crate::OpenedEnvelope;
@@ -46,7 +47,8 @@ pub fn format_release_id(envelope_hash: Digest) -> String {
 impl Vault {
     /// Creates or replaces the file at `path`, or creates the directory, atomically and with access
     /// only for the user. Chunks first go to an encrypted file in the state directory, from which
-    /// a later call for `path` resumes.
+    /// a later call for `path` resumes. An empty mount point or working directory is kept, and gets
+    /// its entries one by one once all are decrypted.
     ///
     /// A directory that has lost chunks gives [`VaultError::IncompleteDirectory`].
     pub async fn save_content(
@@ -57,8 +59,13 @@ impl Vault {
     ) -> Result<(), VaultError> {
         let path =
             check_destination(path, content.is_directory).map_err(VaultError::for_path(path))?;
-        let move_content = |source: &Path, _| rename_durably(source, &path);
-        self.write_content(content, &path, on_progress, move_content).await?;
+        let parent = path.parent().filter(|_| !is_irreplaceable_directory(&path));
+        let move_content = |source: &Path, _| match parent {
+            Some(_) => rename_durably(source, &path),
+            None => move_entries(source, &path),
+        };
+        self.write_content(content, &path, parent.unwrap_or(&path), on_progress, move_content)
+            .await?;
         self.mark_seen(content)
     }
 
@@ -80,7 +87,13 @@ impl Vault {
             Ok(SavedCopy { path, renames, rename_list_path })
         };
         let copy = self
-            .write_content(content, &directory.join(&file_name), on_progress, move_content)
+            .write_content(
+                content,
+                &directory.join(&file_name),
+                &directory,
+                on_progress,
+                move_content,
+            )
             .await?;
         self.mark_seen(content).map(|()| copy)
     }
@@ -102,7 +115,8 @@ impl Vault {
             Body::Chunked(_) => Some(self.shared.export_permits.acquire().await),
             Body::Inline(_) => None,
         };
-        let subdirectory = create_output_directory(output_directory)?.join(envelope.get_id());
+        let parent = create_output_directory(output_directory)?;
+        let subdirectory = parent.join(envelope.get_id());
         let partial_path = self.get_partial_path(&subdirectory);
         let _reservation = match (&content.body, reserved_bytes) {
             (Body::Chunked(root), Some(reserved_bytes)) => {
@@ -126,7 +140,8 @@ impl Vault {
                 (!renames.is_empty()).then(|| directory.join(RENAME_LIST_FILE_NAME));
             Ok(SavedCopy { path: directory.join(&file_name), renames, rename_list_path })
         };
-        let result = self.write_content(&content, &subdirectory, on_progress, move_content).await;
+        let result =
+            self.write_content(&content, &subdirectory, &parent, on_progress, move_content).await;
         if result.as_ref().is_err_and(VaultError::is_invalid_release) {
             let _ = fs::remove_file(&partial_path);
         }
@@ -164,7 +179,14 @@ fn measure_free_bytes(directory: &Path) -> Result<u128, VaultError> {
 
 /// Returns the absolute form of `path`, unless the final rename would fail.
 fn check_destination(path: &Path, is_directory: bool) -> io::Result<PathBuf> {
-    let is_empty_directory = path.read_dir().is_ok_and(|mut entries| entries.next().is_none());
+    // An earlier attempt that decrypted inside `path` must not block the next one.
+    let is_leftover = |entry: fs::DirEntry| {
+        let has_prefix = |prefix| entry.file_name().to_string_lossy().starts_with(prefix);
+        (has_prefix(TEMPORARY_PREFIX) || has_prefix(INCOMPLETE_PREFIX))
+            && is_irreplaceable_directory(path)
+    };
+    let is_empty_directory =
+        path.read_dir().is_ok_and(|mut entries| entries.all(|it| it.is_ok_and(is_leftover)));
     if is_directory && path.symlink_metadata().is_ok() && !is_empty_directory {
         let message = "it exists; a directory needs a new path or an empty directory";
         Err(io::Error::new(ErrorKind::AlreadyExists, message))
@@ -173,6 +195,28 @@ fn check_destination(path: &Path, is_directory: bool) -> io::Result<PathBuf> {
     } else {
         std::path::absolute(path)
     }
+}
+
+/// Whether `path` is a mount point, a link to a directory or the working directory. Its parent may be
+/// on another volume, and a rename over it would fail or leave the caller in a deleted directory.
+fn is_irreplaceable_directory(path: &Path) -> bool {
+    let get_inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    let get_device = |path: &Path| get_inode(path).map(|(device, _)| device);
+    path.is_dir()
+        && (path.components().as_path().is_symlink()
+            || get_device(path) != path.parent().and_then(get_device)
+            || get_inode(path) == get_inode(Path::new(".")))
+}
+
+/// Moves the entries of `source` into `directory`, unless that has one of their names.
+fn move_entries(source: &Path, directory: &Path) -> io::Result<()> {
+    let entries = source.read_dir()?.collect::<io::Result<Vec<_>>>()?;
+    let get_target = |entry: &fs::DirEntry| directory.join(entry.file_name());
+    if entries.iter().any(|entry| get_target(entry).symlink_metadata().is_ok()) {
+        return Err(ErrorKind::AlreadyExists.into());
+    }
+    entries.iter().try_for_each(|entry| fs::rename(entry.path(), get_target(entry)))?;
+    sync_path(directory)
 }
 
 /// Returns the absolute form of `path`.

@@ -1,4 +1,4 @@
-//! Downloads content into a partial file, and decrypts it beside its destination.
+//! Downloads content into a partial file, and decrypts it on its destination's file system.
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -22,22 +22,30 @@ use super::{
     staging::StagingDirectory,
 };
 
+/// Starts the name of a directory with the intact files of an incomplete download.
+pub const INCOMPLETE_PREFIX: &str = "incomplete-";
+
 impl Vault {
-    /// Writes `content` to a staging directory, under the file name of the absolute path
-    /// `destination`. Only if it is complete, `move_content` then gets its path and the changed
-    /// names. If there are any, their list is beside that path.
+    /// Writes `content` to a staging directory in `staging_parent`, under the file name of the
+    /// absolute path `destination`. Only if it is complete, `move_content` then gets its path and the
+    /// changed names. If there are any, their list is beside that path.
     pub(super) async fn write_content<T>(
         &self,
         content: &Content,
         destination: &Path,
+        staging_parent: &Path,
         on_progress: ProgressCallback<'_>,
         move_content: impl FnOnce(&Path, Vec<Rename>) -> io::Result<T>,
     ) -> Result<T, VaultError> {
         let convert_error = |error| VaultError::for_path(destination)(error);
         let (parent, file_name) = (destination.parent().zip(destination.file_name()))
             .ok_or_else(|| convert_error(ErrorKind::InvalidInput.into()))?;
-        let create_staging =
-            || StagingDirectory::create(&self.state.path, parent).map_err(convert_error);
+        let create_staging = || {
+            let result = StagingDirectory::create(&self.state.path, staging_parent);
+            // A wipe that starts after this check finds the directory's link.
+            self.state.check_identity()?;
+            result.map_err(convert_error)
+        };
         let root = match &content.body {
             Body::Inline(bytes) => {
                 let staging = create_staging()?;
@@ -61,7 +69,8 @@ impl Vault {
         // A retry that gains no file finds its earlier result, and makes no further copy.
         let result_id = (root.compute_digest(), file_name.as_encoded_bytes(), &lost_paths);
         let result_id = hash_value("tiwa/1/incomplete-directory", &result_id).to_u64();
-        let incomplete_directory = parent.join(format!("incomplete-{result_id:016x}"));
+        let incomplete_directory =
+            staging_parent.join(format!("{INCOMPLETE_PREFIX}{result_id:016x}"));
         if lost_paths.is_empty() || !incomplete_directory.exists() {
             let staging = create_staging()?;
             write_rename_list(&staging.path, &renames).map_err(convert_error)?;
@@ -76,7 +85,9 @@ impl Vault {
                 }
                 Ok((staging, path, file))
             });
-            let (staging, path, file) = extraction.await.map_err(convert_error)?;
+            let result = extraction.await;
+            self.state.check_identity()?;
+            let (staging, path, file) = result.map_err(convert_error)?;
             if lost_paths.is_empty() {
                 let output = move_content(&path, renames).map_err(convert_error)?;
                 fs::remove_file(&file.path).map_err(VaultError::for_path(&file.path))?;

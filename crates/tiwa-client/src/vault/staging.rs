@@ -1,12 +1,13 @@
 //! The temporary directory beside a destination in which a finished download is decrypted.
 //!
 //! The state directory has a symbolic link to it, so that after a crash the next download or a wipe
-//! erases the plaintext.
+//! erases the plaintext. The link is removed before its target, so a missing target never proves an
+//! erasure: another disk can have the same mount point, and even the same device number.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::{self, DirBuilder, File, Permissions},
     io::{self, ErrorKind},
-    os::unix::fs::{MetadataExt, PermissionsExt, symlink},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
 };
 
@@ -14,35 +15,39 @@ use tempfile::NamedTempFile;
 use tiwa_fs::{TEMPORARY_PREFIX, sync_path};
 use walkdir::WalkDir;
 
-use super::wipe::erase_file;
+use super::wipe::{erase_file, ignore_errors};
 
-/// Dropping it erases the directory, unless that has been renamed.
+/// Dropping it erases the directory.
 pub struct StagingDirectory {
+    /// A subdirectory of the link's target. The caller may rename it or its entries.
     pub path: PathBuf,
     link_path: PathBuf,
+    /// It is beside the link, because the destination's file system may have no locks.
     _lock_file: File,
 }
 
 impl StagingDirectory {
     /// Creates it in the absolute path `parent`, and erases those of processes that have ended.
     pub fn create(state_directory: &Path, parent: &Path) -> io::Result<Self> {
-        for entry in fs::read_dir(state_directory)?.flatten() {
-            if let Some(path) = find_staging_directory(&entry.path())
-                && File::open(path).ok().is_none_or(|directory| directory.try_lock().is_ok())
+        for link_path in fs::read_dir(state_directory)?.flatten().map(|entry| entry.path()) {
+            if find_staging_directory(&link_path).is_some()
+                && File::open(get_lock_path(&link_path)).ok().is_none_or(|it| it.try_lock().is_ok())
             {
                 // A failure must not block downloads to other destinations.
-                let _ = erase_staging_directory(&entry.path());
+                let _ = erase_staging_directory(&link_path);
             }
         }
         let mut builder = tempfile::Builder::new();
         builder.prefix(TEMPORARY_PREFIX).permissions(Permissions::from_mode(0o700));
         let directory = builder.tempdir_in(parent)?;
-        let lock_file = File::open(&directory)?;
-        // Some network file systems cannot lock a directory, and then `try_lock` above fails too.
-        let _ = lock_file.try_lock();
         let link_path = state_directory.join(directory.path().file_name().unwrap_or_default());
-        symlink(&directory, &link_path)?;
-        let staging = Self { path: directory.keep(), link_path, _lock_file: lock_file };
+        let lock_path = get_lock_path(&link_path);
+        let lock_file = File::options().create(true).append(true).mode(0o600).open(&lock_path)?;
+        let result = lock_file.lock().and_then(|()| symlink(&directory, &link_path));
+        result.inspect_err(|_| drop(fs::remove_file(&lock_path)))?;
+        let staging =
+            Self { path: directory.keep().join("content"), link_path, _lock_file: lock_file };
+        DirBuilder::new().mode(0o700).create(&staging.path)?;
         sync_path(state_directory)?;
         Ok(staging)
     }
@@ -52,6 +57,10 @@ impl Drop for StagingDirectory {
     fn drop(&mut self) {
         let _ = erase_staging_directory(&self.link_path);
     }
+}
+
+fn get_lock_path(link_path: &Path) -> PathBuf {
+    link_path.with_extension("lock")
 }
 
 /// Returns the target of `link_path`, if that is the link of a [`StagingDirectory`].
@@ -64,9 +73,6 @@ pub fn find_staging_directory(link_path: &Path) -> Option<PathBuf> {
 pub fn erase_staging_directory(link_path: &Path) -> io::Result<()> {
     let (path, user_id) = (link_path.read_link()?, link_path.symlink_metadata()?.uid());
     let parent = path.parent().ok_or(ErrorKind::InvalidInput)?;
-    if !path.exists() && !parent.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
-        return Err(io::Error::other("its disk may be unmounted"));
-    }
     // In a shared directory, another user can create an entry with the same name. File systems such
     // as exFAT and NFS can report another owner for this user's entries, which a new file shows.
     let is_own_directory = |path: &Path| match path.symlink_metadata() {
@@ -79,18 +85,38 @@ pub fn erase_staging_directory(link_path: &Path) -> io::Result<()> {
     // A running download then fails, instead of moving erased files to its destination.
     let erased_path = path.with_extension("erased");
     if is_own_directory(&path)? {
-        fs::rename(&path, &erased_path)?;
+        // A full disk can refuse it.
+        let _ = fs::rename(&path, &erased_path);
     }
-    if is_own_directory(&erased_path)? {
-        for entry in WalkDir::new(&erased_path) {
-            erase_file(entry?.path())?;
-        }
-        fs::remove_dir_all(&erased_path)?;
-    }
-    if path.exists() || erased_path.exists() {
+    let directory = if is_own_directory(&path)? {
+        &path
+    } else if is_own_directory(&erased_path)? {
+        &erased_path
+    } else if path.exists() || erased_path.exists() {
         return Err(io::Error::other("it has another owner"));
+    } else {
+        return Err(io::Error::other("its disk is unmounted, or it was moved or deleted"));
+    };
+    erase_entries(directory)?;
+    fs::remove_file(link_path)?;
+    // Both are empty.
+    let _ = (fs::remove_file(get_lock_path(link_path)), fs::remove_dir(directory));
+    Ok(())
+}
+
+/// Empties `directory`. A failure stops no other erasure.
+fn erase_entries(directory: &Path) -> io::Result<()> {
+    let erase_entry = |entry: walkdir::DirEntry| match entry.file_type().is_dir() {
+        true => fs::remove_dir_all(entry.path()),
+        false => erase_file(entry.path()),
+    };
+    let mut result = Ok(());
+    for entry in WalkDir::new(directory).min_depth(1).contents_first(true) {
+        // A wipe and a failing download can erase the same directory at once.
+        let erasure = entry.map_err(io::Error::from).and_then(erase_entry);
+        result = result.and(ignore_errors(erasure, &[ErrorKind::NotFound]));
     }
-    fs::remove_file(link_path)
+    result
 }
 
 #[cfg(test)]
@@ -132,14 +158,57 @@ mod tests {
     }
 
     #[test]
+    fn next_download_erases_plaintext_in_a_directory_that_it_cannot_lock() {
+        let [state_directory, parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let killed = StagingDirectory::create(state_directory.path(), parent.path()).unwrap();
+        killed._lock_file.unlock().unwrap();
+        let directory = File::open(&killed.link_path).unwrap();
+        directory.lock().unwrap();
+        drop(StagingDirectory::create(state_directory.path(), parent.path()).unwrap());
+        assert_eq!(fs::read_dir(&parent).unwrap().count(), 0);
+    }
+
+    /// A full copy-on-write file system refuses both operations.
+    #[test]
+    fn plaintext_is_removed_although_the_rename_and_the_overwrite_fail() {
+        let state_directory = tempfile::tempdir().unwrap();
+        let executable_path = std::env::current_exe().unwrap();
+        let parent = tempfile::tempdir_in(executable_path.parent().unwrap()).unwrap();
+        let staging = StagingDirectory::create(state_directory.path(), parent.path()).unwrap();
+        // Not even root can rename a directory over a file, or write to a running program.
+        fs::write(staging.link_path.read_link().unwrap().with_extension("erased"), "").unwrap();
+        let path = staging.path.join("sleep");
+        fs::copy("/bin/sleep", &path).unwrap();
+        let mut child = std::process::Command::new(&path).arg("60").spawn().unwrap();
+        drop(staging);
+        child.kill().and_then(|()| child.wait()).unwrap();
+        assert!(!path.exists());
+    }
+
+    #[test]
+    fn wipe_reports_plaintext_if_another_disk_has_the_same_mount_point() {
+        let [state_directory, mount_point, disk] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let staging = StagingDirectory::create(state_directory.path(), mount_point.path()).unwrap();
+        let path = staging.link_path.read_link().unwrap();
+        staging._lock_file.unlock().unwrap();
+        fs::rename(&path, disk.path().join("staging")).unwrap();
+        fs::write(mount_point.path().join("photo"), "").unwrap();
+        drop(StagingDirectory::create(state_directory.path(), mount_point.path()).unwrap());
+        fs::write(state_directory.path().join(INDEX_LOCK_FILE_NAME), "").unwrap();
+        let message = Vault::wipe(state_directory.path()).unwrap_err().to_string();
+        assert!(message.contains(path.to_str().unwrap()), "{message}");
+    }
+
+    #[test]
     fn wipe_erases_the_state_and_reports_plaintext_on_an_unmounted_disk() {
         let [state_directory, mount_point, disk] = [(); 3].map(|()| tempfile::tempdir().unwrap());
         let staging = StagingDirectory::create(state_directory.path(), mount_point.path()).unwrap();
-        fs::rename(&staging.path, disk.path().join("staging")).unwrap();
+        let path = staging.link_path.read_link().unwrap();
+        fs::rename(&path, disk.path().join("staging")).unwrap();
         drop(StagingDirectory::create(state_directory.path(), disk.path()).unwrap());
         fs::write(state_directory.path().join(INDEX_LOCK_FILE_NAME), "").unwrap();
         let message = Vault::wipe(state_directory.path()).unwrap_err().to_string();
-        assert!(message.contains(staging.path.to_str().unwrap()), "{message}");
+        assert!(message.contains(path.to_str().unwrap()), "{message}");
         assert!(!state_directory.path().exists());
     }
 }

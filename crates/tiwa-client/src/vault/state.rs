@@ -78,6 +78,8 @@ pub struct Identity {
 pub struct StateDirectory {
     pub path: PathBuf,
     index_key: AeadKey,
+    /// Tells this state from a later one in `path`. `None` while there is no identity file.
+    identity_salt: Option<[u8; 16]>,
     /// If present, it holds the files by name, and `path` is not used.
     memory: Option<Mutex<BTreeMap<String, Vec<u8>>>>,
 }
@@ -159,7 +161,7 @@ impl StateDirectory {
         state.store_cache(SETTINGS_FILE_NAME, &Settings::new(proxy))?;
         state.restore_phrase_marker();
         state.write_file(IDENTITY_FILE_NAME, &EncodedIdentity::V1 { salt, ciphertext })?;
-        Ok(state)
+        Ok(Self { identity_salt: Some(salt), ..state })
     }
 
     pub fn open(path: &Path, passphrase: &str) -> Result<(Self, Identity), VaultError> {
@@ -172,7 +174,7 @@ impl StateDirectory {
             .open_message(&[], &ciphertext)
             .map_err(|_| VaultError::WrongPassphrase(identity_path.clone()))?;
         let identity: Identity = decode(&Zeroizing::new(plaintext)).map_err(to_unreadable)?;
-        Ok((Self::new(path, &identity.seed), identity))
+        Ok((Self { identity_salt: Some(salt), ..Self::new(path, &identity.seed) }, identity))
     }
 
     /// Creates a state that never uses the disk. It has no lock files, so it cannot create names.
@@ -194,7 +196,34 @@ impl StateDirectory {
 
     fn new(path: &Path, seed: &Secret) -> Self {
         let index_key = AeadKey::new(&seed.derive_secret("tiwa/1/index-key", &()));
-        Self { path: path.to_owned(), index_key, memory: None }
+        Self { path: path.to_owned(), index_key, identity_salt: None, memory: None }
+    }
+
+    /// Fails if a wipe has started since this state was opened.
+    pub fn check_identity(&self) -> Result<(), VaultError> {
+        let Some(salt) = self.identity_salt else { return Ok(()) };
+        // The variant of `EncodedIdentity`, and its salt.
+        let mut prefix = [0; 17];
+        let file = File::open(self.path.join(IDENTITY_FILE_NAME));
+        let is_wiped = match file.and_then(|mut file| file.read_exact(&mut prefix)) {
+            Ok(()) => !prefix.ends_with(&salt),
+            Err(error) => error.kind() == ErrorKind::NotFound,
+        };
+        if is_wiped { Err(VaultError::NotInitialized(self.path.clone())) } else { Ok(()) }
+    }
+
+    /// Calls `create` with the path of `file_name`, unless the state is wiped. A wipe erases the
+    /// identity before it lists the files, so either it or the second check removes the new file.
+    fn create_file<T>(
+        &self,
+        file_name: &str,
+        create: impl FnOnce(&Path) -> io::Result<T>,
+    ) -> Result<T, VaultError> {
+        self.check_identity()?;
+        let path = self.path.join(file_name);
+        let result = create(&path);
+        self.check_identity().inspect_err(|_| drop(fs::remove_file(&path)))?;
+        result.map_err(VaultError::for_path(&path))
     }
 
     pub fn load_index(&self) -> Result<Index, VaultError> {
@@ -298,8 +327,9 @@ impl StateDirectory {
         if self.memory.is_some() {
             return Err(VaultError::Io { path, source: ErrorKind::ReadOnlyFilesystem.into() });
         }
-        let result = File::options().create(true).append(true).mode(0o600).open(&path);
-        result.map_err(VaultError::for_path(&path))
+        self.create_file(file_name, |path| {
+            File::options().create(true).append(true).mode(0o600).open(path)
+        })
     }
 
     fn lock_index(&self) -> Result<File, VaultError> {
@@ -318,8 +348,7 @@ impl StateDirectory {
             files.insert(file_name.to_owned(), encode(value));
             return Ok(());
         }
-        let path = self.path.join(file_name);
-        write_private_file(&path, &encode(value)).map_err(VaultError::for_path(&path))
+        self.create_file(file_name, |path| write_private_file(path, &encode(value)))
     }
 
     fn encrypt_cache(&self, file_name: &str, value: &impl Serialize) -> EncodedCache {

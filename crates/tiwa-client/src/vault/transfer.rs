@@ -134,6 +134,7 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
     /// An error ends one job, and a further call continues with the others.
     pub async fn wait_for_job(&mut self) -> Result<Option<(Key, ChunkJob, Vec<u8>)>, VaultError> {
         while !self.jobs.is_empty() {
+            self.vault.state.check_identity()?;
             self.schedule_jobs();
             let (key, latency, result) =
                 match timeout(POLL_INTERVAL, self.running.join_next()).await {

@@ -2,10 +2,16 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Read},
+    io::{
+        self,
+        ErrorKind::{NotFound, QuotaExceeded, StorageFull},
+        Read,
+    },
+    os::unix::fs::OpenOptionsExt,
     path::Path,
 };
 
+use nix::libc::O_NOFOLLOW;
 use tiwa_fs::{TEMPORARY_PREFIX, sync_path};
 
 use super::{
@@ -56,21 +62,28 @@ impl Vault {
         if !Self::exists(directory) && !directory.join(INDEX_LOCK_FILE_NAME).exists() {
             return Err(VaultError::NotInitialized(directory.to_owned()));
         }
+        // The identity holds the key of every other file, and without it no process creates one.
+        let identity_path = directory.join(IDENTITY_FILE_NAME);
+        let mut failures =
+            Vec::from_iter(erase_file(&identity_path).err().map(|error| (identity_path, error)));
         let entries = fs::read_dir(directory).and_then(Iterator::collect::<io::Result<Vec<_>>>);
         let entries = entries.map_err(VaultError::for_path(directory))?.into_iter();
         let mut file_names: Vec<_> = (entries
             .filter_map(|entry| entry.file_name().into_string().ok()))
-        .filter(|file_name| is_state_file(file_name))
+        .filter(|file_name| is_state_file(file_name) && file_name != IDENTITY_FILE_NAME)
         .collect();
-        // The identity holds the key of every other file. The lock file marks an interrupted wipe.
-        file_names.sort_by_key(|name| (name != IDENTITY_FILE_NAME, name == INDEX_LOCK_FILE_NAME));
-        let (mut failures, mut has_remaining_state) = (Vec::new(), false);
+        // The lock file marks an interrupted wipe.
+        file_names.sort_by_key(|name| name == INDEX_LOCK_FILE_NAME);
+        let mut has_remaining_state = !failures.is_empty();
         for file_name in file_names {
             let path = directory.join(&file_name);
             let result = if file_name == INDEX_LOCK_FILE_NAME && has_remaining_state {
                 continue;
             } else if is_partial_file(&file_name) {
                 // Its keys were never on the disk, and overwriting 8 GiB would delay the wipe.
+                // The truncation stops a download that is decrypting it.
+                let _ =
+                    File::options().write(true).truncate(true).custom_flags(O_NOFOLLOW).open(&path);
                 fs::remove_file(&path)
             } else if let Some(staging_path) = find_staging_directory(&path) {
                 erase_staging_directory(&path).or_else(|error| {
@@ -80,9 +93,7 @@ impl Vault {
             } else {
                 erase_file(&path)
             };
-            if let Some(error) =
-                result.err().filter(|error| error.kind() != io::ErrorKind::NotFound)
-            {
+            if let Err(error) = ignore_errors(result, &[NotFound]) {
                 has_remaining_state = true;
                 failures.push((path, error));
             }
@@ -93,15 +104,24 @@ impl Vault {
     }
 }
 
-/// Overwrites and removes `path`, unless it is a directory.
+/// Overwrites and removes `path`, unless it is a directory or absent. It also removes a file that it
+/// cannot overwrite.
 pub fn erase_file(path: &Path) -> io::Result<()> {
-    let metadata = path.symlink_metadata()?;
-    if metadata.is_dir() {
-        return Ok(());
-    } else if metadata.is_file() {
+    let overwrite_file = |byte_count| {
         let mut file = File::options().write(true).open(path)?;
-        io::copy(&mut io::repeat(0).take(metadata.len()), &mut file)?;
-        file.sync_all()?;
-    }
-    fs::remove_file(path)
+        io::copy(&mut io::repeat(0).take(byte_count), &mut file)?;
+        file.sync_all()
+    };
+    let result = match path.symlink_metadata() {
+        Ok(metadata) if metadata.is_dir() => return Ok(()),
+        Ok(metadata) if metadata.is_file() => overwrite_file(metadata.len()),
+        result => result.map(drop),
+    };
+    // An overwrite that needs free space is copy-on-write, and would not reach the old blocks.
+    let result = ignore_errors(result, &[NotFound, StorageFull, QuotaExceeded]);
+    ignore_errors(fs::remove_file(path), &[NotFound]).and(result)
+}
+
+pub fn ignore_errors(result: io::Result<()>, kinds: &[io::ErrorKind]) -> io::Result<()> {
+    result.or_else(|error| if kinds.contains(&error.kind()) { Ok(()) } else { Err(error) })
 }

@@ -41,7 +41,9 @@ impl Destination {
             return Ok(Self::Stream(File::options().append(true).open(path)?));
         }
         let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-        tempfile::tempfile_in(path.parent().context("the path must name a file")?)?;
+        // The parent of a mount point need not be writable.
+        let directory = if path.is_dir() { Some(path.as_path()) } else { path.parent() };
+        tempfile::tempfile_in(directory.context("the path must name a file")?)?;
         Ok(Self::Path(path))
     }
 
