@@ -7,6 +7,7 @@ mod avoided_members;
 mod cluster;
 mod deleted_chunks;
 mod directory_recovery;
+mod downloads;
 mod faulty_peers;
 mod interruption;
 mod lost_shards;
