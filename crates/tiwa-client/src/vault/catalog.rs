@@ -25,6 +25,8 @@ use crate::{Plaintext, Version};
 const CLAIM_LOCK_FILE_NAME: &str = "catalog.lock";
 const CLAIM_LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 const CLAIM_LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A removal waits at most this long for [`Vault::invalidate_catalog_entries`].
+const INVALIDATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The content of a catalog entry. The entry's name is the listed name.
 #[derive(Serialize, Deserialize)]
@@ -123,33 +125,65 @@ impl Vault {
         Err(VaultError::Contention)
     }
 
-    /// Deletes the entries of `name` that the saved deletion `deletion_version` made obsolete. The
-    /// entry of a later creation has a `base_version` of at least that version, and stays.
+    /// Raises the `base_version` of the entries of `name` to `version`, which is about to be deleted.
+    /// If the removal is then interrupted, no device takes those entries as proof of the content.
+    pub(super) async fn invalidate_catalog_entries(&self, name: &str, version: Version) {
+        let base_version = Some(version);
+        let value = CachedValue::CatalogEntry { name: name.to_owned(), base_version };
+        let invalidation = async {
+            let mut index = self.state.load_index()?;
+            if !index.list_catalog_names().contains(name) {
+                index = self.refresh_catalog().await?;
+            }
+            self.replace_entries(&index, name, &value, |base| base < base_version).await
+        };
+        // An unavailable entry must not stop a removal, which may cancel a release.
+        let _ = tokio::time::timeout(INVALIDATION_TIMEOUT, Box::pin(invalidation)).await;
+    }
+
+    /// Deletes the entries of `name` that the saved `deletion` made obsolete. The entry of a later
+    /// creation stays: its `base_version` is at least that version, or starts a later configuration's
+    /// generation.
     pub(super) async fn erase_catalog_entries(
         &self,
         name: &str,
-        deletion_version: Version,
+        deletion: &CachedRecord,
     ) -> Result<(), VaultError> {
-        let erase_entries = async |index: Index| {
-            let mut has_erased = false;
-            for (&record_index, record) in &index.records {
-                if let CachedValue::CatalogEntry { name: listed_name, base_version } = &record.value
-                    && listed_name == name
-                    && *base_version < Some(deletion_version)
-                {
-                    match self.write_record(record_index, None, Some(record.version)).await {
-                        // The entry is already replaced.
-                        Err(error) if error.is_conflict() => {}
-                        result => has_erased = result.map(|_| true)?,
-                    }
-                }
-            }
-            Ok::<_, VaultError>(has_erased)
+        let generation = deletion.proof.as_ref().map(|proof| proof.configuration.id.number);
+        // A creation that expects an absent record in such a generation conflicts with `deletion`.
+        let is_earlier_absence =
+            |base: Version| base.sequence() == 0 && Some(base.generation()) <= generation;
+        let is_obsolete = |base: Option<Version>| {
+            base < Some(deletion.version) || base.is_some_and(is_earlier_absence)
         };
         self.verify_cached_catalog().await?;
-        if !erase_entries(self.scan_new_entries().await?).await? {
-            // Another device may have listed the name in a reused entry.
-            erase_entries(self.refresh_catalog().await?).await?;
+        let index = self.scan_new_entries().await?;
+        self.replace_entries(&index, name, &CachedValue::Deleted, is_obsolete).await?;
+        // Another device may have listed the name in a reused entry.
+        let index = self.refresh_catalog().await?;
+        self.replace_entries(&index, name, &CachedValue::Deleted, is_obsolete).await
+    }
+
+    /// Writes `value` over each entry of `name` in `index` whose `base_version` is selected.
+    async fn replace_entries(
+        &self,
+        index: &Index,
+        name: &str,
+        value: &CachedValue,
+        is_selected: impl Fn(Option<Version>) -> bool,
+    ) -> Result<(), VaultError> {
+        for (&record_index, record) in &index.records {
+            if let CachedValue::CatalogEntry { name: listed_name, base_version } = &record.value
+                && listed_name == name
+                && is_selected(*base_version)
+            {
+                let entry = encode_catalog_entry(value);
+                match self.write_record(record_index, entry, Some(record.version)).await {
+                    // The entry is already replaced.
+                    Err(error) if error.is_conflict() => {}
+                    result => drop(result?),
+                }
+            }
         }
         Ok(())
     }

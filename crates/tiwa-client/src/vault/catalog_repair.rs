@@ -62,7 +62,7 @@ impl Vault {
         }
         for summary in index.records.values().filter_map(CachedRecord::as_content) {
             if !listed_names.contains(summary.name.as_str()) {
-                self.claim_catalog_entry(&summary.name, None).await?;
+                self.restore_catalog_entry(&index, &summary.name).await?;
             }
         }
         Ok(lost_count)

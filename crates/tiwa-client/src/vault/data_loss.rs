@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     RecordInfo, Vault, VaultError,
-    index::{CachedRecord, NAMED_RECORD_BIT, derive_record_index},
+    index::{CachedRecord, CachedValue, Index, NAMED_RECORD_BIT, derive_record_index},
     list_records,
 };
 use crate::{ReadHint, Version};
@@ -90,8 +90,11 @@ impl Vault {
         }
         // A removal also replaces the record's catalog entry, which a rollback does not.
         let (index, name) = (self.state.load_index()?, cached.get_name());
-        let entries =
-            index.iter_catalog().filter(|(_, it)| name.is_some() && it.get_name() == name);
+        // The entry of a later creation, or of a started removal, says nothing about `cached`.
+        let entries = index.iter_catalog().filter(|(_, entry)| {
+            let CachedValue::CatalogEntry { base_version, .. } = entry.value else { return false };
+            entry.get_name() == name && base_version < Some(cached.version)
+        });
         let Some((entry_index, entry)) = entries.last() else { return Ok(true) };
         let latest = self.client.read(&self.derive_keys(entry_index), ReadHint::HeaderOnly).await;
         Ok(self.collect_faults(latest, |read| &read.faults)?.version > Some(entry.version))
@@ -165,20 +168,23 @@ impl Vault {
     async fn list_names_again(&self, names: &BTreeSet<String>) -> Result<(), VaultError> {
         let index = self.scan_new_entries().await?;
         for name in names - &index.list_catalog_names() {
-            let is_removed = match self
-                .read_latest_version(&index, derive_record_index(&self.seed, &name))
-                .await
-            {
-                Err(error) if error.is_data_loss() || matches!(error, VaultError::Unconfirmed) => {
-                    false
-                }
-                latest => latest?.is_none_or(|(_, record)| record.as_content().is_none()),
-            };
-            if !is_removed {
-                self.claim_catalog_entry(&name, None).await?;
-            }
+            self.restore_catalog_entry(&index, &name).await?;
         }
         Ok(())
+    }
+
+    /// Adds an entry for `name`, unless a quorum confirms that it is removed.
+    pub(super) async fn restore_catalog_entry(
+        &self,
+        index: &Index,
+        name: &str,
+    ) -> Result<(), VaultError> {
+        let record_index = derive_record_index(&self.seed, name);
+        let is_removed = match self.read_latest_version(index, record_index).await {
+            Err(error) if error.is_data_loss() || matches!(error, VaultError::Unconfirmed) => false,
+            latest => latest?.is_none_or(|(_, record)| record.as_content().is_none()),
+        };
+        if is_removed { Ok(()) } else { self.claim_catalog_entry(name, None).await }
     }
 
     /// Refreshes `record_indexes`, and lists all cached records and the catalog's lost ones.

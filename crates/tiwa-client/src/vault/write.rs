@@ -75,7 +75,7 @@ impl Vault {
         let deletion =
             self.apply_change(&name, Change::Deletion, PutMode::Overwrite, &mut None).await?;
         self.remove_seen_terms(record_index);
-        let result = self.erase_catalog_entries(&name, deletion.version).await;
+        let result = self.erase_catalog_entries(&name, &deletion).await;
         result.map_err(|error| VaultError::NameNotErased(Box::new(error)))?;
         // A full disk must not hide the removal, and a remaining intent only permits a retry.
         let _ = self
@@ -135,6 +135,12 @@ impl Vault {
                 }
             }
             self.update_index(|index| index.add_intent(intent))?;
+            if !has_content
+                && is_confirmed
+                && let Some(version) = existing.and(base_version)
+            {
+                self.invalidate_catalog_entries(name, version).await;
+            }
             // If the record is still unconfirmed after a conflict, that version is unreadable.
             let replaced_version = base_version.max(conflicting_version.filter(|_| !is_confirmed));
             let release = latest.and_then(CachedRecord::as_release).filter(|_| is_confirmed);
