@@ -18,5 +18,6 @@ mod release_deadlines;
 mod release_model;
 mod release_outages;
 mod restore;
+mod removed_names;
 mod returning_devices;
 mod rollback;
