@@ -84,16 +84,23 @@ impl Vault {
         })
         .await;
         let mut index = self.state.load_index()?;
-        if index.iter_catalog().any(|(_, record)| record.proof.is_some() && record.value == value) {
-            return Ok(());
-        }
+        let saved_entries = index
+            .iter_catalog()
+            .filter(|(_, record)| record.proof.is_some() && record.value == value);
+        // A poll finds a reused entry only through the marker. Without that, the name gets a second
+        // entry at the end.
+        let mut may_reuse = match saved_entries.map(|(_, it)| it.version.sequence()).min() {
+            None => true,
+            Some(sequence) if sequence == 1 || self.announce_entry_reuse().await => return Ok(()),
+            Some(_) => false,
+        };
         // An index and its unreadable version, which a claim must replace.
         let mut lost_version = None;
         for _ in 0..MAX_WRITE_ATTEMPTS {
             if self.is_in_abandoned_shard(index.find_catalog_end()) {
                 index = Box::pin(self.mark_lost_catalog_end()).await?;
             }
-            let free_index = index.iter_free_entries().next();
+            let free_index = index.iter_free_entries().next().filter(|_| may_reuse);
             let record_index = free_index.unwrap_or_else(|| index.find_catalog_end());
             let replaced = index.records.get(&record_index);
             let lost = lost_version.filter(|&(lost_index, _)| lost_index == record_index);
@@ -102,7 +109,10 @@ impl Vault {
                 self.write_record(record_index, encode_catalog_entry(&value), replaced_version);
             let Err(error) = claim.await else {
                 if free_index.is_some() {
-                    self.announce_entry_reuse();
+                    if !self.announce_entry_reuse().await {
+                        may_reuse = false;
+                        continue;
+                    }
                 } else if let Some(end_marker) = replaced {
                     // If this fails and the next index is unconfirmed, the next listing says so.
                     let marker = encode_catalog_entry(&end_marker.value);

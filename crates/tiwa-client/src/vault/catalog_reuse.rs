@@ -10,13 +10,11 @@ use crate::{ClientError, OperationError, Plaintext, Precondition, ReadHint, Reco
 const MARKER_FILE_NAME: &str = "catalog-reuse";
 
 impl Vault {
-    /// Overwrites the marker in the background. [`Self::close`] waits for that.
-    pub(super) fn announce_entry_reuse(&self) {
-        let (client, keys) = (self.client.clone(), self.derive_marker_keys());
+    /// Overwrites the marker, and returns whether that is saved.
+    pub(super) async fn announce_entry_reuse(&self) -> bool {
+        let keys = self.derive_marker_keys();
         let content = Some(Plaintext { name: String::new(), content: Vec::new() });
-        tokio::spawn(
-            async move { client.write(&keys, content, Precondition::Overwrite(None)).await },
-        );
+        Box::pin(self.client.write(&keys, content, Precondition::Overwrite(None))).await.is_ok()
     }
 
     /// Returns the marker's version, if it has changed since this device last read every entry.

@@ -11,15 +11,26 @@ use super::{
 use crate::Secret;
 
 impl Vault {
-    /// Whether the catalog has an entry that this device has not read. It takes two reads.
+    /// Whether the catalog has an entry that this device has not read, or an entry's creation has
+    /// since been completed. It takes two reads, and one for each creation that is incomplete.
     pub async fn has_new_names(&self) -> Result<bool, VaultError> {
         let index = self.state.load_index()?;
         let entry = match self.read_catalog_entry(&index, index.find_catalog_end()).await {
             Err(VaultError::Lost { .. }) => None,
             result => result?,
         };
-        Ok(entry.is_some_and(|(_, entry)| !entry.is_catalog_end())
-            || self.find_entry_reuse().await?.is_some())
+        if entry.is_some_and(|(_, entry)| !entry.is_catalog_end())
+            || self.find_entry_reuse().await?.is_some()
+        {
+            return Ok(true);
+        }
+        let has_content = |index: &Index, record_index: &u64| {
+            index.records.get(record_index).is_some_and(|record| record.as_content().is_some())
+        };
+        let mut record_indexes = list_uncertain_records(&index, &self.seed);
+        record_indexes.retain(|record_index| !has_content(&index, record_index));
+        let index = self.refresh_surviving_records(record_indexes.clone(), |_, _| Ok(())).await?;
+        Ok(record_indexes.iter().any(|record_index| has_content(&index, record_index)))
     }
 
     /// Lists the name of every record, in order. Unlike [`Self::list`], it may include a name whose
