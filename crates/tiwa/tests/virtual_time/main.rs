@@ -12,6 +12,7 @@ mod faulty_peers;
 mod interruption;
 mod lost_shards;
 mod network;
+mod new_names;
 mod owner;
 mod reclaiming;
 mod release_deadlines;
