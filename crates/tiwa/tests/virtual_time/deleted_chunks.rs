@@ -50,8 +50,12 @@ fn root_is_not_written_again_after_its_removal_is_reclaimed() {
         let mut dialer = cluster.network.create_dialer(laptop_address.ip());
         // The desktop reads the root before its receipts reach the laptop.
         dialer.delay = Duration::from_secs(2);
-        let laptop = cluster.add_device(&owner).with_dialer(Arc::new(dialer));
-        let mut upload = Box::pin(save_directory(&laptop, b"content", &|_| {}));
+        let StoredDevice { vault, state_path } = StoredDevice::create(cluster, &owner.seed);
+        let laptop = vault.with_dialer(Arc::new(dialer));
+        let (state, _) = StateDirectory::open(&state_path, PASSPHRASE).unwrap();
+        let has_entry = || state.load_index().unwrap().find_catalog_end() > 0;
+        desktop.list().await.unwrap();
+        let mut upload = poll_until(save_directory(&laptop, b"content", &|_| {}), has_entry).await;
         let reads = stream::repeat(Duration::from_millis(300))
             .then(tokio::time::sleep)
             .map(|()| desktop.open_record("story"))
