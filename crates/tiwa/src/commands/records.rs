@@ -135,7 +135,12 @@ pub async fn get_record(arguments: GetArguments, session: &mut Session) -> Resul
         let bytes = vault.fetch_content(&content).await.with_context(describe_error)?;
         json["content"] = json!(str::from_utf8(&bytes).ok());
         json["content_hex"] = json!(hex::encode(&bytes));
-        session.embedded_content = Some(content);
+        let vault = vault.clone();
+        session.on_printed = Some(Box::new(move || {
+            if let Err(error) = vault.mark_seen(&content).map_err(anyhow::Error::from) {
+                print_progress(&format!("warning: this version does not count as read: {error:#}"));
+            }
+        }));
     } else {
         destination.write_content(vault, &content).await.with_context(describe_error)?;
     }
