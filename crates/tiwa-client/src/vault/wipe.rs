@@ -54,6 +54,11 @@ pub fn is_state_file(file_name: &str) -> bool {
 }
 
 impl Vault {
+    /// Whether a wipe has erased this vault's state, even if its directory now holds another vault.
+    pub fn is_wiped(&self) -> bool {
+        self.state.check_identity().is_err()
+    }
+
     /// Overwrites and removes the vault's files, and then `directory` unless it holds other files.
     /// That includes unfinished downloads, but not finished ones. A failure stops no other erasure.
     ///

@@ -215,10 +215,37 @@ impl Device {
         loop {
             tokio::time::sleep(WIPE_POLL_INTERVAL).await;
             let mut unlocked = self.unlocked.lock().await;
-            if let Some(wiped) = unlocked.take_if(|_| !Vault::exists(&self.state_directory)) {
+            if let Some(wiped) = unlocked.take_if(|unlocked| unlocked.vault.is_wiped()) {
                 wiped.stop_tasks().await;
                 self.publish_locked_status();
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiwa::cluster::{LOCAL_LINK_RATE, allocate_loopback_addresses, generate_network};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn vault_is_locked_if_a_new_state_follows_a_wipe() {
+        let addresses = allocate_loopback_addresses(16).unwrap();
+        let network = generate_network(&addresses, LOCAL_LINK_RATE, Some(1), &mut rand::rng());
+        let directory = tempfile::tempdir().unwrap();
+        let home = directory.path().join("home");
+        let create_vault = |seed_byte| {
+            let seed = Secret::from_bytes([seed_byte; 32]);
+            Vault::create(&home, "test passphrase", &network.genesis, seed).unwrap()
+        };
+        let device = Device::new(home.clone(), directory.path().join("output"), None);
+        let vault = create_vault(1);
+        *device.unlocked.lock().await = Some(device.start_vault(vault.clone()));
+        Vault::wipe(&home).unwrap();
+        create_vault(2);
+        let _ = timeout(2 * WIPE_POLL_INTERVAL, device.lock_after_external_wipe()).await;
+        assert!(device.get_unlocked().await.is_err());
+        assert!(vault.update_application_data(|value: &mut u8| *value = 1).is_err());
     }
 }
