@@ -6,12 +6,16 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File, Permissions},
+    fs::{self, File, Permissions, TryLockError},
     io::{self, ErrorKind, Read},
     net::SocketAddr,
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{
+        Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::{Duration, Instant},
 };
 
 use argon2::{Algorithm, Argon2, Block, Params};
@@ -38,6 +42,9 @@ pub const INDEX_FILE_NAME: &str = "index";
 /// The associated data of the index's summary.
 const SUMMARY_LABEL: &str = "index/summary";
 pub const INDEX_LOCK_FILE_NAME: &str = "index.lock";
+/// A wait for that lock fails once the directory has been unchanged for this long.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// RFC 9106's second recommended option: 64 MiB, 3 passes, 4 lanes.
 const ARGON2_MEMORY_KIB: u32 = 64 << 10;
 const ARGON2_PASS_COUNT: u32 = 3;
@@ -80,6 +87,8 @@ pub struct StateDirectory {
     index_key: AeadKey,
     /// Tells this state from a later one in `path`. `None` while there is no identity file.
     identity_salt: Option<[u8; 16]>,
+    /// Whether the latest wait for the index lock timed out. The next call then does not wait.
+    has_lock_timed_out: AtomicBool,
     /// If present, it holds the files by name, and `path` is not used.
     memory: Option<Mutex<BTreeMap<String, Vec<u8>>>>,
 }
@@ -196,7 +205,13 @@ impl StateDirectory {
 
     fn new(path: &Path, seed: &Secret) -> Self {
         let index_key = AeadKey::new(&seed.derive_secret("tiwa/1/index-key", &()));
-        Self { path: path.to_owned(), index_key, identity_salt: None, memory: None }
+        Self {
+            path: path.to_owned(),
+            index_key,
+            identity_salt: None,
+            has_lock_timed_out: false.into(),
+            memory: None,
+        }
     }
 
     /// Fails if a wipe has started since this state was opened.
@@ -332,9 +347,28 @@ impl StateDirectory {
         })
     }
 
+    /// Waits only while other writers make progress, so that a suspended one cannot block a check-in.
     fn lock_index(&self) -> Result<File, VaultError> {
         let file = self.open_lock_file(INDEX_LOCK_FILE_NAME)?;
-        file.lock().map_err(VaultError::for_path(&self.path))?;
+        let (mut modified_at, mut progressed_at) = (None, Instant::now());
+        while let Err(error) = file.try_lock() {
+            if let TryLockError::Error(error) = error {
+                return Err(VaultError::for_path(&self.path)(error));
+            }
+            let latest = self.path.metadata().and_then(|metadata| metadata.modified()).ok();
+            if std::mem::replace(&mut modified_at, latest) != latest {
+                progressed_at = Instant::now();
+            }
+            let is_expired = progressed_at.elapsed() >= LOCK_TIMEOUT;
+            if self.has_lock_timed_out.fetch_or(is_expired, Ordering::Relaxed) || is_expired {
+                let message = "another Tiwa process holds index.lock and may be suspended; \
+                               resume or end that process";
+                let error = io::Error::new(ErrorKind::TimedOut, message);
+                return Err(VaultError::for_path(&self.path)(error));
+            }
+            std::thread::sleep(LOCK_POLL_INTERVAL);
+        }
+        self.has_lock_timed_out.store(false, Ordering::Relaxed);
         Ok(file)
     }
 

@@ -22,3 +22,4 @@ mod restore;
 mod removed_names;
 mod returning_devices;
 mod rollback;
+mod suspended_writer;
