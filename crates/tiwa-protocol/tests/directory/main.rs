@@ -9,6 +9,7 @@ mod fixture;
 mod format_v1;
 mod governance;
 mod hidden_lock;
+mod known_issues;
 mod liar;
 mod long_churn;
 mod measurements;

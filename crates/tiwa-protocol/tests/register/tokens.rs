@@ -1,5 +1,7 @@
 //! Wallets, invitations and issuers.
 
+mod known_issues;
+
 use std::{collections::BTreeMap, sync::LazyLock};
 
 use rand::SeedableRng;

@@ -5,4 +5,5 @@ mod backward_compatibility;
 mod browser;
 mod churn;
 mod command_line;
+mod known_issues;
 mod operators;

@@ -10,6 +10,7 @@ mod directory_recovery;
 mod downloads;
 mod faulty_peers;
 mod interruption;
+mod known_issues;
 mod lost_shards;
 mod network;
 mod new_names;

@@ -9,6 +9,8 @@ mod clients;
 mod cluster;
 mod fault_scripts;
 mod fragment_scripts;
+#[cfg(test)]
+mod known_issues;
 mod late_signer_scripts;
 mod obstruction_scripts;
 mod release;

@@ -4,5 +4,6 @@ mod feed_capacity;
 mod feeds;
 mod firing;
 mod grace;
+mod known_issues;
 mod liars;
 mod network;

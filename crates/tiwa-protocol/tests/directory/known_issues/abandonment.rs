@@ -1,0 +1,26 @@
+//! The groups' decision to abandon shards.
+
+use tiwa_protocol::{
+    directory::{Entry, ParameterChange},
+    placement::{ShardId, compute_target_configuration},
+};
+
+use crate::fixture::{Fixture, advance_epoch};
+
+#[test]
+#[should_panic(expected = "known issue: the accepted decision skipped the shard")]
+fn accepted_decision_abandons_a_shard_that_had_a_handoff_meanwhile() {
+    let (mut fixture, shard) = (Fixture::new(16, 1), ShardId(0));
+    let directory = fixture.announce_founders();
+    let change = ParameterChange::AbandonShards(vec![directory.get_configuration(shard).id]);
+    let decision = fixture.sign_decision(&directory, change, fixture.group_keys.len() as u16);
+    let target = compute_target_configuration(&directory, shard, &[]);
+    let activation = fixture.sign_activation(&directory, &target, &[]);
+    let directory = advance_epoch(&directory, &[Entry::Activation(activation)]);
+
+    let directory = advance_epoch(&directory, &[decision]);
+    assert!(
+        directory.is_abandoned(target.id),
+        "known issue: the accepted decision skipped the shard"
+    );
+}

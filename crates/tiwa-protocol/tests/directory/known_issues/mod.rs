@@ -1,0 +1,4 @@
+//! Expected failures. Only the assertion of a broken promise has a `known issue` message.
+
+mod abandonment;
+mod network_time;

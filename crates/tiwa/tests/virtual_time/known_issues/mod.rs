@@ -1,0 +1,8 @@
+//! Expected failures. Only the assertion of a broken promise has a `known issue` message.
+
+mod downloads;
+mod names;
+mod privacy;
+mod releases;
+mod support;
+mod tokens;
