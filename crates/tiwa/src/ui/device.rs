@@ -225,7 +225,7 @@ impl Device {
 
 #[cfg(test)]
 mod tests {
-    use tiwa::cluster::{LOCAL_LINK_RATE, allocate_loopback_addresses, generate_network};
+    use crate::cluster::{LOCAL_LINK_RATE, allocate_loopback_addresses, generate_network};
 
     use super::*;
 
