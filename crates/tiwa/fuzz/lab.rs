@@ -50,7 +50,13 @@ fn build_history_case() -> Case {
     let fixture = include_bytes!("../../tiwa-lab/tests/lab/history_v1.jsonl");
     let (mut entries, envelope_hash) = (read_history(&fixture[..]).unwrap(), Default::default());
     let collection_key = FIXTURE.get_key(GUARD_ID).verifying_key();
-    let policy = Policy { first_deadline_ms: 5, interval_ms: 5, collection_key, envelope_hash };
+    let policy = Policy {
+        first_deadline_ms: 5,
+        interval_ms: 5,
+        check_in_offset_ms: 0,
+        collection_key,
+        envelope_hash,
+    };
     for event in [
         ReleaseEvent::Set { policy: policy.into(), recipient_ids: vec![1] },
         ReleaseEvent::CheckIn { proof: None },

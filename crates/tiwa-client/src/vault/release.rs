@@ -150,12 +150,11 @@ impl Vault {
         release: &CachedRelease,
     ) -> Result<ReleaseDraft, VaultError> {
         let CachedRelease { policy, note, .. } = release;
-        self.draft_release(
-            &self.derive_keys(record_index),
-            note,
-            policy.first_deadline_ms,
-            policy.interval_ms,
-        )
+        let keys = self.derive_keys(record_index);
+        let mut draft =
+            self.draft_release(&keys, note, policy.first_deadline_ms, policy.interval_ms)?;
+        draft.policy.check_in_offset_ms = policy.check_in_offset_ms;
+        Ok(draft)
     }
 
     async fn check_deadline(&self, record_index: u64, deadline_ms: u64) -> Result<(), VaultError> {

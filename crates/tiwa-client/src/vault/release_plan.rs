@@ -155,7 +155,15 @@ impl Vault {
             }
         };
         let keys = self.derive_keys(record_index);
-        let draft = self.draft_release(&keys, &note, first_deadline_ms, interval_ms)?;
+        let mut draft = self.draft_release(&keys, &note, first_deadline_ms, interval_ms)?;
+        match current.filter(|_| change.deadline.is_none()) {
+            Some(release) => draft.policy.check_in_offset_ms = release.policy.check_in_offset_ms,
+            None => {
+                // One of the two has no random extension.
+                let requested_deadline_ms = first_deadline_ms.min(status.time_ms + interval_ms);
+                draft.policy.supersede_check_in(status.check_in_ms, requested_deadline_ms);
+            }
+        }
         Ok(ReleasePlan {
             record: record.to_info().ok_or(VaultError::NotFound)?,
             deadline_ms: draft.policy.compute_deadline_ms(status.check_in_ms),

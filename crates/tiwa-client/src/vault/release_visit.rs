@@ -210,7 +210,8 @@ impl Vault {
             let delay = draw_check_in_delay(spread_count, remaining_ms, &mut rand::rng());
             sleep(delay).await;
             time_ms += delay.as_millis() as u64;
-            self.save_check_in(visit, policy.interval_ms, time_ms).await?;
+            let min_time_ms = time_ms + policy.check_in_offset_ms;
+            self.save_check_in(visit, policy.interval_ms, min_time_ms).await?;
         }
         let deadline_ms = policy.compute_deadline_ms(visit.check_in_ms);
         Ok(ReleaseState::Pending { deadline_ms, remaining_ms: deadline_ms.saturating_sub(time_ms) })

@@ -107,7 +107,10 @@ impl Member {
         if record.state.release.get_frozen_version().is_some() {
             return build_fired_reply(&record.state, None);
         }
-        let time_ms = self.get_network_time_ms(now);
+        // A client that has not read the policy learns the offset as an error of its clock.
+        let policy = record.state.get_highest_commit().and_then(|it| it.proposal.policy().copied());
+        let time_ms =
+            self.get_network_time_ms(now) + policy.map_or(0, |policy| policy.check_in_offset_ms);
         let is_absent = record.state.versions().is_empty() && record.state.pending.is_none();
         if !check_in.is_current(extension_ms, time_ms) {
             return Ok(ReplyBody::CheckedIn { time_ms, receipt: None });

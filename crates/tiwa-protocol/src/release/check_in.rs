@@ -24,8 +24,7 @@ const CHECK_IN_DOMAIN: &str = "tiwa/1/check-in";
 const RECEIPT_DOMAIN: &str = "tiwa/1/check-in-receipt";
 /// Most difference between a member's time and a check-in's time without its extension.
 const MAX_CLOCK_ERROR_MS: u64 = 15_000;
-/// The random extension is up to 1% of the interval, and at most this. It also delays a shorter
-/// release that is set soon afterwards.
+/// The random extension is up to 1% of the interval, and at most this.
 const MAX_EXTENSION_MS: u64 = 600_000;
 const MAX_ATTEMPT_COUNT: u8 = 8;
 
@@ -34,7 +33,8 @@ const MAX_ATTEMPT_COUNT: u8 = 8;
 pub struct CheckIn {
     /// Hashes to the record ID.
     pub owner_key: VerifyingKey,
-    /// Unix time, with a random extension that unlinks the check-ins of one owner.
+    /// Unix time, plus [`super::Policy::check_in_offset_ms`] and a random extension that unlinks the
+    /// check-ins of one owner.
     pub time_ms: u64,
     signature: Signature,
 }
@@ -70,7 +70,11 @@ pub struct CheckInOperation {
 
 /// Draws the random time that keeps a stored deadline from dating the owner's request.
 pub fn draw_extension_ms(interval_ms: u64, rng: &mut impl CryptoRng) -> u64 {
-    rng.random_range(0..=MAX_EXTENSION_MS.min(interval_ms / 100))
+    rng.random_range(0..=compute_max_extension_ms(interval_ms))
+}
+
+pub(super) fn compute_max_extension_ms(interval_ms: u64) -> u64 {
+    MAX_EXTENSION_MS.min(interval_ms / 100)
 }
 
 impl CheckIn {

@@ -13,23 +13,47 @@ use tiwa_crypto::{
 };
 use zeroize::Zeroizing;
 
+use super::check_in::compute_max_extension_ms;
+
 const ENVELOPE_DOMAIN: &str = "tiwa/1/sealed-envelope";
 const NOTE_DOMAIN: &str = "tiwa/1/sealed-note";
 const SEALED_ENVELOPE_BYTES: usize = 2 + MAX_ENVELOPE_BYTES + TAG_BYTES;
 const SEALED_NOTE_BYTES: usize = 2 + 32 * MAX_RECIPIENTS + TAG_BYTES;
 const _: () = assert!(SEALED_ENVELOPE_BYTES + SEALED_NOTE_BYTES <= MAX_ATTACHMENT_BYTES);
+/// The layout of a packed [`EncodedPolicy::interval_ms`], from the lowest bit: the interval, which
+/// can be 34 years, the offset, and this tag.
+const PACKED_TAG: u64 = 1 << (INTERVAL_BITS + OFFSET_BITS);
+const INTERVAL_BITS: u32 = 40;
+const OFFSET_BITS: u32 = 22;
+/// 70 minutes, or the extensions of 6 releases that were lengthened and shortened in that time.
+const MAX_OFFSET_MS: u64 = (1 << OFFSET_BITS) - 1;
 
 /// The part of a release that is in the version's signed header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedPolicy", into = "EncodedPolicy")]
 pub struct Policy {
     /// The Unix time at which the release fires if there is no check-in.
     pub first_deadline_ms: u64,
     /// The time from a check-in to the next deadline.
     pub interval_ms: u64,
+    /// How far this policy's check-ins are dated ahead, so that they exceed one of an earlier policy.
+    /// It is 0 unless [`Self::supersede_check_in`] sets it.
+    pub check_in_offset_ms: u64,
     /// Verifies recipients' requests once the release has fired.
     pub collection_key: VerifyingKey,
     /// Identifies the release.
     pub envelope_hash: Digest,
+}
+
+/// The signed and stored form of a [`Policy`]. It has no field for the offset, so that a policy
+/// without one keeps its signature and its header's hash.
+#[derive(Serialize, Deserialize)]
+struct EncodedPolicy {
+    first_deadline_ms: u64,
+    /// Packed with the offset, unless that is 0.
+    interval_ms: u64,
+    collection_key: VerifyingKey,
+    envelope_hash: Digest,
 }
 
 /// The part of a release that only its owner can read, on any device.
@@ -51,11 +75,46 @@ pub struct ReleaseDraft {
     note: ReleaseNote,
 }
 
+impl From<EncodedPolicy> for Policy {
+    fn from(encoded: EncodedPolicy) -> Self {
+        let EncodedPolicy { first_deadline_ms, interval_ms, collection_key, envelope_hash } =
+            encoded;
+        let (interval_ms, check_in_offset_ms) = match (interval_ms ^ PACKED_TAG) >> INTERVAL_BITS {
+            offset_ms @ 1..=MAX_OFFSET_MS => (interval_ms % (1 << INTERVAL_BITS), offset_ms),
+            _ => (interval_ms, 0),
+        };
+        Self { first_deadline_ms, interval_ms, check_in_offset_ms, collection_key, envelope_hash }
+    }
+}
+
+impl From<Policy> for EncodedPolicy {
+    fn from(policy: Policy) -> Self {
+        let Policy { first_deadline_ms, collection_key, envelope_hash, .. } = policy;
+        let interval_ms = match policy.check_in_offset_ms {
+            0 => policy.interval_ms,
+            offset_ms => PACKED_TAG | (offset_ms << INTERVAL_BITS) | policy.interval_ms,
+        };
+        Self { first_deadline_ms, interval_ms, collection_key, envelope_hash }
+    }
+}
+
 impl Policy {
     /// Returns the deadline, given the time of the record's highest check-in.
     pub fn compute_deadline_ms(&self, check_in_ms: Option<u64>) -> u64 {
         let postponed_ms = check_in_ms.map_or(0, |time| time.saturating_add(self.interval_ms));
-        self.first_deadline_ms.max(postponed_ms)
+        self.first_deadline_ms.max(postponed_ms.saturating_sub(self.check_in_offset_ms))
+    }
+
+    /// Sets the offset of a new policy so that the record's highest check-in does not postpone it, if
+    /// that would extend `requested_deadline_ms` by more than a random extension can.
+    pub fn supersede_check_in(&mut self, check_in_ms: Option<u64>, requested_deadline_ms: u64) {
+        let deadline_ms = self.compute_deadline_ms(check_in_ms);
+        let extension_ms = deadline_ms.saturating_sub(requested_deadline_ms);
+        if extension_ms > compute_max_extension_ms(self.interval_ms)
+            && self.interval_ms < 1 << INTERVAL_BITS
+        {
+            self.check_in_offset_ms = (deadline_ms - self.first_deadline_ms).min(MAX_OFFSET_MS);
+        }
     }
 }
 
@@ -81,7 +140,13 @@ impl ReleaseDraft {
         let envelope = Envelope::seal(&grant, recipients, rng)?;
         let envelope_hash = envelope.compute_hash();
         Some(Self {
-            policy: Policy { first_deadline_ms, interval_ms, collection_key, envelope_hash },
+            policy: Policy {
+                first_deadline_ms,
+                interval_ms,
+                check_in_offset_ms: 0,
+                collection_key,
+                envelope_hash,
+            },
             envelope,
             note: ReleaseNote {
                 recipients: recipients.to_vec(),
@@ -135,4 +200,29 @@ fn open_value<T: DeserializeOwned>(sealed: &[u8], domain: &str, secret: &Secret)
     let key = AeadKey::new(&secret.derive_secret(domain, &()));
     key.open_in_place([0; NONCE_BYTES], &[], &mut buffer).ok()?;
     postcard::from_bytes(&buffer[..sealed.len() - TAG_BYTES]).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use tiwa_crypto::encoding::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn encoding_is_canonical_and_unchanged_without_an_offset() {
+        let key = SigningKey::from_secret(&Secret::from_bytes([1; 32])).verifying_key();
+        for (encoded_interval, expected) in [
+            (20_000, (20_000, 0)),
+            (u64::MAX, (u64::MAX, 0)),
+            (0x3fff_ffff_ffff_ffff, (0x3fff_ffff_ffff_ffff, 0)),
+            (0x4000_0000_0000_0005, (0x4000_0000_0000_0005, 0)),
+            (0x4000_0700_0000_0005, (5, 7)),
+            (0x7fff_ffff_ffff_ffff, (0xff_ffff_ffff, MAX_OFFSET_MS)),
+        ] {
+            let bytes = encode(&(3_u64, encoded_interval, key, Digest::default()));
+            let policy: Policy = decode(&bytes).unwrap();
+            assert_eq!((policy.interval_ms, policy.check_in_offset_ms), expected);
+            assert_eq!(encode(&policy), bytes);
+        }
+    }
 }
