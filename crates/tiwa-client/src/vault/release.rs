@@ -70,7 +70,8 @@ impl Vault {
         let terms = ReleaseTerms::new(&plan.draft.policy, plan.note());
         let content = Some((plan.plaintext, Some(plan.draft)));
         let snapshot = self.store_pending_terms(&plan.record.name, &terms)?;
-        match self.write_version(record_index, content, Some(plan.record.version), true).await {
+        let base_version = Some(plan.record.version);
+        match self.write_version(record_index, content, base_version, plan.is_content_seen).await {
             Ok(record) => {
                 self.store_seen_terms([(plan.record.name.as_str(), terms)]);
                 Ok(record.to_info().expect("the saved version has content"))

@@ -45,6 +45,8 @@ pub struct ReleasePlan {
     pub replaced_recipients: Vec<Recipient>,
     /// Whether the release is new, or has a shorter interval than the one that it replaces.
     pub(super) needs_index_entry: bool,
+    /// Whether this device has read or written the content. Releasing it does not count.
+    pub(super) is_content_seen: bool,
     pub(super) plaintext: Plaintext,
     pub(super) root: Option<Root>,
     pub(super) draft: ReleaseDraft,
@@ -169,6 +171,7 @@ impl Vault {
             deadline_ms: draft.policy.compute_deadline_ms(status.check_in_ms),
             replaced_recipients: current_note.recipients,
             needs_index_entry: current.is_none_or(|old| interval_ms < old.policy.interval_ms),
+            is_content_seen: record.as_content().is_some_and(|summary| summary.is_seen),
             root,
             plaintext,
             draft,

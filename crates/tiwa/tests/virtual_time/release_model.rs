@@ -7,13 +7,13 @@ use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tiwa_client::{
     Identity, Secret, Vault,
-    vault::{Deadline, ReleaseChange, ReleasePlan, ReleaseState, VaultError},
+    vault::{Deadline, Hazard, PutMode, ReleaseChange, ReleasePlan, ReleaseState, VaultError},
 };
 
 use self::Command::*;
 use crate::{
     cluster::{Cluster, run_scenario},
-    owner::save_text,
+    owner::{save_text, set_release},
 };
 
 const NAME: &str = "story";
@@ -187,6 +187,24 @@ fn removal_is_reported_after_its_marker_is_reclaimed() {
         &[(0, Set(1)), (1, Remove), (0, Reclaim), (0, Get)],
         &[(0, CheckIn), (0, CheckIn)],
     ]);
+}
+
+#[test]
+fn setting_a_release_does_not_count_as_reading_its_content() {
+    run_scenario(12, 1, async |cluster| {
+        let (owner, vault) = cluster.create_owner();
+        save_text(&vault, NAME, "content").await;
+        let replacement = cluster.add_device(&owner);
+        replacement.recover_records().await.unwrap();
+        let consenting = replacement.with_consent_handler(|_| true);
+        set_release(&consenting, NAME, Duration::from_secs(3600)).await;
+        match replacement.put(NAME, b"backup".to_vec(), PutMode::Overwrite).await {
+            Err(VaultError::ConsentRequired(hazards)) => {
+                assert_eq!(hazards, [Hazard::UnreadContent])
+            }
+            result => panic!("expected a request for consent: {result:?}"),
+        }
+    });
 }
 
 #[test]
