@@ -241,8 +241,13 @@ pub fn describe_release(release: &ReleaseInfo, is_check_in: bool) -> (String, Va
         json["recipients"] = json!(list_addresses(&note.recipients));
         json["anonymous"] = json!(note.is_anonymous);
         json["interval_ms"] = json!(policy.interval_ms);
-        for recipient in note.recipients.iter().filter(|_| !is_check_in) {
-            text += &format!("  to {recipient}\n");
+        // A listing marks every term as seen, so it prints them all.
+        if !is_check_in {
+            let sender = if note.is_anonymous { "anonymous" } else { "signed by you" };
+            text += &format!("  {sender}; interval {}\n", format_duration(policy.interval_ms));
+            for recipient in &note.recipients {
+                text += &format!("  to {recipient}\n");
+            }
         }
     }
     (text, json)

@@ -151,10 +151,16 @@ fn change_from_two_devices(network: &TestNetwork, recipient: &Device) {
     assert_eq!(anonymous["interval_ms"], first["interval_ms"]);
     let second = set("--after 3h".to_owned()).expect_json(0);
     assert_eq!((&second["recipients"], &second["anonymous"]), (&json!([kept]), &json!(true)));
+    let verify_listing = |expected: &str| {
+        let text = String::from_utf8(laptop.build_command("release list").expect_exit(0).stdout);
+        assert!(text.as_ref().unwrap().contains(expected), "{text:?}");
+    };
+    verify_listing("anonymous; interval 3 hours");
     laptop.build_command(&format!("contact add Bisi --address {kept}")).expect_exit(0);
     let review = String::from_utf8(set("--signed".to_owned()).expect_exit(0).stderr).unwrap();
     assert!(review.contains(&format!("Bisi ({kept})")), "{review}");
     assert!(!review.contains("unverified") && !review.contains("first"), "{review}");
+    verify_listing("signed by you; interval 3 hours");
 
     desktop.build_put("notes --overwrite", "private").expect_error(1, &kept);
     for arguments in ["rm notes", "release cancel notes", "release set notes --after 1h"] {
