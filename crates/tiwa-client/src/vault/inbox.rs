@@ -76,14 +76,15 @@ impl Vault {
         addresses.sort_unstable();
         addresses.dedup();
         let mut file: InboxFile = self.state.load_cache(INBOX_FILE_NAME)?;
-        let cursor = file.remove(&addresses).unwrap_or_default().cursor;
+        let Mailbox { cursor, envelopes } = file.remove(&addresses).unwrap_or_default();
         let scan = self.client.scan_feeds(cursor, &identities).await?;
         self.store_release_times(&scan);
         // A concurrent scan can set the cursor back, but envelopes are only added.
         let mut file = self.state.update_cache(INBOX_FILE_NAME, |file: &mut InboxFile| {
             let mailbox = file.entry(addresses.clone()).or_default();
             mailbox.cursor = scan.cursor.clone();
-            for envelope in &scan.opened {
+            // The file may have been deleted meanwhile, and the cursor is past `envelopes` too.
+            for envelope in envelopes.iter().chain(&scan.opened) {
                 if !mailbox.envelopes.contains(envelope) {
                     mailbox.envelopes.push(envelope.clone());
                 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use tiwa_client::{
     Vault,
     vault::{CheckInOptions, ReleaseState, VaultError},
@@ -50,6 +51,20 @@ fn firing_stays_new_until_a_check_in_without_failures_reports_it() {
             let state = vault.check_in().await.unwrap().releases.remove(0).state;
             assert_eq!(state.unwrap(), ReleaseState::Fired { is_new });
         }
+    });
+}
+
+#[test]
+fn inbox_keeps_its_releases_if_its_file_is_deleted_during_a_scan() {
+    run_scenario(12, 1, async |cluster| {
+        let (_, vault) = cluster.create_owner();
+        fire_release(&vault, "story").await;
+        let mut scan = Box::pin(count_received_releases(&vault));
+        assert!(scan.as_mut().now_or_never().is_none());
+        let entries = cluster.root.path().read_dir().unwrap();
+        let mut paths = entries.map(|entry| entry.unwrap().path().join("inbox"));
+        std::fs::remove_file(paths.find(|path| path.exists()).unwrap()).unwrap();
+        assert_eq!((scan.await, count_received_releases(&vault).await), (1, 1));
     });
 }
 
