@@ -43,7 +43,8 @@ impl Vault {
         cached: Option<&CachedRecord>,
         hint: ReadHint,
     ) -> Result<Option<(CachedRecord, Vec<u8>)>, VaultError> {
-        let read = self.read_checked(record_index, cached, hint).await?;
+        // Unboxed reads and writes enlarge every caller, and overflow an unoptimized stack.
+        let read = Box::pin(self.read_checked(record_index, cached, hint)).await?;
         self.summarize_read(record_index, cached, read)
     }
 
@@ -231,7 +232,8 @@ impl Vault {
             is_urgent,
         };
         let saved =
-            self.save_with_options(&keys, content, base_version, options, commit_barrier).await?;
+            Box::pin(self.save_with_options(&keys, content, base_version, options, commit_barrier))
+                .await?;
         let version = saved.version();
         let proof = StoredProof { save_proof: saved.proof, configuration: saved.configuration };
         let mut record = CachedRecord { version, value, proof: Some(proof) };

@@ -75,7 +75,7 @@ impl Vault {
         let deletion =
             self.apply_change(&name, Change::Deletion, PutMode::Overwrite, &mut None).await?;
         self.remove_seen_terms(record_index);
-        let result = self.erase_catalog_entries(&name, &deletion).await;
+        let result = Box::pin(self.erase_catalog_entries(&name, &deletion)).await;
         result.map_err(|error| VaultError::NameNotErased(Box::new(error)))?;
         // A full disk must not hide the removal, and a remaining intent only permits a retry.
         let _ = self
@@ -97,7 +97,7 @@ impl Vault {
         tokio::select! {
             biased;
             never = self.prefetch_tokens(name, index), if !matches!(change, Change::Deletion) => match never {},
-            result = self.run_attempts(name, change, mode, ledger_file) => result,
+            result = Box::pin(self.run_attempts(name, change, mode, ledger_file)) => result,
         }
     }
 

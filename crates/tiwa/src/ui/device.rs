@@ -225,13 +225,14 @@ impl Device {
 
 #[cfg(test)]
 mod tests {
-    use crate::cluster::{LOCAL_LINK_RATE, allocate_loopback_addresses, generate_network};
+    use crate::cluster::{LOCAL_LINK_RATE, generate_network};
 
     use super::*;
 
     #[tokio::test]
     async fn vault_is_locked_if_a_new_state_follows_a_wipe() {
-        let addresses = allocate_loopback_addresses(16).unwrap();
+        let addresses =
+            Vec::from_iter((1..=16).map(|port| SocketAddr::from(([127, 0, 0, 1], port))));
         let network = generate_network(&addresses, LOCAL_LINK_RATE, Some(1), &mut rand::rng());
         let directory = tempfile::tempdir().unwrap();
         let home = directory.path().join("home");
@@ -240,7 +241,9 @@ mod tests {
             Vault::create(&home, "test passphrase", &network.genesis, seed).unwrap()
         };
         let device = Device::new(home.clone(), directory.path().join("output"), None);
-        let vault = create_vault(1);
+        // Every connection goes to this listener, which never answers.
+        let proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let vault = create_vault(1).with_proxy(Some(proxy.local_addr().unwrap()));
         *device.unlocked.lock().await = Some(device.start_vault(vault.clone()));
         Vault::wipe(&home).unwrap();
         create_vault(2);

@@ -70,7 +70,9 @@ fn root_is_not_written_again_after_its_removal_is_reclaimed() {
         desktop.delete_unused_chunks(&|_| {}).await.unwrap();
         force_handoffs(cluster, 2).await;
         let _listener = cluster.network.bind_listener(laptop_address);
-        assert_repeat_is_needed(&laptop, upload.await, b"content").await;
+        let result = upload.await;
+        let laptop = laptop.with_dialer(Arc::new(cluster.create_user_dialer()));
+        assert_repeat_is_needed(&laptop, result, b"content").await;
     });
 }
 
