@@ -37,6 +37,9 @@ impl KeyFile {
     pub fn load(mut file: File) -> io::Result<Self> {
         let mut content = Zeroizing::new(Vec::new());
         file.read_to_end(&mut content)?;
+        // A failed sync of an earlier process leaves cached pages that only a new write makes
+        // durable. A store must still open on a full copy-on-write file system.
+        let _ = file.write_all_at(&content, 0).and_then(|()| file.sync_data());
         let mut secrets = BTreeMap::<_, Vec<Box<Secret>>>::new();
         for (configuration, secret) in content.chunks(SLOT_BYTES).filter_map(decode_slot) {
             let known = secrets.entry(configuration).or_default();
@@ -78,7 +81,8 @@ impl KeyFile {
         let mut erased_offsets = Vec::new();
         for (offset, group) in (0..).step_by(GROUP_BYTES).zip(content.chunks(GROUP_BYTES)) {
             let mut slots = group.chunks(SLOT_BYTES).filter_map(decode_slot);
-            if *group != [0; GROUP_BYTES] && slots.all(is_erased) {
+            // After a failed sync, a group can read as zeros while the disk still holds its key.
+            if slots.all(is_erased) {
                 self.file.write_all_at(&[0; GROUP_BYTES], offset)?;
                 erased_offsets.push(offset);
             }

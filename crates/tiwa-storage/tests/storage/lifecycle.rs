@@ -1,6 +1,6 @@
 //! Erasure of a configuration, and recovery of a damaged store.
 
-use std::fs;
+use std::{fs, time::UNIX_EPOCH};
 
 use tiwa_crypto::keys::RecordId;
 use tiwa_protocol::register::{RecordKey, RecordStore};
@@ -102,4 +102,21 @@ fn recovery_replaces_an_unreadable_database_but_not_a_locked_one() {
     let (mut store, damage) = DiskStore::open_or_recover(directory.path()).unwrap();
     assert!(damage.is_some());
     assert_eq!(count_damaged_reads(&mut store, 0), 0);
+}
+
+/// After a failed sync, Linux keeps the zeros in its cache as clean pages, and the key on the disk.
+#[test]
+fn erasure_overwrites_slots_that_already_read_as_zeros() {
+    let (directory, mut store) = create_sample_store(1);
+    let path = directory.path().join(KEY_FILE_NAME);
+    fs::write(&path, [0; 128]).unwrap();
+    let file = fs::File::open(&path).unwrap();
+    file.set_modified(UNIX_EPOCH).unwrap();
+    store.erase_configuration(create_record_key(0).configuration).unwrap();
+    assert_ne!(file.metadata().unwrap().modified().unwrap(), UNIX_EPOCH);
+
+    drop(store);
+    file.set_modified(UNIX_EPOCH).unwrap();
+    drop(DiskStore::open(directory.path()).unwrap());
+    assert_ne!(file.metadata().unwrap().modified().unwrap(), UNIX_EPOCH);
 }
