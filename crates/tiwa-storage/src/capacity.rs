@@ -12,7 +12,7 @@ use crate::{directory::LockedDirectory, error::convert_database_error, table::qu
 pub const MIN_DISK_CAP_BYTES: u64 = 150_000_000;
 
 /// Holds space that other programs cannot take. It shrinks when a write needs that space.
-const RESERVE_FILE_NAME: &str = "reserve";
+pub const RESERVE_FILE_NAME: &str = "reserve";
 const RESERVE_STEP_BYTES: u64 = 256 << 10;
 /// A checkpoint can grow a database by the 16 MiB of its WAL, so the reserve grows with the database.
 const MAX_RESERVE_GROWTH_BYTES: u64 = 20 << 20;

@@ -2,12 +2,14 @@
 
 use std::{fs, fs::File, os::unix::fs::FileExt};
 
-use rusqlite::Connection;
+use rusqlite::{Connection, config::DbConfig};
 use tiwa_protocol::register::StoreError;
 
 use crate::{
     directory::{DATABASE_FILE_NAME, KEY_FILE_NAME, LockedDirectory, SUMMARY_FILE_NAME},
-    error::{convert_database_error, create_fatal_damage_error},
+    error::convert_database_error,
+    page_reader::PageNumber,
+    recovery::is_recovery_pending,
     summary::Summary,
     table::{PIECES, RECORDS, execute_statement, query_value},
 };
@@ -15,6 +17,8 @@ use crate::{
 const FORMAT_VERSION: i64 = 1;
 /// `application_id` is this plus the version, so a damaged version is not taken for a newer one.
 const APPLICATION_ID_BASE: i64 = 0x5469_7700;
+/// The schema creates `records` first, and a root page never moves.
+pub const RECORDS_ROOT_PAGE: PageNumber = 2;
 
 /// The exclusive locking mode keeps the WAL index on the heap. Otherwise it is a memory-mapped
 /// file, whose truncation raises SIGBUS. `fullfsync` has an effect on macOS only.
@@ -31,19 +35,13 @@ pub const CONNECTION_SETTINGS: &str = "
     PRAGMA secure_delete = ON;
     PRAGMA temp_store = MEMORY;";
 
-/// Opens the database in `directory`, or creates it if the directory never held a complete store.
+/// Opens the database in `directory`, or creates it for a new store or for a recovery.
 pub fn open_database(directory: &LockedDirectory) -> Result<Connection, StoreError> {
-    open_connection(directory).map_err(|error| match error {
-        StoreError::Damaged(cause) => create_fatal_damage_error(directory.path(), &cause),
-        StoreError::Unavailable(_) => error,
-    })
-}
-
-fn open_connection(directory: &LockedDirectory) -> Result<Connection, StoreError> {
     let path = directory.path().join(DATABASE_FILE_NAME);
     // These files are created after the schema is durable.
     let was_initialized =
-        [KEY_FILE_NAME, SUMMARY_FILE_NAME].iter().any(|name| directory.path().join(name).exists());
+        [KEY_FILE_NAME, SUMMARY_FILE_NAME].iter().any(|name| directory.path().join(name).exists())
+            && !is_recovery_pending(directory.path())?;
     // SQLite treats a file of at most one byte as a new database, and deletes its WAL.
     if !fs::metadata(&path).is_ok_and(|metadata| metadata.len() > 1) {
         if was_initialized {
@@ -52,12 +50,23 @@ fn open_connection(directory: &LockedDirectory) -> Result<Connection, StoreError
         directory.open_file(DATABASE_FILE_NAME)?;
     }
     let mut connection = Connection::open(path).map_err(convert_database_error)?;
+    set_checkpoint_on_close(&connection, false)?;
     connection.execute_batch(CONNECTION_SETTINGS).map_err(convert_database_error)?;
     if !was_initialized && query_value(&connection, "PRAGMA schema_version", [])? == Some(0) {
         create_schema(&mut connection).map_err(convert_database_error)?;
     }
     verify_format_version(&connection)?;
     Ok(connection)
+}
+
+/// That checkpoint deletes the WAL with the commits after a damaged frame, which recovery needs. So
+/// it stays disabled until [`load_summary`] has succeeded.
+pub fn set_checkpoint_on_close(
+    connection: &Connection,
+    is_enabled: bool,
+) -> Result<(), StoreError> {
+    let result = connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, !is_enabled);
+    result.map(drop).map_err(convert_database_error)
 }
 
 fn create_schema(connection: &mut Connection) -> rusqlite::Result<()> {
@@ -88,11 +97,7 @@ fn verify_format_version(connection: &Connection) -> Result<(), StoreError> {
 ///
 /// The copy is written after each commit and never synced. It can lag behind the database, and is
 /// ahead only if the database lost commits: SQLite silently drops a damaged suffix of its WAL.
-pub fn load_summary(
-    connection: &Connection,
-    summary_file: &File,
-    directory: &LockedDirectory,
-) -> Result<Summary, StoreError> {
+pub fn load_summary(connection: &Connection, summary_file: &File) -> Result<Summary, StoreError> {
     let mut bytes = [0; Summary::ENCODED_BYTES];
     let copy =
         summary_file.read_exact_at(&mut bytes, 0).ok().and_then(|()| Summary::from_bytes(&bytes));
@@ -103,14 +108,12 @@ pub fn load_summary(
     match (row.as_deref().and_then(Summary::from_bytes), copy) {
         (Some(summary), Some(copy)) if copy.commit_count > summary.commit_count => {
             Err(StoreError::Damaged(format!(
-                "the database has {} of {} commits; delete {:?} to accept the older state",
-                summary.commit_count,
-                copy.commit_count,
-                directory.path().join(SUMMARY_FILE_NAME),
+                "the database has {} of {} commits",
+                summary.commit_count, copy.commit_count,
             )))
         }
         (summary, copy) => summary.or(copy).ok_or_else(|| {
-            create_fatal_damage_error(directory.path(), "both copies of the summary are unreadable")
+            StoreError::Damaged("both copies of the summary are unreadable".to_owned())
         }),
     }
 }

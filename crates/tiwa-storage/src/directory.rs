@@ -15,10 +15,11 @@ use tiwa_protocol::register::StoreError;
 use crate::error::{convert_io_error, create_fatal_damage_error};
 
 pub const DATABASE_FILE_NAME: &str = "store.sqlite";
+pub const WAL_FILE_NAME: &str = "store.sqlite-wal";
 pub const KEY_FILE_NAME: &str = "configuration-keys";
 pub const SUMMARY_FILE_NAME: &str = "last-commit";
 /// The files that a committed batch depends on.
-const DURABLE_FILE_NAMES: [&str; 3] = [DATABASE_FILE_NAME, "store.sqlite-wal", KEY_FILE_NAME];
+const DURABLE_FILE_NAMES: [&str; 3] = [DATABASE_FILE_NAME, WAL_FILE_NAME, KEY_FILE_NAME];
 
 /// A process that was killed between a write and its sync leaves bytes that are readable but not
 /// durable. SQLite recovers such a commit from its WAL without syncing it.
@@ -37,6 +38,13 @@ pub struct LockedDirectory {
     path: PathBuf,
     handle: File,
     inodes: Vec<(&'static str, u64)>,
+}
+
+impl Drop for LockedDirectory {
+    /// Closing alone keeps the lock while a forked child process still has the descriptor.
+    fn drop(&mut self) {
+        let _ = self.handle.unlock();
+    }
 }
 
 impl LockedDirectory {

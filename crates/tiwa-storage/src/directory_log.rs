@@ -7,12 +7,14 @@ use tiwa_protocol::register::StoreError;
 
 use crate::{
     capacity::{measure_used_bytes, reclaim_space, refill_reserve},
+    damaged_file::confirm_damage,
     database::CONNECTION_SETTINGS,
     directory::LockedDirectory,
     error::{convert_database_error, convert_io_error},
 };
 
 const FILE_NAME: &str = "log.sqlite";
+const WAL_FILE_NAME: &str = "log.sqlite-wal";
 /// Disk space that is kept for epochs and votes.
 const BASE_RESERVE_BYTES: u64 = 2 << 20;
 const SCHEMA: &str = "CREATE TABLE IF NOT EXISTS records (id INTEGER PRIMARY KEY, value BLOB)";
@@ -28,7 +30,9 @@ impl DirectoryLog {
     /// node then catches up from other peers, as it does after any rollback.
     pub fn open(path: &Path) -> Result<(Self, Vec<Vec<u8>>), StoreError> {
         let directory = LockedDirectory::open(path)?;
-        let (connection, records) = match open_database(&directory) {
+        let open_log = || open_database(&directory);
+        let (connection, records) = match confirm_damage(path, [FILE_NAME, WAL_FILE_NAME], open_log)
+        {
             Err(StoreError::Damaged(_)) => (recreate_database(&directory)?, Vec::new()),
             result => result?,
         };

@@ -25,12 +25,12 @@ use crate::{
         FillLevel, limit_database_size, measure_available_bytes, measure_used_bytes, reclaim_space,
         refill_reserve,
     },
-    database::{load_summary, open_database, write_summary},
+    database::{load_summary, open_database, set_checkpoint_on_close, write_summary},
     directory::{KEY_FILE_NAME, LockedDirectory, SUMMARY_FILE_NAME},
     error::{convert_database_error, convert_io_error},
     key_file::KeyFile,
     record_index::{RecordIndex, encode_record_key},
-    recovery::DAMAGE_MARKER_FILE_NAME,
+    recovery::{DAMAGE_MARKER_FILE_NAME, is_recovery_pending},
     summary::Summary,
     table::{PIECES, RECORDS, ScanSource},
 };
@@ -81,13 +81,24 @@ impl DiskStore {
 
     /// Like [`Self::open`], with keys, nonces and salts from `rng`, so that a seed replays a test.
     pub fn open_with_rng(directory: &Path, rng: StdRng) -> Result<Self, StoreError> {
-        let mut directory = LockedDirectory::open(directory)?;
+        let directory = LockedDirectory::open(directory)?;
+        if is_recovery_pending(directory.path())? {
+            return Err(StoreError::Damaged("its recovery was interrupted".to_owned()));
+        }
+        Self::open_locked(directory, rng)
+    }
+
+    pub(crate) fn open_locked(
+        mut directory: LockedDirectory,
+        rng: StdRng,
+    ) -> Result<Self, StoreError> {
         let connection = open_database(&directory)?;
         let key_file = KeyFile::load(directory.open_file(KEY_FILE_NAME)?).map_err(|error| {
             convert_io_error("read", &directory.path().join(KEY_FILE_NAME), error)
         })?;
         let summary_file = directory.open_file(SUMMARY_FILE_NAME)?;
-        let summary = load_summary(&connection, &summary_file, &directory)?;
+        let summary = load_summary(&connection, &summary_file)?;
+        set_checkpoint_on_close(&connection, true)?;
         let record_index = RecordIndex::load(&connection, summary.records);
         directory.sync_entries()?;
         Ok(Self {
@@ -132,6 +143,24 @@ impl DiskStore {
             |key, _| keys.extend(decode_piece_key(key)),
         );
         (keys, completeness)
+    }
+
+    pub(crate) fn decrypt_record(
+        &self,
+        key: &RecordKey,
+        ciphertext: &[u8],
+    ) -> Result<Vec<u8>, StoreError> {
+        let encoded_key = encode_record_key(key);
+        let mut keys = self.key_file.iter_keys(key.configuration);
+        let plaintext = keys.find_map(|key| key.open_message(&encoded_key, ciphertext).ok());
+        plaintext.ok_or_else(create_lost_key_error)
+    }
+
+    /// Makes the next commit overwrite the WAL instead of extending it.
+    pub(crate) fn restart_wal(&self) -> Result<(), StoreError> {
+        self.connection
+            .execute_batch("PRAGMA wal_checkpoint(RESTART)")
+            .map_err(convert_database_error)
     }
 
     fn set_secure_delete(&self, mode: &str) -> Result<(), StoreError> {
@@ -277,9 +306,7 @@ impl RecordStore for DiskStore {
         let Some(row_id) = self.record_index.find_row(key)? else { return Ok(None) };
         let encoded_key = encode_record_key(key);
         let ciphertext = RECORDS.read_value(&self.connection, &encoded_key, row_id)?;
-        let mut keys = self.key_file.iter_keys(key.configuration);
-        let plaintext = keys.find_map(|key| key.open_message(&encoded_key, &ciphertext).ok());
-        plaintext.map(Some).ok_or_else(create_lost_key_error)
+        self.decrypt_record(key, &ciphertext).map(Some)
     }
 
     fn put_record(&mut self, key: &RecordKey, value: &[u8]) {
@@ -406,7 +433,7 @@ fn encode_piece_key(key: &PieceKey) -> Vec<u8> {
     encode(&(cluster.to_be_bytes(), key.record_id, key.version, position))
 }
 
-fn decode_piece_key(encoded_key: &[u8]) -> Option<PieceKey> {
+pub(crate) fn decode_piece_key(encoded_key: &[u8]) -> Option<PieceKey> {
     let (_, record_id, version, position): ([u8; 2], _, _, _) = decode(encoded_key).ok()?;
     let [member_index, stripe_index] = u16::to_be_bytes(position);
     Some(PieceKey { record_id, version, member_index: member_index.try_into().ok()?, stripe_index })

@@ -4,6 +4,7 @@
 //! every value that it returns, and every absence that it reports.
 
 mod capacity;
+mod damaged_file;
 mod database;
 mod directory;
 mod directory_log;
@@ -11,6 +12,7 @@ mod disk_store;
 mod error;
 mod issuer_ledger;
 mod key_file;
+mod page_reader;
 mod record_index;
 mod recovery;
 mod summary;

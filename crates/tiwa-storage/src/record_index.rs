@@ -43,9 +43,7 @@ impl RecordIndex {
         let completeness =
             RECORDS.scan_entries(connection, source, expected_digest, |key, row_id| {
                 // A key that does not decode also fails the digest.
-                if let Ok((configuration, record_id)) = decode(key) {
-                    row_ids.insert(RecordKey { configuration, record_id }, row_id);
-                }
+                row_ids.extend(decode_record_key(key).map(|key| (key, row_id)));
             });
         Self { row_ids, completeness }
     }
@@ -84,6 +82,11 @@ impl RecordIndex {
     pub fn insert_rows(&mut self, rows: Vec<(RecordKey, RowId)>) {
         self.row_ids.extend(rows);
     }
+}
+
+pub fn decode_record_key(encoded_key: &[u8]) -> Option<RecordKey> {
+    let (configuration, record_id) = decode(encoded_key).ok()?;
+    Some(RecordKey { configuration, record_id })
 }
 
 /// The configuration comes first, so its rows are one range of the key index.

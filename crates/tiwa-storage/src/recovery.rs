@@ -1,126 +1,201 @@
-//! Replaces a damaged store with one that holds its readable rows.
+//! Replaces a damaged database with one that holds its intact rows, in the same directory.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
-    io,
+    io::{self, ErrorKind},
+    mem,
     os::unix::fs::FileExt,
     path::Path,
 };
 
+use rand::{SeedableRng, rngs::StdRng};
 use tiwa_protocol::{
     handoff::is_completeness_proof,
-    register::{RecordStore, StoreError},
+    register::{PieceKey, RecordStore, StoreError, unmark_missing_pieces},
 };
 use zeroize::Zeroizing;
 
 use crate::{
     DiskStore,
-    directory::{KEY_FILE_NAME, SUMMARY_FILE_NAME},
+    capacity::RESERVE_FILE_NAME,
+    damaged_file::confirm_damage,
+    database::RECORDS_ROOT_PAGE,
+    directory::{
+        DATABASE_FILE_NAME, KEY_FILE_NAME, LockedDirectory, SUMMARY_FILE_NAME, WAL_FILE_NAME,
+    },
+    disk_store::decode_piece_key,
     error::convert_io_error,
+    page_reader::PageReader,
+    record_index::decode_record_key,
+    table::{PIECES, RECORDS},
 };
 
 /// Marks damage that opening does not find, because it reads only the key indexes.
 pub(crate) const DAMAGE_MARKER_FILE_NAME: &str = "needs-recovery";
-const ROWS_PER_BATCH: usize = 512;
+const DATABASE_FILE_NAMES: [&str; 2] = [DATABASE_FILE_NAME, WAL_FILE_NAME];
+/// The names of the damaged database and its WAL until all their rows have moved.
+const SOURCE_FILE_NAMES: [&str; 2] = ["recovery-source.sqlite", "recovery-source.sqlite-wal"];
+/// These describe the damaged database, or hold space that the new one needs.
+const AUXILIARY_FILE_NAMES: [&str; 3] =
+    [SUMMARY_FILE_NAME, DAMAGE_MARKER_FILE_NAME, RESERVE_FILE_NAME];
+const PAGES_PER_BATCH: usize = 512;
 
 impl DiskStore {
-    /// Like [`Self::open`], but first replaces a store that cannot list or write its rows.
+    /// Like [`Self::open`], but first rebuilds a store that cannot list or write its rows.
     /// Also returns that damage, for the operator's log. Handoffs then restore what was lost.
     ///
-    /// The copy needs as much free space as the store, and never vouches for an absent record.
+    /// A rebuilt store never vouches for an absent record. After an error or a crash, the next call
+    /// continues with every row.
     pub fn open_or_recover(directory: &Path) -> Result<(Self, Option<StoreError>), StoreError> {
-        let [recovered, damaged] =
-            ["recovered", "damaged"].map(|name| directory.with_added_extension(name));
-        let convert_error = |error| convert_io_error("recover", directory, error);
-        finish_replacement(directory, &recovered, &damaged).map_err(convert_error)?;
-        let (source, damage) = match Self::open(directory) {
-            Ok(mut store) => match verify_no_marker(directory)
-                .and(store.list_records())
-                .and(store.list_pieces().1)
-            {
-                Ok(()) => return Ok((store, None)),
-                Err(error) => (Ok(store), error),
-            },
-            Err(error @ StoreError::Damaged(_)) => {
-                accept_lost_commits(directory).map_err(convert_error)?;
-                (Self::open(directory), error)
-            }
-            Err(error) => return Err(error),
-        };
-        if let (Err(error @ StoreError::Unavailable(_)), _)
-        | (_, error @ StoreError::Unavailable(_)) = (&source, &damage)
-        {
-            return Err(error.clone());
+        adopt_replacement(directory)
+            .map_err(|error| convert_io_error("recover", directory, error))?;
+        match confirm_damage(directory, DATABASE_FILE_NAMES, || open_intact_store(directory)) {
+            Err(damage @ StoreError::Damaged(_)) => Ok((rebuild_store(directory)?, Some(damage))),
+            result => Ok((result?, None)),
         }
-        let mut copy = Self::open(&recovered)?;
-        if let Ok(mut source) = source {
-            copy_readable_rows(&mut source, &mut copy)?;
-        }
-        drop(copy);
-        fs::rename(directory, &damaged).map_err(convert_error)?;
-        finish_replacement(directory, &recovered, &damaged).map_err(convert_error)?;
-        Ok((Self::open(directory)?, Some(damage)))
     }
 
-    /// Overwrites the keys of the closed store in `directory`, and then deletes it.
+    /// Overwrites the keys of the closed store in `directory`, and then deletes its files.
     pub fn erase_store(directory: &Path) -> io::Result<()> {
         let key_file = File::options().write(true).open(directory.join(KEY_FILE_NAME));
         ignore_absence(key_file.and_then(|file| {
             file.write_all_at(&vec![0; file.metadata()?.len() as usize], 0)?;
             file.sync_data()
         }))?;
-        ignore_absence(fs::remove_dir_all(directory))
+        for names in
+            [&[KEY_FILE_NAME][..], &AUXILIARY_FILE_NAMES, &SOURCE_FILE_NAMES, &DATABASE_FILE_NAMES]
+        {
+            remove_files(directory, names)?;
+        }
+        // A mount point stays, and so does a directory with other files.
+        let _ = fs::remove_dir(directory);
+        Ok(())
     }
 }
 
-/// Lets a database that lost its last commits open. The marker comes first, so that the store does
-/// not count as intact if its recovery is interrupted.
-fn accept_lost_commits(directory: &Path) -> io::Result<()> {
-    File::create(directory.join(DAMAGE_MARKER_FILE_NAME))?;
-    tiwa_fs::sync_path(directory)?;
-    ignore_absence(fs::remove_file(directory.join(SUMMARY_FILE_NAME)))
+pub(crate) fn is_recovery_pending(directory: &Path) -> Result<bool, StoreError> {
+    let [has_database, has_wal] = SOURCE_FILE_NAMES.map(|name| {
+        let path = directory.join(name);
+        path.try_exists().map_err(|error| convert_io_error("access", &path, error))
+    });
+    Ok(has_database? || has_wal?)
 }
 
-fn verify_no_marker(directory: &Path) -> Result<(), StoreError> {
+fn open_intact_store(directory: &Path) -> Result<DiskStore, StoreError> {
+    let mut store = DiskStore::open(directory)?;
+    store.list_records()?;
+    store.list_pieces().1?;
     if directory.join(DAMAGE_MARKER_FILE_NAME).exists() {
         return Err(StoreError::Damaged("an earlier run found damage".to_owned()));
     }
-    Ok(())
+    Ok(store)
 }
 
-fn copy_readable_rows(source: &mut DiskStore, copy: &mut DiskStore) -> Result<(), StoreError> {
-    for configuration in source.list_configurations() {
-        for key in source.list_configuration(configuration).0 {
-            if !is_completeness_proof(&key)
-                && let Ok(Some(value)) = source.get_record(&key)
+fn rebuild_store(path: &Path) -> Result<DiskStore, StoreError> {
+    let convert_error = |error| convert_io_error("recover", path, error);
+    let directory = LockedDirectory::open(path)?;
+    rename_damaged_database(path).map_err(convert_error)?;
+    let source = PageReader::open(&SOURCE_FILE_NAMES.map(|name| path.join(name)))?;
+    let mut store = DiskStore::open_locked(directory, StdRng::from_rng(&mut rand::rng()))?;
+    let piece_keys = move_intact_rows(&source, &mut store)?;
+    for configuration in store.list_configurations() {
+        for key in store.list_configuration(configuration).0 {
+            unmark_missing_pieces(&mut store, &key, &piece_keys)?;
+        }
+        store.sync()?;
+    }
+    remove_source_files(path).map_err(convert_error)?;
+    Ok(store)
+}
+
+fn rename_damaged_database(directory: &Path) -> io::Result<()> {
+    let [database, wal] = DATABASE_FILE_NAMES.map(|name| directory.join(name));
+    let [source, source_wal] = SOURCE_FILE_NAMES.map(|name| directory.join(name));
+    // Once `source` exists, `database` and `wal` are the new ones.
+    if !source.try_exists()? {
+        ignore_absence(tiwa_fs::rename_durably(&wal, &source_wal))?;
+        match database.try_exists()? {
+            true => tiwa_fs::rename_durably(&database, &source)?,
+            false => tiwa_fs::write_private_file(&source, &[])?,
+        }
+    }
+    remove_files(directory, &AUXILIARY_FILE_NAMES)
+}
+
+/// Adds the rows of `source` that `store` lacks, and returns the keys of all its pieces.
+fn move_intact_rows(
+    source: &PageReader,
+    store: &mut DiskStore,
+) -> Result<BTreeSet<PieceKey>, StoreError> {
+    let (piece_keys, completeness) = store.list_pieces();
+    completeness?;
+    let mut piece_keys = BTreeSet::from_iter(piece_keys);
+    let mut record_keys = BTreeSet::from_iter(store.list_records()?);
+    // Erasing a configuration leaves stale records in free pages. The reachable pages come first,
+    // in case the freelist is lost.
+    let record_pages = source.list_tree_pages(RECORDS_ROOT_PAGE)?;
+    let stale_pages = &source.list_free_pages()? - &record_pages;
+    let other_pages = source.iter_page_numbers().filter(|number| !record_pages.contains(number));
+    let mut moved_pages = BTreeSet::new();
+    for number in record_pages.iter().copied().chain(other_pages) {
+        for row in source.read_rows(number)? {
+            if PIECES.compute_row_id(&row.key, &row.salt, &row.value) == row.row_id
+                && let Some(key) = decode_piece_key(&row.key)
             {
-                copy.put_record(&key, &Zeroizing::new(value));
+                if piece_keys.insert(key) {
+                    store.put_piece(&key, &row.value);
+                }
+            } else if RECORDS.compute_row_id(&row.key, &row.salt, &row.value) == row.row_id
+                && !stale_pages.contains(&number)
+                && let Some(key) = decode_record_key(&row.key)
+                && let Ok(value) = store.decrypt_record(&key, &row.value).map(Zeroizing::new)
+            {
+                if !is_completeness_proof(&key) && record_keys.insert(key) {
+                    store.put_record(&key, &value);
+                }
+            } else {
+                continue;
             }
+            moved_pages.extend(row.overflow_pages.into_iter().chain([number]));
         }
-        copy.sync()?;
+        if moved_pages.len() >= PAGES_PER_BATCH {
+            store.sync()?;
+            source.deallocate_pages(mem::take(&mut moved_pages));
+            store.restart_wal()?;
+        }
     }
-    for keys in source.list_pieces().0.chunks(ROWS_PER_BATCH) {
-        for key in keys {
-            if let Ok(Some(value)) = source.get_piece(key) {
-                copy.put_piece(key, &value);
-            }
-        }
-        copy.sync()?;
+    store.sync()?;
+    Ok(piece_keys)
+}
+
+fn remove_source_files(directory: &Path) -> io::Result<()> {
+    let [source, source_wal] = SOURCE_FILE_NAMES;
+    // Without its WAL, the database would offer deleted rows to a repeated recovery.
+    tiwa_fs::write_private_file(&directory.join(source), &[])?;
+    for name in [source_wal, source] {
+        remove_files(directory, &[name])?;
+        tiwa_fs::sync_path(directory)?;
     }
     Ok(())
 }
 
-/// Completes or undoes a replacement, wherever a crash interrupted it.
-fn finish_replacement(directory: &Path, recovered: &Path, damaged: &Path) -> io::Result<()> {
-    if damaged.exists() && recovered.exists() {
-        tiwa_fs::rename_durably(recovered, directory)?;
+/// Released builds replace `directory` with a sibling, and can crash between their two renames.
+fn adopt_replacement(directory: &Path) -> io::Result<()> {
+    let [recovered, damaged] =
+        ["recovered", "damaged"].map(|name| directory.with_added_extension(name));
+    if !directory.try_exists()? && damaged.exists() && recovered.join(KEY_FILE_NAME).exists() {
+        tiwa_fs::rename_durably(&recovered, directory)?;
     }
-    [recovered, damaged].into_iter().try_for_each(DiskStore::erase_store)
+    Ok(())
+}
+
+fn remove_files(directory: &Path, names: &[&str]) -> io::Result<()> {
+    names.iter().try_for_each(|name| ignore_absence(fs::remove_file(directory.join(name))))
 }
 
 fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
-    result
-        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 #[cfg(test)]
@@ -135,7 +210,7 @@ mod tests {
         drop(DiskStore::open(&directory).unwrap());
         let later_summary = Summary { commit_count: 1, ..Summary::default() };
         fs::write(directory.join(SUMMARY_FILE_NAME), later_summary.to_bytes()).unwrap();
-        accept_lost_commits(&directory).unwrap();
+        rename_damaged_database(&directory).unwrap();
         for expected in [true, false] {
             assert_eq!(DiskStore::open_or_recover(&directory).unwrap().1.is_some(), expected);
         }

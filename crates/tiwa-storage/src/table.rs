@@ -11,7 +11,7 @@ use crate::{error::convert_database_error, summary::TableDigest};
 
 pub type RowId = i64;
 /// Random for each row, so that a client cannot construct two rows with one ID.
-type Salt = [u8; 8];
+pub type Salt = [u8; 8];
 
 const ENCODED_RECORD_ID_BYTES: usize = 33;
 /// The high bits of a row ID, which keep the rows of one handoff adjacent. It then writes them to a
@@ -52,7 +52,7 @@ impl Table {
         ))
     }
 
-    fn compute_row_id(self, key: &[u8], salt: &Salt, value: &[u8]) -> RowId {
+    pub fn compute_row_id(self, key: &[u8], salt: &Salt, value: &[u8]) -> RowId {
         let hash_key = hash_value("tiwa/1/store-row", &(key, salt));
         let checksum = Digest(blake3::keyed_hash(&hash_key.0, value).into()).to_u64();
         let cluster = u64::from((self.compute_cluster)(key));

@@ -40,6 +40,7 @@ pub use piece_fetch::count_requested_pieces;
 pub use read::{ReadHint, ReadOperation, ReadOutcome, ReadValue, StoredRelease};
 pub use receipt::{Receipt, SaveProof, SaveProofError};
 pub(crate) use record_state::RecordState;
+pub use record_state::unmark_missing_pieces;
 pub(crate) use repair_hints::RepairHints;
 pub use replication::EncodedVersion;
 pub(crate) use request_tracker::{RequestTracker, Task, TaskKind};

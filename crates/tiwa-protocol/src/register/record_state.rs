@@ -1,5 +1,7 @@
 //! A member's durable state for one record.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
     encoding::{decode, encode},
@@ -51,6 +53,32 @@ pub(crate) struct RecordState {
 #[derive(Serialize, Deserialize)]
 enum EncodedRecordState<S> {
     V1(S),
+}
+
+/// Makes the state at `key` claim only pieces in `stored_pieces`, so that the next handoff or audit
+/// repairs the others. It ignores a row that is not a record's state.
+pub fn unmark_missing_pieces(
+    store: &mut dyn RecordStore,
+    key: &RecordKey,
+    stored_pieces: &BTreeSet<PieceKey>,
+) -> Result<(), StoreError> {
+    let bytes = store.get_record(key)?.map(Zeroizing::new).filter(|_| !key.is_metadata());
+    let decoded = bytes.and_then(|bytes| decode::<EncodedRecordState<RecordState>>(&bytes).ok());
+    let Some(EncodedRecordState::V1(mut state)) = decoded else { return Ok(()) };
+    let mut has_changed = false;
+    for held in &mut state.versions {
+        let previous_mask = held.stripe_mask;
+        for stripe_index in 0..held.proposal.stripe_count() {
+            if !stored_pieces.contains(&held.get_piece_key(stripe_index)) {
+                held.stripe_mask &= !(1 << stripe_index);
+            }
+        }
+        has_changed |= held.stripe_mask != previous_mask;
+    }
+    if has_changed {
+        state.save(store, key);
+    }
+    Ok(())
 }
 
 impl HeldVersion {

@@ -3,7 +3,10 @@
 mod capacity;
 mod corruption;
 mod damaged_page;
+#[cfg(target_os = "linux")]
+mod disk_faults;
 mod format;
 mod lifecycle;
 mod operations;
+mod recovery;
 mod sample;
