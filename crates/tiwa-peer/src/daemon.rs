@@ -23,16 +23,15 @@ use tokio::{
     signal::unix::{SignalKind, signal},
     sync::{mpsc, oneshot, watch},
 };
-use tracing::Level;
-use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
 use crate::{
-    EmbeddedHost, LogLevel, PeerConfig, PeerError,
+    EmbeddedHost, PeerConfig, PeerError,
     direct_links::DirectLinks,
     directory_driver::{DirectoryChannels, DirectoryCommand, run_directory},
     feed_server::FeedServer,
     issuer_driver::IssuerDriver,
     listener::Listener,
+    logging::{flush_log, start_logging},
     monitor::{Monitor, publish_membership},
     overlay_driver::run_overlay,
     overlay_links::OverlayLinks,
@@ -85,12 +84,16 @@ pub fn run_observed_peer(config_path: &Path, observer: CircuitObserver) -> Resul
     match run_incarnation(config_path, observer) {
         Err(error @ PeerError::StoreDamaged(_)) => {
             tracing::warn!(%error, "restarting");
+            flush_log();
             let executable = std::env::current_exe().map_err(PeerError::Runtime)?;
             Err(PeerError::Runtime(
                 Command::new(executable).args(std::env::args_os().skip(1)).exec(),
             ))
         }
-        result => result,
+        result => {
+            flush_log();
+            result
+        }
     }
 }
 
@@ -104,8 +107,8 @@ fn run_incarnation(config_path: &Path, observer: CircuitObserver) -> Result<(), 
         // Log rotation sends this, and a service manager restarts no process that it ends.
         let _hangup = listen_for(SignalKind::hangup())?;
         let config = PeerConfig::load(config_path)?;
-        let status = SharedStatus::publish_to_file(config_path)?;
         start_logging(config.log_level);
+        let status = SharedStatus::publish_to_file(config_path)?;
         if let Err(error) = tiwa_transport::check_congestion_control() {
             tracing::warn!(%error, "TCP links will be slow on lossy paths; run `modprobe tcp_bbr`");
         }
@@ -261,17 +264,4 @@ fn build_runtime() -> Result<Runtime, PeerError> {
         .on_thread_park(suspend_idle_thread)
         .build()
         .map_err(PeerError::Runtime)
-}
-
-fn start_logging(log_level: LogLevel) {
-    let level = match log_level {
-        LogLevel::Warn => Level::WARN,
-        LogLevel::Info => Level::INFO,
-        LogLevel::Debug => Level::DEBUG,
-    };
-    // Only this crate's events are reviewed for what they reveal, so no library's are written.
-    let filter = Targets::new().with_target(env!("CARGO_CRATE_NAME"), level);
-    let output = tracing_subscriber::fmt::layer().with_target(false).with_writer(std::io::stderr);
-    // This fails only if the embedding program has installed its own subscriber.
-    let _ = tracing_subscriber::registry().with(filter).with(output).try_init();
 }

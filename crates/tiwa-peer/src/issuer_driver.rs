@@ -14,7 +14,9 @@ use tiwa_storage::DiskLedger;
 use tokio::sync::mpsc;
 use zeroize::Zeroizing;
 
-use crate::{PeerConfig, PeerError, create_private_file, daemon::PeerContext};
+use crate::{
+    PeerConfig, PeerError, create_private_file, daemon::PeerContext, logging::log_untimed_warning,
+};
 
 /// Most requests that wait for the issuer's thread. Further circuits are refused.
 const MAX_QUEUED_REQUESTS: usize = 256;
@@ -86,7 +88,7 @@ impl IssuerDriver {
             let reply = self.answer_request(&request).unwrap_or_else(|error| {
                 // A request caused the line, so it has no timestamp and is not repeated.
                 if !std::mem::replace(&mut has_logged_error, true) {
-                    eprintln!("WARN the peer issues no storage token: {error}");
+                    log_untimed_warning(format_args!("the peer issues no storage token: {error}"));
                 }
                 Err(IssuerRefusal::Unavailable)
             });

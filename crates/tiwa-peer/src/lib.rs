@@ -3,6 +3,9 @@
 //! The sockets, the directory and the store each have a thread, so that neither
 //! a disk wait nor a handoff delays a frame or a vote.
 
+// These macros block, and panic after a write error.
+#![deny(clippy::print_stderr, clippy::print_stdout)]
+
 mod batched_store;
 mod bootstrap_server;
 mod config;
@@ -18,6 +21,7 @@ mod feed_server;
 mod files;
 mod issuer_driver;
 mod listener;
+mod logging;
 mod metrics;
 mod monitor;
 mod onion_keyring;

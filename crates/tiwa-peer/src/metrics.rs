@@ -12,31 +12,32 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{PeerConfig, PeerError, PeerStatus, ResourceUsage, compute_cover_bytes_per_s};
+use crate::{PeerConfig, PeerStatus, ResourceUsage, compute_cover_bytes_per_s};
 
 const MAX_REQUEST_BYTES: u64 = 8192;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the traffic that scrapers cause, which the traffic cap does not count.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
+const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Answers one request at a time.
-pub struct MetricsServer(std::net::TcpListener);
-
-impl MetricsServer {
-    pub fn bind(address: SocketAddr) -> Result<Self, PeerError> {
-        std::net::TcpListener::bind(address)
-            .and_then(|socket| socket.set_nonblocking(true).map(|()| Self(socket)))
-            .map_err(|error| PeerError::Listen(address, error))
+/// Answers one request at a time, once `address` is available.
+pub async fn serve_requests(address: SocketAddr, create_body: impl Fn() -> String) -> ! {
+    let mut result = TcpListener::bind(address).await;
+    if let Err(error) = &result {
+        tracing::warn!(%error, %address, "cannot listen on metrics_address; retrying");
     }
-
-    pub async fn serve_requests(self, create_body: impl Fn() -> String) -> Result<(), PeerError> {
-        let socket = TcpListener::from_std(self.0).map_err(PeerError::Runtime)?;
-        loop {
-            if let Ok((stream, _)) = socket.accept().await {
-                let _ = timeout(REQUEST_TIMEOUT, answer_request(stream, &create_body)).await;
-            }
-            sleep(MIN_REQUEST_INTERVAL).await;
+    let socket = loop {
+        match result {
+            Ok(socket) => break socket,
+            Err(_) => sleep(BIND_RETRY_INTERVAL).await,
         }
+        result = TcpListener::bind(address).await;
+    };
+    loop {
+        if let Ok((stream, _)) = socket.accept().await {
+            let _ = timeout(REQUEST_TIMEOUT, answer_request(stream, &create_body)).await;
+        }
+        sleep(MIN_REQUEST_INTERVAL).await;
     }
 }
 

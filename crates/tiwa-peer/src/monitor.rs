@@ -11,7 +11,7 @@ use crate::{
     PeerConfig, PeerError, ResourceUsage,
     daemon::PeerContext,
     directory_driver::DirectoryCommand,
-    metrics::{MetricsServer, format_metrics},
+    metrics::{format_metrics, serve_requests},
     peer_view::PeerView,
     traffic_estimate::{
         add_packet_overhead, compute_departure_reserve, compute_min_bandwidth_cap,
@@ -48,7 +48,6 @@ pub enum DepartureCause {
 pub(crate) struct Monitor {
     context: Arc<PeerContext>,
     ledger: Option<TrafficLedger>,
-    metrics_server: Option<MetricsServer>,
 }
 
 impl Monitor {
@@ -68,15 +67,16 @@ impl Monitor {
         if let Some(cap) = config.max_monthly_traffic {
             tiwa_transport::Throttle::limit_unlisted_traffic(compute_unlisted_rate(cap));
         }
-        let metrics_server = config.metrics_address.map(MetricsServer::bind).transpose()?;
-        Ok(Self { context, ledger, metrics_server })
+        Ok(Self { context, ledger })
     }
 
     /// Runs until the peer must stop without a handoff.
     pub async fn run(mut self) -> Result<(), PeerError> {
-        let (context, server) = (self.context.clone(), self.metrics_server.take());
+        let context = self.context.clone();
         let sample = Cell::new(self.measure_usage());
-        let Some(server) = server else { return self.run_checks(&sample).await };
+        let Some(address) = context.config.metrics_address else {
+            return self.run_checks(&sample).await;
+        };
         let create_body = || {
             let status = context.status.get_status();
             let link_rate = context.view.borrow().directory.link_rate();
@@ -84,7 +84,7 @@ impl Monitor {
         };
         tokio::select! {
             result = self.run_checks(&sample) => result,
-            result = server.serve_requests(create_body) => result,
+            never = serve_requests(address, create_body) => never,
         }
     }
 

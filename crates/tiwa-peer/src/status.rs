@@ -172,28 +172,31 @@ impl SharedStatus {
     /// only after the first status is written, so no reader sees the process ID of an earlier run.
     pub(crate) fn publish_to_file(config_path: &Path) -> Result<Self, PeerError> {
         let instance_lock = acquire_lock(config_path, INSTANCE_LOCK_EXTENSION)?;
-        let path = config_path.with_extension(STATUS_EXTENSION);
-        let mut written = PeerStatus {
-            pid: std::process::id(),
-            heartbeat_uptime_s: read_heartbeat_uptime_s(),
-            ..PeerStatus::default()
-        };
-        write_status(&path, &written);
-        let status_lock = acquire_lock(config_path, STATUS_LOCK_EXTENSION)?;
-        let file =
-            Self { status: Arc::new(Mutex::new(written.clone())), progress_mask: Arc::default() };
+        let (config_path, path) =
+            (config_path.to_owned(), config_path.with_extension(STATUS_EXTENSION));
+        let file = Self::default();
+        file.update_status(|status| {
+            status.pid = std::process::id();
+            status.heartbeat_uptime_s = read_heartbeat_uptime_s();
+        });
         let source = file.clone();
         let publish_changes = move || {
-            let _locks = (instance_lock, status_lock);
+            let _instance_lock = instance_lock;
+            let (mut status_lock, mut written) = (None, None);
             loop {
+                let status = source.get_status();
+                if written.as_ref() != Some(&status) {
+                    write_status(&path, written.insert(status));
+                    status_lock = status_lock.or_else(|| {
+                        acquire_lock(&config_path, STATUS_LOCK_EXTENSION)
+                            .inspect_err(
+                                |error| tracing::warn!(%error, "cannot lock the status file"),
+                            )
+                            .ok()
+                    });
+                }
                 std::thread::sleep(WRITE_INTERVAL);
                 source.update_heartbeat();
-                if let Some(status) =
-                    source.update_status(|status| (*status != written).then(|| status.clone()))
-                {
-                    write_status(&path, &status);
-                    written = status;
-                }
             }
         };
         std::thread::Builder::new()

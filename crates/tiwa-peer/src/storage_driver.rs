@@ -24,6 +24,7 @@ use crate::{
     direct_links::{DirectLinks, DirectMessage},
     directory_driver::DirectoryCommand,
     feed_server::FeedQuery,
+    logging::log_untimed_warning,
     peer_view::PeerView,
     status::DiskThread,
 };
@@ -110,7 +111,9 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
         if is_tick {
             store.store.update_capacity();
             if store.is_full() && !std::mem::replace(&mut has_logged_capacity, true) {
-                eprintln!("WARN {path:?} is full, so the peer refuses new records and seats");
+                log_untimed_warning(format_args!(
+                    "{path:?} is full, so the peer refuses new records and seats"
+                ));
             }
             host.handle_timeout(&mut store, clock.now(), &mut rng);
             publish_status(&context, &view, &host, &mut store);
@@ -239,7 +242,7 @@ impl StorageChannels {
 /// A request may have caused the error, so the line has no timestamp and is not repeated.
 fn log_store_error(error: &StoreError, has_logged_error: &mut bool) {
     if !std::mem::replace(has_logged_error, true) {
-        eprintln!("WARN {error}");
+        log_untimed_warning(error);
     }
 }
 

@@ -28,6 +28,7 @@ use super::{
     recovery, tokens,
 };
 use crate::commands::{
+    failure::classify_error,
     input::ask_confirmation,
     output::{Report, print_progress},
     session::Session,
@@ -102,8 +103,9 @@ pub fn run_command(arguments: PeerArguments, session: &Session) -> Result<Report
             build_runtime()?.block_on(peer_setup::join_network(&path, arguments))
         }
         PeerCommand::Run => {
-            tiwa_peer::run_peer(&path)?;
-            Ok(Report::from_json(json!({ "state": "down" })))
+            let result = tiwa_peer::run_peer(&path).map_err(anyhow::Error::from);
+            schedule_exit(result.as_ref().err().map_or(0, |error| classify_error(error).exit_code));
+            result.map(|()| Report::from_json(json!({ "state": "down" })))
         }
         PeerCommand::Status { timeout_s } => {
             build_runtime()?.block_on(report_status(&path, timeout_s))
@@ -115,6 +117,15 @@ pub fn run_command(arguments: PeerArguments, session: &Session) -> Result<Report
         PeerCommand::Rejoin => delete_directory_log(&path, session),
         PeerCommand::Leave => build_runtime()?.block_on(leave_network(&path, session)),
     }
+}
+
+/// Ends the process even if printing its outcome blocks, because it holds the peer's locks.
+fn schedule_exit(exit_code: u8) {
+    const OUTPUT_TIMEOUT: Duration = Duration::from_secs(3);
+    let _ = std::thread::Builder::new().spawn(move || {
+        std::thread::sleep(OUTPUT_TIMEOUT);
+        std::process::exit(exit_code.into());
+    });
 }
 
 fn describe_state(status: Option<&PeerStatus>, is_running: bool) -> &'static str {

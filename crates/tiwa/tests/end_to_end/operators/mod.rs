@@ -4,6 +4,7 @@ mod founding;
 mod lifecycle;
 mod machine;
 mod manual;
+mod monitoring_faults;
 mod recovery;
 mod tokens;
 mod volunteer;
