@@ -14,7 +14,7 @@ use std::{
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tiwa_crypto::signature::SigningKey;
 use tiwa_protocol::{
-    directory::{BootstrapPeer, PeerKeys},
+    directory::{BootstrapPeer, PeerId, PeerKeys},
     overlay::CircuitObserver,
 };
 use tiwa_transport::{Clock, Connector};
@@ -66,6 +66,8 @@ pub(crate) struct PeerContext {
     pub accepts_clients: AtomicBool,
     /// Set to make the storage thread seal its configurations and return.
     pub is_shutting_down: AtomicBool,
+    /// Changes with each message or heartbeat on an entry link, to the guard that sent it.
+    pub guard_heartbeats: watch::Sender<PeerId>,
     pub circuit_observer: CircuitObserver,
 }
 
@@ -166,6 +168,7 @@ pub(crate) async fn run_tasks(
         directory_commands,
         accepts_clients: AtomicBool::new(false),
         is_shutting_down: AtomicBool::new(false),
+        guard_heartbeats: watch::Sender::new(PeerId(0)),
         circuit_observer,
     });
 

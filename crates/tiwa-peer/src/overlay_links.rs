@@ -278,7 +278,18 @@ impl LinkSpawner {
         let forward_messages = async {
             send_event(TaskEvent::Opened(remote, sender)).await?;
             loop {
-                send_event(TaskEvent::Message(link.receive_message().await?)).await?;
+                let message = link.receive_message_or_heartbeat().await?;
+                if let Remote::Peer(AssignedLink {
+                    remote_id,
+                    purpose: LinkPurpose::Entry,
+                    is_outgoing: false,
+                }) = remote
+                {
+                    self.context.guard_heartbeats.send_replace(remote_id);
+                }
+                if !message.is_empty() {
+                    send_event(TaskEvent::Message(message)).await?;
+                }
             }
         };
         let Err::<Infallible, _>(error) = tokio::select! {

@@ -13,6 +13,7 @@ use tiwa_protocol::{
     overlay::CircuitHandle,
     placement::ConfigurationId,
     register::{IncomingRequest, RecordStore, StoreError},
+    release::encode_guard_heartbeat,
 };
 use tiwa_storage::DiskStore;
 use tokio::{sync::mpsc, time::MissedTickBehavior};
@@ -73,6 +74,8 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
     let (mut has_logged_error, mut has_logged_capacity, mut departed_at) = (false, false, None);
     let (mut inbox_empty_at, mut has_missing_seals) = (clock.now(), false);
     let mut sync_duration = Duration::ZERO;
+    let (mut guard_heartbeats, heartbeat) =
+        (context.guard_heartbeats.subscribe(), encode_guard_heartbeat());
     loop {
         let (mut requests, mut peer_message) = (Vec::new(), None);
         let (mut seal_demand, mut is_tick) = (None, false);
@@ -114,6 +117,10 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
                 log_untimed_warning(format_args!(
                     "{path:?} is full, so the peer refuses new records and seats"
                 ));
+            }
+            if guard_heartbeats.has_changed().unwrap_or(false) {
+                let guard_id = *guard_heartbeats.borrow_and_update();
+                host.handle_peer_message(&mut store, guard_id, &heartbeat, clock.now(), &mut rng);
             }
             host.handle_timeout(&mut store, clock.now(), &mut rng);
             publish_status(&context, &view, &host, &mut store);

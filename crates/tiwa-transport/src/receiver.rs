@@ -43,17 +43,22 @@ impl Link {
     /// Returns the next message that is not a heartbeat. Only ring and entry links reorder messages.
     /// Cancelling the future loses bytes, so the link must then be dropped.
     pub async fn receive_message(&mut self) -> MessageResult {
-        let Self { input, decoder, silence_timeout } = self;
         loop {
-            let message = match input {
-                Input::Tcp(reader) => decoder.read_message(reader, Some(*silence_timeout)).await,
-                Input::Quic(connection, streams) => {
-                    limit_time(Some(*silence_timeout), decoder.read_any_stream(connection, streams))
-                        .await?
-                }
-            }?;
+            let message = self.receive_message_or_heartbeat().await?;
             if !message.is_empty() {
                 return Ok(message);
+            }
+        }
+    }
+
+    /// Like [`Self::receive_message`], but returns a heartbeat as an empty message.
+    pub async fn receive_message_or_heartbeat(&mut self) -> MessageResult {
+        let Self { input, decoder, silence_timeout } = self;
+        match input {
+            Input::Tcp(reader) => decoder.read_message(reader, Some(*silence_timeout)).await,
+            Input::Quic(connection, streams) => {
+                limit_time(Some(*silence_timeout), decoder.read_any_stream(connection, streams))
+                    .await?
             }
         }
     }

@@ -78,7 +78,7 @@ pub struct PeerInfo {
     /// The log time of the peer's admission or its last return from removal.
     pub(super) admitted_ms: u64,
     /// The log time of the last announcement or change of `status`.
-    pub(super) status_changed_ms: u64,
+    pub(crate) status_changed_ms: u64,
     /// Whether the peer's current silence was part of a mass silence.
     pub(crate) is_removal_deferred: bool,
     /// The epoch that included the peer's last statement.

@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
+use tiwa_crypto::vss::SHARE_COUNT;
+
+use super::service_history::ServiceHistory;
 use crate::{
     directory::{Directory, PeerStatus, Role},
-    placement::{Configuration, QUORUM},
+    placement::{Configuration, ConfigurationId, QUORUM},
+    register::RecordStore,
     time::MonotonicTime,
 };
 
@@ -16,9 +20,12 @@ pub(super) const MAX_QUORUM_DELAY: Duration = Duration::from_secs(2);
 const OUTAGE_THRESHOLD: Duration = Duration::from_secs(10);
 /// A longer interval between observations shows that this member was not serving.
 const MAX_OBSERVATION_INTERVAL: Duration = Duration::from_secs(2);
-/// Repeated outages delay a release by at most this many minutes of service.
-const MAX_DELAY_MINUTES: usize = 7;
-const MINUTE: Duration = Duration::from_secs(60);
+/// An outage has lasted up to this long when the directory lists it, or is found to be stalled.
+pub(super) const DETECTION_DELAY: Duration = Duration::from_secs(8);
+/// So many restarts leave no quorum, if their announcements are within [`OUTAGE_THRESHOLD`].
+const JOINT_RESTART_COUNT: usize = SHARE_COUNT - QUORUM + 1;
+/// A restart during a grace period loses at most this much of the service history.
+const HISTORY_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What the directory says about owners' access to a committee.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,19 +51,16 @@ pub(super) struct OutageTracker {
     grace_end_ms: u64,
     /// A late quorum starts no further grace period for deadlines up to this time.
     late_quorum_end_ms: u64,
-    service_history: ServiceHistory,
+    /// The network time of the latest heartbeat from a guard, unless that is too old to count.
+    guard_heartbeat_ms: Option<u64>,
+    pub service_history: ServiceHistory,
+    /// The configuration, and the index of the [`HISTORY_SAVE_INTERVAL`], of the latest save.
+    latest_save: Option<(ConfigurationId, u64)>,
 }
 
 /// Rises while a committee is unreachable, and falls as fast otherwise.
 #[derive(Clone, Copy, Default)]
 struct Downtime(Duration);
-
-/// The network times at which the latest minutes of service ended, oldest first.
-#[derive(Default)]
-struct ServiceHistory {
-    minute_ends_ms: [u64; MAX_DELAY_MINUTES],
-    current_minute: Duration,
-}
 
 /// Whether the directory lists 7 of the seated incarnations as active.
 pub(super) fn has_live_quorum(directory: &Directory, configuration: &Configuration) -> bool {
@@ -72,6 +76,24 @@ pub(super) fn has_live_quorum(directory: &Directory, configuration: &Configurati
 pub(super) fn has_live_guard(directory: &Directory) -> bool {
     (directory.iter_peers())
         .any(|(_, peer)| peer.role == Role::Guard && peer.status == PeerStatus::Active)
+}
+
+/// Returns the network time at which the latest joint restart of members ended. The seats do not
+/// show it, because a handoff can separate the announcements.
+pub(super) fn find_joint_restart_ms(
+    directory: &Directory,
+    configuration: &Configuration,
+) -> Option<u64> {
+    let peers = configuration.seats.iter().filter_map(|seat| directory.get_peer(seat.peer_id));
+    let restarted = peers.filter(|peer| peer.status == PeerStatus::Active && peer.incarnation > 1);
+    let mut ages_ms: Vec<_> = restarted
+        .map(|peer| directory.log_time_ms().saturating_sub(peer.status_changed_ms))
+        .collect();
+    ages_ms.sort_unstable();
+    let joint_ages_ms = ages_ms.windows(JOINT_RESTART_COUNT).find(|ages_ms| {
+        Duration::from_millis(ages_ms[JOINT_RESTART_COUNT - 1] - ages_ms[0]) <= OUTAGE_THRESHOLD
+    })?;
+    Some(directory.time_ms().saturating_sub(joint_ages_ms[0]))
 }
 
 impl OutageTracker {
@@ -97,9 +119,13 @@ impl OutageTracker {
             reachability == Reachability::Unreachable || interval > MAX_OBSERVATION_INTERVAL;
         let is_unknown = reachability == Reachability::Unknown;
         let has_recovered = self.possible_downtime.is_outage() && !is_unknown;
-        self.is_interrupted = reachability != Reachability::Reachable;
+        let was_interrupted =
+            std::mem::replace(&mut self.is_interrupted, reachability != Reachability::Reachable);
         self.confirmed_downtime.add_interval(interval, is_down);
         self.possible_downtime.add_interval(interval, is_down || is_unknown);
+        if self.is_interrupted && !was_interrupted {
+            self.possible_downtime.add_interval(DETECTION_DELAY, true);
+        }
         if reachability == Reachability::Reachable || (is_unknown && time_ms < self.grace_end_ms) {
             self.service_history.add_service(interval.min(OUTAGE_THRESHOLD), time_ms);
         }
@@ -110,8 +136,33 @@ impl OutageTracker {
         // The network time may have been set back.
         self.grace_end_ms = self.grace_end_ms.min(end_ms);
         self.late_quorum_end_ms = self.late_quorum_end_ms.min(end_ms);
-        if self.service_history.minute_ends_ms[MAX_DELAY_MINUTES - 1] > end_ms {
+        if self.service_history.has_service_after(end_ms) {
             self.service_history = ServiceHistory::default();
+        }
+    }
+
+    /// Records that no guard's heartbeat has arrived for `silence`.
+    pub fn observe_guard_silence(&mut self, silence: Duration, time_ms: u64) {
+        // After that the directory decides, since owners may reach this member through other relays.
+        let is_recent = silence < OUTAGE_THRESHOLD + 2 * DETECTION_DELAY;
+        self.guard_heartbeat_ms =
+            is_recent.then(|| time_ms.saturating_sub(silence.as_millis() as u64));
+        if is_recent && silence >= OUTAGE_THRESHOLD {
+            self.record_outage_end(time_ms);
+        }
+    }
+
+    pub fn record_outage_end(&mut self, time_ms: u64) {
+        self.grace_end_ms = self.grace_end_ms.max(time_ms.saturating_add(GRACE_PERIOD_MS));
+    }
+
+    /// Writes the service history during a grace period, so that restarts cannot renew that without
+    /// limit. All seats of a peer write in the same tick, and so share one sync.
+    pub fn save_history(&mut self, store: &mut dyn RecordStore, configuration: ConfigurationId) {
+        let Some((now, time_ms)) = self.observed_at else { return };
+        let save = (configuration, now.0.as_secs() / HISTORY_SAVE_INTERVAL.as_secs());
+        if time_ms < self.grace_end_ms && self.latest_save.replace(save) != Some(save) {
+            self.service_history.save(store, configuration);
         }
     }
 
@@ -125,7 +176,7 @@ impl OutageTracker {
 
     /// Returns when the member may act on `deadline_ms`.
     pub fn get_start_ms(&self, deadline_ms: u64) -> u64 {
-        if deadline_ms <= self.service_history.minute_ends_ms[0] {
+        if self.service_history.is_delay_exhausted(deadline_ms) {
             return deadline_ms;
         }
         let delayed_ms = deadline_ms.saturating_add(GRACE_PERIOD_MS);
@@ -138,7 +189,14 @@ impl OutageTracker {
             }
             _ => deadline_ms,
         };
-        start_ms.max(self.grace_end_ms)
+        let start_ms = start_ms.max(self.grace_end_ms);
+        match self.observed_at.zip(self.guard_heartbeat_ms) {
+            // Only a later heartbeat shows that no outage of the guards had started by `start_ms`.
+            Some(((_, time_ms), heartbeat_ms)) if heartbeat_ms < start_ms => {
+                start_ms.max(time_ms + 1)
+            }
+            _ => start_ms,
+        }
     }
 }
 
@@ -152,17 +210,6 @@ impl Downtime {
 
     fn is_outage(self) -> bool {
         self.0 >= OUTAGE_THRESHOLD
-    }
-}
-
-impl ServiceHistory {
-    fn add_service(&mut self, duration: Duration, time_ms: u64) {
-        self.current_minute += duration;
-        if self.current_minute >= MINUTE {
-            self.current_minute -= MINUTE;
-            self.minute_ends_ms[0] = time_ms;
-            self.minute_ends_ms.rotate_left(1);
-        }
     }
 }
 
@@ -194,6 +241,8 @@ mod tests {
             (None, 900..5000, 5120),
             (Some(Unreachable), 900..5000, 5120),
             (Some(Unreachable), 999..5000, 5120),
+            (Some(Unreachable), 998..1001, 1121),
+            (Some(Unknown), 998..1001, 1121),
             (Some(Unknown), 900..1100, 1220),
             (Some(Unknown), 999..1100, 1220),
             (Some(Unknown), 900..10_000, 1120),
@@ -220,6 +269,24 @@ mod tests {
             let delay_s =
                 find_start_s(|second| is_running(second).then_some(Reachable)) - DEADLINE_S;
             assert!((360..480).contains(&delay_s), "delay_s is {delay_s}");
+        }
+    }
+
+    #[test]
+    fn guard_silence_counts_from_its_start_and_delays_a_release_once() {
+        for (silence_s, expected_s) in
+            [(0..0, 1000), (1000..1005, 1005), (1000..1011, 1130), (1000..10_000, 1144)]
+        {
+            let mut tracker = OutageTracker::default();
+            let start_s = (0..10_000).find(|&second| {
+                let heartbeat_s =
+                    if silence_s.contains(&second) { silence_s.start - 1 } else { second };
+                let (now, time_ms) = (MonotonicTime(Duration::from_secs(second)), second * 1000);
+                tracker.observe_guard_silence(Duration::from_secs(second - heartbeat_s), time_ms);
+                tracker.observe_reachability(Reachable, now, time_ms);
+                tracker.get_start_ms(DEADLINE_S * 1000) <= time_ms
+            });
+            assert_eq!(start_s, Some(expected_s), "silence_s is {silence_s:?}");
         }
     }
 

@@ -2,16 +2,23 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use tiwa_crypto::encoding::encode;
+
 use super::{
     ReleaseBatch, ReleaseMessage,
     context::{Context, MAX_BATCH_MESSAGES, Outbox, Position},
     delivery::Deliveries,
     feed::{FeedCache, FeedReply, FeedRequest},
-    grace::{OutageTracker, Reachability, has_live_guard, has_live_quorum},
+    grace::{
+        DETECTION_DELAY, OutageTracker, Reachability, find_joint_restart_ms, has_live_guard,
+        has_live_quorum,
+    },
     seat::ReleaseSeat,
+    service_history::ServiceHistory,
 };
 use crate::{
     directory::{Directory, PeerId, Role},
+    handoff::{Envelope, Message},
     placement::{ConfigurationId, ShardId},
     rate_limit::{RateLimit, TokenBucket},
     register::{Member, RecordStore, StoreError},
@@ -23,7 +30,7 @@ const SENDER_RATE_LIMIT: RateLimit =
     RateLimit { bytes_per_s: 4 << 20, burst: Duration::from_secs(1) };
 const MESSAGE_COST_BYTES: usize = 1024;
 /// After this long without an epoch, the directory says nothing about a committee's availability.
-const DIRECTORY_STALL_TIMEOUT: Duration = Duration::from_secs(8);
+const DIRECTORY_STALL_TIMEOUT: Duration = DETECTION_DELAY;
 /// A longer backward step of the network time invalidates the scheduled ends of grace periods.
 const MAX_BACKWARD_STEP_MS: u64 = 30_000;
 
@@ -32,6 +39,9 @@ pub(crate) struct ReleaseHost {
     /// `None` after a store error, which may have lost writes that the seat's memory depends on.
     seats: BTreeMap<ConfigurationId, Option<ReleaseSeat>>,
     outages: BTreeMap<ShardId, OutageTracker>,
+    /// The histories of former seats and processes. `None` until the first tick loads them.
+    inactive_histories: Option<BTreeMap<ShardId, ServiceHistory>>,
+    guard_heartbeat_at: Option<MonotonicTime>,
     deliveries: Deliveries,
     feed_cache: FeedCache,
     outbox: Outbox,
@@ -42,6 +52,13 @@ pub(crate) struct ReleaseHost {
     has_live_guard: bool,
     /// The network time at the latest tick.
     tick_time_ms: u64,
+}
+
+/// Encodes the empty batch that the driver passes to
+/// [`crate::handoff::ShardHost::handle_peer_message`] when a guard's entry link has carried bytes.
+pub fn encode_guard_heartbeat() -> Vec<u8> {
+    let active = ConfigurationId { shard: ShardId(0), number: 0 };
+    encode(&Envelope::V1 { active, skipped: Vec::new(), message: Message::Release(Vec::new()) })
 }
 
 impl ReleaseHost {
@@ -65,9 +82,14 @@ impl ReleaseHost {
         if self.latest_epoch.is_none_or(|(epoch, _)| epoch < directory.epoch()) {
             self.latest_epoch = Some((directory.epoch(), now));
         }
-        self.outages.retain(|&shard, _| {
-            directory.get_configuration(shard).find_member_index(peer_id).is_some()
+        let unseated = self.outages.extract_if(.., |&shard, _| {
+            directory.get_configuration(shard).find_member_index(peer_id).is_none()
         });
+        for (shard, outages) in unseated {
+            if let Some(histories) = &mut self.inactive_histories {
+                histories.entry(shard).or_insert(outages.service_history);
+            }
+        }
     }
 
     /// Handles a batch with one sync. The answers leave at the next tick.
@@ -83,6 +105,10 @@ impl ReleaseHost {
         let (time_ms, outbox) = (member.get_network_time_ms(now), &mut self.outbox);
         let context = &mut Context { member, store, directory, outbox, now, time_ms };
         let is_guard = directory.get_peer(from).is_some_and(|peer| peer.role == Role::Guard);
+        if is_guard && batch.is_empty() {
+            self.guard_heartbeat_at = Some(now);
+            return Ok(());
+        }
         let bucket = self.sender_buckets.entry(from).or_default();
         let (mut used_seats, mut result) = (Vec::new(), Ok(()));
         for (about, message) in batch.into_iter().take(MAX_BATCH_MESSAGES) {
@@ -148,6 +174,8 @@ impl ReleaseHost {
             self.latest_epoch.is_some_and(|(_, time)| now < time + DIRECTORY_STALL_TIMEOUT);
         let backward_step_ms =
             std::mem::replace(&mut self.tick_time_ms, time_ms).saturating_sub(time_ms);
+        let histories =
+            self.inactive_histories.get_or_insert_with(|| ServiceHistory::load_all(context.store));
         for (id, slot) in &mut self.seats {
             let Some(seat) = slot else { continue };
             let outages = self.outages.entry(id.shard).or_default();
@@ -162,7 +190,17 @@ impl ReleaseHost {
                 (true, false) => Reachability::Unreachable,
                 (true, true) => Reachability::Reachable,
             };
+            if let Some(history) = histories.remove(&id.shard) {
+                outages.service_history = history;
+            }
+            if let Some(end_ms) = find_joint_restart_ms(directory, &seat.position.configuration) {
+                outages.record_outage_end(end_ms);
+            }
+            if let Some(heartbeat_at) = self.guard_heartbeat_at {
+                outages.observe_guard_silence(now.duration_since(heartbeat_at), time_ms);
+            }
             outages.observe_reachability(reachability, now, time_ms);
+            outages.save_history(context.store, *id);
             if backward_step_ms > MAX_BACKWARD_STEP_MS {
                 ReleaseSeat::schedule_releases(context, *id);
             }

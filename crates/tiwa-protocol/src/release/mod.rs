@@ -16,6 +16,7 @@ mod message;
 mod policy;
 mod round;
 mod seat;
+mod service_history;
 mod status;
 mod time_tally;
 
@@ -28,6 +29,7 @@ pub(crate) use evidence::{
     ReleaseManifest, ReleaseState, list_evidence,
 };
 pub(crate) use host::ReleaseHost;
+pub use host::encode_guard_heartbeat;
 pub use message::{EntryState, ReleaseBatch, ReleaseMessage, RoundMessage};
 pub(crate) use policy::open_note;
 pub use policy::{Policy, ReleaseDraft, ReleaseNote};

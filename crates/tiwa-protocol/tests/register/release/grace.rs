@@ -1,4 +1,4 @@
-//! The grace period after outages in which no member restarts.
+//! The grace period after outages.
 
 use tiwa_protocol::release::ReleaseDraft;
 
@@ -76,4 +76,32 @@ fn time_that_is_corrected_within_the_grace_period_keeps_the_deadline() {
     network.assert_released(&draft, None);
     network.run_seconds(7);
     network.assert_released(&draft, Some("notes"));
+}
+
+#[test]
+fn joint_restart_with_separate_announcements_gives_a_grace_period() {
+    for delay_s in [0, 4] {
+        assert_grace_period(|network| {
+            let members = network.list_members();
+            network.run_seconds(18);
+            network.restart_peers(&members[..2]);
+            network.run_seconds(1 + delay_s);
+            network.restart_peers(&members[2..3]);
+        });
+    }
+}
+
+#[test]
+fn repeated_joint_restarts_delay_a_release_by_under_ten_minutes() {
+    for (member_count, interval_s) in [(9, 45), (5, 100)] {
+        let mut network = Network::start(3);
+        let draft = set_release(&mut network, 25);
+        let deadline_ms = draft.policy.first_deadline_ms;
+        while network.collect(&draft).is_err() {
+            assert!(network.get_time_ms() < deadline_ms + 500_000, "member_count {member_count}");
+            network.restart_peers(&network.list_members()[..member_count]);
+            network.run_seconds(interval_s);
+        }
+        assert!(network.get_time_ms() > deadline_ms + 360_000, "member_count {member_count}");
+    }
 }
