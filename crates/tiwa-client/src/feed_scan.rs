@@ -62,6 +62,8 @@ pub struct FeedScan {
     pub unread_feed_count: usize,
     /// The feeds that have lost too many members to confirm their content.
     pub unconfirmed_feed_count: usize,
+    /// A committee's Unix time at the end of the scan. It advances while the directory is stalled.
+    pub end_time_ms: u64,
 }
 
 struct Scanner<'a> {
@@ -86,6 +88,7 @@ impl Client {
             time_ms: self.get_scan_time_ms().await?,
             scan: FeedScan { cursor, ..FeedScan::default() },
         };
+        let network_clock = NetworkClock::new(scanner.time_ms, self.clock.now());
         let network = self.network();
         scanner.scan.cursor.open_feeds_until(network.directory().log_time_ms());
         scanner.scan.unread_feed_count = scanner.scan.cursor.iter_open_feeds().count();
@@ -95,7 +98,7 @@ impl Client {
                 scanner.scan_through_guards().await;
             }
         }
-        Ok(scanner.scan)
+        Ok(FeedScan { end_time_ms: network_clock.get_time_ms(self.clock.now()), ..scanner.scan })
     }
 
     async fn get_scan_time_ms(&self) -> Result<u64, ClientError> {

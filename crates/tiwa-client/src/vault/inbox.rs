@@ -109,7 +109,7 @@ impl Vault {
     fn store_release_times(&self, scan: &FeedScan) {
         let network = self.network();
         let (time_ms, log_time_ms) =
-            (network.estimate_time_ms(), network.directory().log_time_ms());
+            (scan.end_time_ms.max(network.estimate_time_ms()), network.directory().log_time_ms());
         let _ = self.state.update_cache(TIMES_FILE_NAME, |times: &mut BTreeMap<String, u64>| {
             for envelope in &scan.opened {
                 let period = scan.source_feeds[&envelope.hash].period;
