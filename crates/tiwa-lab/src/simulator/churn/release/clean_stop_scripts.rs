@@ -63,4 +63,19 @@ mod tests {
         assert_eq!(cluster.report.failures, []);
         assert!(refusal_count == 0, "known issue: a crash of all peers needs 7 returning members");
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: a restore of members")]
+    fn restore_of_members_alone_causes_no_stale_read() {
+        let mut cluster = Cluster::start(1, 1, RECORD_COUNT);
+        cluster.save_records();
+        let members = cluster.shuffle_members();
+        let snapshots = copy_stores(&mut cluster, &members);
+        cluster.save_records();
+        restore_stores(&mut cluster, snapshots);
+        cluster.wait_for_repair();
+        assert_eq!(cluster.report.failures, []);
+        let refusal_count = cluster.read_records();
+        assert!(refusal_count == RECORD_COUNT, "known issue: a restore of members is not detected");
+    }
 }
