@@ -24,4 +24,4 @@ No format changes. A name that is already in this state needs one more `rm`.
 
 ## Open
 
-The deletion can cancel a release, so it waits only 10 s for the entry's write. If that write fails and `rm` is then interrupted and never repeated, the name stays listed.
+The deletion waits only 10 s for the entry's write. A record with a release skips that write, which a model tester found could delay the cancellation. If such an `rm` is interrupted and never repeated, the name stays listed.

@@ -11,6 +11,8 @@ Found by a model tester. `put` printed `Saved`, and every `get` then failed with
 
 Wrong guesses: ending every upload after two handoffs would stop long uploads of new names for good. Checking the chunks is not enough for the expiry, because the deletion can follow the check.
 
+A model tester read two faults in the first fix, which have no test. The expiry's rewrite counted as consent to another device's release terms, so it now waits until those are shown. The token check counted the chunks of an ended upload as reusable.
+
 The ledger keeps its format. Roots that already lack their chunks cannot be healed.
 
 ## Tests

@@ -147,7 +147,7 @@ impl Vault {
             }
             self.replace_entries(&index, name, &value, |base| base < base_version).await
         };
-        // An unavailable entry must not stop a removal, which may cancel a release.
+        // An unavailable entry must not stop a removal.
         let _ = tokio::time::timeout(INVALIDATION_TIMEOUT, Box::pin(invalidation)).await;
     }
 

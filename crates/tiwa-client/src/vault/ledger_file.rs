@@ -144,6 +144,12 @@ impl Vault {
         } else if record.is_some_and(CachedRecord::is_fired) {
             return Ok(());
         }
+        // A version that this device has saved counts as consent to its release.
+        if let Some(cached) = self.state.load_index()?.records.get(&record_index)
+            && let Some(hazard) = self.find_unseen_release(record_index, cached)?
+        {
+            return Err(VaultError::ConsentRequired(vec![hazard]));
+        }
         let release = record.and_then(CachedRecord::as_release);
         let draft =
             release.map(|release| self.redraft_release(record_index, release)).transpose()?;

@@ -238,13 +238,15 @@ impl Vault {
         let metadata_bytes = listing_bytes.unwrap_or(0) + copy_range.end - copy_range.start;
         let total_bytes = chunker.expected_bytes.map(|bytes| bytes + metadata_bytes);
         let mut transfer = Transfer::new(self, total_bytes, on_progress);
-        let chunk_count = copy_range.end.div_ceil(CHUNK_BYTES as u64);
-        self.check_token_balance(chunk_count.saturating_sub(file.ledger.chunks.len() as u64))?;
         transfer.add_completed_bytes(0);
         let report_state =
             |progress| on_progress(Progress { completed_bytes: 0, total_bytes, ..progress });
         self.end_incomplete_upload(file, &report_state).await?;
         let (upload_secret, mut chunks) = (file.ledger.begin_upload(latest), Vec::new());
+        let chunk_count = copy_range.end.div_ceil(CHUNK_BYTES as u64);
+        let started_chunks = (file.ledger.chunks.values())
+            .filter(|(_, state)| matches!(state, ChunkState::Started(_) | ChunkState::Saved));
+        self.check_token_balance(chunk_count.saturating_sub(started_chunks.count() as u64))?;
         loop {
             while transfer.has_capacity()
                 && let Some(content) = chunker.read_chunk().await?

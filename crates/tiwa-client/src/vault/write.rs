@@ -135,8 +135,10 @@ impl Vault {
                 }
             }
             self.update_index(|index| index.add_intent(intent))?;
+            // Nothing may delay the cancellation of a release.
             if !has_content
                 && is_confirmed
+                && latest.and_then(CachedRecord::as_release).is_none()
                 && let Some(version) = existing.and(base_version)
             {
                 self.invalidate_catalog_entries(name, version).await;

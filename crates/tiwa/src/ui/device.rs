@@ -156,13 +156,15 @@ impl Device {
 
         let seed = recovered_seed.clone().unwrap_or_else(|| Secret::generate(&mut rand::rng()));
         let directory = self.state_directory.clone();
+        let is_proxy_fixed = proxy.is_none() && self.proxy_argument.is_some();
         let proxy = proxy.or(self.proxy_argument).flatten();
         let vault = spawn_blocking(move || {
             Vault::create_with_proxy(&directory, &passphrase.0, &genesis, seed, proxy)
         })
         .await??;
         recovered_seed.iter().try_for_each(|seed| vault.confirm_phrase(seed))?;
-        let unlocked = self.start_vault(vault);
+        let unlocked =
+            self.start_vault(if is_proxy_fixed { vault.with_proxy(proxy) } else { vault });
         // The page can check in while these run.
         if recovered_seed.is_some() {
             unlocked.spawn_task(|unlocked| async move {
