@@ -9,3 +9,6 @@ Found by a model tester. On a device in UTC+3, `release set --at 2027-02-08T18-0
 **Test.** `every_part_of_a_time_is_applied_or_the_time_is_refused` tries 1,200 combinations of spellings against independent arithmetic, each also with 5 invalid suffixes.
 
 **Cost.** None. ISO 8601 times without a colon, such as `T1830`, are now accepted.
+
+A model tester found that the first fix accepted `18-00` as 18:00 UTC, although people write local times that way. It is refused again:
+`hyphen_between_hour_and_minute_is_not_an_offset`.

@@ -68,6 +68,11 @@ fn parse_time_in(text: &str, local_zone: Option<TimeZone>) -> Result<u64, String
         text += if is_suffix && !word.starts_with(':') { "" } else { "T" };
         text += if word.eq_ignore_ascii_case("utc") { "Z" } else { word };
     }
+    // `18-30` is a common spelling of a local time, which the parser reads as an hour and an offset.
+    let time_text = text.split(['T', 't', '[']).nth(1).unwrap_or_default();
+    if matches!(time_text.as_bytes(), [_, _, b'-', _, _]) {
+        return Err(format!("separate the hour and the minute with a colon; {TIME_FORMAT}"));
+    }
     // The parser skips annotations such as `[u-ca=hebrew]`.
     let pieces = Pieces::parse(&text).ok().filter(|_| !text.contains('='));
     let pieces = pieces.ok_or_else(format_error)?;
@@ -237,5 +242,12 @@ mod tests {
         let expected = "Sat 15 Mar 2031 00:30:00 local time (UTC+01:00) = 2031-03-14 23:30:00 UTC";
         assert_eq!(format_time_in(time_ms, get_zone()), expected);
         assert_eq!(format_duration(93_599_000), "1 day 1 hour");
+    }
+
+    #[test]
+    fn hyphen_between_hour_and_minute_is_not_an_offset() {
+        for text in ["2027-02-08 18-00", "2027-02-08T09-15", "2027-02-08 18-00[UTC]"] {
+            assert!(parse_time_in(text, Some(TimeZone::UTC)).is_err(), "{text}");
+        }
     }
 }

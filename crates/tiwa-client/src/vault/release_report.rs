@@ -138,7 +138,10 @@ impl Vault {
             || index.records.get(&record_index).and_then(CachedRecord::as_release).is_some()
             || index.intents.contains(&Intent::for_release(record_index));
         let discovery_error = visit.state.take_if(|_| !may_have_release).and_then(Result::err);
-        Ok(ReleaseReport { discovery_error, ..self.build_report(&index, vec![visit]).await })
+        let mut report = self.build_report(&index, vec![visit]).await;
+        // A failed read does not show that a release is cancelled.
+        report.cancelled_indexes.retain(|_| discovery_error.is_none());
+        Ok(ReleaseReport { discovery_error, ..report })
     }
 
     /// Records that the owner knows that the release of `name` has fired, if this device knows it.
