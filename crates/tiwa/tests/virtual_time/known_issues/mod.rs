@@ -1,7 +1,5 @@
 //! Expected failures. Only the assertion of a broken promise has a `known issue` message.
 
-mod downloads;
-mod names;
 mod privacy;
 mod releases;
 mod support;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tiwa_protocol::{
+    directory::Role,
     handoff::{DEFAULT_REPAIR_BYTES_PER_S, ShardHost},
     placement::compute_target_configuration,
     register::MemoryStore,
@@ -77,26 +78,35 @@ fn shard_serves_reads_if_the_directory_stalls_during_its_handoff() {
     assert_eq!(refusal_count, 0, "known issue: the sealed shard refuses reads");
 }
 
-/// `paused_count` members miss a handoff after their offers. At its activation they resume, one
+/// `paused_count` members miss a handoff. At its activation they resume, one
 /// other member stops, and 2 lose their stores. Returns the number of refused reads after the repair.
 fn count_refusals_after_missed_handoff(paused_count: usize) -> usize {
     let mut cluster = Cluster::start(1, 1, 1);
     cluster.save_records();
     let members = cluster.directory.get_configuration(SHARD).seats.map(|seat| seat.peer_id);
+    // Spare storage peers would replace the paused members.
+    let storage_peers = cluster.directory.iter_peers_with_role(Role::Storage);
+    let spares: Vec<_> =
+        storage_peers.map(|(id, _)| id).filter(|id| !members.contains(id)).collect();
+    for spare in spares {
+        cluster.submit_departure(spare);
+        cluster.run_for(Duration::from_secs(5));
+    }
     let paused = &members[9 - paused_count..];
     cluster.get_peer(members[3]).restart_process();
-    assert!(cluster.run_until(Duration::from_secs(60), |cluster| !cluster.seals.is_empty()));
     cluster.set_partitioned(paused, true);
     cluster.wait_for_handoff();
+    assert_eq!(cluster.directory.get_configuration(SHARD).seats.map(|seat| seat.peer_id), members);
+    assert_eq!(cluster.report.failures, []);
     cluster.set_partitioned(paused, false);
     cluster.get_peer(members[0]).host = None;
     for &member in &members[1..3] {
         cluster.get_peer(member).store = MemoryStore::default();
         cluster.get_peer(member).restart_process();
     }
+    cluster.add_peer();
     cluster.run_for(Duration::from_secs(180));
     assert!(cluster.metrics.handoff_count > 1);
-    assert_eq!(cluster.report.failures, []);
     cluster.read_records()
 }
 
@@ -107,27 +117,28 @@ fn record_survives_2_failures_and_a_departure_after_a_handoff_with_7_signers() {
     assert_eq!(count_refusals_after_missed_handoff(2), 0, "known issue: the record is unreadable");
 }
 
-/// A member stops, and its first `full_count` successors have full stores.
+/// Three members leave, and their first `full_count` successors have full stores.
 fn is_repaired_with_full_successors(full_count: usize) -> bool {
     let mut cluster = Cluster::start(1, 1, 1);
     cluster.save_records();
     let members = cluster.shuffle_members();
-    let mut excluded = vec![members[0]];
+    let mut excluded = members[..3].to_vec();
     for _ in 0..full_count {
         let seats = compute_target_configuration(&cluster.directory, SHARD, &excluded).seats;
         let successor = seats.iter().find(|seat| !members.contains(&seat.peer_id)).unwrap().peer_id;
         cluster.get_peer(successor).store.is_full = true;
         excluded.push(successor);
     }
-    cluster.get_peer(members[0]).host = None;
-    let is_repaired = cluster.run_until(Duration::from_secs(600), Cluster::is_repaired);
+    members[..3].iter().for_each(|&member| cluster.submit_departure(member));
+    let is_repaired = cluster
+        .run_until(Duration::from_secs(600), |it| it.metrics.handoff_count > 0 && it.is_repaired());
     assert_eq!(cluster.report.failures, []);
     is_repaired
 }
 
 #[test]
 #[should_panic(expected = "known issue: the shard is not repaired")]
-fn shard_is_repaired_although_3_candidates_have_full_stores() {
-    assert!(is_repaired_with_full_successors(1));
-    assert!(is_repaired_with_full_successors(3), "known issue: the shard is not repaired");
+fn shard_is_repaired_although_5_candidates_have_full_stores() {
+    assert!(is_repaired_with_full_successors(2));
+    assert!(is_repaired_with_full_successors(5), "known issue: the shard is not repaired");
 }

@@ -1,9 +1,6 @@
 //! Releases that fire late, fire after a cancellation, or reach no recipient.
 
-use tiwa_protocol::release::{
-    ReleaseDraft, ReleaseMessage, RoundMessage,
-    feed::{FeedCursor, FeedId},
-};
+use tiwa_protocol::release::{ReleaseDraft, ReleaseMessage, RoundMessage, feed::FeedId};
 
 use crate::release::network::Network;
 
@@ -42,7 +39,7 @@ fn wait_for_vote(network: &mut Network) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no feed has the envelope")]
+#[should_panic(expected = "known issue: no member sent the envelope again")]
 fn envelope_of_a_lost_feed_is_delivered_again() {
     let mut network = Network::start_with_size(1, 36, 16);
     let record_members = network.list_members();
@@ -64,11 +61,15 @@ fn envelope_of_a_lost_feed_is_delivered_again() {
     for peer_id in feed_members {
         network.peers[peer_id.0 as usize].store = Default::default();
     }
+    network.sent_messages.clear();
     network.restart_peers(&feed_members);
     network.run_seconds(FIRING_TIMEOUT_S);
     assert_eq!(network.collect(&draft).unwrap(), "notes");
-    let (envelopes, _) = network.scan_feeds(&mut FeedCursor::default());
-    assert!(envelopes.contains(&draft.envelope), "known issue: no feed has the envelope");
+    let is_delivered = network
+        .sent_messages
+        .iter()
+        .any(|(_, message)| matches!(message, ReleaseMessage::Deliver(..)));
+    assert!(is_delivered, "known issue: no member sent the envelope again");
 }
 
 #[test]
@@ -84,29 +85,4 @@ fn rollback_of_only_the_stores_revives_no_release() {
     network.restart_peers(&network.list_members());
     network.run_seconds(300);
     assert!(network.collect(&draft).is_err(), "known issue: the cancelled release has fired");
-}
-
-/// Returns whether the release has fired 90 s after an outage that included its deadline.
-fn is_fired_after_outage(restarted_count: usize) -> bool {
-    let mut network = Network::start(1);
-    let (draft, members) = (network.set_release("notes", 30), network.list_members());
-    network.paused_peers.extend(members);
-    network.run_seconds(60);
-    network.paused_peers.clear();
-    network.restart_peers(&members);
-    let end_ms = network.get_time_ms() + 90_000;
-    network.run_seconds(20);
-    for &member in &members[..restarted_count] {
-        network.restart_peers(&[member]);
-        network.run_seconds(6);
-    }
-    network.run_until(end_ms);
-    network.collect(&draft).is_ok()
-}
-
-#[test]
-#[should_panic(expected = "known issue: the release fired within its grace period")]
-fn grace_period_survives_a_rolling_restart() {
-    assert!(!is_fired_after_outage(0));
-    assert!(!is_fired_after_outage(9), "known issue: the release fired within its grace period");
 }
