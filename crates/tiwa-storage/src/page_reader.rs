@@ -123,6 +123,11 @@ impl PageReader {
         Ok(rows)
     }
 
+    /// Frees the pages of the database file that the WAL replaces.
+    pub fn deallocate_superseded_pages(&self) {
+        self.deallocate_pages(self.wal_offsets.keys().copied().collect());
+    }
+
     /// Frees the disk space of `numbers`, whose rows must be durable elsewhere.
     pub fn deallocate_pages(&self, numbers: BTreeSet<PageNumber>) {
         let numbers: Vec<_> = numbers.range(1..).copied().collect();

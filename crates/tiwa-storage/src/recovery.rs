@@ -97,6 +97,7 @@ fn rebuild_store(path: &Path) -> Result<DiskStore, StoreError> {
     let directory = LockedDirectory::open(path)?;
     rename_damaged_database(path).map_err(convert_error)?;
     let source = PageReader::open(&SOURCE_FILE_NAMES.map(|name| path.join(name)))?;
+    source.deallocate_superseded_pages();
     let mut store = DiskStore::open_locked(directory, StdRng::from_rng(&mut rand::rng()))?;
     let piece_keys = move_intact_rows(&source, &mut store)?;
     for configuration in store.list_configurations() {
