@@ -11,7 +11,7 @@ use std::{
 
 use rand::{SeedableRng, rngs::StdRng};
 use tiwa_protocol::{
-    handoff::is_completeness_proof,
+    handoff::{is_completeness_proof, mark_recovered_configuration},
     register::{PieceKey, RecordStore, StoreError, unmark_missing_pieces},
 };
 use zeroize::Zeroizing;
@@ -104,6 +104,7 @@ fn rebuild_store(path: &Path) -> Result<DiskStore, StoreError> {
         for key in store.list_configuration(configuration).0 {
             unmark_missing_pieces(&mut store, &key, &piece_keys)?;
         }
+        mark_recovered_configuration(&mut store, configuration);
         store.sync()?;
     }
     remove_source_files(path).map_err(convert_error)?;

@@ -14,7 +14,7 @@ use super::{
     release_visit::{Target, Visit},
     remote::MAX_CONCURRENT_READS,
 };
-use crate::{Policy, ReleaseNote};
+use crate::{Policy, ReleaseNote, Version};
 
 /// The releases of one owner.
 #[derive(Debug)]
@@ -30,6 +30,8 @@ pub struct ReleaseReport {
     pub index_error: Option<VaultError>,
     /// The visited records of which a quorum confirmed that they have no release.
     pub(super) cancelled_indexes: BTreeSet<u64>,
+    /// The version that each visit found, by record index.
+    pub(super) visited_versions: BTreeMap<u64, Version>,
 }
 
 /// One record that has, or may have, a release.
@@ -73,7 +75,15 @@ impl ReleaseReport {
             has_lost_entries,
             index_error: None,
             cancelled_indexes: BTreeSet::new(),
+            visited_versions: BTreeMap::new(),
         }
+    }
+
+    /// Whether `index` shows that this device has saved the record since its visit.
+    pub(super) fn is_outdated(&self, index: &Index, record_index: u64) -> bool {
+        let own = index.records.get(&record_index).filter(|record| record.proof.is_some());
+        own.zip(self.visited_versions.get(&record_index))
+            .is_some_and(|(record, &version)| record.version > version)
     }
 
     /// Whether no release can be missing.
@@ -182,6 +192,8 @@ impl Vault {
     pub(super) async fn build_report(&self, index: &Index, visits: Vec<Visit>) -> ReleaseReport {
         let cancelled = visits.iter().filter(|visit| visit.state.is_none());
         let cancelled_indexes = cancelled.map(|visit| visit.record_index).collect();
+        let visited_versions =
+            visits.iter().filter_map(|visit| Some((visit.record_index, visit.version?))).collect();
         let reads = stream::iter(visits)
             .map(|visit: Visit| async { (self.read_visited_version(index, &visit).await, visit) });
         let visits: Vec<_> = reads.buffer_unordered(MAX_CONCURRENT_READS).collect().await;
@@ -203,7 +215,11 @@ impl Vault {
         let _ = self.cache_check_in_times(&check_in_times);
         let releases =
             (visits.into_iter()).filter_map(|(record, visit)| describe_visit(visit, record));
-        ReleaseReport { cancelled_indexes, ..ReleaseReport::new(releases.collect(), index) }
+        ReleaseReport {
+            cancelled_indexes,
+            visited_versions,
+            ..ReleaseReport::new(releases.collect(), index)
+        }
     }
 
     /// Returns the visited version of a record that has or had a release. It downloads that version

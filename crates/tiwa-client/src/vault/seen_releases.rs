@@ -112,7 +112,8 @@ impl Vault {
         let seen: SeenReleases = self.state.load_cache(SEEN_RELEASES_FILE_NAME)?;
         let index = self.state.load_releases(seen.keys().copied())?;
         let reported = BTreeMap::from_iter(report.releases.iter().map(|it| (&it.name, it)));
-        let changes = seen.into_iter().filter_map(|(record_index, seen)| {
+        let seen = seen.into_iter().filter(|&(key, _)| !report.is_outdated(&index, key));
+        let changes = seen.filter_map(|(record_index, seen)| {
             let (record, reported) = (index.records.get(&record_index), reported.get(&seen.name));
             let is_set_unresolved = index.intents.contains(&Intent::for_release(record_index));
             let cached_terms = record.and_then(|record| Some(record.as_release()?.to_terms()));
@@ -174,10 +175,15 @@ impl Vault {
     /// Makes the cancellation of each release in `report` an external change, even if its terms are
     /// not shown. It ignores a disk error, which must not hide the outcome of a check-in.
     pub(super) fn store_reported_names(&self, report: &ReleaseReport) {
+        let releases = report.releases.iter().filter(|release| release.terms.is_some());
+        let mut names: BTreeMap<_, _> =
+            releases.map(|it| (derive_record_index(&self.seed, &it.name), &it.name)).collect();
+        if let Ok(index) = self.state.load_releases(names.keys().copied()) {
+            names.retain(|&record_index, _| !report.is_outdated(&index, record_index));
+        }
         let _ = self.state.update_cache(SEEN_RELEASES_FILE_NAME, |seen: &mut SeenReleases| {
-            for release in report.releases.iter().filter(|release| release.terms.is_some()) {
-                let entry = seen.entry(derive_record_index(&self.seed, &release.name)).or_default();
-                entry.name.clone_from(&release.name);
+            for (&record_index, name) in &names {
+                seen.entry(record_index).or_default().name.clone_from(name);
             }
         });
     }

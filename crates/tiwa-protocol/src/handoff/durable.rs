@@ -33,6 +33,8 @@ pub(super) enum Row {
     Shares(Digest),
     /// The [`MemberIndex`] of a [`Tenure`] of which only some records remain.
     ReducedTenure,
+    /// Always `true`. The configuration's other rows come from a damaged store, and may be old.
+    Recovered,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,6 +90,19 @@ impl Row {
 /// that may lack rows must omit it.
 pub fn is_completeness_proof(key: &RecordKey) -> bool {
     *key == Row::Tenure.get_key(key.configuration)
+}
+
+/// Keeps a manifest that was recovered from a damaged store from yielding a new completeness proof.
+/// The damage may have undone its installation, and every later write.
+pub fn mark_recovered_configuration(store: &mut dyn RecordStore, configuration: ConfigurationId) {
+    let (keys, _) = store.list_configuration(configuration);
+    let has_manifest = keys.iter().filter(|key| key.is_metadata()).any(|key| {
+        let bytes = store.get_record(key).ok().flatten().map(Zeroizing::new);
+        bytes.is_some_and(|bytes| decode::<Manifest>(&bytes).is_ok())
+    });
+    if has_manifest {
+        Row::Recovered.save(store, configuration, &true);
+    }
 }
 
 /// Returns this peer's index in an installed configuration.

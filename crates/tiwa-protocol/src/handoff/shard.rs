@@ -439,11 +439,15 @@ impl Shard {
         }
         self.repair.prune_history(context.now);
         manifest.releases.install_feeds(context.store, configuration);
-        Row::Tenure.save(
-            context.store,
-            configuration,
-            &Tenure { member_index, is_sealed_continuously: false },
-        );
+        // An earlier incarnation may have served the configuration before its store was damaged.
+        if context.find_seat(&manifest.configuration).is_none()
+            && Row::Recovered.load::<bool>(context.store, configuration) != Ok(None)
+        {
+            Row::ReducedTenure.save(context.store, configuration, &member_index);
+        } else {
+            let tenure = Tenure { member_index, is_sealed_continuously: false };
+            Row::Tenure.save(context.store, configuration, &tenure);
+        }
         self.held.insert(configuration.number);
         Ok(context.store.sync()?)
     }

@@ -14,6 +14,7 @@ mod known_issues;
 mod lost_shards;
 mod network;
 mod new_names;
+mod own_changes;
 mod owner;
 mod reclaiming;
 mod release_deadlines;

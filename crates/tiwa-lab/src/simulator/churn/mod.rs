@@ -13,6 +13,8 @@ mod fragment_scripts;
 mod known_issues;
 mod late_signer_scripts;
 mod obstruction_scripts;
+#[cfg(test)]
+mod recovered_store_tests;
 mod release;
 mod resource_scripts;
 mod scenarios;

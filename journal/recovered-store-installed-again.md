@@ -1,0 +1,14 @@
+# A recovered store installed its manifest again
+
+Found by a model tester on real processes, in the recovery that keeps every intact row. The write-ahead logs of 9 members were
+truncated to a point between their signature on a manifest and its installation. After their recovery, a read returned an old
+version with exit code 0. `2af9775` refused it.
+
+Recovery drops the tenure, the row that lets a seal be complete. These stores still had the signed manifest and its shares, so each
+member installed it as a restarted signer does, and wrote a new tenure.
+
+Recovery now adds a row to each configuration that has a manifest. A later incarnation installs such a configuration without a
+tenure, so it deals but vouches for nothing. Dropping the shares instead was rejected, because they may be the last ones.
+
+`recovered_stores_confirm_no_version_from_before_their_damage` runs the case with and without the row. The cost is that a recovered
+signer that missed an activation no longer counts as a complete seal.
