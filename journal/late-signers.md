@@ -18,7 +18,7 @@ A member adds to its status the configurations that await the requester, but tha
 |---|---|
 | The activated hash in later manifests | It changes the stored format, and the manifests of stuck shards lack it |
 | Dealing every stored proposal | Two proposals of a full shard exceed the size of a dealing |
-| A field in `Status` | Old and new peers could not read each other's statuses. A separate message could be lost, and the erasure would then come first |
+| A field in `Status` | It would have changed the wire format, which another fix has since changed. A separate message could be lost, and the erasure would then come first |
 
 The choice of proposal cannot make the seal wrong, because the signer never served. A damaged store that did serve, and lost its tenure, is recognised by any other row. If damage leaves exactly the 2 rows of a losing proposal, the member counts as one rolled-back disk.
 

@@ -11,4 +11,4 @@ Recovery now adds a row to each configuration that has a manifest. A later incar
 tenure, so it deals but vouches for nothing. Dropping the shares instead was rejected, because they may be the last ones.
 
 `recovered_stores_confirm_no_version_from_before_their_damage` runs the case with and without the row. The cost is that a recovered
-signer that missed an activation no longer counts as a complete seal.
+signer that missed an activation neither seals nor deals that configuration, by a model tester's reading.

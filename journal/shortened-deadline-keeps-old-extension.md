@@ -12,5 +12,7 @@ Found by a model tester. After check-ins on a 30-day release, `release set --aft
 
 **Cost.**
 
-- The offset is packed into unused bits of the stored interval, so existing policies keep their bytes. Earlier versions read a policy with an offset as having an interval of over 100 million years: their peers do not vote for it, so it fires once 7 of its members are upgraded.
+- The offset is packed into unused bits of the stored interval, so existing policies keep their bytes. Earlier versions read a policy with an offset as having an interval of over 100 million years: wire version 3 keeps them from connecting.
 - If a shortening has an unknown outcome and takes effect later, check-ins from between count as earlier by the offset. It never fires before the deadline that `release set` showed.
+
+The test first used an interval of 20 s, and failed because its set-up can take over 10 s. With 60 s its upper bound is as strict (model-reviewed), but it accepts a deadline 30 s early instead of 10 s.

@@ -341,7 +341,12 @@ defineStep("after a wipe, the phrase recovers the records and the release", asyn
 
 defineStep("an outage is never shown as a saved check-in or a complete inbox", async () => {
   await waitUntil(() => fs.existsSync(getVariable("TIWA_TEST_OUTAGE_PERMIT")));
-  runCommand(owner, "cluster", "down", "--dir", path.dirname(NETWORK_FILE));
+  // `unconfirmed.test.js` needs a crash. After a clean stop, 6 members confirm a record.
+  const clusterDirectory = path.dirname(NETWORK_FILE);
+  for (const { pid } of runCommand(owner, "cluster", "status", "--dir", clusterDirectory).peers) {
+    process.kill(pid, "SIGKILL");
+  }
+  runCommand(owner, "cluster", "down", "--dir", clusterDirectory);
   await owner.clickButtons("Check in");
   await owner.page
     .getByRole("alert")
