@@ -13,7 +13,7 @@ use super::{
     consent::{attach_consent, request_missing_consent},
     desktop::open_with_default_application,
     inbox::mark_read,
-    releases::{describe_cached_releases, dismiss_change, publish_report},
+    releases::{describe_cached_releases, dismiss_change, publish_report, remove_change},
     transfers::{ContentSource, read_text},
     unlocked::UnlockedVault,
 };
@@ -148,7 +148,7 @@ async fn dispatch_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Valu
         VaultCall::ReviewRelease { name } => {
             let report = vault.refresh_record(&name).await?;
             vault.mark_releases_seen(&report);
-            dismiss_change(unlocked, &name);
+            remove_change(unlocked, &name);
             return Ok(publish_report(unlocked, report, false));
         }
         VaultCall::CheckIn => return run_check_in(unlocked).await,

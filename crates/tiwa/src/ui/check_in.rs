@@ -35,7 +35,9 @@ pub fn dismiss_outcome(unlocked: &UnlockedVault) {
 
 fn describe_outcome(result: &Result<Value>) -> Value {
     let rows = result.iter().filter_map(|report| report["releases"].as_array()).flatten();
+    let fired_rows = rows.clone().filter(|row| row["state"] == "fired");
     json!({
+        "fired_names": Vec::from_iter(fired_rows.map(|row| &row["name"])),
         "time_unix_ms": Timestamp::now().as_millisecond(),
         "saved_count": rows.filter(|row| row["state"] == "saved").count(),
         "failure": result.as_ref().map_or_else(describe_failure, |report| report["failure"].clone()),

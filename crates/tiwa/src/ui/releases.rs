@@ -2,7 +2,10 @@
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use tiwa_client::{Vault, vault::ReleaseReport};
+use tiwa_client::{
+    Vault,
+    vault::{ExternalChange, ReleaseReport},
+};
 
 use super::unlocked::{UnlockedVault, describe_failure};
 use crate::commands::{
@@ -18,15 +21,19 @@ pub fn describe_cached_releases(vault: &Vault) -> Result<Value> {
 }
 
 /// Describes a report from the network. A release whose deadline it lacks gets the cached one,
-/// without `is_confirmed`. Changes stay in the status until they are dismissed, so a reload keeps them.
+/// without `is_confirmed`. Changes stay in the status until they are dismissed, so a reload keeps
+/// them. After a lock, the next report finds them again.
 pub fn publish_report(unlocked: &UnlockedVault, report: ReleaseReport, is_check_in: bool) -> Value {
     let changes = list_external_changes(&unlocked.vault, &report);
+    let uncancelled = report.releases.iter().filter(|release| release.state.is_ok());
+    for release in uncancelled.filter(|release| is_shown_as_cancelled(unlocked, &release.name)) {
+        remove_change(unlocked, &release.name);
+    }
     for change in &changes {
         unlocked.update_status(|status| {
             status[CHANGES_FIELD][&change.name] = json!(change.is_cancelled)
         });
     }
-    unlocked.vault.mark_cancellations_seen(&changes);
     let cached = unlocked.vault.list_cached_releases().map_or(Vec::new(), |cached| cached.releases);
     let mut json = convert_report(report, is_check_in);
     for row in json["releases"].as_array_mut().into_iter().flatten() {
@@ -42,8 +49,20 @@ pub fn publish_report(unlocked: &UnlockedVault, report: ReleaseReport, is_check_
     json
 }
 
+/// Ends the notice of a change. A cancellation is then not reported again.
 pub fn dismiss_change(unlocked: &UnlockedVault, name: &str) {
+    let is_cancelled = is_shown_as_cancelled(unlocked, name);
+    unlocked.vault.mark_cancellations_seen(&[ExternalChange { name: name.into(), is_cancelled }]);
+    remove_change(unlocked, name);
+}
+
+/// Removes the notice of a change until a report finds that change again.
+pub fn remove_change(unlocked: &UnlockedVault, name: &str) {
     unlocked.remove_status_entry(CHANGES_FIELD, name);
+}
+
+fn is_shown_as_cancelled(unlocked: &UnlockedVault, name: &str) -> bool {
+    unlocked.get_status_entry(CHANGES_FIELD, name) == true
 }
 
 fn convert_report(report: ReleaseReport, is_check_in: bool) -> Value {

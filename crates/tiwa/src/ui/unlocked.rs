@@ -116,6 +116,11 @@ impl UnlockedVault {
         self.update_status(|status| status[name] = value);
     }
 
+    /// Returns `key` of the object in the status field `name`, or null.
+    pub fn get_status_entry(&self, name: &str, key: &str) -> Value {
+        self.status.borrow()[name][key].clone()
+    }
+
     /// Removes `key` from the object in the status field `name`.
     pub fn remove_status_entry(&self, name: &str, key: &str) {
         self.update_status(|status| {

@@ -36,7 +36,7 @@ const lawyer = await startDevice("lawyer");
 let recoveryPhrase = "";
 
 /**
- * @param {Device} device
+ * @param {Pick<Device, "environment">} device
  * @param {string[]} commandArguments
  */
 function runCommand(device, ...commandArguments) {
@@ -277,7 +277,7 @@ defineStep("a check-in by keyboard reports a firing, and works during an upload"
   await owner.checkLayout("fired");
   for (let index = 0; index < 8; index++) await owner.page.keyboard.press("Tab");
   await owner.page.keyboard.press("Enter");
-  await owner.waitForText("Too late: the release has fired");
+  await owner.waitForText(`Too late: the release has fired for “${PAGE_NAME}”`);
   const videoPath = writeInput("interview.mp4", MARKER);
   fs.truncateSync(videoPath, 150_000_000);
   await owner.dropPaths(videoPath);
@@ -316,6 +316,33 @@ defineStep("unlocking reads each record separately, and then confirms the deadli
   await owner.waitForText("Next deadline");
   const listings = ["cached", "cached_and_new", "list_cached_releases"];
   assert.deepEqual(new Set(calls), new Set([...listings, DIRECTORY_NAME, PAGE_NAME, "will.txt"]));
+});
+
+defineStep("replacing a fired record is refused, without a dialog", async () => {
+  await owner.dropPaths(writeInput(PAGE_NAME, "replacement"));
+  await owner.waitForText("the record can no longer be changed or removed");
+});
+
+defineStep("another device's cancellation is reported until it is dismissed", async () => {
+  const [name, notice] = ["note.txt", "Another device may have cancelled the release of"];
+  runCommand(owner, "put", writeInput(name, "note"));
+  runCommand(owner, "release", "set", name, "--after", "30d", "--to", AGE_ADDRESS, "--yes");
+  const copiedHome = path.join(inputDirectory, "copied-home");
+  fs.cpSync(owner.environment.TIWA_HOME, copiedHome, { recursive: true });
+  const environment = { ...owner.environment, TIWA_HOME: copiedHome };
+  runCommand({ environment }, "release", "cancel", name, "--yes");
+  await owner.callApi("vault", { method: "refresh_record", name });
+  await owner.waitForText(notice);
+  await owner.clickButtons("Lock");
+  await owner.fillFields({ Passphrase: PASSPHRASE });
+  await owner.clickButtons("Unlock");
+  await owner.waitForText("Check in within");
+  await owner.callApi("vault", { method: "refresh_record", name });
+  await owner.waitForText(notice);
+  await owner.callApi("vault", { method: "dismiss_change", name });
+  assert.deepEqual(runCommand(owner, "release", "list").changes, []);
+  runCommand(owner, "rm", name, "--yes");
+  await owner.clickButtons("Settings");
 });
 
 defineStep("after a wipe, the phrase recovers the records and the release", async () => {

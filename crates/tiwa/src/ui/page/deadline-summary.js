@@ -1,7 +1,7 @@
 // Decides what the check-in bar says.
 
 import { readClockMs } from "./clock.js";
-import { formatCount, formatDuration, formatFailure, formatTime } from "./format.js";
+import { formatCount, formatDuration, formatFailure, formatNames, formatTime } from "./format.js";
 
 /** @import { Severity } from "./dom.js" */
 /** @import { CheckInOutcome, ListedRelease, ReleaseList } from "./types.js" */
@@ -89,10 +89,14 @@ export function summarizeReleases(list, { isApproaching, hasAlert }) {
  * @param {CheckInOutcome} outcome
  * @returns {[Severity, string]}
  */
-export function describeOutcome({ saved_count, failure }) {
+export function describeOutcome({ saved_count, fired_names, failure }) {
   const saved = saved_count ? `Check-in saved for ${formatCount(saved_count, "release")}.` : "";
   if (failure?.kind === "unavailable" && saved_count === 0) {
     return ["danger", formatFailure({ kind: "unavailable", message: "the check-in is NOT saved" })];
+  }
+  if (failure?.kind === "fired") {
+    const message = `too late: the release has fired for ${formatNames(fired_names)}`;
+    return ["danger", `${formatFailure({ kind: "fired", message })} ${saved}`];
   }
   if (failure) return ["danger", `${formatFailure(failure)} ${saved}`];
   return saved ? ["success", saved] : ["neutral", "You have no release to postpone."];

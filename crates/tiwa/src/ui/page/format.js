@@ -11,6 +11,7 @@ const UNIT_SECONDS = [
 ];
 const SIZE_UNITS = ["kB", "MB", "GB", "TB"];
 const MAX_LISTED_NAMES = 5;
+const UNREACHABLE_PATTERN = /no guard is reachable.*/;
 
 /**
  * The next step for each `Failure.kind`.
@@ -110,7 +111,12 @@ export function formatRecipients(addresses, { contacts, former_addresses }) {
 /** @param {Failure} failure */
 export function formatFailure({ kind, message }) {
   // The address and the socket error of each guard would not help this page's users.
-  const text = message.replace(/no guard is reachable.*/, "the network is unreachable");
+  const text = message.replace(UNREACHABLE_PATTERN, "the network is unreachable");
   const sentence = text.charAt(0).toUpperCase() + text.slice(1).replace(/\.$/, "");
   return `${sentence}. ${HINTS[kind] ?? ""}`.trim();
+}
+
+/** @param {Failure?} failure */
+export function isNetworkUnreachable(failure) {
+  return UNREACHABLE_PATTERN.test(failure?.message ?? "");
 }

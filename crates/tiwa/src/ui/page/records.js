@@ -22,7 +22,7 @@ import { describeContent, formatFailure, formatName } from "./format.js";
 import { refreshAfterChange, refreshRecords } from "./refresh.js";
 import { editRelease } from "./release-dialogs.js";
 import { createTokenNotice } from "./settings.js";
-import { invitationFailure, profile, records, releases, Store } from "./store.js";
+import { hasReleaseFired, invitationFailure, profile, records, releases, Store } from "./store.js";
 import { createUploadButton } from "./uploads.js";
 
 /** @import { Failure, StoredRecord } from "./types.js" */
@@ -50,7 +50,7 @@ function removeRecord({ name, has_release }) {
 /** @param {StoredRecord} record */
 function createRecordRow(record) {
   const { name, has_release } = record;
-  const isFired = releases.value.items.some((item) => item.name === name && item.state === "fired");
+  const isFired = hasReleaseFired(name);
   return createRow({
     icon: record.is_directory ? "directory" : "file",
     title: formatName(name),

@@ -4,6 +4,7 @@
 import { callVault, toFailure } from "./api.js";
 import { readClockMs, sleep } from "./clock.js";
 import { getRemainingMs, MAX_CURRENT_AGE_MS } from "./deadline-summary.js";
+import { isNetworkUnreachable } from "./format.js";
 import { checkInOutcome, records, releases } from "./store.js";
 
 /** @import { ReleaseReport } from "./types.js" */
@@ -198,18 +199,25 @@ export function startRefresh() {
   scheduleRetry(0);
 }
 
-/** @param {number} retryCount The retries since the list was last complete and current. */
+/**
+ * @param {number} retryCount The retries since the list was last complete and current, or the
+ *   network unreachable. A retry that reaches no guard links no records, so those have no limit.
+ */
 function scheduleRetry(retryCount) {
   const retryIfUnresolved = async () => {
+    if (isNetworkUnreachable(records.value.failure)) pollCatalog();
     const { items, failure, isLoading } = releases.value;
     const unresolved = items.filter(
       (item) => item.state !== "fired" && (!item.remaining_ms || getRemainingMs(item) <= 0),
     );
     if (failure?.kind !== "unavailable" && unresolved.length === 0) return scheduleRetry(0);
-    if (isLoading || retryCount === MAX_RETRY_COUNT) return scheduleRetry(retryCount);
+    const isExhausted = retryCount === MAX_RETRY_COUNT && !isNetworkUnreachable(failure);
+    if (isLoading || isExhausted) return scheduleRetry(retryCount);
     if (failure) await refreshReleases();
     else await Promise.all(unresolved.map((release) => refreshRecord(release.name)));
-    scheduleRetry(retryCount + 1);
+    scheduleRetry(
+      isNetworkUnreachable(releases.value.failure) ? 0 : Math.min(retryCount + 1, MAX_RETRY_COUNT),
+    );
   };
   setTimeout(retryIfUnresolved, MIN_RETRY_DELAY_MS * 2 ** retryCount * (1 + Math.random()));
 }

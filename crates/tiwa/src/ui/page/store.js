@@ -92,3 +92,10 @@ export function resetStores() {
     approaching_names: [],
   });
 }
+
+/** @param {string} name */
+export function hasReleaseFired(name) {
+  const isFired = (/** @type {{name: string, state: string}} */ item) =>
+    item.name === name.normalize("NFC") && item.state === "fired";
+  return releases.value.items.some(isFired);
+}

@@ -100,7 +100,13 @@
  * @property {string | null} [last_error]
  */
 
-/** @typedef {{time_unix_ms: number, saved_count: number, failure: Failure?}} CheckInOutcome */
+/**
+ * @typedef {object} CheckInOutcome
+ * @property {number} time_unix_ms
+ * @property {number} saved_count
+ * @property {string[]} fired_names
+ * @property {Failure?} failure
+ */
 
 /**
  * @typedef {object} Status

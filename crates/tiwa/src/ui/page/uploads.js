@@ -7,7 +7,7 @@ import { createElement, createNotice, createParagraph } from "./dom.js";
 import { formatFailure, formatName, formatNames } from "./format.js";
 import { refreshRecords } from "./refresh.js";
 import { getChosenPath, listDroppedItem } from "./selection.js";
-import { records } from "./store.js";
+import { hasReleaseFired, records } from "./store.js";
 import { transferQueue } from "./transfers.js";
 
 /** @import { UploadEntry } from "./selection.js" */
@@ -47,6 +47,8 @@ function showOverwriteDialog(names) {
  * @param {string} name
  */
 function confirmOverwrite(name) {
+  // The server refuses to replace such a record, and says why.
+  if (hasReleaseFired(name)) return true;
   if (!overwriteQuestion) {
     /** @type {string[]} */
     const names = [];

@@ -1,11 +1,11 @@
-// Expected failures. Only the assertion of a broken promise has a `known issue` message.
+// An open page through an outage that outlasts its limited retries.
 
 import assert from "node:assert/strict";
 import { mock, test } from "node:test";
 
 import { advanceTime, OUTAGE, serveCalls } from "./environment.js";
 import { refreshReleases, startRefresh } from "../../../src/ui/page/refresh.js";
-import { releases } from "../../../src/ui/page/store.js";
+import { records, releases } from "../../../src/ui/page/store.js";
 
 const MINUTE_MS = 60_000;
 
@@ -31,12 +31,12 @@ test("a firing is shown within a minute after a long outage", async () => {
   await refreshReleases();
   await advanceTime(20 * MINUTE_MS);
   isOffline = false;
-  await advanceTime(2 * MINUTE_MS);
+  await advanceTime(MINUTE_MS / 2);
+  const failuresAfterOutage = [releases.value.failure, records.value.failure];
+  await advanceTime(1.5 * MINUTE_MS);
   const stateAfterOneMinute = getShownState();
   await advanceTime(10 * MINUTE_MS);
   assert.equal(getShownState(), "fired");
-
-  const assertPromise = () =>
-    assert.equal(stateAfterOneMinute, "fired", "known issue: the firing is not shown");
-  assert.throws(assertPromise, /known issue: the firing is not shown/);
+  assert.equal(stateAfterOneMinute, "fired");
+  assert.deepEqual(failuresAfterOutage, [null, null]);
 });
