@@ -29,10 +29,8 @@ current configuration with the directory's proof, inside a reply of the usual si
 
 - The leaks under "What a guard can still infer" in `docs/overlay.md`, and the limits in `docs/directory.md`.
 - A guard that reports every circuit as overdue or expired is never replaced by a standby.
-- A guard's memory is bounded only by 8,192 clients times a queue of 16 MiB, and each new connection can
-  ask for a whole snapshot, which the overlay thread encodes.
-- Anonymous connections can hold all 8,192 permits, and a listed peer's handshake needs one too.
-- One client can fill an entry link's 2,048 circuits with incomplete requests.
+- Each new connection can ask for a whole snapshot, which the overlay thread encodes. A guard's memory,
+  permits and circuits are [now bounded](guard-exhaustion.md).
 - A relay does not limit the rate of a neighbour's frames.
 
 No fork, accepted invalid entry, reachable panic, deadlock or logged client address was found.

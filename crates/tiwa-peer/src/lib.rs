@@ -28,6 +28,7 @@ mod onion_keyring;
 mod overlay_driver;
 mod overlay_links;
 mod peer_view;
+mod reply_budget;
 mod resource_usage;
 mod status;
 mod storage_driver;
@@ -36,6 +37,7 @@ mod ticker;
 mod traffic_estimate;
 mod traffic_ledger;
 mod voting_stop;
+mod watchdog;
 
 pub use config::{LogLevel, PeerConfig, check_advertised_address};
 pub use daemon::{raise_open_file_limit, run_observed_peer, run_peer};

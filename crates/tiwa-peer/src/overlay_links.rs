@@ -22,7 +22,7 @@ use tiwa_protocol::{
 use tiwa_transport::{Connection, LinkOptions, LinkSender, TransportError};
 use tokio::{runtime::Handle, sync::mpsc, task::JoinHandle, time::sleep};
 
-use crate::{daemon::PeerContext, peer_view::PeerView};
+use crate::{daemon::PeerContext, peer_view::PeerView, reply_budget::ReplyBudget};
 
 const MAX_QUEUED_EVENTS: usize = 256;
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
@@ -67,6 +67,7 @@ pub struct OverlayLinks {
     spawner: LinkSpawner,
     events: mpsc::Receiver<(LinkId, TaskEvent)>,
     senders: HashMap<LinkId, LinkSender>,
+    reply_budget: ReplyBudget,
     peer_links: HashMap<LinkId, PeerLink>,
     dialers: HashMap<AssignedLink, JoinHandle<()>>,
 }
@@ -101,6 +102,7 @@ impl OverlayLinks {
             spawner: spawner.clone(),
             events,
             senders: HashMap::new(),
+            reply_budget: ReplyBudget::default(),
             peer_links: HashMap::new(),
             dialers: HashMap::new(),
         };
@@ -110,6 +112,10 @@ impl OverlayLinks {
     /// Starts opening newly assigned links, and closes those that have lingered long enough.
     /// Returns whether every assigned link to a reachable peer is open.
     pub fn reconcile_links(&mut self, view: &PeerView, now: MonotonicTime) -> bool {
+        if self.spawner.context.status.watchdog.is_withdrawn() {
+            self.senders.clear();
+            return false;
+        }
         self.dialers.retain(|_, task| !task.is_finished());
         for &assignment in view.links.iter().filter(|link| link.is_outgoing) {
             self.dialers
@@ -160,6 +166,9 @@ impl OverlayLinks {
             }
             TaskEvent::Opened(remote, sender) => {
                 self.senders.insert(link_id, sender);
+                if let Remote::Client(source_id) = remote {
+                    self.reply_budget.add_client_link(link_id, source_id);
+                }
                 if let Remote::Peer(assignment) = remote {
                     // A peer that reconnects replaces its earlier link, so it cannot accumulate links.
                     for (earlier_id, _) in
@@ -182,6 +191,7 @@ impl OverlayLinks {
             }
             TaskEvent::Closed => {
                 self.senders.remove(&link_id);
+                self.reply_budget.remove_link(link_id);
                 self.peer_links.remove(&link_id);
                 LinkEvent::Closed
             }
@@ -205,10 +215,8 @@ impl OverlayLinks {
     }
 
     /// Queues `message`, unless its link is closed.
-    pub fn send_message(&self, link_id: LinkId, message: Vec<u8>) {
-        if let Some(sender) = self.senders.get(&link_id) {
-            sender.send_message(message);
-        }
+    pub fn send_message(&mut self, link_id: LinkId, message: Vec<u8>) {
+        self.reply_budget.send_message(&mut self.senders, link_id, message);
     }
 }
 
@@ -241,7 +249,9 @@ impl LinkSpawner {
             // This fails once the peer has stopped.
             self.context.view.has_changed().ok()?;
             let view = self.context.view.borrow();
-            view.directory.get_peer(remote_id).filter(|_| view.links.contains(&assignment)).cloned()
+            let is_required =
+                view.links.contains(&assignment) && !self.context.status.watchdog.is_withdrawn();
+            view.directory.get_peer(remote_id).filter(|_| is_required).cloned()
         };
         let mut reconnect_delay = MIN_RECONNECT_DELAY;
         while let Some(remote) = find_remote() {

@@ -5,7 +5,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering},
+        atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -68,7 +68,8 @@ enum Output {
 #[derive(Default)]
 struct QueueState {
     queued_bytes: AtomicUsize,
-    is_writing: AtomicBool,
+    /// The length of the batch that has left the queue, and that the socket has not yet accepted.
+    batch_bytes: AtomicUsize,
     overflow: Notify,
 }
 
@@ -109,7 +110,18 @@ impl Connection {
 impl LinkSender {
     /// Whether the socket has not yet accepted an earlier message.
     pub fn is_blocked(&self) -> bool {
-        self.queue.is_writing.load(Ordering::Relaxed)
+        self.queue.batch_bytes.load(Ordering::Relaxed) > 0
+    }
+
+    /// Returns the bytes of all messages that the socket has not yet accepted.
+    pub fn get_unsent_bytes(&self) -> usize {
+        let QueueState { queued_bytes, batch_bytes, .. } = &*self.queue;
+        queued_bytes.load(Ordering::Relaxed) + batch_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Closes the link without sending the queued messages.
+    pub fn abort_link(self) {
+        self.queue.overflow.notify_one();
     }
 
     /// Queues `message` without waiting. If the other side has stopped reading and the queue is
@@ -160,7 +172,7 @@ impl LinkWriter {
                 matches!(self.output, Output::Tcp(_)) && batch.len() < WRITE_BATCH_BYTES;
             next_message = if has_space { self.messages.try_recv().ok() } else { None };
         }
-        self.queue.is_writing.store(true, Ordering::Relaxed);
+        self.queue.batch_bytes.store(batch.len(), Ordering::Relaxed);
         match &mut self.output {
             Output::Tcp(writer) => {
                 for chunk in batch.chunks(self.meter.get_max_chunk_bytes()) {
@@ -177,7 +189,7 @@ impl LinkWriter {
                     .map_err(|_| TransportError::Timeout(QUIC_WRITE_TIMEOUT))??;
             }
         }
-        self.queue.is_writing.store(false, Ordering::Relaxed);
+        self.queue.batch_bytes.store(0, Ordering::Relaxed);
         Ok(())
     }
 }

@@ -34,6 +34,9 @@ use crate::{
 pub(super) const CIRCUIT_LIFETIME: Duration = Duration::from_secs(10);
 /// Most open circuits that arrive on one link.
 const MAX_CIRCUITS_PER_LINK: usize = 2048;
+/// On a full link, a new circuit replaces one of at least this age. A client can keep a circuit
+/// unanswered in ways that no relay detects, such as an invalid layer for a later hop.
+const MIN_EVICTION_AGE: Duration = Duration::from_secs(2);
 
 /// Names a circuit at one relay. It is never reused, so a late reply cannot enter another circuit.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -294,12 +297,18 @@ impl Relay {
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) -> Option<()> {
-        let link = self.links.get_mut(&link_id)?;
-        if link.count_inbound_circuits() >= MAX_CIRCUITS_PER_LINK
-            || link.inbound.contains_key(&cell.circuit_id)
-        {
+        let link = self.links.get(&link_id)?;
+        if link.inbound.contains_key(&cell.circuit_id) {
             return None;
         }
+        if link.count_inbound_circuits() >= MAX_CIRCUITS_PER_LINK {
+            let oldest = *link.inbound.values().min()?;
+            if now < self.circuits.get(&oldest)?.opened_at + MIN_EVICTION_AGE {
+                return None;
+            }
+            self.remove_circuit(oldest);
+        }
+        let link = self.links.get_mut(&link_id)?;
         let is_from_guard = matches!(link.output, LinkOutput::Guard { .. });
         let (hop, instruction) = self.onion_keys.open_create_cell(&cell.body, is_from_guard)?;
         let handle = self.next_handle;

@@ -3,6 +3,5 @@
 mod circuits;
 mod directory_updates;
 mod fairness;
-mod known_issues;
 mod network;
 mod robustness;
