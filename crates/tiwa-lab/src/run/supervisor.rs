@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tiwa::cluster::is_cluster_settled;
+use tiwa::cluster::{is_cluster_settled, iter_pending_changes};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
@@ -73,9 +73,6 @@ pub async fn supervise_testbed(
 
     eprintln!("waiting for the last handoffs");
     let recovery_s = wait_for_recovery(testbed, &mut monitor, &mut meter).await?;
-    if recovery_s.is_none() {
-        eprintln!("warning: the cluster has not settled {RECOVERY_TIMEOUT:?} after the timed part");
-    }
     let exited_peers = testbed.list_exited_peers()?;
     for peer in &exited_peers {
         let period = monitor.get_time().saturating_sub(peer.log_age)..Duration::MAX;
@@ -102,14 +99,22 @@ async fn wait_for_recovery(
     meter: &mut UsageMeter,
 ) -> Result<Option<f64>> {
     let start = Instant::now();
-    while start.elapsed() < RECOVERY_TIMEOUT {
+    loop {
         let mut peers = monitor.take_sample(&testbed.cluster).await?;
         meter.take_sample(&peers, Some(&testbed.emulator));
         peers.retain(|peer| !matches!(testbed.cluster.find_pid(peer.index), Ok(None)));
         if is_cluster_settled(&peers, monitor.get_directory()) {
             return Ok(Some(start.elapsed().as_secs_f64()));
         }
+        if start.elapsed() >= RECOVERY_TIMEOUT {
+            eprintln!(
+                "warning: the cluster has not settled {RECOVERY_TIMEOUT:?} after the timed part"
+            );
+            for change in iter_pending_changes(&peers, monitor.get_directory()) {
+                eprintln!("  {change}");
+            }
+            return Ok(None);
+        }
         sleep(SAMPLE_INTERVAL).await;
     }
-    Ok(None)
 }

@@ -5,6 +5,7 @@
 mod addresses;
 mod directory_link;
 mod membership;
+mod pending_changes;
 mod processes;
 mod roster;
 
@@ -19,7 +20,7 @@ use std::{
 pub use addresses::{PeerAddress, allocate_loopback_addresses};
 use anyhow::{Result, ensure};
 pub use nix::sys::signal::Signal;
-pub use processes::{is_cluster_settled, is_directory_settled};
+pub use pending_changes::{is_cluster_settled, is_directory_settled, iter_pending_changes};
 use rand::CryptoRng;
 use roster::{Roster, RosterEntry};
 use serde::Serialize;

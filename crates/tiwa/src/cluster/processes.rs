@@ -9,10 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::{errno::Errno, sys::signal::kill, unistd::Pid};
-use tiwa_protocol::{
-    directory::Directory,
-    placement::{ShardId, compute_target_configuration},
-};
+use tiwa_peer::{PeerConfig, count_stored_configurations};
 
 use super::{ClusterPeer, LocalCluster, PeerState, Signal};
 
@@ -21,35 +18,6 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
-
-/// Whether no change is pending: `peers` are ready at `directory` and are exactly its peers, and
-/// every shard has its target committee with 9 complete members.
-pub fn is_cluster_settled(peers: &[ClusterPeer], directory: &Directory) -> bool {
-    let is_complete = |peer: &ClusterPeer| {
-        peer.peer_id.zip(peer.status.as_ref()).is_some_and(|(peer_id, status)| {
-            let complete_count = status.shards.iter().filter(|shard| shard.has_all_shares).count();
-            status.is_ready()
-                && status.directory_hash == directory.get_public_hash()
-                && complete_count == directory.get_seat_count(peer_id) as usize
-        })
-    };
-    peers.iter().all(is_complete)
-        && directory.iter_peers().count() == peers.len()
-        && is_directory_settled(directory)
-}
-
-/// Whether every listed peer is reachable and stays, and every shard has its target committee.
-pub fn is_directory_settled(directory: &Directory) -> bool {
-    let has_target = |shard| {
-        let skipped = directory.get_activation(shard).map_or(&[][..], |record| &record.skipped);
-        compute_target_configuration(directory, shard, skipped).seats
-            == directory.get_configuration(shard).seats
-    };
-    directory
-        .iter_peers()
-        .all(|(_, peer)| peer.is_reachable() && peer.has_placement_seed() && peer.drain.is_none())
-        && (0..directory.shard_count()).map(ShardId).all(has_target)
-}
 
 fn find_unready_peer(peers: &[ClusterPeer]) -> Option<&ClusterPeer> {
     let get_hash = |peer: &ClusterPeer| peer.status.as_ref().map(|status| status.directory_hash);
@@ -153,6 +121,18 @@ impl LocalCluster {
         self.wait_until_down(index, POLL_INTERVAL)
     }
 
+    /// Fails if the stopped peer `index` has shares that it has not erased.
+    pub fn verify_erasure(&self, index: usize) -> Result<()> {
+        let config = PeerConfig::load(&self.get_config_path(index))?;
+        let stored_count = count_stored_configurations(&config)?;
+        ensure!(
+            stored_count == 0,
+            "the successors of peer {index} may still need its shares of {stored_count} \
+             configurations; run `tiwa cluster up` and repeat this command"
+        );
+        Ok(())
+    }
+
     /// Stops every peer with SIGTERM, so that it seals its shards. Kills those that remain after 10 s.
     pub fn terminate_peers(&mut self) -> Result<()> {
         let deadline = Instant::now() + TERMINATION_TIMEOUT;
@@ -191,7 +171,8 @@ impl LocalCluster {
         {
             return Ok(Some(child.id()));
         }
-        Ok(self.get_peer(index)?.pid.filter(|&pid| pid > 0))
+        let status = self.get_peer(index)?.status.filter(|status| status.pid > 0);
+        Ok(status.map(|status| status.get_local_pid()).transpose()?)
     }
 
     fn wait_until_down(&self, index: usize, poll_interval: Duration) -> Result<()> {

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 use tempfile::TempDir;
 use tiwa::cluster::{
-    LOCAL_LINK_RATE, LocalCluster, allocate_loopback_addresses, is_cluster_settled,
+    LOCAL_LINK_RATE, LocalCluster, allocate_loopback_addresses, iter_pending_changes,
 };
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_tiwa");
@@ -51,12 +51,11 @@ pub async fn wait_until_settled(cluster: &LocalCluster) {
             (cluster.fetch_directory().await.unwrap(), cluster.list_peers().unwrap());
         let mut reports =
             peers.iter().flat_map(|peer| &peer.status).flat_map(|status| &status.shards);
-        if is_cluster_settled(&peers, &directory)
-            && reports.all(|report| report.unerased_count == 0)
-        {
+        let changes = Vec::from_iter(iter_pending_changes(&peers, &directory));
+        if changes.is_empty() && reports.all(|report| report.unerased_count == 0) {
             return;
         }
-        assert!(Instant::now() < deadline, "the cluster did not settle: {peers:?}");
+        assert!(Instant::now() < deadline, "the cluster did not settle: {changes:?}, {peers:?}");
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
 }
