@@ -7,6 +7,9 @@ use tiwa_protocol::directory::*;
 use crate::{checker::Violation, network::Network};
 
 const TWO_DAYS_MS: i64 = 2 * 86_400_000;
+pub const HOUR_MS: u64 = 3_600_000;
+/// A release must fire within this time of its deadline.
+pub const MAX_LAG_MS: i64 = 600_000;
 const AUTHORITIES: Range<usize> = 0..AUTHORITY_COUNT;
 
 fn set_clock_offsets(network: &mut Network, indexes: Range<usize>, offset_ms: i64) {
@@ -35,6 +38,25 @@ fn start_network_ahead(seed: u64) -> Network {
     set_clock_offsets(&mut network, AUTHORITIES, TWO_DAYS_MS);
     restart_authorities(&mut network, 1_000);
     assert!(matches!(network.checker.violations[..], [Violation::FutureTime(_), ..]));
+    network
+}
+
+/// Returns the true time minus the time of the latest epoch, after a minute of operation.
+pub fn measure_lag_ms(network: &mut Network) -> i64 {
+    network.run_for_ms(50_000);
+    let epoch_count = network.epochs.len();
+    network.run_for_ms(10_000);
+    assert!(network.epochs.len() > epoch_count, "the directory is stalled");
+    network.get_wall_time_ms() as i64 - network.get_latest_epoch().time_ms() as i64
+}
+
+/// Stops all authorities for 2 hours, and starts them with `offset_ms` on 9 wall clocks.
+pub fn restart_with_clock_offset(offset_ms: i64) -> Network {
+    let mut network = Network::start_peers(AUTHORITY_COUNT, 1);
+    (0..AUTHORITY_COUNT).for_each(|index| network.kill_host(index));
+    network.run_for_ms(2 * HOUR_MS);
+    network.hosts[..9].iter_mut().for_each(|host| host.clock_offset_ms = offset_ms);
+    (0..AUTHORITY_COUNT).for_each(|index| network.start_host(index));
     network
 }
 
@@ -159,5 +181,26 @@ fn corrected_clocks_set_back_a_log_that_is_ahead() {
         set_clock_offsets(&mut network, AUTHORITIES, TWO_DAYS_MS);
         network.run_for_ms(12_000);
         assert_lag(&mut network, 0..1_000);
+    }
+}
+
+#[test]
+fn network_time_recovers_once_the_slow_clocks_of_a_cold_start_are_corrected() {
+    let mut network = restart_with_clock_offset(-(HOUR_MS as i64));
+    network.run_for_ms(30_000);
+    network.hosts.iter_mut().for_each(|host| host.clock_offset_ms = 0);
+    let lag_ms = measure_lag_ms(&mut network);
+    assert!(lag_ms < MAX_LAG_MS, "the network time is behind by {lag_ms} ms");
+}
+
+#[test]
+fn fast_minority_of_a_cold_start_is_followed_only_if_all_clocks_confirm_it() {
+    let mut network = Network::start_peers(AUTHORITY_COUNT, 41);
+    set_clock_offsets(&mut network, 0..4, TWO_DAYS_MS);
+    restart_authorities(&mut network, HOUR_MS);
+    for (fast_count, offset_ms) in [(4, TWO_DAYS_MS), (12, TWO_DAYS_MS), (13, TWO_DAYS_MS / 2)] {
+        set_clock_offsets(&mut network, 0..fast_count, offset_ms);
+        network.run_for_ms(16_000);
+        assert_lag(&mut network, 0..2_000);
     }
 }

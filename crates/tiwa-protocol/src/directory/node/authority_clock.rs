@@ -41,6 +41,9 @@ struct RunningClock {
     unverified_ms: u64,
     /// Whether a cold start rejected the wall clocks, so that the time omits the outage.
     is_outage_omitted: bool,
+    /// The wall clocks that were ahead of the time in this authority's cold start. `None` until the
+    /// poll of that start is complete.
+    outvoted_clocks: Option<Vec<SteadyClock>>,
 }
 
 impl AuthorityClock {
@@ -149,6 +152,7 @@ impl RunningClock {
             started_at: now,
             unverified_ms: time_ms.saturating_sub(min_time_ms),
             is_outage_omitted: false,
+            outvoted_clocks: Some(Vec::new()),
         }
     }
 
@@ -159,7 +163,9 @@ impl RunningClock {
                 let running = Self::new(epoch_time_ms.max(min_time_ms), min_time_ms, now);
                 Self { is_outage_omitted: true, ..running }
             }
-            Some(min_time_ms) => Self::new(estimate_ms, min_time_ms, now),
+            Some(min_time_ms) => {
+                Self { outvoted_clocks: None, ..Self::new(estimate_ms, min_time_ms, now) }
+            }
             // Genesis has no time.
             None if context.directory.epoch() == 0 => Self::new(estimate_ms, estimate_ms, now),
             None => Self::new(estimate_ms, epoch_time_ms, now),
@@ -170,6 +176,7 @@ impl RunningClock {
         let now = context.now;
         if now >= self.started_at + CORRECTION_PERIOD {
             (self.unverified_ms, self.is_outage_omitted) = (0, false);
+            self.outvoted_clocks = Some(Vec::new());
         }
         let own_time_ms = self.clock.get_time_ms(now);
         let own_min_time_ms = own_time_ms.saturating_sub(self.unverified_ms);
@@ -189,6 +196,20 @@ impl RunningClock {
             {
                 (time_ms, self.is_outage_omitted) = (wall_time_ms, false);
             }
+        }
+        let outvoted_clocks = self.outvoted_clocks.get_or_insert_with(|| {
+            let reported = poll.collect_times(None, |report| Some(report.wall_time_ms), now);
+            let later_times = reported.iter_times_after(own_time_ms + MAX_CLOCK_OFFSET_MS);
+            later_times.map(|time_ms| SteadyClock::new(time_ms, now)).collect()
+        });
+        // Every clock now confirms one that the cold start rejected, so the majority was slow.
+        if let Some(wall_time_ms) =
+            wall_times.find_agreed_median(wall_times.count_times().max(quorum))
+            && wall_time_ms > time_ms.saturating_add(MAX_CLOCK_OFFSET_MS)
+            && (outvoted_clocks.iter())
+                .any(|clock| clock.get_time_ms(now).abs_diff(wall_time_ms) <= MAX_CLOCK_OFFSET_MS)
+        {
+            time_ms = wall_time_ms;
         }
         self.clock.set_time(time_ms, now);
         self.unverified_ms = time_ms.saturating_sub(min_time_ms);

@@ -98,6 +98,10 @@ impl SortedTimes {
         self.0.get(self.0.len().checked_sub(rank)?).copied()
     }
 
+    pub fn iter_times_after(&self, min_time_ms: u64) -> impl Iterator<Item = u64> {
+        self.0.iter().copied().filter(move |&time_ms| time_ms > min_time_ms)
+    }
+
     /// Returns the latest `count` times that are within [`MAX_CLOCK_OFFSET_MS`] of each other.
     pub fn find_agreement(&self, count: usize) -> Option<&[u64]> {
         self.0.windows(count).rfind(|times| times[count - 1] - times[0] <= MAX_CLOCK_OFFSET_MS)
