@@ -14,6 +14,7 @@ use tiwa_protocol::{
     placement::ConfigurationId,
     register::{IncomingRequest, RecordStore, StoreError},
     release::encode_guard_heartbeat,
+    time::MonotonicTime,
 };
 use tiwa_storage::DiskStore;
 use tokio::{sync::mpsc, time::MissedTickBehavior};
@@ -26,6 +27,7 @@ use crate::{
     directory_driver::DirectoryCommand,
     feed_server::FeedQuery,
     logging::log_untimed_warning,
+    overdue_releases::OverdueReleaseMonitor,
     peer_view::PeerView,
     status::DiskThread,
 };
@@ -41,6 +43,9 @@ const TIMER_INTERVAL: Duration = Duration::from_millis(100);
 const BACKLOG_THRESHOLD: Duration = Duration::from_secs(1);
 /// After 10 minutes, 7 members' confirmations are enough to erase a configuration.
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(660);
+/// A new guard waits this long for its store to be empty. Rows that an unconfirmed shard needs can
+/// stay indefinitely, and the directory already counts on the guard.
+const PROMOTION_ERASURE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct StorageChannels {
     pub context: Arc<PeerContext>,
@@ -74,6 +79,8 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
     let (mut has_logged_error, mut has_logged_capacity, mut departed_at) = (false, false, None);
     let (mut inbox_empty_at, mut has_missing_seals) = (clock.now(), false);
     let mut sync_duration = Duration::ZERO;
+    let mut overdue_releases = OverdueReleaseMonitor::default();
+    let (mut stated_is_full, mut guard_since) = (None, None);
     let (mut guard_heartbeats, heartbeat) =
         (context.guard_heartbeats.subscribe(), encode_guard_heartbeat());
     loop {
@@ -113,6 +120,10 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
         }
         if is_tick {
             store.store.update_capacity();
+            let is_full = store.is_full();
+            if stated_is_full.replace(is_full) != Some(is_full) {
+                channels.send_command(DirectoryCommand::SetStoreFull(is_full)).await;
+            }
             if store.is_full() && !std::mem::replace(&mut has_logged_capacity, true) {
                 log_untimed_warning(format_args!(
                     "{path:?} is full, so the peer refuses new records and seats"
@@ -123,7 +134,10 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
                 host.handle_peer_message(&mut store, guard_id, &heartbeat, clock.now(), &mut rng);
             }
             host.handle_timeout(&mut store, clock.now(), &mut rng);
-            publish_status(&context, &view, &host, &mut store);
+            overdue_releases.handle_tick(&mut store, &view.directory, clock.now());
+            let is_guard = view.get_role() == Some(Role::Guard);
+            guard_since = is_guard.then(|| guard_since.unwrap_or(clock.now()));
+            publish_status(&context, &view, &host, &mut store, guard_since);
             let seals = host.get_missing_seals().to_vec();
             if std::mem::replace(&mut has_missing_seals, !seals.is_empty()) || has_missing_seals {
                 channels.send_command(DirectoryCommand::SetMissingSeals(seals, clock.now())).await;
@@ -134,6 +148,7 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
             Ok(true) => {
                 view = views.borrow_and_update().clone();
                 let incarnation = view.get_incarnation().map(|(_, incarnation)| incarnation);
+                host.set_rejoined(view.has_rejoined);
                 host.handle_directory(
                     &mut store,
                     view.directory.clone(),
@@ -180,12 +195,10 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
         if let Some(error) = host.poll_store_error() {
             log_store_error(&error, &mut has_logged_error);
         }
-        // A revoked peer without a seat can never announce itself again, so no handoff can use its
-        // shares.
-        if view.membership == Membership::Refused(EntryError::Revoked) {
+        if let Some(cause) = find_permanent_refusal(&view) {
             drop(store);
             DiskStore::erase_store(&path).map_err(PeerError::for_file(&path))?;
-            return Err(PeerError::Departed(DepartureCause::Revoked));
+            return Err(PeerError::Departed(cause));
         }
         if is_tick && view.membership == Membership::Departed {
             let held_count = store.list_configurations().len();
@@ -199,6 +212,19 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
                 )));
             }
         }
+    }
+}
+
+/// Returns why a peer without a seat can never announce itself again, so that no handoff can use its
+/// shares.
+fn find_permanent_refusal(view: &PeerView) -> Option<DepartureCause> {
+    match view.membership {
+        Membership::Refused(EntryError::Revoked) => Some(DepartureCause::Revoked),
+        // An old directory may lack the group.
+        Membership::Refused(EntryError::UnknownGroup(group)) => {
+            view.directory.groups().get(usize::from(group.0)).map(|_| DepartureCause::GroupExpelled)
+        }
+        _ => None,
     }
 }
 
@@ -258,11 +284,13 @@ fn publish_status(
     view: &PeerView,
     host: &ShardHost,
     store: &mut impl RecordStore,
+    guard_since: Option<MonotonicTime>,
 ) {
     let shards = host.get_status();
-    let is_guard = view.get_role() == Some(Role::Guard);
-    let is_serving = if is_guard {
-        store.list_configurations().is_empty()
+    let is_guard = guard_since.is_some();
+    let is_serving = if let Some(since) = guard_since {
+        context.clock.now() >= since + PROMOTION_ERASURE_TIMEOUT
+            || store.list_configurations().is_empty()
     } else {
         let serving_count = shards.iter().filter(|shard| shard.is_serving).count();
         view.get_peer_id()

@@ -17,7 +17,7 @@ const GRACE_PERIOD_MS: u64 = GRACE_PERIOD.as_millis() as u64;
 /// Connected members that are all due form a quorum sooner than this.
 pub(super) const MAX_QUORUM_DELAY: Duration = Duration::from_secs(2);
 /// A committee that is unreachable for longer has had an outage.
-const OUTAGE_THRESHOLD: Duration = Duration::from_secs(10);
+pub(super) const OUTAGE_THRESHOLD: Duration = Duration::from_secs(10);
 /// A longer interval between observations shows that this member was not serving.
 const MAX_OBSERVATION_INTERVAL: Duration = Duration::from_secs(2);
 /// An outage has lasted up to this long when the directory lists it, or is found to be stalled.
@@ -31,7 +31,7 @@ const HISTORY_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Reachability {
     Reachable,
-    /// It lists no live guard, or under 7 live members.
+    /// It lists no live guard or under 7 live members, or its guards send no heartbeats.
     Unreachable,
     /// It is stalled, or this member is cut off from it.
     Unknown,
@@ -143,7 +143,7 @@ impl OutageTracker {
 
     /// Records that no guard's heartbeat has arrived for `silence`.
     pub fn observe_guard_silence(&mut self, silence: Duration, time_ms: u64) {
-        // After that the directory decides, since owners may reach this member through other relays.
+        // After that the reachability decides, since owners may reach this member through other relays.
         let is_recent = silence < OUTAGE_THRESHOLD + 2 * DETECTION_DELAY;
         self.guard_heartbeat_ms =
             is_recent.then(|| time_ms.saturating_sub(silence.as_millis() as u64));
@@ -154,6 +154,17 @@ impl OutageTracker {
 
     pub fn record_outage_end(&mut self, time_ms: u64) {
         self.grace_end_ms = self.grace_end_ms.max(time_ms.saturating_add(GRACE_PERIOD_MS));
+    }
+
+    /// Returns the end of the grace period, if that is after `time_ms`.
+    pub fn get_grace_end_ms(&self, time_ms: u64) -> Option<u64> {
+        (self.grace_end_ms > time_ms).then_some(self.grace_end_ms)
+    }
+
+    /// Joins a grace period of other members, which ends at `end_ms`.
+    pub fn adopt_grace_period(&mut self, end_ms: u64, time_ms: u64) {
+        let max_end_ms = time_ms.saturating_add(GRACE_PERIOD_MS);
+        self.grace_end_ms = self.grace_end_ms.max(end_ms.min(max_end_ms));
     }
 
     /// Writes the service history during a grace period, so that restarts cannot renew that without

@@ -13,6 +13,7 @@ use super::{
         DETECTION_DELAY, OutageTracker, Reachability, find_joint_restart_ms, has_live_guard,
         has_live_quorum,
     },
+    guard_heartbeats::GuardHeartbeats,
     seat::ReleaseSeat,
     service_history::ServiceHistory,
 };
@@ -41,7 +42,7 @@ pub(crate) struct ReleaseHost {
     outages: BTreeMap<ShardId, OutageTracker>,
     /// The histories of former seats and processes. `None` until the first tick loads them.
     inactive_histories: Option<BTreeMap<ShardId, ServiceHistory>>,
-    guard_heartbeat_at: Option<MonotonicTime>,
+    guard_heartbeats: GuardHeartbeats,
     deliveries: Deliveries,
     feed_cache: FeedCache,
     outbox: Outbox,
@@ -50,6 +51,8 @@ pub(crate) struct ReleaseHost {
     /// The latest epoch, and when it arrived.
     latest_epoch: Option<(u64, MonotonicTime)>,
     has_live_guard: bool,
+    /// The time of the groups' latest abandonment of a shard, or 0.
+    abandonment_ms: u64,
     /// The network time at the latest tick.
     tick_time_ms: u64,
 }
@@ -72,6 +75,9 @@ impl ReleaseHost {
     ) {
         member.observe_network_time(directory.time_ms(), now);
         self.has_live_guard = has_live_guard(directory);
+        let abandonment_times =
+            directory.iter_abandoned_configurations().map(|(_, time_ms)| time_ms);
+        self.abandonment_ms = abandonment_times.max().unwrap_or(0);
         if self.latest_epoch.is_none() {
             for shard in directory.iter_seated_shards(peer_id) {
                 if !has_live_quorum(directory, &directory.get_configuration(shard)) {
@@ -106,7 +112,7 @@ impl ReleaseHost {
         let context = &mut Context { member, store, directory, outbox, now, time_ms };
         let is_guard = directory.get_peer(from).is_some_and(|peer| peer.role == Role::Guard);
         if is_guard && batch.is_empty() {
-            self.guard_heartbeat_at = Some(now);
+            self.guard_heartbeats.record_heartbeat(from, now);
             return Ok(());
         }
         let bucket = self.sender_buckets.entry(from).or_default();
@@ -130,6 +136,16 @@ impl ReleaseHost {
                         result = seat
                             .handle_message(context, outages, sender, record_id, message)
                             .and(result);
+                    }
+                }
+                (ReleaseMessage::GraceEnd(end_ms), Some(seat)) => {
+                    if let Some(sender) = seat.position.configuration.find_member_index(from)
+                        && let Some(end_ms) = seat.grace_exchange.add_report(sender, end_ms)
+                    {
+                        self.outages
+                            .entry(about.shard)
+                            .or_default()
+                            .adopt_grace_period(end_ms, time_ms);
                     }
                 }
                 (request, Some(seat)) => {
@@ -172,6 +188,7 @@ impl ReleaseHost {
         }
         let is_advancing =
             self.latest_epoch.is_some_and(|(_, time)| now < time + DIRECTORY_STALL_TIMEOUT);
+        let is_guard_outage = self.guard_heartbeats.is_outage(directory, peer_id, now);
         let backward_step_ms =
             std::mem::replace(&mut self.tick_time_ms, time_ms).saturating_sub(time_ms);
         let histories =
@@ -186,6 +203,7 @@ impl ReleaseHost {
                 seat.restart_stall_timeouts(now);
             }
             let reachability = match (is_advancing, has_quorum && self.has_live_guard) {
+                _ if is_guard_outage => Reachability::Unreachable,
                 (false, _) => Reachability::Unknown,
                 (true, false) => Reachability::Unreachable,
                 (true, true) => Reachability::Reachable,
@@ -196,14 +214,15 @@ impl ReleaseHost {
             if let Some(end_ms) = find_joint_restart_ms(directory, &seat.position.configuration) {
                 outages.record_outage_end(end_ms);
             }
-            if let Some(heartbeat_at) = self.guard_heartbeat_at {
-                outages.observe_guard_silence(now.duration_since(heartbeat_at), time_ms);
+            if let Some(silence) = self.guard_heartbeats.get_silence(now) {
+                outages.observe_guard_silence(silence, time_ms);
             }
             outages.observe_reachability(reachability, now, time_ms);
             outages.save_history(context.store, *id);
             if backward_step_ms > MAX_BACKWARD_STEP_MS {
                 ReleaseSeat::schedule_releases(context, *id);
             }
+            seat.repeat_deliveries(context, self.abandonment_ms);
             if let Err(error) = seat.handle_timeout(context, outages, &mut self.deliveries) {
                 (*slot, result) = (None, Err(error));
             }

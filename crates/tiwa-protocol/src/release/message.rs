@@ -47,6 +47,8 @@ pub enum ReleaseMessage {
     GetEnvelopes(FeedId, Vec<Digest>),
     /// The requested envelopes that the member holds.
     Envelopes(FeedId, Vec<Envelope>),
+    /// Between members of a new configuration: the network time at which the sender's grace period ends.
+    GraceEnd(u64),
 }
 
 /// How far one envelope's delivery to one feed member has advanced.

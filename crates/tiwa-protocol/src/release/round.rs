@@ -25,7 +25,7 @@ use crate::{
     time::MonotonicTime,
 };
 
-/// A round that has not fired after this long needs a handoff, which clears split votes.
+/// A round that has not fired after this long needs a handoff, which clears the votes.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Each poll waits this much longer than the one before, up to [`MAX_POLL_INTERVAL`].
 const POLL_INTERVAL_STEP: Duration = Duration::from_secs(2);
@@ -39,7 +39,7 @@ pub(super) struct Round {
     poll_count: u32,
     /// Each member's latest `Due`, this member's included.
     due_ballots: BTreeMap<MemberIndex, Ballot>,
-    /// Each member's first valid vote.
+    /// Each member's first valid vote, or its later one with a higher check-in.
     votes: BTreeMap<MemberIndex, (Ballot, Signature)>,
     acknowledgements: BTreeSet<MemberIndex>,
     /// `Fired` messages, which are verified once this member has fired.
@@ -99,7 +99,7 @@ impl Round {
         match message {
             RoundMessage::Due(ballot) => drop(self.due_ballots.insert(from, ballot)),
             RoundMessage::Vote(ballot, signature) => {
-                if !self.votes.contains_key(&from)
+                if self.is_vote_new(from, &ballot)
                     && ballot.record_id == self.record_id
                     && ballot.verify(&position.configuration, from, &signature).is_ok()
                 {
@@ -137,7 +137,9 @@ impl Round {
             if self.due_ballots.insert(own_index, ballot) != Some(ballot) {
                 messages.push(RoundMessage::Due(ballot));
             }
-            if self.due_ballots.values().filter(|&&other| other == ballot).count() >= QUORUM {
+            if self.is_vote_new(own_index, &ballot)
+                && self.due_ballots.values().filter(|&&other| other == ballot).count() >= QUORUM
+            {
                 let signature = ballot.sign(context.member.identity_key());
                 state.release.voted_version = Some(ballot.version);
                 self.votes.insert(own_index, (ballot, signature));
@@ -178,14 +180,17 @@ impl Round {
         self.open_envelope(context, position, state)
     }
 
-    /// Returns this member's vote, or else its `Due`, to answer a `Poll`.
+    /// Returns this member's latest `Due`, or its vote for that ballot, to answer a `Poll`.
     pub fn get_own_message(&self, own_index: MemberIndex) -> Option<RoundMessage> {
-        let vote = self.votes.get(&own_index);
-        vote.map(|&(ballot, signature)| RoundMessage::Vote(ballot, signature)).or(self
-            .due_ballots
-            .get(&own_index)
-            .copied()
-            .map(RoundMessage::Due))
+        let &ballot = self.due_ballots.get(&own_index)?;
+        Some(match self.votes.get(&own_index) {
+            Some(&(voted, signature)) if voted == ballot => RoundMessage::Vote(ballot, signature),
+            _ => RoundMessage::Due(ballot),
+        })
+    }
+
+    fn is_vote_new(&self, voter: MemberIndex, ballot: &Ballot) -> bool {
+        self.votes.get(&voter).is_none_or(|(voted, _)| voted.check_in_ms < ballot.check_in_ms)
     }
 
     fn find_certificate(&self) -> Option<Certificate> {

@@ -8,8 +8,9 @@ use super::{
     Ballot, RoundMessage,
     context::{Context, Position},
     delivery::Deliveries,
-    feed::FeedSet,
+    feed::{FeedSet, PERIOD_MS},
     grace::OutageTracker,
+    grace_exchange::GraceExchange,
     round::{Progress, Round, list_sync_messages, sign_firing},
 };
 use crate::{
@@ -20,6 +21,8 @@ use crate::{
 
 /// Messages about a deadline that is at most this far ahead are kept, since clocks differ slightly.
 const MAX_CLOCK_LEAD_MS: u64 = 5000;
+/// Each configuration that serves within this time after an abandonment delivers its envelopes again.
+const REDELIVERY_PERIOD_MS: u64 = PERIOD_MS;
 
 pub(super) struct ReleaseSeat {
     pub position: Position,
@@ -30,6 +33,9 @@ pub(super) struct ReleaseSeat {
     pub feeds: FeedSet,
     /// Whether a round is stalled.
     pub needs_handoff: bool,
+    pub grace_exchange: GraceExchange,
+    /// The time of the latest abandonment that [`Self::repeat_deliveries`] has handled.
+    handled_abandonment_ms: u64,
 }
 
 impl ReleaseSeat {
@@ -43,6 +49,8 @@ impl ReleaseSeat {
             rounds: BTreeMap::new(),
             changed_records: BTreeSet::new(),
             needs_handoff: false,
+            grace_exchange: GraceExchange::default(),
+            handled_abandonment_ms: 0,
         })
     }
 
@@ -57,6 +65,29 @@ impl ReleaseSeat {
             {
                 let is_fired = state.release.fired_version.is_some();
                 context.member.schedule_release(key, if is_fired { 0 } else { deadline_ms });
+            }
+        }
+    }
+
+    /// Delivers again each envelope that was due before `abandonment_ms`. Members do not store which
+    /// feed took it, so it may have been in an abandoned shard.
+    pub fn repeat_deliveries(&mut self, context: &mut Context, abandonment_ms: u64) {
+        if std::mem::replace(&mut self.handled_abandonment_ms, abandonment_ms) == abandonment_ms
+            || context.time_ms.saturating_sub(abandonment_ms) > REDELIVERY_PERIOD_MS
+        {
+            return;
+        }
+        let (keys, _) = context.store.list_configuration(self.position.configuration.id);
+        for key in keys.iter().filter(|key| !key.is_metadata()) {
+            if let Ok(mut state) = RecordState::load(context.store, key)
+                && state.release.is_delivered
+                && !state.is_unconfirmed
+                && state.get_fired_version().is_some_and(|held| held.share.is_some())
+                && state.get_deadline_ms() < Some(abandonment_ms)
+            {
+                (state.release.is_opened, state.release.is_delivered) = (false, false);
+                state.save(context.store, key);
+                context.member.schedule_release(key, 0);
             }
         }
     }
@@ -128,6 +159,7 @@ impl ReleaseSeat {
         deliveries: &mut Deliveries,
     ) -> Result<(), StoreError> {
         let (now, shard) = (context.now, self.position.configuration.id.shard);
+        self.grace_exchange.send_reports(context, &self.position, outages);
         let mut record_ids = std::mem::take(&mut self.changed_records);
         record_ids.extend(context.member.take_due_records(shard, context.time_ms));
         let polling = self.rounds.iter().filter(|(_, round)| round.is_poll_due(now));
@@ -209,12 +241,15 @@ impl ReleaseSeat {
 }
 
 /// Returns when the member may vote, or `None` if it must not. A voter holds a share, so a certified
-/// version is as durable as a saved one.
+/// version is as durable as a saved one. It may vote again for the same version with a higher
+/// check-in, since it has signed no receipt in between and both certificates fire the same content.
 fn get_start_ms(state: &RecordState, outages: &OutageTracker) -> Option<u64> {
-    let held = state.find_version(state.get_highest_commit()?.proposal.version())?;
-    let may_vote = held.share.is_some()
+    let (version, release) = (state.get_highest_commit()?.proposal.version(), &state.release);
+    let may_vote = state.find_version(version)?.share.is_some()
         && !state.is_unconfirmed
-        && state.release.get_frozen_version().is_none();
+        && release.fired_version.is_none()
+        && release.certificate.is_none()
+        && release.voted_version.is_none_or(|voted_version| voted_version == version);
     state.get_deadline_ms().filter(|_| may_vote).map(|deadline| outages.get_start_ms(deadline))
 }
 

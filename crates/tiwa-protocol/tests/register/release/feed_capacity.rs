@@ -13,7 +13,7 @@ use super::network::Network;
 
 /// Sends `to` an envelope of a record in the shard of `feed`. The peers in `firing_signers` and
 /// `admission_signers` sign for the first seats of that shard.
-fn inject_entry(
+pub fn inject_entry(
     network: &mut Network,
     to: PeerId,
     (feed, envelope): (FeedId, Envelope),
@@ -39,7 +39,7 @@ fn inject_entry(
 }
 
 /// Iterates over distinct envelopes whose first root is lane 0.
-fn generate_envelopes() -> impl Iterator<Item = Envelope> {
+pub fn generate_envelopes() -> impl Iterator<Item = Envelope> {
     let envelopes = (0u32..).map(|index| Envelope(index.to_le_bytes().into()));
     envelopes.filter(|envelope| envelope.compute_hash().0[0].is_multiple_of(16))
 }

@@ -1,8 +1,8 @@
 //! The grace period after outages.
 
-use tiwa_protocol::release::ReleaseDraft;
+use tiwa_protocol::{directory::Role, release::ReleaseDraft};
 
-use super::network::Network;
+use super::network::{GUARD, Network};
 
 fn set_release(network: &mut Network, first_interval_s: u64) -> ReleaseDraft {
     let mut draft = network.draft_release(first_interval_s);
@@ -104,4 +104,69 @@ fn repeated_joint_restarts_delay_a_release_by_under_ten_minutes() {
         }
         assert!(network.get_time_ms() > deadline_ms + 360_000, "member_count {member_count}");
     }
+}
+
+#[test]
+fn rolling_restart_keeps_the_grace_period() {
+    let mut network = Network::start(4);
+    let draft = set_release(&mut network, 25);
+    network.paused_peers.extend(network.list_members());
+    network.run_seconds(60);
+    network.paused_peers.clear();
+    let grace_end_ms = network.get_time_ms() + 120_000;
+    for member in network.list_members() {
+        network.run_seconds(7);
+        network.restart_peers(&[member]);
+    }
+    network.run_until(grace_end_ms - 2000);
+    assert!(network.collect(&draft).is_err(), "the release fired within the grace period");
+    network.run_seconds(10);
+    network.assert_released(&draft, Some("notes"));
+}
+
+#[test]
+fn heartbeat_that_left_its_guard_before_the_deadline_does_not_end_the_wait() {
+    let mut network = Network::start(5);
+    let draft = set_release(&mut network, 25);
+    // The last heartbeat arrives 100 ms after the deadline.
+    while network.get_time_ms() <= draft.policy.first_deadline_ms {
+        network.run_until(network.get_time_ms() + 100);
+        for member in network.list_members() {
+            network.inject_batch(GUARD, member, network.get_configuration().id, Vec::new());
+        }
+    }
+    network.run_seconds(125);
+    assert!(network.collect(&draft).is_err(), "the release fired within the grace period");
+    network.run_seconds(30);
+    network.assert_released(&draft, Some("notes"));
+}
+
+/// Returns whether a release fires while `guard_count` guards, the only ones that the members have
+/// heard, are silent from 200 s before its deadline until 500 s after it.
+fn fires_during_guard_silence(guard_count: usize) -> bool {
+    let mut network = Network::start(6);
+    let draft = set_release(&mut network, 205);
+    let guards = network.directory.iter_peers_with_role(Role::Guard).map(|(peer_id, _)| peer_id);
+    let guard_ids = Vec::from_iter(guards.take(guard_count));
+    let run_with_heartbeats = |network: &mut Network, duration_s| {
+        for _ in 0..duration_s {
+            let id = network.get_configuration().id;
+            for member in network.list_members() {
+                guard_ids.iter().for_each(|&it| network.inject_batch(it, member, id, Vec::new()));
+            }
+            network.run_seconds(1);
+        }
+    };
+    run_with_heartbeats(&mut network, 5);
+    network.run_seconds(700);
+    run_with_heartbeats(&mut network, 115);
+    let is_fired = network.collect(&draft).is_ok();
+    run_with_heartbeats(&mut network, 15);
+    network.assert_released(&draft, Some("notes"));
+    is_fired
+}
+
+#[test]
+fn long_silence_of_all_guards_ends_with_a_grace_period_and_that_of_one_delays_nothing() {
+    assert_eq!([3, 1].map(fires_during_guard_silence), [false, true]);
 }

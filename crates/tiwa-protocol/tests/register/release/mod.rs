@@ -3,7 +3,11 @@
 mod feed_capacity;
 mod feeds;
 mod firing;
+mod full_shard;
 mod grace;
 mod known_issues;
 mod liars;
+mod lost_feeds;
 mod network;
+mod split_votes;
+mod reclaiming;

@@ -15,8 +15,8 @@ use tiwa_crypto::{
 };
 use tiwa_protocol::{
     directory::{
-        Directory, Entry, LinkRate, PeerId, PeerKeys, Statement, StatementKind,
-        generate_local_network,
+        Directory, Entry, GroupDecision, GroupId, LinkRate, ParameterChange, PeerId, PeerKeys,
+        Statement, StatementKind, generate_local_network,
     },
     handoff::{self, DEFAULT_REPAIR_BYTES_PER_S, HostAction, Message, ShardHost},
     placement::{Configuration, ConfigurationId, get_shard},
@@ -67,6 +67,7 @@ pub struct Network {
     pub sent_messages: Vec<(PeerId, ReleaseMessage)>,
     pub sent_bytes: usize,
     entries: Vec<Entry>,
+    group_keys: Vec<SigningKey>,
 }
 
 pub fn build_identity() -> Identity {
@@ -107,6 +108,7 @@ impl Network {
             sent_messages: Vec::new(),
             sent_bytes: 0,
             entries: Vec::new(),
+            group_keys,
         };
         network.restart_peers(&(0..peer_count.into()).map(PeerId).collect::<Vec<_>>());
         network.run_seconds(1);
@@ -125,10 +127,18 @@ impl Network {
         self.get_configuration().seats.map(|seat| seat.peer_id)
     }
 
-    pub fn restart_peers(&mut self, peer_ids: &[PeerId]) {
+    /// Replaces the peers' processes, without the announcements that the directory must log.
+    pub fn restart_unannounced(&mut self, peer_ids: &[PeerId]) {
         for &peer_id in peer_ids {
             let peer = &mut self.peers[peer_id.0 as usize];
             peer.host = ShardHost::new(peer.key.clone(), DEFAULT_REPAIR_BYTES_PER_S);
+        }
+    }
+
+    pub fn restart_peers(&mut self, peer_ids: &[PeerId]) {
+        self.restart_unannounced(peer_ids);
+        for &peer_id in peer_ids {
+            let peer = &self.peers[peer_id.0 as usize];
             let address = self.directory.get_peer(peer_id).unwrap().address;
             let kind = StatementKind::Announce {
                 onion_key: OnionPublicKey([9; 32]),
@@ -137,6 +147,15 @@ impl Network {
             };
             self.entries.push(Entry::Statement(Statement::sign(&self.directory, kind, &peer.key)));
         }
+    }
+
+    pub fn abandon_configuration(&mut self, id: ConfigurationId) {
+        let change = ParameterChange::AbandonShards(vec![id]);
+        let mut decision = GroupDecision::new(&self.directory, change);
+        for (group, key) in (0..).map(GroupId).zip(&self.group_keys) {
+            decision.add_signature(self.directory.network_id(), group, key);
+        }
+        self.entries.push(Entry::GroupDecision(decision));
     }
 
     /// Restarts one member, which starts a handoff, and waits for it.
@@ -268,7 +287,7 @@ impl Network {
             }
         }
         assert_eq!(operation.faults(), &BTreeSet::new());
-        result.unwrap()
+        result.or(operation.poll_result()).unwrap()
     }
 
     pub fn draft_release(&mut self, interval_s: u64) -> ReleaseDraft {

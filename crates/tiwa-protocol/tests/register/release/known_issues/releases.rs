@@ -1,76 +1,15 @@
-//! Releases that fire late, fire after a cancellation, or reach no recipient.
+//! Releases that fire late, fire against their owner's request, or reach no recipient.
 
-use tiwa_protocol::release::{ReleaseDraft, ReleaseMessage, RoundMessage, feed::FeedId};
+use tiwa_protocol::{
+    register::OperationError,
+    release::feed::{FeedCursor, FeedId},
+};
 
-use crate::release::network::Network;
-
-/// The promised 10 minutes, and a margin.
-const FIRING_TIMEOUT_S: u64 = 630;
-
-#[test]
-#[should_panic(expected = "known issue: the release has not fired")]
-fn split_votes_fire_within_10_minutes_while_the_directory_is_stalled() {
-    let mut network = Network::start(1);
-    let draft = network.set_release("notes", 2);
-    // Only these members learn that 7 agree, so the others still accept the check-in.
-    let voters = network.list_members()[..4].to_vec();
-    network.message_filter = Box::new(move |to, _| voters.contains(&to));
-    wait_for_vote(&mut network);
-    network.is_directory_stalled = true;
-    assert!(network.check_in(0).is_err());
-    network.message_filter = Box::new(|_, _| true);
-    network.run_seconds(FIRING_TIMEOUT_S);
-    let result = network.collect(&draft);
-
-    network.is_directory_stalled = false;
-    network.run_seconds(300);
-    network.assert_released(&draft, Some("notes"));
-    assert!(result.is_ok(), "known issue: the release has not fired with 9 reachable members");
-}
-
-fn wait_for_vote(network: &mut Network) {
-    let deadline_ms = network.get_time_ms() + FIRING_TIMEOUT_S * 1000;
-    let is_vote =
-        |message: &_| matches!(message, &ReleaseMessage::Round(_, RoundMessage::Vote(..)));
-    while !network.sent_messages.iter().any(|(_, message)| is_vote(message)) {
-        assert!(network.get_time_ms() < deadline_ms, "no member has voted");
-        network.run_until(network.get_time_ms() + 100);
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: no member sent the envelope again")]
-fn envelope_of_a_lost_feed_is_delivered_again() {
-    let mut network = Network::start_with_size(1, 36, 16);
-    let record_members = network.list_members();
-    let list_feed_members = |network: &Network, draft: &ReleaseDraft| {
-        let feed = FeedId { period: 0, lane: (draft.policy.envelope_hash.0[0] % 16).into() };
-        feed.get_configuration(&network.directory).seats.map(|seat| seat.peer_id)
-    };
-    let mut candidates = (0..100).map(|_| {
-        let draft = network.draft_release(2);
-        (list_feed_members(&network, &draft), draft)
-    });
-    let (feed_members, draft) = candidates
-        .find(|(members, _)| members.iter().filter(|id| record_members.contains(id)).count() <= 2)
-        .expect("some feed shares at most 2 members with the record");
-    network.write_version(Some("notes"), Some(&draft)).unwrap();
-    network.run_seconds(30);
-    network.assert_released(&draft, Some("notes"));
-
-    for peer_id in feed_members {
-        network.peers[peer_id.0 as usize].store = Default::default();
-    }
-    network.sent_messages.clear();
-    network.restart_peers(&feed_members);
-    network.run_seconds(FIRING_TIMEOUT_S);
-    assert_eq!(network.collect(&draft).unwrap(), "notes");
-    let is_delivered = network
-        .sent_messages
-        .iter()
-        .any(|(_, message)| matches!(message, ReleaseMessage::Deliver(..)));
-    assert!(is_delivered, "known issue: no member sent the envelope again");
-}
+use crate::release::{
+    feed_capacity::{generate_envelopes, inject_entry},
+    network::{GUARD, Network},
+    split_votes::{FIRING_TIMEOUT_S, restart_members_during_stall},
+};
 
 #[test]
 #[should_panic(expected = "known issue: the cancelled release has fired")]
@@ -85,4 +24,72 @@ fn rollback_of_only_the_stores_revives_no_release() {
     network.restart_peers(&network.list_members());
     network.run_seconds(300);
     assert!(network.collect(&draft).is_err(), "known issue: the cancelled release has fired");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the release has not fired")]
+fn release_fires_within_10_minutes_after_restarts_while_the_directory_is_stalled() {
+    let (mut network, draft) = restart_members_during_stall();
+    assert!(network.collect(&draft).is_ok(), "known issue: the release has not fired");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the release fired without a grace period")]
+fn guards_that_send_heartbeats_but_serve_no_owner_cause_a_grace_period() {
+    let mut network = Network::start(1);
+    network.set_release("notes", 15);
+    network.request_filter = Box::new(|_, _| false);
+    for _ in 0..30 {
+        for member in network.list_members() {
+            network.inject_batch(GUARD, member, network.get_configuration().id, Vec::new());
+        }
+        network.run_seconds(1);
+    }
+    network.request_filter = Box::new(|_, _| true);
+    assert!(network.check_in(0).is_ok(), "known issue: the release fired without a grace period");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the owner changed the fired record")]
+fn fired_record_in_an_unconfirmed_shard_cannot_be_changed() {
+    let mut network = Network::start(1);
+    let draft = network.set_release("notes", 2);
+    let members = network.list_members();
+    let snapshots = members.map(|peer_id| network.peers[peer_id.0 as usize].store.clone());
+    network.run_seconds(10);
+    network.assert_released(&draft, Some("notes"));
+    for (index, (peer_id, snapshot)) in members.into_iter().zip(snapshots).enumerate() {
+        network.peers[peer_id.0 as usize].store =
+            if index < 5 { snapshot } else { Default::default() };
+    }
+    network.restart_peers(&members);
+    network.run_seconds(60);
+    assert!(matches!(network.read_record(), Err(OperationError::Unconfirmed(..))));
+    let result = network.write_version(Some("other"), None);
+    assert!(result.is_err(), "known issue: the owner changed the fired record");
+}
+
+#[test]
+#[should_panic(expected = "known issue: no feed has the envelope")]
+fn envelope_is_delivered_after_other_releases_have_filled_its_feeds() {
+    let mut network = Network::start(1);
+    let (members, mut envelopes) = (network.list_members(), generate_envelopes());
+    let mut recipients = members;
+    recipients.sort();
+    for _ in 0..2 {
+        for (&to, envelope) in recipients[..2].iter().cycle().zip(envelopes.by_ref().take(2048)) {
+            inject_entry(
+                &mut network,
+                to,
+                (FeedId { period: 0, lane: 0 }, envelope),
+                [&members[..5]; 2],
+            );
+        }
+        network.run_seconds(20);
+    }
+    let draft = network.set_release("notes", 1);
+    network.run_seconds(FIRING_TIMEOUT_S);
+    assert_eq!(network.collect(&draft).unwrap(), "notes");
+    let (envelopes, _) = network.scan_feeds(&mut FeedCursor::default());
+    assert!(envelopes.contains(&draft.envelope), "known issue: no feed has the envelope");
 }
