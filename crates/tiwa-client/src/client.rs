@@ -7,8 +7,8 @@ use tiwa_crypto::{keys::RecordKeys, record::Plaintext, secret::Secret};
 use tiwa_protocol::{
     placement::Configuration,
     register::{
-        MemberFault, Operation, Precondition, ReadHint, ReadOperation, ReadValue, SaveProof,
-        StoredRelease, Version, WriteOperation,
+        MemberFault, Operation, Precondition, ReadHint, ReadOperation, ReadOutcome, ReadValue,
+        SaveProof, StoredRelease, Version, WriteOperation,
     },
     release::ReleaseDraft,
 };
@@ -21,6 +21,7 @@ use tokio::{
 
 use crate::{
     ClientError, MemoryWalletStore, NetworkView, WalletStore,
+    download_queue::DownloadQueue,
     feed_scan::ScanClock,
     guard_finder::GuardFinder,
     operation_driver::OperationDriver,
@@ -40,9 +41,14 @@ pub struct Client {
     pub(crate) active_records: ActiveRecords,
     pub(crate) clock: Clock,
     pub(crate) scan_clock: ScanClock,
+    /// See [`Self::to_urgent`].
+    pub(crate) is_urgent: bool,
     /// Selects the guards.
     pub(crate) seed: Secret,
     pub(crate) wallet_store: Arc<dyn WalletStore>,
+    pub(crate) download_queue: Arc<DownloadQueue>,
+    /// Whether reads of the owner's records use that queue. Collections always do.
+    queues_downloads: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -118,8 +124,15 @@ impl Client {
             clock,
             scan_clock: ScanClock::default(),
             wallet_store: Arc::new(MemoryWalletStore::default()),
+            is_urgent: false,
             seed: seed.clone(),
+            download_queue: Arc::default(),
+            queues_downloads: false,
         }
+    }
+
+    pub(crate) fn queue_downloads(&self) -> Self {
+        Self { queues_downloads: true, ..self.clone() }
     }
 
     /// The client's latest view of the network. Its directory is a checkpoint for the next run.
@@ -294,24 +307,32 @@ impl Client {
         &self,
         keys: &RecordKeys,
         hint: ReadHint,
-        configure: impl FnOnce(ReadOperation) -> ReadOperation,
+        configure: impl Fn(ReadOperation) -> ReadOperation,
     ) -> Result<CompletedRead, ClientError> {
-        let mut driver = self.start_driver().await?;
-        let configuration = self.network().get_configuration(&keys.record_id());
-        let mut operation = Box::new(configure(ReadOperation::new(
-            keys.clone(),
-            configuration,
-            hint,
-            self.clock.now(),
-            &mut rand::rng(),
-        )));
-        let (outcome, faults) = driver.wait_for_result(&mut *operation).await?;
+        let create_operation = |client: &Self| {
+            let configuration = client.network().get_configuration(&keys.record_id());
+            let (now, rng) = (client.clock.now(), &mut rand::rng());
+            configure(ReadOperation::new(keys.clone(), configuration, hint, now, rng))
+        };
+        let (outcome, faults) = match self.queues_downloads {
+            true => Box::pin(self.download_queue.run_read(self, create_operation)).await?,
+            false => self.run_read_operation(create_operation).await?,
+        };
         Ok(CompletedRead {
             version: outcome.version,
             value: outcome.value,
             release: outcome.release,
             faults,
         })
+    }
+
+    pub(crate) async fn run_read_operation(
+        &self,
+        create_operation: impl Fn(&Self) -> ReadOperation,
+    ) -> Result<(ReadOutcome, Vec<MemberFault>), ClientError> {
+        let mut driver = self.start_driver().await?;
+        let mut operation = Box::new(create_operation(self));
+        driver.wait_for_result(&mut *operation).await
     }
 
     pub(crate) async fn start_driver(&self) -> Result<OperationDriver, ClientError> {

@@ -20,6 +20,8 @@ use crate::{
 /// An operation changes its configuration only at multiples of this from its start. A restart on the
 /// arrival of an epoch would show that its shard is one of the few that the epoch activated.
 const RESTART_INTERVAL: Duration = Duration::from_millis(500);
+/// An urgent operation that has not ended after this long avoids no member.
+const URGENT_AVOIDANCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct OperationDriver {
     client: Client,
@@ -29,6 +31,7 @@ pub(crate) struct OperationDriver {
     /// Reported only if members demand the token, because the record may exist.
     token_error: Option<TokenError>,
     substitution: Substitution,
+    started_at: MonotonicTime,
     next_restart_at: MonotonicTime,
     _permit: OwnedSemaphorePermit,
 }
@@ -37,6 +40,7 @@ impl OperationDriver {
     pub fn new(client: Client, permit: OwnedSemaphorePermit) -> Self {
         let (event_sender, events) = mpsc::unbounded_channel();
         Self {
+            started_at: client.clock.now(),
             next_restart_at: client.clock.now() + RESTART_INTERVAL,
             client,
             event_sender,
@@ -129,7 +133,10 @@ impl OperationDriver {
     fn send_requests(&mut self, operation: &mut impl Operation) {
         let (network, now, rng) =
             (self.client.network(), self.client.clock.now(), &mut rand::rng());
-        let (avoided_peers, _) = network.avoidance.get_peers();
+        let (mut avoided_peers, _) = network.avoidance.get_peers();
+        if self.client.is_urgent && now >= self.started_at + URGENT_AVOIDANCE_TIMEOUT {
+            avoided_peers.clear();
+        }
         for request_id in self.substitution.update_members(
             operation,
             network.directory(),

@@ -1,5 +1,7 @@
 //! Releases of single records, by their keys.
 
+use std::time::Duration;
+
 use tiwa_crypto::{
     envelope::{Fingerprint, Grant},
     hash::Digest,
@@ -10,11 +12,16 @@ use tiwa_protocol::{
     release::{CheckInOperation, SavedCheckIn, StatusOperation},
     time::NetworkClock,
 };
+use tokio::time::sleep;
 
 use crate::{
     Client, ClientError, MemberFault, OperationError, Plaintext, ReadValue, RecordKeys, Secret,
-    Version,
+    Version, session::Command,
 };
+
+/// A check-in that takes longer continues through a standby guard. A guard that forwards only a few
+/// circuits could otherwise delay each attempt until members refuse its time.
+const CHECK_IN_GUARD_TIMEOUT: Duration = Duration::from_secs(12);
 
 /// A committee's answer to a status query.
 #[derive(Clone, Debug)]
@@ -67,6 +74,13 @@ pub struct CollectedRelease {
 }
 
 impl Client {
+    /// Returns a handle whose operations use the avoided members if the others give no quorum.
+    pub(crate) fn to_urgent(&self) -> Self {
+        let mut client = self.clone();
+        client.is_urgent = true;
+        client
+    }
+
     /// Asks a record's committee for the time and the latest check-in. It changes nothing, and fails
     /// with [`OperationError::Fired`] once the release has fired. [`Self::read`] gives the policy.
     pub async fn get_release_status(
@@ -112,7 +126,7 @@ impl Client {
         interval_ms: u64,
         min_time_ms: u64,
     ) -> Result<CompletedCheckIn, ClientError> {
-        let mut driver = self.start_driver().await?;
+        let mut driver = self.to_urgent().start_driver().await?;
         let (network, now) = (self.network(), self.clock.now());
         let mut operation = CheckInOperation::new(
             keys.clone(),
@@ -122,7 +136,15 @@ impl Client {
             now,
             &mut rand::rng(),
         );
-        let (saved, faults) = driver.wait_for_result(&mut operation).await?;
+        let replace_guard = async {
+            sleep(CHECK_IN_GUARD_TIMEOUT).await;
+            let _ = self.commands.send(Command::ReplaceGuard { connected_before: now });
+            std::future::pending::<std::convert::Infallible>().await
+        };
+        let (saved, faults) = tokio::select! {
+            result = driver.wait_for_result(&mut operation) => result?,
+            never = replace_guard => match never {},
+        };
         Ok(CompletedCheckIn { saved, configuration: operation.configuration().clone(), faults })
     }
 
@@ -132,11 +154,12 @@ impl Client {
         &self,
         envelope: &OpenedEnvelope,
     ) -> Result<CollectedRelease, ClientError> {
-        let (mut driver, grant) = (self.start_driver().await?, &envelope.grant);
-        let configuration = self.network().get_configuration(&grant.record_id);
-        let mut operation =
-            ReadOperation::for_recipient(grant, configuration, self.clock.now(), &mut rand::rng());
-        let (outcome, faults) = driver.wait_for_result(&mut operation).await?;
+        let grant = &envelope.grant;
+        let create_operation = |client: &Self| {
+            let configuration = client.network().get_configuration(&grant.record_id);
+            ReadOperation::for_recipient(grant, configuration, client.clock.now(), &mut rand::rng())
+        };
+        let (outcome, faults) = self.download_queue.run_read(self, create_operation).await?;
         // Otherwise a recipient could pass the grant on, under its own name or the sender's.
         let is_original =
             outcome.release.is_some_and(|release| release.policy.envelope_hash == envelope.hash);

@@ -33,6 +33,9 @@ const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Operations wait this long for an announced directory update, and then start without it.
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A connection closes at most this long after its proxy has changed, even if it is idle.
+const PROXY_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
 /// Delivers an operation's events. It holds at most two for each request of the operation.
 pub type EventSender = mpsc::UnboundedSender<(RequestId, RequestEvent)>;
 
@@ -46,6 +49,10 @@ pub enum Command {
     Connect(ConnectSender),
     Send(EventSender, Vec<OutgoingRequest>),
     Observe(LinkObserver),
+    /// Moves to a standby guard, unless the connection is newer than this.
+    ReplaceGuard {
+        connected_before: MonotonicTime,
+    },
 }
 
 pub struct Session {
@@ -67,6 +74,9 @@ struct Connection {
     /// The operations that have yet to start, each with its deadline. `None` is a cover read.
     pending_starts: Vec<(MonotonicTime, Option<ConnectSender>)>,
     observer: Option<LinkObserver>,
+    opened_at: MonotonicTime,
+    /// Whether a [`Command::ReplaceGuard`] has ended the connection.
+    is_guard_replaced: bool,
 }
 
 impl Client {
@@ -105,6 +115,8 @@ impl Session {
                         is_outdated: false,
                         pending_starts: Vec::new(),
                         observer: None,
+                        opened_at: self.clock.now(),
+                        is_guard_replaced: false,
                     };
                     self.handle_command(&mut connection, command);
                     let stable_at = self.clock.now() + MIN_CONNECTION_DURATION;
@@ -114,8 +126,11 @@ impl Session {
                     {
                         let _ = sender.send(Ok(()));
                     }
+                    let is_blocking = connection.is_guard_replaced
+                        || connection.originator.get_guard_deadline().is_some();
                     let events = connection.originator.close();
-                    let has_failed = !events.is_empty() || self.clock.now() < stable_at;
+                    let has_failed =
+                        is_blocking || !events.is_empty() || self.clock.now() < stable_at;
                     failed_guard = (has_failed && !has_new_proxy).then_some(guard_id);
                     deliver_events(events);
                 }
@@ -131,7 +146,7 @@ impl Session {
     }
 
     /// Returns `None` when the guard fails or misbehaves, or the client is dropped. Returns `Some`
-    /// instead of starting an operation or a cover read after the proxy has changed.
+    /// once the proxy has changed, and starts no operation or cover read after that.
     async fn serve_connection(&mut self, connection: &mut Connection) -> Option<()> {
         let link_delay = connection.link.delay;
         let acknowledgement_timeout = MIN_ACKNOWLEDGEMENT_TIMEOUT.max(3 * link_delay);
@@ -139,11 +154,13 @@ impl Session {
         let mut acknowledgement_deadline = None;
         let mut cover_at = self.clock.now() + draw_cover_interval();
         let mut pacer = UpdatePacer::new(log_time_ms, self.clock.now());
+        let mut proxy_poll_at = self.clock.now();
         loop {
-            if !connection.pending_starts.is_empty()
-                && connection.proxy != self.finder.get_network().proxy()
-            {
-                return Some(());
+            if !connection.pending_starts.is_empty() || self.clock.now() >= proxy_poll_at {
+                if connection.proxy != self.finder.get_network().proxy() {
+                    return Some(());
+                }
+                proxy_poll_at = self.clock.now() + PROXY_POLL_INTERVAL;
             }
             self.start_operations(connection);
             while let Some(message) =
@@ -171,10 +188,13 @@ impl Session {
                     self.handle_message(connection, &mut pacer, &message?)?;
                 }
                 command = self.commands.recv() => {
-                    if !matches!(command, Some(Command::Observe(_))) {
+                    if !matches!(command, Some(Command::Observe(_) | Command::ReplaceGuard { .. })) {
                         acknowledgement_deadline = get_request_deadline(self.clock.now());
                     }
                     self.handle_command(connection, command?);
+                    if connection.is_guard_replaced {
+                        return None;
+                    }
                 }
                 () = self.clock.sleep_until(Some(cover_at)) => {
                     acknowledgement_deadline = get_request_deadline(self.clock.now());
@@ -184,6 +204,7 @@ impl Session {
                 () = self.clock.sleep_until(start_deadline) => connection.is_outdated = false,
                 () = self.clock.sleep_until(originator.poll_timeout()) => {}
                 () = self.clock.sleep_until(guard_deadline) => return None,
+                () = self.clock.sleep_until(Some(proxy_poll_at)) => {}
             }
         }
     }
@@ -259,6 +280,9 @@ impl Session {
                 self.queue_requests(connection, requests);
             }
             Command::Observe(observer) => connection.observer = Some(observer),
+            Command::ReplaceGuard { connected_before } => {
+                connection.is_guard_replaced |= connection.opened_at <= connected_before
+            }
         }
     }
 
@@ -294,7 +318,7 @@ fn fail_command(command: Command, error: &ClientError) {
                 (Some((events.clone(), request.request_id, None)), RequestEvent::Failed)
             }));
         }
-        Command::Observe(_) => {}
+        Command::Observe(_) | Command::ReplaceGuard { .. } => {}
     }
 }
 

@@ -4,13 +4,15 @@ use std::{
     collections::BTreeSet,
     convert::Infallible,
     future::pending,
-    sync::{Mutex, PoisonError},
+    ops::Range,
+    sync::{Arc, Mutex, PoisonError},
     time::Duration,
 };
 
 use futures_util::{StreamExt, stream};
 use tokio::{
-    sync::{Notify, Semaphore, mpsc},
+    sync::{Notify, Semaphore, mpsc, watch},
+    task::JoinSet,
     time::{sleep, timeout},
 };
 
@@ -29,6 +31,10 @@ const FIRST_REMINDER_DELAY: Duration = Duration::from_secs(10);
 const MIN_REMINDER_INTERVAL: Duration = Duration::from_secs(30);
 /// No check-in is delayed further if the network's time or the release index takes longer to read.
 const SCHEDULE_VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time between reads of the release index while a check-in is delayed.
+const INDEX_POLL_INTERVAL_MS: Range<u64> = 5000..8000;
+/// A read that takes longer probably lacks a quorum, and no longer counts against the concurrent reads.
+const MAX_READ_PERMIT_DURATION: Duration = Duration::from_secs(5);
 
 /// The timing of [`Vault::check_in_with`].
 #[derive(Clone, Copy, Debug)]
@@ -61,13 +67,21 @@ pub enum CheckInProgress {
 
 type ProgressHandler<'a> = &'a (dyn Fn(CheckInProgress) + Sync);
 
+/// Holds a permit until it is dropped, or for [`MAX_READ_PERMIT_DURATION`].
+pub struct ReadPermit {
+    _holder: JoinSet<()>,
+}
+
 /// What the tasks of one check-in or listing share.
 pub struct Pass<'a> {
     /// As of the start. It may lack the records that have no release.
     pub cache: Index,
     pub is_check_in: bool,
     /// Bounds the concurrent reads. A delayed check-in holds no permit.
-    pub read_permits: Semaphore,
+    read_permits: Arc<Semaphore>,
+    /// Has one receiver for each task that is using the network.
+    activities: watch::Sender<()>,
+    activity_started: Notify,
     retry_timeout: Duration,
     on_progress: ProgressHandler<'a>,
     last_error: Mutex<Option<String>>,
@@ -80,14 +94,40 @@ impl<'a> Pass<'a> {
         retry_timeout: Duration,
         on_progress: ProgressHandler<'a>,
     ) -> Self {
-        let read_permits = Semaphore::new(MAX_CONCURRENT_READS);
+        let read_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_READS));
         let last_error = Mutex::default();
-        Self { cache, is_check_in, read_permits, retry_timeout, on_progress, last_error }
+        let (activities, activity_started) = (watch::Sender::new(()), Notify::new());
+        Self {
+            cache,
+            is_check_in,
+            read_permits,
+            activities,
+            activity_started,
+            retry_timeout,
+            on_progress,
+            last_error,
+        }
     }
 
     /// A listing changes no release, and does not retry.
     pub fn for_listing(cache: Index) -> Self {
         Self::new(cache, false, Duration::ZERO, &|_| {})
+    }
+
+    pub async fn acquire_read_permit(&self) -> ReadPermit {
+        let permit = self.read_permits.clone().acquire_owned().await;
+        let mut holder = JoinSet::new();
+        holder.spawn(async move {
+            sleep(MAX_READ_PERMIT_DURATION).await;
+            drop(permit);
+        });
+        ReadPermit { _holder: holder }
+    }
+
+    /// Pauses the chunk transfers of a check-in's device until the result is dropped.
+    fn start_activity(&self) -> watch::Receiver<()> {
+        self.activity_started.notify_one();
+        self.activities.subscribe()
     }
 
     pub fn report_progress(&self, progress: CheckInProgress) {
@@ -135,7 +175,8 @@ impl Vault {
     /// All are postponed only if no state is an error and [`ReleaseReport::is_complete`]. In an
     /// outage it retries for 10 minutes.
     ///
-    /// It has its own connection, and pauses the chunk transfers of every process on this state.
+    /// It has its own connection, and pauses the chunk transfers of every process on this state,
+    /// except while it only waits for a [`CheckInOptions::spread`].
     pub async fn check_in(&self) -> Result<ReleaseReport, VaultError> {
         self.check_in_with(CheckInOptions::default(), |_| {}).await
     }
@@ -146,20 +187,44 @@ impl Vault {
         options: CheckInOptions,
         on_progress: impl Fn(CheckInProgress) + Sync,
     ) -> Result<ReleaseReport, VaultError> {
+        let report = self.check_in_without_acknowledging(options, on_progress).await?;
+        // After a disk error, the next check-in reports them again.
+        let _ = self.acknowledge_firings(&report.list_reportable_firings());
+        Ok(report)
+    }
+
+    /// Like [`Self::check_in_with`], for a caller that can still fail to show the report. Each firing
+    /// stays new until [`Self::acknowledge_firings`].
+    pub async fn check_in_without_acknowledging(
+        &self,
+        options: CheckInOptions,
+        on_progress: impl Fn(CheckInProgress) + Sync,
+    ) -> Result<ReleaseReport, VaultError> {
         let cache = self.state.load_releases([])?;
         let pass = Pass::new(cache, true, options.retry_timeout, &on_progress);
-        let vault = self.fork_connection();
+        let vault = self.fork_connection().to_urgent();
+        let _activity = options.spread.is_zero().then(|| pass.start_activity());
         let mut report = tokio::select! {
             biased;
-            never = self.pause_transfers() => match never {},
+            never = self.pause_transfers_during_activities(&pass) => match never {},
             report = vault.visit_releases(&pass, options.spread) => report,
             never = pass.send_reminders(MIN_REMINDER_INTERVAL.max(options.spread / 10)) => match never {},
         };
         // The checkpoint is only a cache, and a full disk must not hide the outcome.
         let _ = vault.close().await;
         self.store_reported_names(&report);
-        self.acknowledge_reported_firings(&mut report);
+        self.clear_unstorable_firings(&mut report);
         Ok(report)
+    }
+
+    async fn pause_transfers_during_activities(&self, pass: &Pass<'_>) -> Infallible {
+        loop {
+            pass.activity_started.notified().await;
+            tokio::select! {
+                never = self.pause_transfers() => match never {},
+                () = pass.activities.closed() => {}
+            }
+        }
     }
 
     /// The releases that this device knows do not wait for the release index, and no check-in waits
@@ -185,6 +250,7 @@ impl Vault {
             }
         };
         let discover = async move {
+            let _activity = pass.start_activity();
             let discovery = self.discover_releases(pass, &add_targets).await;
             if discovery.error.is_some() {
                 schedule.cancel_delays();
@@ -197,6 +263,7 @@ impl Vault {
                 if target.is_scheduled {
                     schedule.wait_until_due(&target.name).await;
                 }
+                let _activity = pass.start_activity();
                 self.visit_until_answered(pass, target).await
             })
             .buffer_unordered(usize::MAX)
@@ -206,6 +273,7 @@ impl Vault {
             results = async { tokio::join!(visits, discover) } => results,
             never = self.verify_schedule(schedule, entries_read), if pass.is_check_in && schedule.has_delay() => match never {},
         };
+        let _activity = pass.start_activity();
         for visit in &mut visits {
             self.resolve_release_intent(pass, visit, discovery.index.as_ref());
         }
@@ -223,7 +291,8 @@ impl Vault {
     }
 
     /// Applies a random committee's time to `schedule`, and cancels its delays unless that time and
-    /// `entries_read` arrive promptly. Reading the releases instead would let members relate them.
+    /// `entries_read` arrive promptly. It then polls the release index, which shows a release that
+    /// another device shortens. Reading the releases instead would let members relate them.
     async fn verify_schedule(
         &self,
         schedule: &CheckInSchedule,
@@ -239,7 +308,16 @@ impl Vault {
         {
             schedule.cancel_delays();
         }
-        pending().await
+        loop {
+            sleep(Duration::from_millis(rand::random_range(INDEX_POLL_INTERVAL_MS))).await;
+            if !schedule.has_delay() {
+                return pending().await;
+            }
+            match timeout(SCHEDULE_VERIFICATION_TIMEOUT, self.read_release_index()).await {
+                Ok(Ok(stored)) => schedule.apply_entries(&stored.index.entries),
+                _ => schedule.cancel_delays(),
+            }
+        }
     }
 
     /// Lists the cached releases in the order of their deadlines, then the fired ones, those that an

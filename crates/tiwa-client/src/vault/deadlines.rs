@@ -102,8 +102,9 @@ impl CheckInSchedule {
         self.state.borrow().deadlines.iter().map(|deadline| deadline.name.clone()).collect()
     }
 
+    /// Whether a check-in is not yet due.
     pub fn has_delay(&self) -> bool {
-        self.state.borrow().delays.values().any(|delay| !delay.is_zero())
+        self.state.borrow().delays.values().any(|&delay| delay > self.started_at.elapsed())
     }
 
     /// Returns when the check-in of `name` is due, or at once if it is not scheduled.

@@ -18,6 +18,7 @@ mod consent;
 mod creation;
 mod data_loss;
 mod deadlines;
+mod destination;
 mod download;
 mod error;
 mod export;
@@ -38,6 +39,7 @@ pub mod partial_file;
 mod phrase;
 mod release;
 mod release_discovery;
+mod release_firings;
 mod release_index;
 mod release_plan;
 mod release_report;
@@ -278,15 +280,19 @@ impl Vault {
         Self::connect(self.seed.clone(), self.state.clone(), self.network(), self.shared.clone())
     }
 
+    /// Returns a clone for concurrent reads, whose large downloads take turns.
+    fn queue_downloads(&self) -> Self {
+        Self { client: self.client.queue_downloads(), ..self.clone() }
+    }
+
     /// Lists every record in name order, each confirmed by a quorum or marked with its
     /// [`RecordInfo::loss`]. It downloads the records that are new or changed,
     /// and fails rather than return a partial list.
     pub async fn list(&self) -> Result<Vec<RecordInfo>, VaultError> {
         let names = self.refresh_catalog().await?.list_names();
-        self.refresh_and_list(
-            names.iter().map(|name| derive_record_index(&self.seed, name)).collect(),
-        )
-        .await
+        let record_indexes = names.iter().map(|name| derive_record_index(&self.seed, name));
+        let records = self.refresh_and_list(record_indexes.collect()).await?;
+        self.complete_recovery().map(|()| records)
     }
 
     /// Lists the records in the index cache, in name order, without using the network.
@@ -296,11 +302,10 @@ impl Vault {
 
     /// Like [`Self::list`], and lets this device remove the listed versions without reading them, or
     /// overwrite and release them with consent to [`Hazard::UnreadContent`]. A device calls this once,
-    /// after [`Self::create`] with a recovered seed.
+    /// after [`Self::create`] with a recovered seed. If it fails, the next listing completes it.
     pub async fn recover_records(&self) -> Result<Vec<RecordInfo>, VaultError> {
-        let records = self.list().await?;
-        self.store_recovered_digests(&self.state.load_index()?)?;
-        Ok(records)
+        self.begin_recovery()?;
+        self.list().await
     }
 
     /// Returns the members that refused or misbehaved since the last call, in failed calls too.

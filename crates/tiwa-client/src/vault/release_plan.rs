@@ -6,7 +6,7 @@ use tiwa_protocol::release::draw_extension_ms;
 
 use super::{
     Hazard, ProgressCallback, RecordInfo, Vault, VaultError,
-    index::{CachedRecord, derive_record_index, normalize_name},
+    index::{CachedRecord, Intent, derive_record_index, normalize_name},
     release::UnfiredContent,
     release::build_note,
     root::{ChunkReference, Root},
@@ -123,8 +123,14 @@ impl Vault {
         on_progress: ProgressCallback<'_>,
     ) -> Result<ReleasePlan, VaultError> {
         self.validate_release_change(name, &change)?;
-        let UnfiredContent { record_index, record, plaintext, hazard } =
-            self.read_unfired_content(name).await?;
+        let urgent_vault = self.to_urgent();
+        let UnfiredContent { record_index, mut record, plaintext, hazard } =
+            urgent_vault.read_unfired_content(name).await?;
+        // This device wrote the content if it is that of an interrupted write.
+        let content_digest = record.as_content().map(|summary| summary.digest);
+        if self.state.load_index()?.intents.contains(&Intent { record_index, content_digest }) {
+            record.mark_seen();
+        }
         let (current, root) = (record.as_release(), Root::from_content(&plaintext.content)?);
         if current.is_none() && !change.is_complete() {
             return Err(VaultError::IncompleteTerms);
@@ -144,7 +150,7 @@ impl Vault {
             change.recipients.as_ref().unwrap_or(&current_note.recipients),
             change.is_anonymous.unwrap_or(current_note.is_anonymous),
         )?;
-        let status = self.query_status(record_index).await?;
+        let status = urgent_vault.query_status(record_index).await?;
         let (first_deadline_ms, interval_ms) = match change.deadline {
             Some(deadline) => deadline.draw_schedule_ms(status.time_ms)?,
             None => {

@@ -32,6 +32,8 @@ pub struct ReleaseReport {
     pub(super) cancelled_indexes: BTreeSet<u64>,
     /// The version that each visit found, by record index.
     pub(super) visited_versions: BTreeMap<u64, Version>,
+    /// Whether a disk error kept this device from storing the firings.
+    pub(super) has_unstored_firings: bool,
 }
 
 /// One record that has, or may have, a release.
@@ -59,7 +61,7 @@ pub enum ReleaseState {
     Postponed,
     /// The release has fired.
     Fired {
-        /// Whether neither a check-in without errors nor [`Vault::acknowledge_firing`] has reported it.
+        /// Whether neither [`Vault::check_in`] without errors nor [`Vault::acknowledge_firing`] has reported it.
         /// It is false in a check-in that cannot store that, because each later one would repeat it.
         is_new: bool,
     },
@@ -76,6 +78,7 @@ impl ReleaseReport {
             index_error: None,
             cancelled_indexes: BTreeSet::new(),
             visited_versions: BTreeMap::new(),
+            has_unstored_firings: false,
         }
     }
 
@@ -154,40 +157,6 @@ impl Vault {
         Ok(ReleaseReport { discovery_error, ..report })
     }
 
-    /// Records that the owner knows that the release of `name` has fired, if this device knows it.
-    pub fn acknowledge_firing(&self, name: &str) -> Result<(), VaultError> {
-        self.acknowledge_firings(&[&normalize_name(name)?])
-    }
-
-    fn acknowledge_firings(&self, names: &[&str]) -> Result<(), VaultError> {
-        let update = |index: &mut Index| {
-            for name in names {
-                let record = index.records.get_mut(&derive_record_index(&self.seed, name));
-                let fired = record.filter(|record| record.is_fired());
-                fired.into_iter().for_each(|record| record.record_firing(Firing::Acknowledged));
-            }
-        };
-        self.update_index(update).map(drop)
-    }
-
-    /// Acknowledges the new firings in the `report` of a check-in, unless it has an error: its caller
-    /// then reports that error, and repeats the check-in.
-    pub(super) fn acknowledge_reported_firings(&self, report: &mut ReleaseReport) {
-        let has_error = report.discovery_error.is_some()
-            || report.releases.iter().any(|release| release.state.is_err());
-        let new_firings: Vec<_> = (report.releases.iter_mut())
-            .filter(|release| matches!(release.state, Ok(ReleaseState::Fired { is_new: true })))
-            .collect();
-        let names = Vec::from_iter(new_firings.iter().map(|release| release.name.as_str()));
-        if self.state.is_in_memory()
-            || (!has_error && !names.is_empty() && self.acknowledge_firings(&names).is_err())
-        {
-            for release in new_firings {
-                release.state = Ok(ReleaseState::Fired { is_new: false });
-            }
-        }
-    }
-
     /// Stores what `visits` found, with one update of the index if it differs from `index`.
     pub(super) async fn build_report(&self, index: &Index, visits: Vec<Visit>) -> ReleaseReport {
         let cancelled = visits.iter().filter(|visit| visit.state.is_none());
@@ -213,11 +182,16 @@ impl Vault {
             let _ = self.cache_records(&changed_records);
         }
         let _ = self.cache_check_in_times(&check_in_times);
-        let releases =
-            (visits.into_iter()).filter_map(|(record, visit)| describe_visit(visit, record));
+        let (acknowledged_indexes, has_unstored_firings) =
+            self.store_firings(&Vec::from_iter(visits.iter().map(|(_, visit)| visit)));
+        let releases = visits.into_iter().filter_map(|(record, visit)| {
+            let is_acknowledged = acknowledged_indexes.contains(&visit.record_index);
+            describe_visit(visit, record, is_acknowledged)
+        });
         ReleaseReport {
             cancelled_indexes,
             visited_versions,
+            has_unstored_firings,
             ..ReleaseReport::new(releases.collect(), index)
         }
     }
@@ -237,11 +211,16 @@ impl Vault {
 }
 
 /// Adds the terms in `record`, the visited version. Returns `None` if it has no release.
-fn describe_visit(visit: Visit, record: Option<CachedRecord>) -> Option<ReleaseInfo> {
+fn describe_visit(
+    visit: Visit,
+    record: Option<CachedRecord>,
+    is_acknowledged: bool,
+) -> Option<ReleaseInfo> {
     let release = record.as_ref().and_then(CachedRecord::as_release);
     let state = match visit.state? {
         Err(VaultError::Fired) => {
-            let is_new = release.is_none_or(|release| release.firing < Firing::Acknowledged);
+            let is_new = !is_acknowledged
+                && release.is_none_or(|release| release.firing < Firing::Acknowledged);
             Ok(ReleaseState::Fired { is_new })
         }
         Ok(ReleaseState::Pending { deadline_ms, remaining_ms }) => {

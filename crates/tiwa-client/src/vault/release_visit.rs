@@ -2,11 +2,11 @@
 
 use std::time::Instant;
 
-use tokio::{sync::SemaphorePermit, time::sleep};
+use tokio::time::sleep;
 
 use super::{
     ReleaseInfo, ReleaseState, Vault, VaultError,
-    check_in::{CheckInProgress, Pass},
+    check_in::{CheckInProgress, Pass, ReadPermit},
     deadlines::draw_check_in_delay,
     index::{CachedRecord, Intent, derive_record_index},
     release_index::{ReleaseEntry, ReleaseIndex},
@@ -134,7 +134,7 @@ impl Vault {
             let (version, state) = (Some(fired.version), Some(Err(VaultError::Fired)));
             return Visit { version, policy: cached_policy, state, ..visit };
         }
-        let permit = pass.read_permits.acquire().await.expect("the semaphore is never closed");
+        let permit = pass.acquire_read_permit().await;
         let spread_count = if target.is_scheduled { 1 } else { target.release_count };
         delay_read(spread_count).await;
         let header = self.read_checked(record_index, cached, ReadHint::HeaderOnly).await;
@@ -145,7 +145,7 @@ impl Vault {
         let is_set_unresolved = pass.cache.intents.contains(&Intent::for_release(record_index));
         visit.has_unresolved_intent = is_set_unresolved && header.is_ok() && visit.policy.is_none();
         let is_lost = matches!(header, Err(VaultError::Lost { .. }));
-        let mut state = match header.map(|header| header.release) {
+        let state = match header.map(|header| header.release) {
             Ok(Some(release)) if release.is_fired => Err(VaultError::Fired),
             Ok(Some(release)) => {
                 let spread_count = pass.is_check_in.then_some(spread_count);
@@ -176,12 +176,12 @@ impl Vault {
                 })
             }
         };
-        // The fired version will never be cached, so only a cached release can record its firing.
-        if is_lost && matches!(state, Err(VaultError::Fired)) {
-            match cached.filter(|_| cached_policy.is_some()) {
-                Some(record) => visit.version = Some(record.version),
-                None => state = Ok(ReleaseState::Fired { is_new: false }),
-            }
+        // The fired version will never be cached, so the cached release records its firing.
+        if is_lost
+            && matches!(state, Err(VaultError::Fired))
+            && let Some(record) = cached.filter(|_| cached_policy.is_some())
+        {
+            visit.version = Some(record.version);
         }
         Visit { state: Some(state), ..visit }
     }
@@ -192,7 +192,7 @@ impl Vault {
         visit: &mut Visit,
         policy: &Policy,
         spread_count: Option<usize>,
-        read_permit: SemaphorePermit<'_>,
+        read_permit: ReadPermit,
     ) -> Result<ReleaseState, VaultError> {
         let status = match self.query_status(visit.record_index).await {
             Err(error) if error.is_retryable() && spread_count.is_some() => {

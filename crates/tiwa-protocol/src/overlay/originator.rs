@@ -1,7 +1,7 @@
 //! The client's circuits through one guard connection.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -22,6 +22,7 @@ use super::{
 };
 use crate::{
     directory::{Directory, PeerId, PeerInfo},
+    placement::QUORUM,
     register::{OutgoingRequest, RequestEvent},
     time::MonotonicTime,
 };
@@ -30,6 +31,9 @@ use crate::{
 const MAX_AWAITED_CIRCUITS: usize = MAX_CIRCUITS_PER_CLIENT / 4;
 /// A working guard reports on every circuit within 3.3 s: 2 s in its queue, and 1.3 s open.
 const GUARD_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A guard that has reported failures for 7 destinations must deliver a reply within this time. An
+/// operation then has half of its stall timeout left for a standby.
+const GUARD_FORWARDING_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// A request that a circuit can carry.
 pub trait CircuitRequest {
@@ -65,6 +69,9 @@ pub struct Originator<Token, Request> {
     circuits: BTreeMap<CircuitId, OpenCircuit<Token>>,
     awaited_count: usize,
     silent_since: MonotonicTime,
+    /// The destinations of the circuits that were overdue or have failed since the latest reply.
+    failed_destinations: BTreeSet<PeerId>,
+    forwarding_deadline: Option<MonotonicTime>,
     events: Vec<(Token, RequestEvent)>,
 }
 
@@ -94,6 +101,8 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
             circuits: BTreeMap::new(),
             awaited_count: 0,
             silent_since: MonotonicTime::default(),
+            failed_destinations: BTreeSet::new(),
+            forwarding_deadline: None,
             events: Vec::new(),
         }
     }
@@ -210,6 +219,10 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         let was_awaited = std::mem::take(&mut open.is_awaited);
         self.awaited_count -= usize::from(was_awaited);
         let token = open.token.clone();
+        self.failed_destinations.extend(open.path.last().map(|&(peer_id, _)| peer_id));
+        if self.failed_destinations.len() >= QUORUM {
+            self.forwarding_deadline.get_or_insert(now + GUARD_FORWARDING_TIMEOUT);
+        }
         let event = match event {
             AccessEvent::Overdue => {
                 self.circuits.insert(circuit_id, open);
@@ -227,6 +240,7 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
             AccessEvent::Reply(bodies) => match open.circuit.open_reply(bodies) {
                 Ok(message) => {
                     self.backoff.record_reply();
+                    (self.failed_destinations, self.forwarding_deadline) = (BTreeSet::new(), None);
                     Some(RequestEvent::Reply(message))
                 }
                 Err(CircuitError::Unreachable(peer_id)) => {
@@ -256,10 +270,11 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         self.backoff.get_next_time()
     }
 
-    /// Returns the time by which a working guard has sent a report. The driver adds the link's delay.
+    /// Returns the time by which a working guard has sent a report, or a reply after failures. The driver adds the link's delay.
     pub fn get_guard_deadline(&self) -> Option<MonotonicTime> {
-        (self.awaited_count > 0 || !self.queue.is_empty())
-            .then(|| self.silent_since + GUARD_SILENCE_TIMEOUT)
+        let report_deadline = (self.awaited_count > 0 || !self.queue.is_empty())
+            .then(|| self.silent_since + GUARD_SILENCE_TIMEOUT);
+        report_deadline.into_iter().chain(self.forwarding_deadline).min()
     }
 
     /// Ends the connection, and returns the last event of every unfinished request.

@@ -161,3 +161,17 @@ fn client_accepts_withheld_epochs_in_one_update_but_not_one_by_one() {
     assert_eq!(count_admitted(|index| (1000 * index, 1000 * index.next_multiple_of(8))), 600);
     assert_eq!(count_admitted(|index| (1000 * index, IDLE_MS + index)), 11);
 }
+
+#[test]
+fn guard_that_forwards_no_circuit_has_a_deadline_and_one_with_two_dead_members_has_none() {
+    for (member_count, has_deadline) in [(9, true), (2, false)] {
+        let mut network = TestNetwork::new(16, 1);
+        network.send_requests(&network.list_members()[..member_count], b"request");
+        network.run_ticks(60, |frames| frames.clear());
+        assert!(network.events.iter().all(|events| events == &[RequestEvent::Overdue]));
+        assert_eq!(network.originator.get_guard_deadline().is_some(), has_deadline);
+        network.send_requests(&network.list_members()[..1], b"request");
+        network.run_ticks(30, |_| {});
+        assert_eq!(network.originator.get_guard_deadline(), None);
+    }
+}

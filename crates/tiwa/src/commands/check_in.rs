@@ -54,7 +54,8 @@ pub async fn check_in(arguments: CheckInArguments, session: &mut Session) -> Res
         retry_timeout: arguments.retry_for.unwrap_or(defaults.retry_timeout),
     };
     let on_progress = |progress| print_check_in_progress(progress, options, is_json);
-    let report = vault.check_in_with(options, on_progress).await.context(FAILURE)?;
+    let report =
+        vault.check_in_without_acknowledging(options, on_progress).await.context(FAILURE)?;
     // The saved releases are already printed.
     let unsaved = report.releases.iter().filter(|release| {
         !matches!(release.state, Ok(ReleaseState::Pending { .. } | ReleaseState::Postponed))

@@ -12,6 +12,7 @@ use super::{
     deadline::{format_duration, format_time, format_utc},
     failure::UsageError,
     output::{PartialReport, Report, escape_controls, print_progress},
+    records::explain_trailing_slash,
     release_terms::{SetArguments, set_release},
     session::Session,
 };
@@ -70,7 +71,8 @@ pub async fn run_command(command: ReleaseCommand, session: &mut Session) -> Resu
 pub async fn cancel_release(vault: &Vault, name: &str) -> Result<bool> {
     vault.cancel_release(name).await.map_err(|error| {
         let outcome = if error.is_retryable() { "may NOT be" } else { "is NOT" };
-        anyhow::Error::from(error).context(format!("the release of {name:?} {outcome} cancelled"))
+        explain_trailing_slash(name)(error)
+            .context(format!("the release of {name:?} {outcome} cancelled"))
     })
 }
 
@@ -89,7 +91,8 @@ pub fn describe_external_changes(changes: &[ExternalChange]) -> Value {
         .collect()
 }
 
-/// Prints the warnings, and returns the result. Both count as seen once the result is printed.
+/// Prints the warnings, and returns the result. Both, and a check-in's firings, count as seen once
+/// the result is printed.
 pub fn report_releases(
     report: ReleaseReport,
     vault: Vault,
@@ -115,10 +118,13 @@ pub fn report_releases(
         });
     }
     let shown_terms = (!is_check_in).then(|| report.list_terms());
+    let fired_names = if is_check_in { report.list_reportable_firings() } else { Vec::new() };
     let mut outcome = describe_releases(report, is_check_in);
     outcome.report.json["changes"] = describe_external_changes(&changes);
     session.on_printed = Some(Box::new(move || {
         vault.mark_cancellations_seen(&changes);
+        // After a disk error, the next check-in reports them again.
+        let _ = vault.acknowledge_firings(&fired_names);
         shown_terms.iter().for_each(|terms| vault.mark_terms_seen(terms));
     }));
     session.shows_deadlines = outcome.error.is_none();

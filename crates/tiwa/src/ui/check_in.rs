@@ -21,7 +21,7 @@ pub async fn run_check_in(unlocked: &UnlockedVault) -> Result<Value> {
     let on_progress = |progress: CheckInProgress| {
         unlocked.update_status(|status| apply_progress(&mut status[STATUS_FIELD], progress));
     };
-    let result = unlocked.vault.check_in_with(options, on_progress).await;
+    let result = unlocked.vault.check_in_without_acknowledging(options, on_progress).await;
     let result = (result.map(|report| publish_report(unlocked, report, true)))
         .context("the check-in is NOT saved");
     unlocked.publish_field(OUTCOME_FIELD, describe_outcome(&result));

@@ -278,6 +278,9 @@ defineStep("a check-in by keyboard reports a firing, and works during an upload"
   for (let index = 0; index < 8; index++) await owner.page.keyboard.press("Tab");
   await owner.page.keyboard.press("Enter");
   await owner.waitForText(`Too late: the release has fired for “${PAGE_NAME}”`);
+  const firingAlert = owner.page.locator(".notice", { hasText: "Released to the recipients" });
+  await firingAlert.getByRole("button", { name: "Dismiss" }).click();
+  await firingAlert.waitFor({ state: "detached" });
   const videoPath = writeInput("interview.mp4", MARKER);
   fs.truncateSync(videoPath, 150_000_000);
   await owner.dropPaths(videoPath);

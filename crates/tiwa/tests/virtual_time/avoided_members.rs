@@ -1,16 +1,17 @@
-//! Writes of a device that has just shown its address to 2 members.
+//! Writes and check-ins of a device that has just shown its address to 2 members.
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, future::BoxFuture};
 use tiwa_client::{Plaintext, Precondition, RecordKeys, Vault};
+use tiwa_protocol::directory::Role;
 use tiwa_transport::{ByteStream, Dialer};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
     cluster::{Cluster, run_scenario, sleep_s},
     network::VirtualDialer,
-    owner::{Owner, count_received_releases, read_text, save_text, set_release},
+    owner::{Owner, check_in, count_received_releases, read_text, save_text, set_release},
 };
 
 /// The 3 guards time out after 9 s, and the second storage peer is contacted 2 s later.
@@ -52,5 +53,30 @@ fn write_after_a_link_outage_reaches_9_members_and_a_cancellation_does_not_wait(
         assert_eq!(saved.unwrap().wait_for_all_receipts().await.receipts.len(), 9);
         sleep_s(20).await;
         assert_eq!(count_received_releases(&vault).await, 0);
+    });
+}
+
+#[test]
+fn check_in_and_cancellation_use_the_avoided_members_if_another_is_down() {
+    run_scenario(12, 1, async |cluster| {
+        let (owner, vault) = cluster.create_owner();
+        save_text(&vault, "notes", "content").await;
+        set_release(&vault, "notes", Duration::from_secs(3600)).await;
+        let dialer = Arc::new(InterruptedDialer {
+            dialer: cluster.create_user_dialer(),
+            restored_at: Instant::now() + OUTAGE_DURATION,
+        });
+        let vault = cluster.reopen_device(&owner, vault).await.with_dialer(dialer.clone());
+        assert_eq!(read_text(&vault, "notes").await, "content");
+        let mut members = cluster.list_peers_with_role(Role::Storage);
+        let reached_addresses = dialer.dialer.reached_addresses.lock().unwrap().clone();
+        members.retain(|&index| !reached_addresses.contains(&cluster.peers[index].listing.address));
+        cluster.kill_peers(&members[..1]).await;
+        let operations = async { (check_in(&vault).await, vault.cancel_release("notes").await) };
+        // The avoidance lasts 60 s.
+        let (names, result) = timeout(Duration::from_secs(50), operations)
+            .await
+            .expect("the avoidance blocked the owner");
+        assert_eq!((names.len(), result.unwrap()), (1, true));
     });
 }

@@ -55,6 +55,23 @@ fn firing_stays_new_until_a_check_in_without_failures_reports_it() {
 }
 
 #[test]
+fn firing_stays_new_until_its_report_is_acknowledged() {
+    run_scenario(12, 1, async |cluster| {
+        let (_, vault) = cluster.create_owner();
+        fire_release(&vault, "story").await;
+        let list_new_firings = async || {
+            let report = vault.check_in_without_acknowledging(CheckInOptions::default(), |_| {});
+            report.await.unwrap().list_reportable_firings()
+        };
+        assert_eq!(list_new_firings().await, ["story"]);
+        let names = list_new_firings().await;
+        assert_eq!(names, ["story"]);
+        vault.acknowledge_firings(&names).unwrap();
+        assert!(list_new_firings().await.is_empty());
+    });
+}
+
+#[test]
 fn inbox_keeps_its_releases_if_its_file_is_deleted_during_a_scan() {
     run_scenario(12, 1, async |cluster| {
         let (_, vault) = cluster.create_owner();
@@ -92,7 +109,7 @@ fn check_in_fails_for_a_lost_record_in_a_confirmed_shard() {
 #[test]
 fn lost_fired_record_is_fired_for_its_owner_and_lost_for_its_recipient() {
     run_scenario(12, 1, async |cluster| {
-        let (_, vault) = cluster.create_owner();
+        let (owner, vault) = cluster.create_owner();
         fire_release(&vault, "story").await;
         let envelope = vault.scan_inbox(&[]).await.unwrap().envelopes.remove(0);
         let members = list_members(cluster).await;
@@ -109,5 +126,12 @@ fn lost_fired_record_is_fired_for_its_owner_and_lost_for_its_recipient() {
         assert!(matches!(vault.remove("story").await, Err(VaultError::Fired)));
         let state = vault.list_releases().await.unwrap().releases.remove(0).state;
         assert_eq!(state.unwrap(), ReleaseState::Fired { is_new: false });
+
+        let other_device = cluster.add_device(&owner);
+        other_device.acknowledge_lost_entries().await.unwrap();
+        for is_new in [true, false] {
+            let state = attempt_check_in(&other_device).await.unwrap();
+            assert_eq!(state, ReleaseState::Fired { is_new }, "the device never read the record");
+        }
     });
 }

@@ -1,6 +1,3 @@
 //! Expected failures. Only the assertion of a broken promise has a `known issue` message.
 
 mod privacy;
-mod releases;
-mod support;
-mod tokens;

@@ -1,0 +1,91 @@
+//! Which firings the owner has acknowledged, those of records that this device cannot read included.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    ReleaseReport, ReleaseState, Vault, VaultError,
+    index::{Firing, Index, derive_record_index, normalize_name},
+    release_visit::Visit,
+};
+
+const FIRINGS_FILE_NAME: &str = "firings";
+
+/// Whether each firing that a visit has found is acknowledged, by record index.
+type Firings = BTreeMap<u64, bool>;
+
+impl ReleaseReport {
+    /// Lists the names of the new firings, unless the report has an error: its caller then reports
+    /// that error, and repeats the check-in.
+    pub fn list_reportable_firings(&self) -> Vec<String> {
+        let new_firings = self.releases.iter().filter(|release| {
+            !self.has_error() && matches!(release.state, Ok(ReleaseState::Fired { is_new: true }))
+        });
+        new_firings.map(|release| release.name.clone()).collect()
+    }
+
+    fn has_error(&self) -> bool {
+        self.discovery_error.is_some() || self.releases.iter().any(|release| release.state.is_err())
+    }
+}
+
+impl Vault {
+    /// Records that the owner knows that the release of `name` has fired, if this device knows it.
+    pub fn acknowledge_firing(&self, name: &str) -> Result<(), VaultError> {
+        self.acknowledge_firings(&[normalize_name(name)?])
+    }
+
+    /// Like [`Self::acknowledge_firing`], for the result of [`ReleaseReport::list_reportable_firings`].
+    pub fn acknowledge_firings(&self, names: &[String]) -> Result<(), VaultError> {
+        if names.is_empty() {
+            return Ok(());
+        }
+        let indexes =
+            Vec::from_iter(names.iter().map(|name| derive_record_index(&self.seed, name)));
+        let result = self.state.update_cache(FIRINGS_FILE_NAME, |firings: &mut Firings| {
+            for &record_index in &indexes {
+                firings.entry(record_index).and_modify(|is_acknowledged| *is_acknowledged = true);
+            }
+        });
+        let update = |index: &mut Index| {
+            for record_index in &indexes {
+                let fired = index.records.get_mut(record_index).filter(|record| record.is_fired());
+                fired.into_iter().for_each(|record| record.record_firing(Firing::Acknowledged));
+            }
+        };
+        self.update_index(update).and(result).map(drop)
+    }
+
+    /// Marks no firing in the `report` of a check-in as new if its acknowledgement cannot be stored,
+    /// because each later check-in would then report it again.
+    pub(super) fn clear_unstorable_firings(&self, report: &mut ReleaseReport) {
+        if self.state.is_in_memory() || (report.has_unstored_firings && !report.has_error()) {
+            for release in &mut report.releases {
+                if let Ok(ReleaseState::Fired { is_new }) = &mut release.state {
+                    *is_new = false;
+                }
+            }
+        }
+    }
+
+    /// Returns the indexes of the acknowledged firings, and whether a disk error prevented the update.
+    pub(super) fn store_firings(&self, visits: &[&Visit]) -> (BTreeSet<u64>, bool) {
+        let result = self.state.update_cache(FIRINGS_FILE_NAME, |firings: &mut Firings| {
+            for visit in visits {
+                match visit.state {
+                    Some(Err(VaultError::Fired)) => {
+                        _ = firings.entry(visit.record_index).or_default()
+                    }
+                    None | Some(Ok(ReleaseState::Pending { .. })) => {
+                        _ = firings.remove(&visit.record_index)
+                    }
+                    Some(_) => {}
+                }
+            }
+        });
+        let has_disk_error = matches!(result, Err(VaultError::Io { .. }));
+        let firings =
+            result.or_else(|_| self.state.load_cache(FIRINGS_FILE_NAME)).unwrap_or_default();
+        let acknowledged = firings.into_iter().filter(|&(_, is_acknowledged)| is_acknowledged);
+        (acknowledged.map(|(record_index, _)| record_index).collect(), has_disk_error)
+    }
+}

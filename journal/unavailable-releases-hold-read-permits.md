@@ -1,0 +1,13 @@
+# Unavailable releases delayed the other check-ins
+
+**Found.** By a model's review of the check-in, and reproduced in virtual time.
+
+**Cause.** A check-in reads 8 records at once. A read without a quorum held its permit for the whole stall timeout of 20
+s, and took it again for each retry.
+
+**Fix.** A permit expires after 5 s. The read continues.
+
+**Test.** `unavailable_releases_do_not_wait_for_each_other`.
+
+**Cost.** On a slow link more than 8 reads can be in flight. Each 8 unavailable releases still delay the later ones by 5
+s.
