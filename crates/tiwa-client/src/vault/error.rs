@@ -142,7 +142,7 @@ pub enum VaultError {
         lost_paths: Vec<String>,
     },
     /// A release of this many bytes exceeds the disk space limit of [`super::Vault::export_release`].
-    #[error("its {0} bytes would leave less than 1 GiB or half of the free disk space")]
+    #[error("its {0} bytes would leave too little free disk space")]
     DiskSpaceLimit(u64),
     /// Another task or process on this device holds the name's chunks or the partial download.
     #[error("another transfer of this record is running on this device; nothing was changed")]

@@ -9,18 +9,24 @@ use std::{
 };
 
 use nix::sys::statvfs::statvfs;
-use tiwa_crypto::hash::Digest;
-use tiwa_fs::{TEMPORARY_PREFIX, create_private_directory, rename_durably, sync_path};
+use tiwa_crypto::{hash::Digest, size_class::MAX_CONTENT_BYTES};
+use tiwa_fs::{create_private_directory, rename_durably};
 
 use super::{
     Content, ProgressCallback, Vault, VaultError,
+    destination::{
+        check_destination, format_marker_name, is_irreplaceable_directory, move_entries,
+    },
     download::Body,
-    extraction::INCOMPLETE_PREFIX,
     file_name::{MAX_FILE_NAME_BYTES, RENAME_LIST_FILE_NAME, Rename},
 };
 use crate::OpenedEnvelope;
 
 const MIN_FREE_BYTES: u128 = 1 << 30;
+/// A small release leaves this much instead, or a tenth of the volume if that is less.
+const MIN_FREE_BYTES_AFTER_SMALL_RELEASE: u128 = 256 << 20;
+/// A directory with a longer listing is not small, since each entry can take a block.
+const MAX_SMALL_LISTING_BYTES: u64 = 16 << 10;
 const MAX_COPY_COUNT: usize = 10_000;
 
 /// A finished download whose name Tiwa chose.
@@ -48,25 +54,33 @@ impl Vault {
     /// Creates or replaces the file at `path`, or creates the directory, atomically and with access
     /// only for the user. Chunks first go to an encrypted file in the state directory, from which
     /// a later call for `path` resumes. An empty mount point or working directory is kept, and gets
-    /// its entries one by one once all are decrypted.
+    /// its entries one by one once all are decrypted. A later call completes that too.
     ///
-    /// A directory that has lost chunks gives [`VaultError::IncompleteDirectory`].
+    /// It returns the entries whose names the file system could not hold, and were changed. A
+    /// directory that has lost chunks gives [`VaultError::IncompleteDirectory`].
     pub async fn save_content(
         &self,
         content: &Content,
         path: &Path,
         on_progress: ProgressCallback<'_>,
-    ) -> Result<(), VaultError> {
-        let path =
-            check_destination(path, content.is_directory).map_err(VaultError::for_path(path))?;
+    ) -> Result<Vec<Rename>, VaultError> {
+        let path = check_destination(path, content).map_err(VaultError::for_path(path))?;
         let parent = path.parent().filter(|_| !is_irreplaceable_directory(&path));
-        let move_content = |source: &Path, _| match parent {
-            Some(_) => rename_durably(source, &path),
-            None => move_entries(source, &path),
+        let move_content = |source: &Path, renames: Vec<Rename>| match parent {
+            Some(_) => rename_durably(source, &path).map(|()| renames),
+            None => move_entries(source, &path, &format_marker_name(content)).map(|()| renames),
         };
-        self.write_content(content, &path, parent.unwrap_or(&path), on_progress, move_content)
+        let renames = self
+            .write_content(content, &path, parent.unwrap_or(&path), on_progress, move_content)
             .await?;
+        // `path` replaces the content's own name.
+        let remove_record_name = |rename: Rename| {
+            let path = rename.path.split_once('/')?.1.to_owned();
+            let original_path = rename.original_path.get(content.name.len() + 1..)?.to_owned();
+            Some(Rename { original_path, path })
+        };
         self.mark_seen(content)
+            .map(|()| renames.into_iter().filter_map(remove_record_name).collect())
     }
 
     /// Like [`Self::save_content`], but never replaces a file. It returns the new path in
@@ -77,8 +91,8 @@ impl Vault {
         output_directory: &Path,
         on_progress: ProgressCallback<'_>,
     ) -> Result<SavedCopy, VaultError> {
-        let (directory, file_name) =
-            (create_output_directory(output_directory)?, content.get_file_name());
+        let directory = create_output_directory(output_directory)?;
+        let file_name = content.convert_name(content.select_name_source(&directory));
         let move_content = |source: &Path, renames: Vec<Rename>| {
             let list_source = source.with_file_name(RENAME_LIST_FILE_NAME);
             let move_list = || move_to_unused_path(&list_source, &directory, RENAME_LIST_FILE_NAME);
@@ -101,8 +115,9 @@ impl Vault {
     /// Creates the subdirectory [`OpenedEnvelope::get_id`] of `output_directory` atomically, and
     /// returns the path of the file or directory in it. It resumes, and never replaces a file.
     ///
-    /// Concurrent calls share the counter `reserved_bytes`, and their chunked releases together
-    /// leave 1 GiB and half of the free disk space. `None` disables that limit.
+    /// Concurrent calls share the counter `reserved_bytes`, and their releases together leave 1 GiB
+    /// and half of the free disk space. One of up to 2 MiB only has to leave 256 MiB or a tenth of
+    /// the volume. `None` disables both limits.
     pub async fn export_release(
         &self,
         envelope: &OpenedEnvelope,
@@ -118,19 +133,8 @@ impl Vault {
         let parent = create_output_directory(output_directory)?;
         let subdirectory = parent.join(envelope.get_id());
         let partial_path = self.get_partial_path(&subdirectory);
-        let _reservation = match (&content.body, reserved_bytes) {
-            (Body::Chunked(root), Some(reserved_bytes)) => {
-                // The content is decrypted before its partial file, which may be sparse, is deleted.
-                let partial_bytes =
-                    partial_path.metadata().map_or(0, |metadata| metadata.blocks() * 512);
-                let byte_count = (2 * root.get_stream_bytes()).saturating_sub(partial_bytes);
-                let free_bytes = measure_free_bytes(output_directory)?
-                    .min(measure_free_bytes(&self.state.path)?);
-                let reservation = DiskReservation::new(reserved_bytes, byte_count, free_bytes);
-                Some(reservation.ok_or(VaultError::DiskSpaceLimit(content.size_bytes))?)
-            }
-            _ => None,
-        };
+        let reserve_space = |counter| self.reserve_space(&content, &parent, &partial_path, counter);
+        let _reservation = reserved_bytes.map(reserve_space).transpose()?;
         let file_name = content.get_file_name();
         let move_content = |source: &Path, renames: Vec<Rename>| {
             rename_durably(source, &source.with_file_name(&file_name))?;
@@ -147,6 +151,30 @@ impl Vault {
         }
         result.map(|copy| (content, copy))
     }
+
+    fn reserve_space<'a>(
+        &self,
+        content: &Content,
+        output_directory: &Path,
+        partial_path: &Path,
+        reserved_bytes: &'a AtomicU64,
+    ) -> Result<DiskReservation<'a>, VaultError> {
+        let (byte_count, max_bytes) = match &content.body {
+            Body::Inline(_) => (content.size_bytes, measure_usable_bytes(output_directory, true)?),
+            Body::Chunked(root) => {
+                let is_small = root.get_stream_bytes() <= MAX_CONTENT_BYTES as u64
+                    && root.listing_bytes <= Some(MAX_SMALL_LISTING_BYTES);
+                // The content is decrypted before its partial file, which may be sparse, is deleted.
+                let partial_bytes =
+                    partial_path.metadata().map_or(0, |metadata| metadata.blocks() * 512);
+                let max_bytes = measure_usable_bytes(output_directory, is_small)?
+                    .min(measure_usable_bytes(&self.state.path, is_small)?);
+                ((2 * root.get_stream_bytes()).saturating_sub(partial_bytes), max_bytes)
+            }
+        };
+        let reservation = DiskReservation::new(reserved_bytes, byte_count.max(1), max_bytes);
+        reservation.ok_or(VaultError::DiskSpaceLimit(content.size_bytes))
+    }
 }
 
 /// Adds `byte_count` to `reserved_bytes` until it is dropped.
@@ -156,11 +184,10 @@ struct DiskReservation<'a> {
 }
 
 impl<'a> DiskReservation<'a> {
-    /// Returns `None` unless all reservations leave [`MIN_FREE_BYTES`] and half of `free_bytes`.
-    fn new(reserved_bytes: &'a AtomicU64, byte_count: u64, free_bytes: u128) -> Option<Self> {
+    /// Returns `None` if all reservations together exceed `max_bytes`.
+    fn new(reserved_bytes: &'a AtomicU64, byte_count: u64, max_bytes: u128) -> Option<Self> {
         let total_bytes = reserved_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
         let reservation = Self { reserved_bytes, byte_count };
-        let max_bytes = free_bytes.saturating_sub(MIN_FREE_BYTES).min(free_bytes / 2);
         (u128::from(total_bytes) <= max_bytes).then_some(reservation)
     }
 }
@@ -171,52 +198,22 @@ impl Drop for DiskReservation<'_> {
     }
 }
 
-fn measure_free_bytes(directory: &Path) -> Result<u128, VaultError> {
+/// Returns how many of `free_bytes` releases may take.
+fn compute_usable_bytes(free_bytes: u128, volume_bytes: u128, is_small: bool) -> u128 {
+    match is_small {
+        true => {
+            free_bytes.saturating_sub(MIN_FREE_BYTES_AFTER_SMALL_RELEASE.min(volume_bytes / 10))
+        }
+        false => free_bytes.saturating_sub(MIN_FREE_BYTES).min(free_bytes / 2),
+    }
+}
+
+fn measure_usable_bytes(directory: &Path, is_small: bool) -> Result<u128, VaultError> {
     let statistics =
         statvfs(directory).map_err(|errno| VaultError::for_path(directory)(errno.into()))?;
-    Ok(u128::from(statistics.blocks_available()) * u128::from(statistics.fragment_size()))
-}
-
-/// Returns the absolute form of `path`, unless the final rename would fail.
-fn check_destination(path: &Path, is_directory: bool) -> io::Result<PathBuf> {
-    // An earlier attempt that decrypted inside `path` must not block the next one.
-    let is_leftover = |entry: fs::DirEntry| {
-        let has_prefix = |prefix| entry.file_name().to_string_lossy().starts_with(prefix);
-        (has_prefix(TEMPORARY_PREFIX) || has_prefix(INCOMPLETE_PREFIX))
-            && is_irreplaceable_directory(path)
-    };
-    let is_empty_directory =
-        path.read_dir().is_ok_and(|mut entries| entries.all(|it| it.is_ok_and(is_leftover)));
-    if is_directory && path.symlink_metadata().is_ok() && !is_empty_directory {
-        let message = "it exists; a directory needs a new path or an empty directory";
-        Err(io::Error::new(ErrorKind::AlreadyExists, message))
-    } else if !is_directory && (path.is_dir() || path.to_string_lossy().ends_with('/')) {
-        Err(io::Error::new(ErrorKind::IsADirectory, "the path must name a file"))
-    } else {
-        std::path::absolute(path)
-    }
-}
-
-/// Whether `path` is a mount point, a link to a directory or the working directory. Its parent may be
-/// on another volume, and a rename over it would fail or leave the caller in a deleted directory.
-fn is_irreplaceable_directory(path: &Path) -> bool {
-    let get_inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
-    let get_device = |path: &Path| get_inode(path).map(|(device, _)| device);
-    path.is_dir()
-        && (path.components().as_path().is_symlink()
-            || get_device(path) != path.parent().and_then(get_device)
-            || get_inode(path) == get_inode(Path::new(".")))
-}
-
-/// Moves the entries of `source` into `directory`, unless that has one of their names.
-fn move_entries(source: &Path, directory: &Path) -> io::Result<()> {
-    let entries = source.read_dir()?.collect::<io::Result<Vec<_>>>()?;
-    let get_target = |entry: &fs::DirEntry| directory.join(entry.file_name());
-    if entries.iter().any(|entry| get_target(entry).symlink_metadata().is_ok()) {
-        return Err(ErrorKind::AlreadyExists.into());
-    }
-    entries.iter().try_for_each(|entry| fs::rename(entry.path(), get_target(entry)))?;
-    sync_path(directory)
+    let [free_bytes, volume_bytes] = [statistics.blocks_available(), statistics.blocks()]
+        .map(|block_count| u128::from(block_count) * u128::from(statistics.fragment_size()));
+    Ok(compute_usable_bytes(free_bytes, volume_bytes, is_small))
 }
 
 /// Returns the absolute form of `path`.
@@ -268,10 +265,26 @@ mod tests {
     #[test]
     fn reservations_leave_one_gibibyte_and_half_of_the_free_space() {
         let reserved_bytes = AtomicU64::new(0);
-        assert!(DiskReservation::new(&reserved_bytes, 1, 1 << 30).is_none());
-        let reservation = DiskReservation::new(&reserved_bytes, 4 << 30, 8 << 30).unwrap();
-        assert!(DiskReservation::new(&reserved_bytes, 1, 8 << 30).is_none());
+        let reserve_bytes = |byte_count, free_bytes| {
+            let max_bytes = compute_usable_bytes(free_bytes, 1 << 40, false);
+            DiskReservation::new(&reserved_bytes, byte_count, max_bytes)
+        };
+        assert!(reserve_bytes(1, 1 << 30).is_none());
+        let reservation = reserve_bytes(4 << 30, 8 << 30).unwrap();
+        assert!(reserve_bytes(1, 8 << 30).is_none());
         drop(reservation);
         assert_eq!(reserved_bytes.load(Ordering::Relaxed), 0);
+    }
+
+    #[test]
+    fn small_releases_leave_256_mebibytes_or_a_tenth_of_the_volume() {
+        for (free_mib, volume_mib, expected_mib) in
+            [(900, 900, 810), (900, 1 << 20, 644), (256, 1 << 20, 0), (5, 60, 0)]
+        {
+            assert_eq!(
+                compute_usable_bytes(free_mib << 20, volume_mib << 20, true),
+                expected_mib << 20
+            );
+        }
     }
 }

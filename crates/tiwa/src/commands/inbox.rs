@@ -10,7 +10,6 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures_util::{StreamExt, stream};
 use serde_json::{Value, json};
 use tiwa_client::{
     Identity, OpenedEnvelope, Vault,
@@ -20,6 +19,7 @@ use zeroize::Zeroizing;
 
 use super::{
     cluster::listen_for_termination,
+    collection_queue::CollectionQueue,
     contacts::ContactList,
     deadline::{format_time, format_utc},
     output::{PartialReport, Report, escape_controls, print_progress},
@@ -72,18 +72,22 @@ pub async fn collect_releases(arguments: InboxArguments, session: &mut Session) 
     let vault = session.open_vault()?;
     let profile = Profile::load(vault)?;
     identities.extend(profile.list_identities());
-    let mut collector = Collector {
+    let collector = Collector {
         vault,
         contacts: profile.contacts,
         identities,
         output_directory: arguments.output_directory,
-        reported_ids: BTreeSet::new(),
         requested_ids: arguments.requested_ids,
-        retry_times: BTreeMap::new(),
         reserved_bytes: AtomicU64::new(0),
     };
+    let mut collections = Collections {
+        queue: CollectionQueue::new(),
+        reported_ids: BTreeSet::new(),
+        retry_times: BTreeMap::new(),
+    };
     if !arguments.watch {
-        let outcome = collector.collect_new_releases().await?;
+        let outcome = collector.collect_new_releases(&mut collections, false).await?;
+        drop(collections);
         if outcome.report.text.is_empty() && outcome.error.is_none() {
             print_progress("Nothing has been released to you.");
         }
@@ -93,7 +97,7 @@ pub async fn collect_releases(arguments: InboxArguments, session: &mut Session) 
     print_progress("Watching for releases. Press Ctrl-C to stop.");
     tokio::select! {
         () = termination => Ok(Report::default()),
-        result = collector.watch_feeds(is_json) => result,
+        result = collector.watch_feeds(collections, is_json) => result,
     }
 }
 
@@ -102,18 +106,27 @@ struct Collector<'a> {
     contacts: ContactList,
     identities: Vec<Identity>,
     output_directory: PathBuf,
-    reported_ids: BTreeSet<String>,
     requested_ids: Vec<String>,
-    retry_times: BTreeMap<String, Instant>,
     reserved_bytes: AtomicU64,
+}
+
+/// What outlasts one scan.
+struct Collections<'a> {
+    queue: CollectionQueue<'a, Result<(String, Value)>>,
+    reported_ids: BTreeSet<String>,
+    retry_times: BTreeMap<String, Instant>,
 }
 
 impl Collector<'_> {
     /// Retries after every error of the network or a disk, and never ends because of one envelope.
-    async fn watch_feeds(&mut self, is_json: bool) -> Result<Report> {
+    async fn watch_feeds<'a>(
+        &'a self,
+        mut collections: Collections<'a>,
+        is_json: bool,
+    ) -> Result<Report> {
         let (mut last_warning, mut unprinted_reports) = (None, VecDeque::new());
         loop {
-            let result = self.collect_new_releases().await;
+            let result = self.collect_new_releases(&mut collections, true).await;
             let PartialReport { report, error } = match result {
                 Err(error) if error.downcast_ref().is_some_and(is_scan_retryable) => {
                     PartialReport { error: Some(error), ..PartialReport::default() }
@@ -130,26 +143,34 @@ impl Collector<'_> {
                 .filter(|_| warning != last_warning)
                 .for_each(|text| print_progress(text));
             last_warning = warning;
-            tokio::time::sleep(Duration::from_millis(rand::random_range(WATCH_INTERVAL_MS))).await;
+            let interval = Duration::from_millis(rand::random_range(WATCH_INTERVAL_MS));
+            collections.queue.run_concurrently(tokio::time::sleep(interval)).await;
         }
     }
 
-    async fn collect_new_releases(&mut self) -> Result<PartialReport> {
-        let mut inbox =
-            self.vault.scan_inbox(&self.identities).await.context("cannot read the feeds")?;
-        self.retry_times.retain(|_, retry_time| *retry_time > Instant::now());
-        inbox.envelopes.retain(|envelope| {
+    /// With `is_watching`, a later call reports the downloads that are slow.
+    async fn collect_new_releases<'a>(
+        &'a self,
+        Collections { queue, reported_ids, retry_times }: &mut Collections<'a>,
+        is_watching: bool,
+    ) -> Result<PartialReport> {
+        let scan = queue.run_concurrently(self.vault.scan_inbox(&self.identities));
+        let inbox = scan.await.context("cannot read the feeds")?;
+        retry_times.retain(|_, retry_time| *retry_time > Instant::now());
+        for envelope in inbox.envelopes {
             let id = envelope.get_id();
-            !self.reported_ids.contains(&id) && !self.retry_times.contains_key(&id)
-        });
-        let collections =
-            stream::iter(&inbox.envelopes).map(|envelope| self.collect_release(envelope));
-        let results: Vec<_> = collections.buffered(MAX_CONCURRENT_COLLECTIONS).collect().await;
+            if !reported_ids.contains(&id) && !retry_times.contains_key(&id) {
+                queue.add_download(id, async move { self.collect_release(&envelope).await });
+            }
+        }
+        queue.start_downloads().await;
+        if !is_watching {
+            queue.finish_downloads().await;
+        }
         let (mut report, mut rows) = (Report::default(), Vec::new());
         let mut errors = Vec::new();
         let release_times_ms = self.vault.load_release_times_ms();
-        for (envelope, result) in inbox.envelopes.iter().zip(results) {
-            let id = envelope.get_id();
+        for (id, result) in queue.take_results() {
             match result {
                 Ok((mut text, mut json)) => {
                     json["id"] = json!(id);
@@ -162,18 +183,16 @@ impl Collector<'_> {
                     report.text += &(escape_controls(&text, &[]) + "\n");
                     if json["state"] == "deferred" {
                         errors.insert(0, anyhow!("release {id} was not downloaded"));
-                        self.retry_times
-                            .insert(id, Instant::now() + PERSISTENT_FAILURE_RETRY_DELAY);
+                        retry_times.insert(id, Instant::now() + PERSISTENT_FAILURE_RETRY_DELAY);
                     } else {
-                        self.reported_ids.insert(id);
+                        reported_ids.insert(id);
                     }
                     rows.push(json);
                 }
                 Err(cause) => {
                     let cause = cause.context(format!("cannot collect release {id}"));
                     if is_persistent_failure(&cause) {
-                        self.retry_times
-                            .insert(id, Instant::now() + PERSISTENT_FAILURE_RETRY_DELAY);
+                        retry_times.insert(id, Instant::now() + PERSISTENT_FAILURE_RETRY_DELAY);
                     }
                     errors.push(cause);
                 }
@@ -184,7 +203,7 @@ impl Collector<'_> {
             errors.insert(0, VaultError::IncompleteFeeds(feed_count).into());
         }
         let error = select_error(errors);
-        report.json = json!({ "releases": rows, "complete": error.is_none() });
+        report.json = json!({ "releases": rows, "complete": error.is_none() && queue.is_empty() });
         Ok(PartialReport { report, error })
     }
 
@@ -199,12 +218,17 @@ impl Collector<'_> {
         json["sender_name"] = json!(sender_name);
         let describe_kind =
             |is_rehearsal| if is_rehearsal { "a REHEARSAL (only a test) " } else { "" };
-        if subdirectory.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+        let is_present =
+            || subdirectory.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+        let describe_present = |mut json: Value| {
             let is_rehearsal = subdirectory.join(REHEARSAL_FILE_NAME).exists();
             json["state"] = json!("present");
             json["rehearsal"] = json!(is_rehearsal);
             let kind = describe_kind(is_rehearsal);
-            return Ok((format!("Already collected {kind}{subdirectory:?}, sender {label}"), json));
+            (format!("Already collected {kind}{subdirectory:?}, sender {label}"), json)
+        };
+        if is_present() {
+            return Ok(describe_present(json));
         }
         let on_progress = create_progress_display("Downloading");
         let id = envelope.get_id();
@@ -221,6 +245,15 @@ impl Collector<'_> {
             Err(error) if error.is_invalid_release() => {
                 let text = format!("Ignored the invalid release {id}: {error}");
                 return Ok((text, json!({ "state": "invalid" })));
+            }
+            // Another process has collected it meanwhile.
+            Err(VaultError::Io { source, .. })
+                if matches!(
+                    source.kind(),
+                    ErrorKind::DirectoryNotEmpty | ErrorKind::AlreadyExists
+                ) && is_present() =>
+            {
+                return Ok(describe_present(json));
             }
             Err(error @ VaultError::DiskSpaceLimit(size_bytes)) => {
                 json["state"] = json!("deferred");

@@ -2,6 +2,7 @@
 
 pub mod check_in;
 pub mod cluster;
+mod collection_queue;
 pub mod consent;
 pub mod contacts;
 pub mod data_loss;

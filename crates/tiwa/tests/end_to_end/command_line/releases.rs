@@ -75,6 +75,8 @@ fn fire_and_collect(network: &TestNetwork, recipient: &Device) -> Value {
     fs::write(recipient.get_path(&path), "annotated").unwrap();
     assert_eq!(wait_for_inbox(recipient, "inbox")["state"], "present");
     assert_eq!(fs::read(recipient.get_path(&path)).unwrap(), b"annotated");
+    let collect_concurrently = || recipient.build_command("inbox -o concurrent").expect_exit(0);
+    std::thread::scope(|scope| [(); 2].map(|()| scope.spawn(collect_concurrently)).map(drop));
 
     let owner = network.recover_device(&phrase);
     assert_eq!(
