@@ -32,7 +32,9 @@ impl GuardFinder {
             let candidates = addresses.map(|address| (address, None)).collect();
             let mut search = PeerSearch::new(&network, candidates, LinkPurpose::Bootstrap);
             if role == Role::Storage && network.proxy().is_none() {
-                search.max_concurrent_attempts = MAX_AVOIDED_PEERS;
+                // A further peer would see the address, and could not be avoided.
+                search.max_connection_count =
+                    MAX_AVOIDED_PEERS - network.avoidance.get_peers().0.len();
             }
             let (mut source, mut answer_count) = (None, 0);
             while source.is_none()
@@ -64,7 +66,7 @@ fn list_addresses(network: &NetworkView, role: Role) -> impl Iterator<Item = Soc
     let mut lists: Vec<Vec<_>> = Vec::new();
     if role == Role::Guard {
         lists.push(directory.iter_stable_addresses().collect());
-        lists.push(file.bootstrap_peers.iter().map(|peer| peer.address).collect());
+        lists.push(network.lock_bootstrap_peers().iter().map(|peer| peer.address).collect());
     }
     lists.push(directory.iter_peers_with_role(role).map(|(_, peer)| peer.address).collect());
     let founders = file.genesis.peers.iter().filter(|peer| peer.role == role);

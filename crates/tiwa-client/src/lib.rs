@@ -7,6 +7,7 @@ mod avoidance;
 mod client;
 mod cover;
 mod discovery;
+mod download_queue;
 mod error;
 mod feed_scan;
 mod guard_finder;

@@ -9,7 +9,8 @@ use std::{
 use tiwa_crypto::{encoding::decode, hash::Digest, keys::RecordId};
 use tiwa_protocol::{
     directory::{
-        AuthorityProof, Directory, Entry, GenesisError, LogOutage, SignedGenesis, SyncResponse,
+        AuthorityProof, BootstrapPeer, Directory, Entry, GenesisError, LogOutage, SignedGenesis,
+        SyncResponse,
     },
     overlay::Topology,
     placement::{Configuration, get_shard},
@@ -45,6 +46,8 @@ pub struct NetworkView {
     shared_epochs: Option<Arc<Mutex<SharedEpochs>>>,
     pub(crate) topology: Arc<Topology>,
     pub(crate) network_file: Arc<SignedGenesis>,
+    /// Replaces the list in `network_file`. Clones share it.
+    bootstrap_peers: Arc<Mutex<Vec<BootstrapPeer>>>,
     dialer: Option<Arc<dyn Dialer>>,
     pub(crate) avoidance: Avoidance,
     /// The period in which the log has lost an epoch that this client had verified.
@@ -93,6 +96,7 @@ impl NetworkView {
             shared_epochs: None,
             created_at: Instant::now(),
             network_file: Arc::new(network.clone()),
+            bootstrap_peers: Arc::new(network.bootstrap_peers.clone().into()),
             dialer: None,
             avoidance: Avoidance::default(),
             lost_period: None,
@@ -215,6 +219,10 @@ impl NetworkView {
     fn switch_branch(&self, response: &SyncResponse) -> Option<Directory> {
         let genesis = response.starts_at_genesis().then(|| self.network_file.verify().ok())??;
         self.directory.switch_branch(&genesis, response)
+    }
+
+    pub(crate) fn lock_bootstrap_peers(&self) -> MutexGuard<'_, Vec<BootstrapPeer>> {
+        self.bootstrap_peers.lock().expect("no holder of the lock panics")
     }
 
     fn lock_shared_epochs(&self) -> Option<MutexGuard<'_, SharedEpochs>> {

@@ -28,8 +28,11 @@ pub struct PeerSearch {
     candidates: vec::IntoIter<Candidate>,
     attempts: FuturesUnordered<Attempt>,
     deadline: Instant,
-    pub max_concurrent_attempts: usize,
-    /// The addresses that were contacted and did not refuse, in order.
+    /// Bounds the running attempts plus the ended ones whose connection was accepted.
+    pub max_connection_count: usize,
+    accepted_count: usize,
+    /// The addresses that were contacted and did not refuse, in order. Those that never accepted the
+    /// connection come first.
     pub contacted_addresses: Vec<SocketAddr>,
     /// Those of them that timed out.
     pub silent_addresses: Vec<SocketAddr>,
@@ -46,7 +49,8 @@ impl PeerSearch {
             candidates: candidates.into_iter(),
             attempts: FuturesUnordered::new(),
             deadline: Instant::now() + SEARCH_DURATION,
-            max_concurrent_attempts: 128,
+            max_connection_count: 128,
+            accepted_count: 0,
             contacted_addresses: Vec::new(),
             silent_addresses: Vec::new(),
             reasons: Vec::new(),
@@ -61,11 +65,21 @@ impl PeerSearch {
             let delay = STANDBY_DELAY / (1 + step_count as u32);
             let Ok(attempt) = timeout(delay, self.attempts.next()).await else { continue };
             let (address, error) = match attempt? {
-                (candidate, Ok(link)) => return Some((candidate, link)),
+                (candidate, Ok(link)) => {
+                    self.accepted_count += 1;
+                    return Some((candidate, link));
+                }
                 ((address, _), Err(error)) => (address, error),
             };
             match error {
-                TransportError::Timeout(_) => self.silent_addresses.push(address),
+                TransportError::ConnectTimeout(_) => {
+                    self.silent_addresses.push(address);
+                    self.contacted_addresses.sort_by_key(|&contacted| contacted != address);
+                }
+                TransportError::Timeout(_) => {
+                    self.silent_addresses.push(address);
+                    self.accepted_count += 1;
+                }
                 TransportError::Io(ref error)
                     if matches!(
                         error.kind(),
@@ -76,14 +90,15 @@ impl PeerSearch {
                 {
                     self.contacted_addresses.retain(|&contacted| contacted != address)
                 }
-                _ => {}
+                TransportError::Proxy(_) => {}
+                _ => self.accepted_count += 1,
             }
             self.reasons.push(format!("{address}: {error}"));
         }
     }
 
     fn start_attempt(&mut self) {
-        if self.attempts.len() < self.max_concurrent_attempts
+        if self.attempts.len() + self.accepted_count < self.max_connection_count
             && Instant::now() < self.deadline
             && let Some(candidate @ (address, identity_key)) = self.candidates.next()
         {

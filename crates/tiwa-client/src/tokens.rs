@@ -117,11 +117,13 @@ impl Client {
     }
 
     /// Withdraws vouchers until the wallet has `target_count`, or its invitations are used up.
+    /// It drops an invitation that the issuer refuses, and fails unless a later one is valid.
     ///
     /// The issuer sees the invitation and the time. No write calls this, because that time would
     /// link the invitation to the record.
     pub async fn refill_tokens(&self, target_count: usize) -> Result<TokenBalance, TokenError> {
         self.connect().await.map_err(|_| TokenError::IssuerUnavailable)?;
+        let mut is_valid = true;
         loop {
             let (network, store) = (self.network(), &self.wallet_store);
             let directory = network.directory();
@@ -129,7 +131,7 @@ impl Client {
             let balance = wallet.get_balance(directory);
             let is_due = balance.is_required && balance.available_count < target_count;
             let Some(withdrawal) = wallet.plan_withdrawal().filter(|_| is_due) else {
-                return Ok(balance);
+                return is_valid.then_some(balance).ok_or(TokenError::InvalidInvitation);
             };
             // Few users would hold vouchers under a standby's key, so that key would identify them.
             let build_request = |issuer: &IssuerInfo| {
@@ -137,11 +139,9 @@ impl Client {
                     .build_request(directory.issuers().first().filter(|&first| first == issuer)?)
             };
             let batch = self.call_issuer(build_request).await?;
-            let (is_valid, batch) = (batch.is_some(), batch.unwrap_or_default());
+            is_valid = batch.is_some();
+            let batch = batch.unwrap_or_default();
             store.update_wallet(&|wallet| wallet.complete_withdrawal(&withdrawal, &batch))?;
-            if !is_valid {
-                return Err(TokenError::InvalidInvitation);
-            }
         }
     }
 

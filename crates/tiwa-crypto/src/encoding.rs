@@ -46,11 +46,23 @@ pub fn encode_text_code(prefix: &str, value: &impl Serialize) -> Zeroizing<Strin
     Zeroizing::new(code.expect("the value is within the checksum's length limit"))
 }
 
-/// Decodes the output of [`encode_text_code`], ignoring letter case and whitespace.
+/// Removes whitespace, and the invisible format characters that messengers and editors insert: soft
+/// hyphens, zero-width characters, direction marks and byte order marks.
+pub(crate) fn remove_invisible_characters(text: &str) -> Zeroizing<String> {
+    let is_format_character = |character| {
+        matches!(character, '\u{ad}' | '\u{61c}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}')
+            || matches!(character, '\u{2060}'..='\u{2069}' | '\u{feff}')
+    };
+    let mut visible = Zeroizing::new(text.to_owned());
+    visible.retain(|character| !character.is_whitespace() && !is_format_character(character));
+    visible
+}
+
+/// Decodes the output of [`encode_text_code`], ignoring letter case and invisible characters.
 pub fn decode_text_code<T: DeserializeOwned>(prefix: &str, text: &str) -> Option<T> {
-    let mut code = Zeroizing::new(text.split_whitespace().collect::<String>());
+    let mut code = remove_invisible_characters(text);
     code.make_ascii_lowercase();
-    let (actual_prefix, bytes) = bech32::decode(code.trim_start_matches('\u{feff}')).ok()?;
+    let (actual_prefix, bytes) = bech32::decode(&code).ok()?;
     decode(&Zeroizing::new(bytes)).ok().filter(|_| actual_prefix.as_str() == prefix)
 }
 

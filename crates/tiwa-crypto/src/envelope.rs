@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::{
+    encoding::remove_invisible_characters,
     hash::{Digest, hash_value},
     keys::RecordId,
     secret::Secret,
@@ -89,9 +90,9 @@ enum EncodedGrant<G> {
 impl FromStr for Recipient {
     type Err = KeyError;
 
-    /// Ignores letter case, and the whitespace that line wrapping inserts.
+    /// Ignores letter case, and the invisible characters that line wrapping and messengers insert.
     fn from_str(text: &str) -> Result<Self, KeyError> {
-        let text = Zeroizing::new(text.split_whitespace().collect::<String>().to_lowercase());
+        let text = Zeroizing::new(remove_invisible_characters(text).to_lowercase());
         if text.contains("age-secret-key-") {
             return Err(KeyError::PrivateKey);
         }
@@ -125,7 +126,7 @@ impl FromStr for Identity {
     type Err = KeyError;
 
     fn from_str(text: &str) -> Result<Self, KeyError> {
-        let text = Zeroizing::new(text.trim().to_uppercase());
+        let text = Zeroizing::new(remove_invisible_characters(text).to_uppercase());
         if !text.starts_with("AGE-SECRET-KEY-1") {
             return Err(KeyError::UnsupportedType);
         }

@@ -10,16 +10,22 @@ use std::{
 /// Starts the name of a temporary file, which a crash can leave beside its destination.
 pub const TEMPORARY_PREFIX: &str = ".tiwa-temporary-";
 
-/// Makes the content of a file, or the entries of a directory, durable.
+/// Makes the content of a file, or the entries of a directory, durable. Some network and FUSE file
+/// systems have no `fsync` for directories, which is not an error.
 pub fn sync_path(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
+    let file = File::open(path)?;
+    file.sync_all().or_else(|error| {
+        let is_unsupported =
+            matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported);
+        if is_unsupported && file.metadata()?.is_dir() { Ok(()) } else { Err(error) }
+    })
 }
 
 /// Makes the name `path` durable, and the names of its directories, which may also be new.
 pub fn sync_ancestors(path: &Path) -> io::Result<()> {
     let parent = get_parent(path)?;
     for directory in parent.ancestors().skip(1) {
-        // A higher directory may be unreadable, or on a file system without `fsync`.
+        // A higher directory may be unreadable.
         let _ = sync_path(directory);
     }
     sync_path(&parent)
@@ -68,6 +74,13 @@ fn get_parent(path: &Path) -> io::Result<PathBuf> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn only_a_directory_may_lack_fsync() {
+        sync_path(Path::new("/proc")).unwrap();
+        assert!(sync_path(Path::new("/proc/version")).is_err());
+    }
 
     #[test]
     fn replacement_is_private_and_leaves_no_temporary_file() {

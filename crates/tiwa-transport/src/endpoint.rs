@@ -45,6 +45,9 @@ pub enum TransportError {
     /// The other side sent nothing for this long.
     #[error("no response within {0:?}")]
     Timeout(Duration),
+    /// The other side did not accept the TCP connection within this time.
+    #[error("no response within {0:?}")]
+    ConnectTimeout(Duration),
     /// The SOCKS5 proxy is unreachable, or did not connect.
     #[error("the SOCKS5 proxy did not connect: {0}")]
     Proxy(tokio_socks::Error),
@@ -164,7 +167,8 @@ impl Connector {
             }
             None => {
                 let result = timeout(HANDSHAKE_TIMEOUT, self.connect_directly(address)).await;
-                let stream = result.map_err(|_| TransportError::Timeout(HANDSHAKE_TIMEOUT))??;
+                let stream =
+                    result.map_err(|_| TransportError::ConnectTimeout(HANDSHAKE_TIMEOUT))??;
                 (stream, HANDSHAKE_TIMEOUT + 3 * started_at.elapsed())
             }
         };

@@ -6,7 +6,7 @@
 //! - A record is created only after this device holds 7 receipts for its catalog entry. Reading
 //!   the entry back is not enough, because a concurrent claim can still replace an unsaved entry.
 
-use std::{fs::TryLockError, time::Duration};
+use std::{fs::TryLockError, future::ready, time::Duration};
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -16,17 +16,16 @@ use super::{
     MAX_WRITE_ATTEMPTS, Vault, VaultError,
     catalog_repair::MAX_LOST_RUN,
     index::{CachedRecord, CachedValue, Index},
+    outage::is_transient,
     remote::MAX_CONCURRENT_READS,
 };
-use crate::{Plaintext, Version};
+use crate::{Plaintext, Version, client::WriteOptions};
 
 /// Stops processes on one device from preempting each other's claims. Correctness does not depend
 /// on it, so a process continues without it after [`CLAIM_LOCK_TIMEOUT`].
 const CLAIM_LOCK_FILE_NAME: &str = "catalog.lock";
 const CLAIM_LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 const CLAIM_LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// A removal waits at most this long for [`Vault::invalidate_catalog_entries`].
-const INVALIDATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The content of a catalog entry. The entry's name is the listed name.
 #[derive(Serialize, Deserialize)]
@@ -137,18 +136,26 @@ impl Vault {
 
     /// Raises the `base_version` of the entries of `name` to `version`, which is about to be deleted.
     /// If the removal is then interrupted, no device takes those entries as proof of the content.
-    pub(super) async fn invalidate_catalog_entries(&self, name: &str, version: Version) {
+    ///
+    /// It fails only for an outage. A permanent fault of the catalog must not stop a removal.
+    pub(super) async fn invalidate_catalog_entries(
+        &self,
+        name: &str,
+        version: Version,
+    ) -> Result<(), VaultError> {
         let base_version = Some(version);
         let value = CachedValue::CatalogEntry { name: name.to_owned(), base_version };
+        let is_outdated = |base| base < base_version;
         let invalidation = async {
-            let mut index = self.state.load_index()?;
-            if !index.list_catalog_names().contains(name) {
-                index = self.refresh_catalog().await?;
+            self.replace_entries(&self.state.load_index()?, name, &value, is_outdated).await?;
+            // Another device may have listed the name, or replaced its cached entry.
+            if self.state.load_index()?.iter_catalog().all(|(_, entry)| entry.value != value) {
+                let index = self.refresh_catalog().await?;
+                self.replace_entries(&index, name, &value, is_outdated).await?;
             }
-            self.replace_entries(&index, name, &value, |base| base < base_version).await
+            Ok(())
         };
-        // An unavailable entry must not stop a removal.
-        let _ = tokio::time::timeout(INVALIDATION_TIMEOUT, Box::pin(invalidation)).await;
+        Box::pin(invalidation).await.or_else(|it| if is_transient(&it) { Err(it) } else { Ok(()) })
     }
 
     /// Deletes the entries of `name` that the saved `deletion` made obsolete. The entry of a later
@@ -188,7 +195,17 @@ impl Vault {
                 && is_selected(*base_version)
             {
                 let entry = encode_catalog_entry(value);
-                match self.write_record(record_index, entry, Some(record.version)).await {
+                let (content, version) = (entry.map(|entry| (entry, None)), Some(record.version));
+                let options = WriteOptions { is_urgent: true, ..WriteOptions::default() };
+                let write = self.write_with_barrier(
+                    record_index,
+                    content,
+                    version,
+                    true,
+                    options,
+                    ready(()),
+                );
+                match write.await {
                     // The entry is already replaced.
                     Err(error) if error.is_conflict() => {}
                     result => drop(result?),

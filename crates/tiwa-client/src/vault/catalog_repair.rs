@@ -30,8 +30,9 @@ impl Vault {
         for entry in self.scan_surviving_entries(index).await? {
             names.extend(entry.record.as_ref().and_then(CachedRecord::get_name).map(str::to_owned));
         }
+        let vault = self.queue_downloads();
         let reads = stream::iter(names)
-            .map(|name| self.read_survivor(index, derive_record_index(&self.seed, &name)));
+            .map(|name| vault.read_survivor(index, derive_record_index(&self.seed, &name)));
         let survivors: Vec<_> = reads.buffered(MAX_CONCURRENT_READS).try_collect().await?;
         let describe =
             |survivor: Survivor| Some((survivor.record?.to_info()?, survivor.is_unconfirmed));

@@ -90,19 +90,21 @@ impl StateDirectory {
 
 impl Vault {
     /// Stores the bootstrap peers of `network`, a newer `network.toml` of the vault's own network.
-    /// They apply from the next [`Self::open`].
+    /// This vault uses them at once, and other processes from their next [`Self::open`].
     pub fn update_bootstrap_peers(&self, network: &SignedGenesis) -> Result<(), VaultError> {
         if network.verify()?.network_id() != self.network().directory().network_id() {
             return Err(VaultError::OtherNetwork);
         } else if network.bootstrap_peers.is_empty()
-            && !self.network().network_file.bootstrap_peers.is_empty()
+            && !self.network().lock_bootstrap_peers().is_empty()
         {
             return Err(VaultError::NoBootstrapPeers);
         }
         let update = |checkpoint: &mut Checkpoint| {
             checkpoint.bootstrap_peers = Some(network.bootstrap_peers.clone());
         };
-        self.state.update_cache(CHECKPOINT_FILE_NAME, update).map(drop)
+        self.state.update_cache(CHECKPOINT_FILE_NAME, update)?;
+        self.network().lock_bootstrap_peers().clone_from(&network.bootstrap_peers);
+        Ok(())
     }
 }
 

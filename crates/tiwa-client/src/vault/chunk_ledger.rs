@@ -133,6 +133,13 @@ impl ChunkLedger {
         self.upload.as_ref().is_some_and(|upload| !upload.is_published)
     }
 
+    /// Whether the ledger lists a chunk that `root` does not hold.
+    pub fn has_chunks_outside(&self, root: Option<&Root>) -> bool {
+        let chunks = root.into_iter().flat_map(|root| &root.chunks);
+        chunks.filter(|chunk| self.chunks.contains_key(&chunk.record_id)).count()
+            < self.chunks.len()
+    }
+
     pub fn list_unused_chunks(&self) -> Vec<(RecordId, ChunkSecret)> {
         let unused = self.chunks.iter().filter(|(_, (_, state))| *state == ChunkState::Unused);
         unused.map(|(&record_id, (secret, _))| (record_id, secret.clone())).collect()

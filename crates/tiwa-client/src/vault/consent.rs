@@ -8,13 +8,12 @@ use std::{
 use serde::Serialize;
 use tiwa_crypto::hash::Digest;
 
-use super::{
-    ReleaseTerms, Vault, VaultError,
-    index::{ContentSummary, Index},
-};
+use super::{ReleaseTerms, Vault, VaultError, index::ContentSummary};
 
 /// Holds the digest of each record's content at recovery, by record index.
 const RECOVERED_FILE_NAME: &str = "recovered";
+/// Exists from the start of a recovery until a listing succeeds.
+const PENDING_RECOVERY_FILE_NAME: &str = "recovery-pending";
 
 /// An effect that the owner may not intend.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -71,11 +70,21 @@ impl Vault {
         if hazards.is_empty() { Ok(()) } else { Err(VaultError::ConsentRequired(hazards)) }
     }
 
-    pub(super) fn store_recovered_digests(&self, index: &Index) -> Result<(), VaultError> {
+    pub(super) fn begin_recovery(&self) -> Result<(), VaultError> {
+        self.state.store_cache(PENDING_RECOVERY_FILE_NAME, &true)
+    }
+
+    /// Stores the digests of the cached records, if a recovery is pending. It follows a listing.
+    pub(super) fn complete_recovery(&self) -> Result<(), VaultError> {
+        if !self.state.load_cache::<bool>(PENDING_RECOVERY_FILE_NAME)? {
+            return Ok(());
+        }
+        let index = self.state.load_index()?;
         let digests: BTreeMap<_, _> = (index.records.iter())
             .filter_map(|(&record_index, record)| Some((record_index, record.as_content()?.digest)))
             .collect();
-        self.state.update_cache(RECOVERED_FILE_NAME, |stored| digests.clone_into(stored)).map(drop)
+        self.state.update_cache(RECOVERED_FILE_NAME, |stored| digests.clone_into(stored))?;
+        self.state.remove_file(PENDING_RECOVERY_FILE_NAME)
     }
 
     /// Whether [`Self::recover_records`] found exactly this content.

@@ -15,7 +15,7 @@ use super::{
     Vault, VaultError,
     index::{CachedRecord, Index, derive_record_index},
 };
-use crate::{Plaintext, Version};
+use crate::{Plaintext, Version, client::WriteOptions};
 
 /// Larger content is staged after the catalog entry is saved. On a slow link, the entry's requests
 /// would otherwise queue behind it until they time out.
@@ -29,7 +29,8 @@ impl Vault {
     /// writes until the future is dropped.
     pub(super) async fn prefetch_tokens(&self, name: &str, index: Index) -> Infallible {
         if index.records.values().all(|record| record.get_name() != Some(name)) {
-            let record_indexes = [index.find_catalog_end(), derive_record_index(&self.seed, name)];
+            let entry_index = index.iter_free_entries().next().unwrap_or(index.find_catalog_end());
+            let record_indexes = [entry_index, derive_record_index(&self.seed, name)];
             let new_indexes = (record_indexes.into_iter())
                 .filter(|record_index| !index.records.contains_key(record_index));
             join_all(new_indexes.map(|record_index| {
@@ -70,6 +71,7 @@ impl Vault {
                 content,
                 replaced_version,
                 true,
+                WriteOptions::default(),
                 barrier.notified(),
             );
             // A failed write waits for the entry, so that its retry does not claim a second one.

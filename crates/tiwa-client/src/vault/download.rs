@@ -1,13 +1,16 @@
 //! Opens records and releases, and streams their content.
 
+use std::path::Path;
+
 use tiwa_crypto::size_class::SizeClass;
 use tokio::sync::mpsc;
 
 use super::{
     ProgressCallback, RecordInfo, Vault, VaultError, check_name,
-    file_name::{NameSource, REHEARSAL_FILE_NAME, Rename, convert_record_name},
+    file_name::{
+        NameSource, REHEARSAL_FILE_NAME, Rename, convert_record_name, is_restricted_volume,
+    },
     index::{CachedRecord, derive_record_index, normalize_name},
-    listing::{ResolvedListing, decode_listing},
     root::{Root, StructuredContent},
     transfer::{ChunkJob, Transfer},
 };
@@ -60,17 +63,26 @@ impl Content {
 
     /// Converts the name to one path component. That of a release is also not hidden.
     pub fn get_file_name(&self) -> String {
-        let source = if self.is_rehearsal { NameSource::Owner } else { self.get_name_source() };
-        convert_record_name(&self.name, source)
+        self.convert_name(self.get_name_source())
     }
 
-    pub(super) fn decode_entries(&self, listing: &[u8]) -> Result<ResolvedListing, VaultError> {
-        decode_listing(listing, self.size_bytes, self.get_name_source())
+    pub(super) fn convert_name(&self, source: NameSource) -> String {
+        convert_record_name(&self.name, if self.is_rehearsal { NameSource::Owner } else { source })
+    }
+
+    /// Returns the rules for the content's names on the file system of `directory`.
+    pub(super) fn select_name_source(&self, directory: &Path) -> NameSource {
+        match self.get_name_source() {
+            NameSource::Owner if is_restricted_volume(directory) => {
+                NameSource::OwnerOnRestrictedVolume
+            }
+            source => source,
+        }
     }
 
     /// Lists the changed names, with paths that start at the content's own name.
-    pub(super) fn list_renames(&self, entry_renames: &[Rename]) -> Vec<Rename> {
-        let root = Rename { original_path: self.name.clone(), path: self.get_file_name() };
+    pub(super) fn list_renames(&self, entry_renames: &[Rename], source: NameSource) -> Vec<Rename> {
+        let root = Rename { original_path: self.name.clone(), path: self.convert_name(source) };
         let entry_renames = entry_renames.iter().map(|entry| Rename {
             original_path: format!("{}/{}", root.original_path, entry.original_path),
             path: format!("{}/{}", root.path, entry.path),

@@ -14,8 +14,8 @@ use tiwa_fs::{rename_durably, sync_path, write_private_file};
 use super::{
     Content, DirectoryEntry, ProgressCallback, Vault, VaultError,
     download::Body,
-    file_name::{LOST_LIST_FILE_NAME, RENAME_LIST_FILE_NAME, Rename},
-    listing::ResolvedListing,
+    file_name::{LOST_LIST_FILE_NAME, NameSource, RENAME_LIST_FILE_NAME, Rename},
+    listing::{ResolvedListing, decode_listing},
     partial_file::PartialFile,
     root::Root,
     source::run_blocking,
@@ -40,6 +40,7 @@ impl Vault {
         let convert_error = |error| VaultError::for_path(destination)(error);
         let (parent, file_name) = (destination.parent().zip(destination.file_name()))
             .ok_or_else(|| convert_error(ErrorKind::InvalidInput.into()))?;
+        let source = content.select_name_source(staging_parent);
         let create_staging = || {
             let result = StagingDirectory::create(&self.state.path, staging_parent);
             // A wipe that starts after this check finds the directory's link.
@@ -50,7 +51,7 @@ impl Vault {
             Body::Inline(bytes) => {
                 let staging = create_staging()?;
                 let path = staging.path.join(file_name);
-                let renames = content.list_renames(&[]);
+                let renames = content.list_renames(&[], source);
                 let result = write_private_file(&path, bytes)
                     .and_then(|()| write_rename_list(&staging.path, &renames))
                     .and_then(|()| move_content(&path, renames));
@@ -59,9 +60,9 @@ impl Vault {
             Body::Chunked(root) => root,
         };
         let mut file = self.open_partial_file(root, &parent.join(file_name)).await?;
-        let listing = self.download_content(content, root, &mut file, on_progress).await?;
+        let listing = self.download_content(content, source, root, &mut file, on_progress).await?;
         let (entries, renames) = listing.map(|listing| (listing.entries, listing.renames)).unzip();
-        let renames = content.list_renames(&renames.unwrap_or_default());
+        let renames = content.list_renames(&renames.unwrap_or_default(), source);
         let lost_paths: Vec<_> = locate_entries(entries.as_deref().unwrap_or_default())
             .filter(|(_, range)| !file.has_range(range))
             .map(|(entry, _)| entry.path.clone())
@@ -106,6 +107,7 @@ impl Vault {
     async fn download_content(
         &self,
         content: &Content,
+        source: NameSource,
         root: &Root,
         file: &mut PartialFile,
         on_progress: ProgressCallback<'_>,
@@ -121,7 +123,7 @@ impl Vault {
                     let mut listing = Vec::new();
                     let result = file.copy_range(&range, &mut listing);
                     result.map_err(VaultError::for_path(&file.path))?;
-                    return content.decode_entries(&listing).map(Some);
+                    return decode_listing(&listing, content.size_bytes, source).map(Some);
                 }
             }
         }

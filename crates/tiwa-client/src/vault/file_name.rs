@@ -1,5 +1,8 @@
 //! Converts the names in records to file names that are safe to create.
 
+use std::path::Path;
+
+use tiwa_fs::TEMPORARY_PREFIX;
 use unicode_normalization::UnicodeNormalization;
 
 /// The file name of a collected rehearsal. No name that a sender chooses is converted to it.
@@ -20,12 +23,14 @@ pub const MAX_FILE_NAME_BYTES: usize = 255;
 pub enum NameSource {
     /// A valid file name is kept.
     Owner,
+    /// Like `Owner`, on a file system that refuses some characters and may ignore letter case.
+    OwnerOnRestrictedVolume,
     /// A valid file name is kept if it is also safe.
     Sender,
 }
 
 /// A file or directory that was written under another name than it has in its record.
-#[derive(Clone, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct Rename {
     /// The relative path in the record. It may hold control characters.
     pub original_path: String,
@@ -33,12 +38,25 @@ pub struct Rename {
     pub path: String,
 }
 
+/// Whether the file system of `directory` refuses names with [`UNPORTABLE_CHARACTERS`].
+pub fn is_restricted_volume(directory: &Path) -> bool {
+    let can_create_file = |suffix| {
+        let mut builder = tempfile::Builder::new();
+        builder.prefix(TEMPORARY_PREFIX).suffix(suffix).tempfile_in(directory).is_ok()
+    };
+    !can_create_file(UNPORTABLE_CHARACTERS.trim_start_matches('/')) && can_create_file("")
+}
+
 /// Converts the name of an entry inside a directory record to one path component.
 pub fn convert_file_name(name: &str, source: NameSource) -> String {
     let is_valid = !matches!(name, "" | "." | "..")
         && !name.contains(['/', '\0'])
         && name.len() <= MAX_FILE_NAME_BYTES;
-    if is_valid && source == NameSource::Owner { name.to_owned() } else { sanitize_file_name(name) }
+    match source {
+        NameSource::Owner if is_valid => name.to_owned(),
+        NameSource::OwnerOnRestrictedVolume if is_valid => name.replace(is_unportable, "_"),
+        _ => sanitize_file_name(name),
+    }
 }
 
 /// Converts the name of a record. It is created among the user's own files, so a sender's must be
@@ -63,12 +81,15 @@ pub fn fold_file_name(name: &str) -> String {
     name.trim_end_matches(['.', ' ']).to_uppercase().to_lowercase().nfc().collect()
 }
 
+fn is_unportable(character: char) -> bool {
+    character.is_control() || UNPORTABLE_CHARACTERS.contains(character)
+}
+
 fn sanitize_file_name(name: &str) -> String {
     let is_unsafe = |character: char| {
         // The ranges hold line separators, and bidirectional controls that can disguise a file type.
         matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-            || character.is_control()
-            || UNPORTABLE_CHARACTERS.contains(character)
+            || is_unportable(character)
     };
     let mut file_name = truncate_start(name, MAX_FILE_NAME_BYTES).replace(is_unsafe, "_");
     // A command that gets `*` would take a leading hyphen for an option.

@@ -6,6 +6,8 @@ use std::{
     time::Duration,
 };
 
+use rand::seq::SliceRandom;
+
 use super::{
     ProgressCallback, Vault, VaultError,
     chunk_ledger::ChunkLedger,
@@ -91,7 +93,7 @@ impl Drop for LedgerFile<'_> {
 impl Vault {
     /// Deletes the chunks of the content that this device has overwritten or removed, and of uploads
     /// that it has not resumed for 14 days. An application calls this after each put and removal.
-    /// An error affects no record, and the next call continues.
+    /// It does not retry through an outage. An error affects no record, and the next call continues.
     pub async fn delete_unused_chunks(
         &self,
         on_progress: ProgressCallback<'_>,
@@ -155,7 +157,10 @@ impl Vault {
             release.map(|release| self.redraft_release(record_index, release)).transpose()?;
         let name = record.and_then(CachedRecord::get_name).map(str::to_owned);
         let content = name.zip(bytes).map(|(name, content)| (Plaintext { name, content }, draft));
-        self.write_version(record_index, content, version, false).await.map(drop)
+        match content {
+            Some(_) => self.write_version(record_index, content, version, false).await.map(drop),
+            None => self.write_permanent_marker(record_index, version).await.map(drop),
+        }
     }
 
     async fn delete_listed_chunks(
@@ -164,8 +169,10 @@ impl Vault {
         on_progress: ProgressCallback<'_>,
     ) -> Result<(), VaultError> {
         let mut unused = file.ledger.list_unused_chunks();
+        // An unavailable chunk must not stop every call at the same point.
+        unused.shuffle(&mut rand::rng());
         let total_bytes = unused.len() as u64 * CHUNK_BYTES as u64;
-        let mut transfer = Transfer::new(self, Some(total_bytes), on_progress);
+        let mut transfer = Transfer::new(self, Some(total_bytes), on_progress).without_retries();
         loop {
             while transfer.has_capacity()
                 && let Some((record_id, secret)) = unused.pop()

@@ -105,7 +105,7 @@ impl<'a> PathResolver<'a> {
         let mut name = converted_name.clone();
         let fold_name = |name: &str| match source {
             NameSource::Owner => name.to_owned(),
-            NameSource::Sender => fold_file_name(name),
+            NameSource::OwnerOnRestrictedVolume | NameSource::Sender => fold_file_name(name),
         };
         while !self.used_names.insert((parent_index, fold_name(&name))) {
             self.collision_count += 1;
@@ -146,6 +146,13 @@ mod tests {
         assert_eq!(resolve_files(&paths, NameSource::Sender).unwrap(), expected);
         let expected = ["_.", "_./a", "_", "_/b", "*c", "?C", "d", "1_d", "1_d/e", "2_d"];
         assert_eq!(resolve_files(&paths, NameSource::Owner).unwrap(), expected);
+    }
+
+    #[test]
+    fn restricted_volume_changes_only_the_names_that_it_cannot_hold() {
+        let paths = ["10:30/a", "-b", ".git/C", ".git/c"];
+        let expected = ["10_30", "10_30/a", "-b", ".git", ".git/C", ".git/1_c"];
+        assert_eq!(resolve_files(&paths, NameSource::OwnerOnRestrictedVolume).unwrap(), expected);
     }
 
     #[test]

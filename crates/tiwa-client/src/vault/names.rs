@@ -49,7 +49,8 @@ impl Vault {
 
     async fn read_uncertain_records(&self) -> Result<Vec<RecordInfo>, VaultError> {
         let uncertain_records = list_uncertain_records(&self.state.load_index()?, &self.seed);
-        self.refresh_and_list(uncertain_records).await
+        let records = self.refresh_and_list(uncertain_records).await?;
+        self.complete_recovery().map(|()| records)
     }
 }
 

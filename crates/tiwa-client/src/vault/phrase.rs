@@ -7,6 +7,7 @@ use crate::Secret;
 
 /// Number of words in a recovery phrase.
 pub const RECOVERY_WORD_COUNT: usize = 24;
+const MIN_PREFIX_BYTES: usize = 4;
 
 /// A text is not a recovery phrase. No variant holds a word of it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -33,14 +34,24 @@ pub fn split_recovery_words(text: &str) -> impl Iterator<Item = &str> {
     text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty())
 }
 
-/// Decodes a recovery phrase in any letter case, with any separators between the words.
+/// Returns the word that starts with `prefix`. BIP-39 words are unique in their first 4 letters.
+fn expand_word(prefix: &str) -> &str {
+    let mut words = Language::English.words_by_prefix_iter(prefix);
+    match (words.next(), words.next()) {
+        (Some(word), None) if prefix.len() >= MIN_PREFIX_BYTES => word,
+        _ => prefix,
+    }
+}
+
+/// Decodes a recovery phrase in any letter case, with any separators between the words. A word may
+/// be abbreviated to 4 or more letters.
 pub fn parse_recovery_phrase(text: &str) -> Result<Secret, PhraseError> {
-    let words: Vec<_> = split_recovery_words(text).collect();
+    let text = Zeroizing::new(text.to_ascii_lowercase());
+    let words: Vec<_> = split_recovery_words(&text).map(expand_word).collect();
     if words.len() != RECOVERY_WORD_COUNT {
         return Err(PhraseError::WordCount(words.len()));
     }
-    let mut phrase = Zeroizing::new(words.join(" "));
-    phrase.make_ascii_lowercase();
+    let phrase = Zeroizing::new(words.join(" "));
     let mnemonic =
         Mnemonic::parse_in(Language::English, phrase.as_str()).map_err(|error| match error {
             bip39::Error::UnknownWord(word_index) => PhraseError::UnknownWord(word_index + 1),

@@ -153,16 +153,19 @@ impl Vault {
         let index = &self.state.load_index()?;
         record_indexes.shuffle(&mut rand::rng());
         let read_count = record_indexes.len();
+        // Catalog entries are small, and one read may be part of a cancellation.
+        let is_queued = read_count > 1 && record_indexes.iter().any(|&it| it >= NAMED_RECORD_BIT);
+        let vault = &if is_queued { self.queue_downloads() } else { self.clone() };
         let mut reads = stream::iter(record_indexes)
             .map(|record_index| async move {
                 delay_read(read_count).await;
-                match self.read_latest_version(index, record_index).await {
+                match vault.read_latest_version(index, record_index).await {
                     Err(error) if error.is_data_loss() => {
                         let has_version =
                             !matches!(error, VaultError::Lost { has_surviving_version: false });
                         on_loss(record_index, error)?;
                         if has_version {
-                            self.read_surviving_version(record_index).await
+                            vault.read_surviving_version(record_index).await
                         } else {
                             Ok(None)
                         }
@@ -201,16 +204,31 @@ impl Vault {
         base_version: Option<Version>,
         is_seen: bool,
     ) -> Result<CachedRecord, VaultError> {
-        self.write_with_barrier(record_index, content, base_version, is_seen, ready(())).await
+        let options = WriteOptions::default();
+        self.write_with_barrier(record_index, content, base_version, is_seen, options, ready(()))
+            .await
+    }
+
+    /// Saves a deletion that no handoff reclaims, for the discarding of an upload. If the record became
+    /// absent again, a copy of this device could save the root while this one deletes its chunks.
+    pub(super) async fn write_permanent_marker(
+        &self,
+        record_index: u64,
+        base_version: Option<Version>,
+    ) -> Result<CachedRecord, VaultError> {
+        let options = WriteOptions { keeps_marker: true, ..WriteOptions::default() };
+        self.write_with_barrier(record_index, None, base_version, false, options, ready(())).await
     }
 
     /// Like [`Self::write_version`], but only stages the version until `commit_barrier` completes.
+    /// The record may need further `options`, which it adds.
     pub(super) async fn write_with_barrier(
         &self,
         record_index: u64,
         content: Option<(Plaintext, Option<ReleaseDraft>)>,
         base_version: Option<Version>,
         is_seen: bool,
+        options: WriteOptions,
         commit_barrier: impl Future<Output = ()>,
     ) -> Result<CachedRecord, VaultError> {
         let (plaintext, draft) =
@@ -227,9 +245,9 @@ impl Vault {
         });
         // A scan of the catalog ends at the first absent entry.
         let options = WriteOptions {
-            keeps_marker: record_index < NAMED_RECORD_BIT,
-            may_be_new: false,
-            is_urgent,
+            keeps_marker: options.keeps_marker || record_index < NAMED_RECORD_BIT,
+            is_urgent: options.is_urgent || is_urgent,
+            ..options
         };
         let saved =
             Box::pin(self.save_with_options(&keys, content, base_version, options, commit_barrier))

@@ -99,7 +99,7 @@ impl Vault {
     }
 
     /// Stores the proxy of this handle. Vaults that are already open, in any process, use it from
-    /// their next operation.
+    /// their next operation, and close their other connections within 1 s.
     pub fn store_proxy(&self) -> Result<(), VaultError> {
         self.state.update_settings(|settings| settings.proxy = self.network().proxy())
     }

@@ -1,18 +1,23 @@
 //! The temporary directory beside a destination in which a finished download is decrypted.
 //!
-//! The state directory has a symbolic link to it, so that after a crash the next download or a wipe
-//! erases the plaintext. The link is removed before its target, so a missing target never proves an
-//! erasure: another disk can have the same mount point, and even the same device number.
+//! The state directory has a *link*, a file with its path, so that after a crash the next download or
+//! a wipe erases the plaintext. The link is removed before its target, so a missing target never
+//! proves an erasure: another disk can have the same mount point, and even the same device number.
 
 use std::{
+    ffi::OsString,
     fs::{self, DirBuilder, File, Permissions},
-    io::{self, ErrorKind},
-    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, symlink},
+    io::{self, ErrorKind, Read},
+    os::unix::{
+        ffi::{OsStrExt, OsStringExt},
+        fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
+    },
     path::{Path, PathBuf},
 };
 
+use nix::libc::PATH_MAX;
 use tempfile::NamedTempFile;
-use tiwa_fs::{TEMPORARY_PREFIX, sync_path};
+use tiwa_fs::{TEMPORARY_PREFIX, write_private_file};
 use walkdir::WalkDir;
 
 use super::wipe::{erase_file, ignore_errors};
@@ -43,12 +48,12 @@ impl StagingDirectory {
         let link_path = state_directory.join(directory.path().file_name().unwrap_or_default());
         let lock_path = get_lock_path(&link_path);
         let lock_file = File::options().create(true).append(true).mode(0o600).open(&lock_path)?;
-        let result = lock_file.lock().and_then(|()| symlink(&directory, &link_path));
-        result.inspect_err(|_| drop(fs::remove_file(&lock_path)))?;
+        let target = directory.path().as_os_str().as_bytes();
+        let result = lock_file.lock().and_then(|()| write_private_file(&link_path, target));
+        result.inspect_err(|_| drop([&link_path, &lock_path].map(fs::remove_file)))?;
         let staging =
             Self { path: directory.keep().join("content"), link_path, _lock_file: lock_file };
         DirBuilder::new().mode(0o700).create(&staging.path)?;
-        sync_path(state_directory)?;
         Ok(staging)
     }
 }
@@ -63,15 +68,25 @@ fn get_lock_path(link_path: &Path) -> PathBuf {
     link_path.with_extension("lock")
 }
 
+/// Also accepts a symbolic link, which earlier releases created. FAT and exFAT have none.
+fn read_link_target(link_path: &Path) -> io::Result<PathBuf> {
+    if link_path.is_symlink() {
+        return link_path.read_link();
+    }
+    let mut target = Vec::new();
+    File::open(link_path)?.take(PATH_MAX as u64).read_to_end(&mut target)?;
+    Ok(OsString::from_vec(target).into())
+}
+
 /// Returns the target of `link_path`, if that is the link of a [`StagingDirectory`].
 pub fn find_staging_directory(link_path: &Path) -> Option<PathBuf> {
     let name = link_path.file_name()?.to_str().filter(|name| name.starts_with(TEMPORARY_PREFIX))?;
-    link_path.read_link().ok().filter(|path| path.ends_with(name))
+    read_link_target(link_path).ok().filter(|path| path.ends_with(name))
 }
 
 /// Erases the target of `link_path`, and removes the link. It fails if plaintext may remain.
 pub fn erase_staging_directory(link_path: &Path) -> io::Result<()> {
-    let (path, user_id) = (link_path.read_link()?, link_path.symlink_metadata()?.uid());
+    let (path, user_id) = (read_link_target(link_path)?, link_path.symlink_metadata()?.uid());
     let parent = path.parent().ok_or(ErrorKind::InvalidInput)?;
     // In a shared directory, another user can create an entry with the same name. File systems such
     // as exFAT and NFS can report another owner for this user's entries, which a new file shows.
@@ -146,6 +161,28 @@ mod tests {
         assert!(!state_directory.path().exists());
     }
 
+    /// FAT and exFAT have no symbolic links.
+    #[test]
+    fn state_directory_gets_only_regular_files() {
+        let [state_directory, parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let _staging = StagingDirectory::create(state_directory.path(), parent.path()).unwrap();
+        for entry in fs::read_dir(&state_directory).unwrap() {
+            assert!(entry.unwrap().file_type().unwrap().is_file());
+        }
+    }
+
+    #[test]
+    fn wipe_follows_the_symbolic_link_of_an_earlier_release() {
+        let [state_directory, parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let staging = StagingDirectory::create(state_directory.path(), parent.path()).unwrap();
+        fs::write(staging.path.join("notes"), "plaintext").unwrap();
+        fs::remove_file(&staging.link_path).unwrap();
+        std::os::unix::fs::symlink(staging.path.parent().unwrap(), &staging.link_path).unwrap();
+        fs::write(state_directory.path().join(INDEX_LOCK_FILE_NAME), "").unwrap();
+        Vault::wipe(state_directory.path()).unwrap();
+        assert_eq!(fs::read_dir(&parent).unwrap().count(), 0);
+    }
+
     #[test]
     fn wipe_erases_plaintext_whose_owner_differs_from_that_of_its_link() {
         let [state_directory, parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
@@ -162,7 +199,7 @@ mod tests {
         let [state_directory, parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let killed = StagingDirectory::create(state_directory.path(), parent.path()).unwrap();
         killed._lock_file.unlock().unwrap();
-        let directory = File::open(&killed.link_path).unwrap();
+        let directory = File::open(killed.path.parent().unwrap()).unwrap();
         directory.lock().unwrap();
         drop(StagingDirectory::create(state_directory.path(), parent.path()).unwrap());
         assert_eq!(fs::read_dir(&parent).unwrap().count(), 0);
@@ -176,7 +213,8 @@ mod tests {
         let parent = tempfile::tempdir_in(executable_path.parent().unwrap()).unwrap();
         let staging = StagingDirectory::create(state_directory.path(), parent.path()).unwrap();
         // Not even root can rename a directory over a file, or write to a running program.
-        fs::write(staging.link_path.read_link().unwrap().with_extension("erased"), "").unwrap();
+        fs::write(read_link_target(&staging.link_path).unwrap().with_extension("erased"), "")
+            .unwrap();
         let path = staging.path.join("sleep");
         fs::copy("/bin/sleep", &path).unwrap();
         let mut child = std::process::Command::new(&path).arg("60").spawn().unwrap();
@@ -189,7 +227,7 @@ mod tests {
     fn wipe_reports_plaintext_if_another_disk_has_the_same_mount_point() {
         let [state_directory, mount_point, disk] = [(); 3].map(|()| tempfile::tempdir().unwrap());
         let staging = StagingDirectory::create(state_directory.path(), mount_point.path()).unwrap();
-        let path = staging.link_path.read_link().unwrap();
+        let path = read_link_target(&staging.link_path).unwrap();
         staging._lock_file.unlock().unwrap();
         fs::rename(&path, disk.path().join("staging")).unwrap();
         fs::write(mount_point.path().join("photo"), "").unwrap();
@@ -203,7 +241,7 @@ mod tests {
     fn wipe_erases_the_state_and_reports_plaintext_on_an_unmounted_disk() {
         let [state_directory, mount_point, disk] = [(); 3].map(|()| tempfile::tempdir().unwrap());
         let staging = StagingDirectory::create(state_directory.path(), mount_point.path()).unwrap();
-        let path = staging.link_path.read_link().unwrap();
+        let path = read_link_target(&staging.link_path).unwrap();
         fs::rename(&path, disk.path().join("staging")).unwrap();
         drop(StagingDirectory::create(state_directory.path(), disk.path()).unwrap());
         fs::write(state_directory.path().join(INDEX_LOCK_FILE_NAME), "").unwrap();

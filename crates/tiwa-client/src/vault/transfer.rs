@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use super::{
     Vault, VaultError,
     index::hash_content,
-    outage::Outage,
+    outage::{OUTAGE_TIMEOUT, Outage},
     root::{CHUNK_BYTES, ChunkReference, ChunkSecret},
 };
 use crate::{
@@ -93,6 +93,7 @@ pub struct Transfer<'a, Key> {
     running: JoinSet<(Key, Duration, Result<Vec<u8>, VaultError>)>,
     window: usize,
     outage: Outage,
+    outage_timeout: Duration,
     retry_at: Instant,
     check_in_lock: Option<File>,
     paused_at: Option<Instant>,
@@ -109,10 +110,17 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
             running: JoinSet::new(),
             window: 1,
             outage: Outage::default(),
+            outage_timeout: OUTAGE_TIMEOUT,
             retry_at: Instant::now(),
             check_in_lock: vault.state.open_lock_file(CHECK_IN_LOCK_FILE_NAME).ok(),
             paused_at: None,
         }
+    }
+
+    /// Makes [`Self::wait_for_job`] return each job's first error.
+    pub fn without_retries(self) -> Self {
+        let outage_timeout = Duration::ZERO;
+        Self { outage: Outage::with_timeout(outage_timeout), outage_timeout, ..self }
     }
 
     pub fn has_capacity(&self) -> bool {
@@ -149,7 +157,7 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
                 Ok(content) => {
                     let change = if latency < TARGET_LATENCY { 1 } else { -1 };
                     self.window = self.window.saturating_add_signed(change).clamp(1, MAX_WINDOW);
-                    self.outage = Outage::default();
+                    self.outage = Outage::with_timeout(self.outage_timeout);
                     self.set_state(TransferState::Running);
                     return Ok(self.jobs.remove(&key).map(|(_, job)| (key, job, content)));
                 }

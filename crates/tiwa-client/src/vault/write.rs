@@ -1,8 +1,12 @@
 //! Conditional writes of a named record, which never discard content that the owner has not seen.
 
+use std::time::Duration;
+
+use tokio::time::timeout;
+
 use super::{
     Hazard, MAX_WRITE_ATTEMPTS, PutMode, Vault, VaultError, check_name,
-    chunk_ledger::LatestVersion,
+    chunk_ledger::{ChunkLedger, LatestVersion},
     index::{
         CachedRecord, ContentSummary, Index, Intent, derive_record_index, hash_content,
         normalize_name,
@@ -10,7 +14,10 @@ use super::{
     ledger_file::LedgerFile,
     root::Root,
 };
-use crate::{Plaintext, ReadHint};
+use crate::{ClientError, Plaintext, ReadHint, TokenError};
+
+/// The removal of a record with a release waits at most this long for the write of its catalog entry.
+const MAX_CANCELLATION_DELAY: Duration = Duration::from_secs(3);
 
 /// The next version of a named record.
 #[derive(Clone, Copy)]
@@ -72,11 +79,27 @@ impl Vault {
             let intent = Change::Deletion.to_intent(record_index);
             self.update_index(|index| index.add_intent(intent))?;
         }
-        let deletion =
-            self.apply_change(&name, Change::Deletion, PutMode::Overwrite, &mut None).await?;
-        self.remove_seen_terms(record_index);
-        let result = Box::pin(self.erase_catalog_entries(&name, &deletion)).await;
-        result.map_err(|error| VaultError::NameNotErased(Box::new(error)))?;
+        let mut ledger_file = None;
+        let result =
+            self.apply_change(&name, Change::Deletion, PutMode::Overwrite, &mut ledger_file).await;
+        match (result, ledger_file) {
+            // Only a record that has no version needs a token, so the upload has saved no root.
+            // Without a marker a copy of this device still can, so the chunks only lose their keys.
+            (
+                Err(VaultError::Client(ClientError::Token(TokenError::Exhausted(_)))),
+                Some(mut file),
+            ) => {
+                file.ledger = ChunkLedger::default();
+                file.store_ledger()?;
+            }
+            (result, ledger_file) => {
+                let deletion = result?;
+                drop(ledger_file);
+                self.remove_seen_terms(record_index);
+                let result = Box::pin(self.erase_catalog_entries(&name, &deletion)).await;
+                result.map_err(|error| VaultError::NameNotErased(Box::new(error)))?;
+            }
+        }
         // A full disk must not hide the removal, and a remaining intent only permits a retry.
         let _ = self
             .state
@@ -124,9 +147,14 @@ impl Vault {
             {
                 *ledger_file = Some(self.state.lock_ledger(record_index)?);
             }
+            let mut discards_upload = false;
             if let Some(file) = ledger_file {
-                let latest = self.read_root(record_index, latest, is_confirmed).await?;
+                let latest = match self.read_root(record_index, latest, is_confirmed).await {
+                    Err(VaultError::Contention) => continue,
+                    result => result?,
+                };
                 file.ledger.prepare_write(&latest);
+                discards_upload = file.ledger.has_chunks_outside(latest.root.as_ref());
                 let is_outdated =
                     change.as_root().is_some() && !file.ledger.publish_upload(&latest);
                 file.store_ledger()?;
@@ -135,13 +163,16 @@ impl Vault {
                 }
             }
             self.update_index(|index| index.add_intent(intent))?;
-            // Nothing may delay the cancellation of a release.
             if !has_content
                 && is_confirmed
-                && latest.and_then(CachedRecord::as_release).is_none()
                 && let Some(version) = existing.and(base_version)
             {
-                self.invalidate_catalog_entries(name, version).await;
+                let invalidation = self.invalidate_catalog_entries(name, version);
+                match latest.and_then(CachedRecord::as_release) {
+                    // An unavailable entry must not stop the cancellation of a release.
+                    Some(_) => drop(timeout(MAX_CANCELLATION_DELAY, invalidation).await),
+                    None => invalidation.await?,
+                }
             }
             // If the record is still unconfirmed after a conflict, that version is unreadable.
             let replaced_version = base_version.max(conflicting_version.filter(|_| !is_confirmed));
@@ -151,6 +182,9 @@ impl Vault {
             let result = match content {
                 Some((plaintext, None)) if existing.is_none() => {
                     self.create_record(plaintext, base_version, replaced_version).await
+                }
+                None if discards_upload => {
+                    self.write_permanent_marker(record_index, replaced_version).await
                 }
                 content => self.write_version(record_index, content, replaced_version, true).await,
             };
@@ -189,15 +223,21 @@ impl Vault {
         kind: ContentKind,
     ) -> Result<LatestVersion, VaultError> {
         let record_index = derive_record_index(&self.seed, name);
-        let (index, is_confirmed) = self.read_write_base(name, mode, true).await?;
-        let latest = index.records.get(&record_index);
-        if let Some(existing) = latest.and_then(CachedRecord::as_content) {
-            // The digest is not known yet. Only a creation is assumed to repeat the same content.
-            let content_digest = Some(existing.digest).filter(|_| mode == PutMode::Create);
-            let intent = Intent { record_index, content_digest };
-            self.authorize_write(&index, intent, mode, Some(kind), is_confirmed)?;
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            let (index, is_confirmed) = self.read_write_base(name, mode, true).await?;
+            let latest = index.records.get(&record_index);
+            if let Some(existing) = latest.and_then(CachedRecord::as_content) {
+                // The digest is not known yet. Only a creation is assumed to repeat the same content.
+                let content_digest = Some(existing.digest).filter(|_| mode == PutMode::Create);
+                let intent = Intent { record_index, content_digest };
+                self.authorize_write(&index, intent, mode, Some(kind), is_confirmed)?;
+            }
+            match self.read_root(record_index, latest, is_confirmed).await {
+                Err(VaultError::Contention) => {}
+                result => return result,
+            }
         }
-        self.read_root(record_index, latest, is_confirmed).await
+        Err(VaultError::Contention)
     }
 
     /// Fails unless `intent` may replace the version in `index`. `kind` is `None` for a deletion.
@@ -275,7 +315,8 @@ impl Vault {
         Ok((index, is_confirmed))
     }
 
-    /// Downloads the root of exactly the version `latest`, if that is chunked and confirmed.
+    /// Downloads the root of exactly the version `latest`, if that is chunked and confirmed. It fails
+    /// with [`VaultError::Contention`] if the record has another version by now.
     pub(super) async fn read_root(
         &self,
         record_index: u64,

@@ -99,6 +99,7 @@ pub struct ReadOperation {
     collectors: BTreeMap<Version, VersionCollector>,
     carried: CarriedTally,
     accepts_unconfirmed: bool,
+    defers_download: bool,
     /// The members that answered a recipient with `NotReleased`.
     denying_members: BTreeSet<MemberIndex>,
     /// A recipient's replies that are not yet verified, at most one for each request.
@@ -172,6 +173,7 @@ impl ReadOperation {
             collectors: BTreeMap::new(),
             carried: CarriedTally::default(),
             accepts_unconfirmed: false,
+            defers_download: false,
             denying_members: BTreeSet::new(),
             fired_replies: Vec::new(),
             equivocated_version: None,
@@ -186,6 +188,22 @@ impl ReadOperation {
     pub fn accept_unconfirmed(mut self) -> Self {
         self.accepts_unconfirmed = true;
         self
+    }
+
+    /// Makes the read stop instead of downloading content of several stripes.
+    pub fn defer_download(mut self) -> Self {
+        self.defers_download = true;
+        self
+    }
+
+    /// Whether the read has stopped because of [`Self::defer_download`].
+    pub fn is_download_deferred(&self) -> bool {
+        let needs_download = |&Target { version, ref rebuilt, .. }: &Target| {
+            rebuilt.is_none()
+                && ![ReadHint::KnownVersion(version), ReadHint::HeaderOnly].contains(&self.hint)
+                && self.collectors[&version].commit.proposal.stripe_count() > 1
+        };
+        self.defers_download && !self.is_ended && self.target.as_ref().is_some_and(needs_download)
     }
 
     /// Treats `commit`, which a concurrent write is sending to the members, as if one had reported
@@ -587,6 +605,7 @@ impl Operation for ReadOperation {
         self.result = result.or(self.tracker.is_stalled().then_some(Err(OperationError::Refused)));
         match self.target {
             _ if self.result.is_some() => self.is_ended = true,
+            Some(_) if self.is_download_deferred() => {}
             Some(_) => self.send_target_requests(),
             None => self.send_queries(),
         }

@@ -87,8 +87,8 @@ pub struct WriteOperation {
     abandoned_version: Option<Version>,
     /// The commit for the current configuration.
     commit: Option<Commit>,
-    /// Whether a commit was signed in any configuration, which fixes the version.
-    has_committed: bool,
+    /// The number of the first configuration in which a commit was signed, which fixes the version.
+    first_commit_number: Option<u64>,
     is_commit_deferred: bool,
     receipts: BTreeMap<MemberIndex, Receipt>,
     /// The members to which the driver sends no request.
@@ -230,7 +230,7 @@ impl WriteOperation {
             attempt_count: 1,
             abandoned_version: None,
             commit: None,
-            has_committed: false,
+            first_commit_number: None,
             is_commit_deferred: false,
             receipts: BTreeMap::new(),
             substituted_members: Vec::new(),
@@ -274,13 +274,17 @@ impl WriteOperation {
         self.commit.as_ref()
     }
 
+    fn has_committed(&self) -> bool {
+        self.first_commit_number.is_some()
+    }
+
     fn sign_commit_if_staged(&mut self) {
         if self.commit.is_none()
             && self.is_staged()
             && !self.is_commit_deferred
             && self.phase != Phase::Ended
         {
-            self.has_committed = true;
+            self.first_commit_number.get_or_insert(self.tracker.configuration.id.number);
             self.commit =
                 Some(self.attempt.signed.proposal.clone().sign_commit(&self.keys.owner_key));
         }
@@ -329,7 +333,7 @@ impl WriteOperation {
                 let newer = verified?.proposal.version();
                 match self.precondition {
                     _ if Some(newer) <= replaces => return Err(FaultKind::MalformedReply),
-                    _ if self.has_committed => {
+                    _ if self.has_committed() => {
                         self.attempt.record_rejection(task.member_index, newer)
                     }
                     Precondition::Overwrite(_) => {
@@ -359,7 +363,7 @@ impl WriteOperation {
                 }
                 self.attempt.record_rejection(task.member_index, version);
             }
-            (TaskKind::Store, ReplyBody::Carried(receipt)) if self.has_committed => {
+            (TaskKind::Store, ReplyBody::Carried(receipt)) if self.has_committed() => {
                 self.attempt.carrying_members.insert(task.member_index);
                 receipt.map_or(Ok(()), |receipt| self.add_receipt(task.member_index, receipt))?
             }
@@ -380,10 +384,22 @@ impl WriteOperation {
         if self.attempt.reclaiming_members.len() <= MemberIndex::ALL.len() - QUORUM {
             return;
         }
-        if !self.has_committed && !matches!(self.precondition, Precondition::Overwrite(_)) {
-            return self.end_with_error(OperationError::Reclaimed);
+        let number = self.tracker.configuration.id.number;
+        match self.first_commit_number {
+            _ if matches!(self.precondition, Precondition::Overwrite(_)) => {}
+            None => return self.end_with_error(OperationError::Reclaimed),
+            // One handoff reclaims no marker that followed the commit. If an honest member has no
+            // version, the commit was therefore not carried, and no read has returned it.
+            Some(commit_number) if commit_number + 1 == number && self.commit.is_none() => {
+                if self.attempt.reclaiming_members.len() >= THRESHOLD && self.phase == Phase::Saving
+                {
+                    self.end_with_error(OperationError::Reclaimed);
+                }
+                return;
+            }
+            Some(_) => {}
         }
-        let base = Version::start_generation(self.tracker.configuration.id.number);
+        let base = Version::start_generation(number);
         for member_index in self.attempt.reclaiming_members.clone() {
             self.attempt.record_rejection(member_index, base);
         }
@@ -417,7 +433,7 @@ impl WriteOperation {
         let answer_count =
             BTreeSet::from_iter(staged_members.iter().chain(rejections.keys())).len();
         if self.phase != Phase::Saving
-            || self.has_committed
+            || self.has_committed()
             || self.is_staged()
             || answer_count < QUORUM
         {
@@ -479,7 +495,7 @@ impl WriteOperation {
             }
             let (is_faulty, _) = self.tracker.get_suspicion_rank(member_index);
             let may_stage = !is_faulty || self.attempt.staged_members.contains(&member_index);
-            let is_rejected = self.has_committed
+            let is_rejected = self.has_committed()
                 && self.attempt.rejections.contains_key(&member_index)
                 && !self.attempt.staged_members.contains(&member_index);
             may_stage
@@ -503,7 +519,7 @@ impl WriteOperation {
             } else if let Some(fired) = self.tracker.get_fired_version() {
                 self.end_with_error(OperationError::Fired(fired));
             } else if self.tracker.is_stalled() || self.receipts.len() + undecided_count < QUORUM {
-                self.end_with_error(if self.has_committed {
+                self.end_with_error(if self.has_committed() {
                     OperationError::OutcomeUnknown(self.version())
                 } else {
                     let refusal = self
@@ -589,7 +605,7 @@ impl Operation for WriteOperation {
         if is_decided || !self.tracker.restart_in(configuration, now) {
             return;
         }
-        if !self.has_committed && self.precondition == Precondition::NotNewerThan(None) {
+        if !self.has_committed() && self.precondition == Precondition::NotNewerThan(None) {
             let base = Version::start_generation(self.tracker.configuration.id.number);
             return self.start_attempt(base.counter + 1, None, rng);
         }

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 use tiwa_client::{
     Vault,
-    vault::{Content, ProgressCallback},
+    vault::{Content, ProgressCallback, Rename},
 };
 use tokio::sync::mpsc;
 
@@ -53,7 +53,14 @@ impl Destination {
         let on_progress = create_progress_display("Downloading");
         let (is_terminal, stream): (_, Box<dyn Write + Send>) = match self {
             Self::Path(path) => {
-                return Ok(vault.save_content(content, &path, &on_progress).await?);
+                let renames = vault.save_content(content, &path, &on_progress).await?;
+                drop(on_progress);
+                for Rename { original_path, path } in renames {
+                    print_progress(&format!(
+                        "warning: the file system cannot hold {original_path:?}, which is saved as {path:?}"
+                    ));
+                }
+                return Ok(());
             }
             Self::StandardOutput => (stdout().is_terminal(), Box::new(stdout())),
             Self::Stream(file) => (file.is_terminal(), Box::new(file)),

@@ -70,7 +70,7 @@ pub struct RemoveArguments {
 }
 
 pub async fn put_record(arguments: PutArguments, session: &mut Session) -> Result<Report> {
-    let name = match &arguments.name {
+    let name = &match arguments.name {
         Some(name) => name,
         None => get_default_name(&arguments.file)?,
     };
@@ -122,7 +122,8 @@ pub async fn get_record(arguments: GetArguments, session: &mut Session) -> Resul
     if is_unconfirmed {
         result = vault.open_surviving_record(&name).await;
     }
-    let (record, content) = result.with_context(describe_error)?;
+    let (record, content) =
+        result.map_err(explain_trailing_slash(&name)).with_context(describe_error)?;
     if is_unconfirmed {
         print_progress("warning: the record is unconfirmed; a later version may have been saved");
     }
@@ -227,10 +228,24 @@ pub async fn remove_record(arguments: RemoveArguments, session: &mut Session) ->
     if !is_confirmed {
         ask_confirmation(&format!("Remove {subject} permanently, for all devices?"))?;
     }
-    vault.remove(&name).await.with_context(|| format!("cannot remove {name:?}"))?;
+    let result = vault.remove(&name).await.map_err(explain_trailing_slash(&name));
+    result.with_context(|| format!("cannot remove {name:?}"))?;
     print_progress(&format!("Removed {subject}."));
     delete_unused_chunks(vault).await;
     Ok(Report::from_json(json!({ "name": name, "removed": true })))
+}
+
+/// Adds the likely cause if `name` is not found and ends with the `/` that a shell's completion adds.
+/// A name may end with one, so the other name is not used in its stead.
+pub fn explain_trailing_slash(name: &str) -> impl FnOnce(VaultError) -> anyhow::Error {
+    move |error| match (&error, name.trim_end_matches('/')) {
+        (VaultError::NotFound, trimmed) if trimmed != name && !trimmed.is_empty() => {
+            let cause =
+                format!("`put` omits a directory's final \"/\" from its name, so use {trimmed:?}");
+            anyhow::Error::from(error).context(cause)
+        }
+        _ => error.into(),
+    }
 }
 
 /// A failure is only a warning, because no record holds the keys of these chunks any more.
@@ -242,13 +257,22 @@ async fn delete_unused_chunks(vault: &Vault) {
     }
 }
 
-fn get_default_name(path: &Path) -> Result<&str, UsageError> {
+fn get_default_name(path: &Path) -> Result<String> {
     if is_standard_stream(path) {
-        return Err(UsageError("standard input has no file name; pass --name NAME".to_owned()));
+        let message = "standard input has no file name; pass --name NAME";
+        return Err(UsageError(message.to_owned()).into());
     }
-    path.file_name()
-        .and_then(|file_name| file_name.to_str())
-        .ok_or_else(|| UsageError(format!("{path:?} has no UTF-8 file name; pass --name NAME")))
+    // Only `.`, `..` and the like are resolved, since a symbolic link keeps its own name.
+    let path = match path.file_name() {
+        Some(_) => path.to_owned(),
+        None => path.canonicalize().with_context(|| format!("cannot access {path:?}"))?,
+    };
+    let defect = match path.file_name().map(|file_name| file_name.to_str()) {
+        Some(Some(name)) => return Ok(name.to_owned()),
+        Some(None) => "UTF-8 file name",
+        None => "file name",
+    };
+    Err(UsageError(format!("{path:?} has no {defect}; pass --name NAME")).into())
 }
 
 /// `random` is hexadecimal because many JSON parsers round integers above 2^53.

@@ -14,6 +14,7 @@ use super::{
     output::{Report, print_progress},
     profile::Profile,
     progress::create_progress_display,
+    records::explain_trailing_slash,
     release::{list_addresses, warn_of_outdated_index},
     session::Session,
 };
@@ -63,7 +64,7 @@ pub async fn set_release(arguments: SetArguments, session: &mut Session) -> Resu
     let plan = vault
         .plan_release_change(&name, change, &create_progress_display("Checking the content"))
         .await;
-    let plan = plan.with_context(describe_error)?;
+    let plan = plan.map_err(explain_trailing_slash(&name)).with_context(describe_error)?;
     let anonymous = plan.note().is_anonymous;
     let sender =
         if anonymous { "unverified".to_owned() } else { vault.get_fingerprint().to_string() };

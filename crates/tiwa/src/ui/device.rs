@@ -125,7 +125,7 @@ impl Device {
         match call {
             DeviceCall::SetUp(request) => *unlocked = Some(self.create_vault(request).await?),
             DeviceCall::Unlock { passphrase, proxy } => {
-                let proxy = proxy.as_deref().map(parse_proxy).transpose()?;
+                let proxy = self.parse_new_proxy(proxy.as_deref())?;
                 let directory = self.state_directory.clone();
                 let vault =
                     spawn_blocking(move || Vault::open(&directory, &passphrase.0)).await??;
@@ -149,22 +149,20 @@ impl Device {
     async fn create_vault(&self, request: SetupRequest) -> Result<Arc<UnlockedVault>> {
         let SetupRequest { network_toml, passphrase, recovery_phrase, invitation, proxy } = request;
         let genesis = SignedGenesis::from_toml(&network_toml)?;
-        let proxy = proxy.as_deref().map(parse_proxy).transpose()?;
+        let proxy = self.parse_new_proxy(proxy.as_deref())?;
         let recovered_seed =
             recovery_phrase.map(|text| parse_recovery_phrase(&text.0)).transpose()?;
         invitation.iter().try_for_each(|code| check_invitation(&code.0))?;
 
         let seed = recovered_seed.clone().unwrap_or_else(|| Secret::generate(&mut rand::rng()));
         let directory = self.state_directory.clone();
-        let is_proxy_fixed = proxy.is_none() && self.proxy_argument.is_some();
         let proxy = proxy.or(self.proxy_argument).flatten();
         let vault = spawn_blocking(move || {
             Vault::create_with_proxy(&directory, &passphrase.0, &genesis, seed, proxy)
         })
         .await??;
         recovered_seed.iter().try_for_each(|seed| vault.confirm_phrase(seed))?;
-        let unlocked =
-            self.start_vault(if is_proxy_fixed { vault.with_proxy(proxy) } else { vault });
+        let unlocked = self.start_vault(self.apply_proxy(vault, None)?);
         // The page can check in while these run.
         if recovered_seed.is_some() {
             unlocked.spawn_task(|unlocked| async move {
@@ -181,14 +179,23 @@ impl Device {
         Ok(unlocked)
     }
 
-    /// Stores `new_proxy`, if it is given. It overrides `--proxy`.
+    /// Refuses a proxy that differs from `--proxy`, since using either would bypass the other.
+    fn parse_new_proxy(&self, text: Option<&str>) -> Result<ProxyChoice> {
+        let new_proxy = text.map(parse_proxy).transpose()?;
+        ensure!(
+            new_proxy.zip(self.proxy_argument).is_none_or(|(new, argument)| new == argument),
+            "Tiwa was started with another proxy, by --proxy or TIWA_PROXY; leave the proxy \
+             empty, or start Tiwa without that setting"
+        );
+        Ok(new_proxy)
+    }
+
+    /// Stores `new_proxy`, if it is given. With `--proxy`, the result ignores the stored proxy.
     fn apply_proxy(&self, vault: Vault, new_proxy: ProxyChoice) -> Result<Vault> {
-        match (new_proxy, self.proxy_argument) {
-            (Some(proxy), _) => vault.clone().with_proxy(proxy).store_proxy()?,
-            (None, Some(proxy)) => return Ok(vault.with_proxy(proxy)),
-            (None, None) => {}
+        if let Some(proxy) = new_proxy {
+            vault.clone().with_proxy(proxy).store_proxy()?;
         }
-        Ok(vault)
+        Ok(self.proxy_argument.into_iter().fold(vault, Vault::with_proxy))
     }
 
     fn start_vault(&self, vault: Vault) -> Arc<UnlockedVault> {
@@ -230,6 +237,28 @@ mod tests {
     use crate::cluster::{LOCAL_LINK_RATE, generate_network};
 
     use super::*;
+
+    #[tokio::test]
+    async fn proxy_argument_outlasts_an_unlock_and_a_stored_proxy() {
+        let addresses =
+            Vec::from_iter((1..=16).map(|port| SocketAddr::from(([127, 0, 0, 1], port))));
+        let network = generate_network(&addresses, LOCAL_LINK_RATE, Some(1), &mut rand::rng());
+        let (directory, seed) = (tempfile::tempdir().unwrap(), Secret::from_bytes([1; 32]));
+        let home = directory.path().join("home");
+        let vault = Vault::create(&home, "test passphrase", &network.genesis, seed).unwrap();
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let proxy = listener.local_addr().unwrap();
+        let device = Device::new(home, directory.path().join("output"), Some(Some(proxy)));
+        let unlock_vault = |proxy: &str| {
+            let call =
+                json!({ "method": "unlock", "passphrase": "test passphrase", "proxy": proxy });
+            device.run_call(serde_json::from_value(call).unwrap())
+        };
+        assert!(unlock_vault("none").await.is_err());
+        unlock_vault(&proxy.to_string()).await.unwrap();
+        vault.with_proxy(None).store_proxy().unwrap();
+        assert_eq!(device.get_unlocked().await.unwrap().vault.network().proxy(), Some(proxy));
+    }
 
     #[tokio::test]
     async fn vault_is_locked_if_a_new_state_follows_a_wipe() {

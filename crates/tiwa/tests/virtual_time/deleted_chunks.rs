@@ -133,6 +133,29 @@ fn upload_ends_if_it_expires_in_a_copy_of_its_device() {
     });
 }
 
+/// The original still deletes the chunks after its suspension, so the copy must not save their root.
+#[test]
+fn upload_ends_if_a_copy_of_its_device_discards_it_and_is_suspended_for_two_handoffs() {
+    run_scenario(12, 1, async |cluster| {
+        let remove_name = async |cluster: &mut Cluster, device: &StoredDevice| {
+            device.vault.remove("story").await.unwrap();
+            force_handoffs(cluster, 2).await;
+        };
+        resume_in_copy(cluster, remove_name).await;
+    });
+}
+
+#[test]
+fn upload_ends_if_it_expires_in_a_copy_that_is_suspended_for_two_handoffs() {
+    run_scenario(12, 1, async |cluster| {
+        let suspend_expiry = async |cluster: &mut Cluster, device: &StoredDevice| {
+            expire_upload(device).await;
+            force_handoffs(cluster, 2).await;
+        };
+        resume_in_copy(cluster, suspend_expiry).await;
+    });
+}
+
 #[test]
 fn expiry_of_an_overwrite_keeps_the_content_and_its_release() {
     run_scenario(12, 1, async |cluster| {

@@ -58,5 +58,11 @@ fn directory_is_decrypted_inside_a_destination_that_cannot_be_replaced() {
         result.unwrap();
         assert_eq!(fs::read(volume.path().join("file")).unwrap(), b"content");
         assert_eq!(fs::read_dir(&volume).unwrap().count(), 1);
+
+        drop(volume);
+        save_text(&vault, "notes", "content").await;
+        let (_, file) = vault.open_record("notes").await.unwrap();
+        vault.save_content(&file, &destination, &|_| {}).await.unwrap_err();
+        assert!(destination.is_symlink());
     });
 }

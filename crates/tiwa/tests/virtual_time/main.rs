@@ -3,11 +3,16 @@
 //! TLS, the overlay, consensus and SQLite are real. QUIC, threads and the command line are not
 //! covered, and the code under test draws its own random numbers, so a run does not replay.
 
+mod address_exposure;
 mod avoided_members;
+mod branch_choice;
 mod cluster;
+mod concurrent_uploads;
 mod deleted_chunks;
+mod device_links;
 mod directory_recovery;
 mod downloads;
+mod expulsion;
 mod faulty_peers;
 mod interruption;
 mod known_issues;
@@ -27,3 +32,4 @@ mod returning_devices;
 mod rollback;
 mod store_recovery;
 mod suspended_writer;
+mod tokens;

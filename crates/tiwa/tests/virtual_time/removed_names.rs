@@ -1,18 +1,21 @@
 //! A removed name is neither listed nor reported as lost.
 
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
 use tiwa_client::{
     Secret, Vault,
     vault::{
         PutMode, VaultError,
-        index::{CachedValue, derive_record_index},
+        index::{CachedValue, Intent, derive_record_index},
         state::StateDirectory,
     },
 };
+use tokio::time::timeout;
 
 use crate::{
     cluster::{Cluster, run_scenario},
     interruption::{PASSPHRASE, StoredDevice, force_handoffs, poll_until},
-    owner::{read_text, save_text},
+    owner::{read_text, save_text, set_release},
 };
 
 /// Content of this size is not sent before its catalog entry is saved.
@@ -100,19 +103,52 @@ fn repair_does_not_list_a_removed_name() {
     });
 }
 
-#[test]
-fn interrupted_removal_leaves_no_listed_name() {
+/// Ends the removal of `notes` after its deletion. The link fails for `outage_s` after the first read.
+fn interrupt_removal(has_release: bool, outage_s: u64) {
     run_scenario(12, 1, async |cluster| {
         let [laptop, desktop, phone] = create_devices(cluster);
-        save_text(&laptop.vault, "notes", "").await;
+        let address = SocketAddr::from(([198, 19, 2, 1], 1));
+        let vault = laptop.vault.with_dialer(Arc::new(cluster.network.create_dialer(address.ip())));
+        save_text(&vault, "notes", "").await;
         desktop.vault.list().await.unwrap();
         phone.vault.list().await.unwrap();
+        if has_release {
+            set_release(&vault, "notes", Duration::from_secs(3600)).await;
+        }
         let (state, identity) = StateDirectory::open(&laptop.state_path, PASSPHRASE).unwrap();
         let record_index = derive_record_index(&identity.seed, "notes");
+        let removal = Intent { record_index, content_digest: None };
+        let has_intent = || state.load_index().unwrap().intents.contains(&removal);
         let is_deleted =
             || state.load_index().unwrap().records[&record_index].value == CachedValue::Deleted;
-        drop(poll_until(laptop.vault.remove("notes"), is_deleted).await);
+        let attempts = async {
+            while let Err(error) = Box::pin(vault.remove("notes")).await {
+                assert!(error.is_retryable(), "{error}");
+            }
+        };
+        let mut attempts = poll_until(attempts, has_intent).await;
+        if outage_s > 0 {
+            cluster.network.isolate_host(address);
+            timeout(Duration::from_secs(outage_s), &mut attempts).await.unwrap_err();
+        }
+        let _listener = cluster.network.bind_listener(address);
+        drop(poll_until(attempts, is_deleted).await);
         assert_eq!(phone.vault.list_names().await.unwrap(), [""; 0]);
         assert_removed_after_reclaim(cluster, &desktop.vault).await;
     });
+}
+
+#[test]
+fn interrupted_removal_leaves_no_listed_name() {
+    interrupt_removal(false, 0);
+}
+
+#[test]
+fn interrupted_removal_of_a_release_leaves_no_listed_name() {
+    interrupt_removal(true, 0);
+}
+
+#[test]
+fn interrupted_removal_after_a_link_outage_leaves_no_listed_name() {
+    interrupt_removal(false, 12);
 }

@@ -5,6 +5,7 @@ mod cluster;
 mod devices;
 mod faults;
 mod full_disk;
+mod input;
 mod large_directory;
 mod local_state;
 pub mod lost_chunks;

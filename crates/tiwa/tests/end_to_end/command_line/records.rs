@@ -33,6 +33,9 @@ fn name_is_overwritten_removed_and_created_again() {
     assert_eq!(read["content"], "second");
     assert_eq!(read["version"], saved["version"]);
 
+    for command in ["get", "rm"] {
+        device.build_command(command).arg("caf\u{e9}/").expect_error(3, "use \"caf\u{e9}\"");
+    }
     device.build_command("rm caf\u{e9} --yes").expect_exit(0);
     device.build_command("get caf\u{e9}").expect_exit(3);
     device.build_command("rm caf\u{e9}").expect_exit(3);

@@ -1,0 +1,40 @@
+//! Two devices that overwrite one chunked record.
+
+use tiwa_client::{
+    Vault,
+    vault::{
+        PutMode, VaultError, index::derive_record_index, root::STRUCTURED_PREFIX,
+        state::StateDirectory,
+    },
+};
+
+use crate::{
+    cluster::run_scenario,
+    interruption::{PASSPHRASE, poll_until},
+    removed_names::create_devices,
+};
+
+async fn save_chunked(vault: &Vault, content: &[u8]) -> Result<(), VaultError> {
+    let content = [STRUCTURED_PREFIX, content].concat();
+    Box::pin(vault.put("story", content, PutMode::Overwrite)).await.map(drop)
+}
+
+#[test]
+fn overwrite_conflicts_if_the_version_changes_before_its_root_is_read() {
+    run_scenario(12, 1, async |cluster| {
+        let [laptop, desktop] = create_devices(cluster);
+        save_chunked(&desktop.vault, b"first").await.unwrap();
+        laptop.vault.get("story").await.unwrap();
+        // The laptop's next read caches this version, which shows that the read has ended.
+        save_chunked(&desktop.vault, b"first").await.unwrap();
+        let (state, identity) = StateDirectory::open(&laptop.state_path, PASSPHRASE).unwrap();
+        let record_index = derive_record_index(&identity.seed, "story");
+        let get_version = || state.load_index().unwrap().records[&record_index].version;
+        let first_version = get_version();
+        let upload = save_chunked(&laptop.vault, b"second");
+        let upload = poll_until(upload, || get_version() != first_version).await;
+        save_chunked(&desktop.vault, b"third").await.unwrap();
+        let result = upload.await;
+        assert!(matches!(result, Err(VaultError::UnseenVersion)), "{result:?}");
+    });
+}

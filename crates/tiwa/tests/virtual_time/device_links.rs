@@ -1,0 +1,198 @@
+//! A device whose link is slow or down, or whose proxy changes.
+
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
+use tiwa_client::{
+    Secret, Vault,
+    vault::{Progress, PutMode, root::CHUNK_BYTES},
+};
+use tiwa_protocol::directory::BootstrapPeer;
+use tiwa_transport::{ByteStream, Dialer};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, copy, duplex, split},
+    sync::Mutex,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    cluster::{Cluster, run_scenario, sleep_s},
+    interruption::{poll_until, save_directory},
+    network::VirtualDialer,
+    owner::{save_text, set_release},
+};
+
+/// 384 kbit/s.
+const DOWNLINK_BYTES_PER_SECOND: u32 = 48_000;
+const BUFFER_BYTES: usize = 4096;
+const LARGE_NAMES: [&str; 3] = ["first", "second", "third"];
+const LARGE_BYTES: usize = 2_000_000;
+
+/// Its streams share one slow downlink.
+#[derive(Debug)]
+struct ThrottledDialer {
+    dialer: VirtualDialer,
+    /// Each open stream has a reference.
+    downlink: Arc<Mutex<()>>,
+}
+
+impl ThrottledDialer {
+    fn create(cluster: &Cluster) -> Arc<Self> {
+        Arc::new(Self { dialer: cluster.create_user_dialer(), downlink: Arc::default() })
+    }
+
+    fn count_open_streams(&self) -> usize {
+        Arc::strong_count(&self.downlink) - 1
+    }
+}
+
+impl Dialer for ThrottledDialer {
+    fn open_stream(&self, address: SocketAddr) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
+        let open = async move {
+            let (mut from_peer, mut to_peer) = split(self.dialer.open_stream(address).await?);
+            let ((stream, inner), downlink) = (duplex(BUFFER_BYTES), self.downlink.clone());
+            let (mut from_device, mut to_device) = split(inner);
+            let copy_downlink = async move {
+                let mut buffer = [0; BUFFER_BYTES];
+                while let length @ 1.. = from_peer.read(&mut buffer).await? {
+                    let duration = Duration::from_secs(length as u64) / DOWNLINK_BYTES_PER_SECOND;
+                    let transmission = downlink.lock().await;
+                    sleep(duration).await;
+                    drop(transmission);
+                    to_device.write_all(&buffer[..length]).await?;
+                }
+                io::Result::Ok(())
+            };
+            tokio::spawn(async move {
+                tokio::select! {
+                    _ = copy_downlink => {}
+                    _ = copy(&mut from_device, &mut to_peer) => {}
+                }
+            });
+            Ok(Box::new(stream) as Box<dyn ByteStream>)
+        };
+        open.boxed()
+    }
+}
+
+/// Refuses every connection, and keeps its address.
+#[derive(Debug, Default)]
+struct RefusingDialer(Mutex<Vec<SocketAddr>>);
+
+impl Dialer for RefusingDialer {
+    fn open_stream(&self, address: SocketAddr) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
+        let refuse = async move {
+            self.0.lock().await.push(address);
+            Err(io::ErrorKind::ConnectionRefused.into())
+        };
+        refuse.boxed()
+    }
+}
+
+#[test]
+fn idle_direct_connection_closes_once_a_proxy_is_stored() {
+    run_scenario(12, 1, async |cluster| {
+        let dialer = ThrottledDialer::create(cluster);
+        let vault = cluster.create_owner().1.with_dialer(dialer.clone());
+        vault.list().await.unwrap();
+        assert!(dialer.count_open_streams() > 0);
+        // Nothing connects to it.
+        vault.clone().with_proxy(Some(([127, 0, 0, 1], 1).into())).store_proxy().unwrap();
+        sleep_s(2).await;
+        assert_eq!(dialer.count_open_streams(), 0);
+    });
+}
+
+#[test]
+fn large_records_are_listed_and_collected_over_a_slow_link_and_block_no_cancellation() {
+    run_scenario(12, 1, async |cluster| {
+        let (owner, vault) = cluster.create_owner();
+        for name in LARGE_NAMES {
+            vault.put(name, vec![7; LARGE_BYTES], PutMode::Create).await.unwrap();
+            set_release(&vault, name, Duration::from_secs(20)).await;
+        }
+        save_text(&vault, "notes", "content").await;
+        set_release(&vault, "notes", Duration::from_secs(3600)).await;
+        sleep_s(40).await;
+        let envelopes = vault.scan_inbox(&[]).await.unwrap().envelopes;
+        assert_eq!(envelopes.len(), LARGE_NAMES.len());
+
+        let vault = vault.with_dialer(ThrottledDialer::create(cluster));
+        let device = cluster.add_device(&owner).with_dialer(ThrottledDialer::create(cluster));
+        let (records, contents, cancellation) = tokio::join!(
+            Box::pin(device.recover_records()),
+            join_all(envelopes.iter().map(|envelope| vault.open_release(envelope))),
+            sleep_s(15).then(|()| Box::pin(vault.cancel_release("notes")))
+        );
+        assert!(cancellation.unwrap());
+        assert_eq!(records.unwrap().len(), LARGE_NAMES.len() + 1);
+        for content in contents {
+            assert_eq!(content.unwrap().size_bytes, LARGE_BYTES as u64);
+        }
+    });
+}
+
+#[test]
+fn listing_completes_a_failed_recovery() {
+    run_scenario(12, 1, async |cluster| {
+        let (owner, vault) = cluster.create_owner();
+        save_text(&vault, "notes", "content").await;
+        let device = cluster.add_device(&owner);
+        assert!(timeout(Duration::from_millis(10), device.recover_records()).await.is_err());
+        assert_eq!(device.list_names().await.unwrap(), ["notes"]);
+        device.remove("notes").await.unwrap();
+
+        // Content that is listed after the recovery stays protected.
+        save_text(&vault, "later", "content").await;
+        device.list().await.unwrap();
+        assert!(device.remove("later").await.is_err());
+    });
+}
+
+#[test]
+fn deletion_of_chunks_does_not_wait_for_the_end_of_an_outage() {
+    run_scenario(12, 1, async |cluster| {
+        let address = SocketAddr::from(([198, 19, 2, 1], 1));
+        let (_, vault) = cluster.create_stored_device(Secret::from_bytes([1; 32]));
+        let vault = vault.with_dialer(Arc::new(cluster.network.create_dialer(address.ip())));
+        save_directory(&vault, &vec![7; CHUNK_BYTES], &|_| {}).await.unwrap();
+        vault.remove("story").await.unwrap();
+        let completed_bytes = AtomicU64::new(0);
+        let on_progress =
+            |it: Progress| completed_bytes.store(it.completed_bytes, Ordering::Relaxed);
+        let has_deleted_chunk = || completed_bytes.load(Ordering::Relaxed) > 0;
+        let deletion =
+            poll_until(vault.delete_unused_chunks(&on_progress), has_deleted_chunk).await;
+        cluster.network.isolate_host(address);
+        // The timeout is below the 10 minutes of an upload's retries.
+        let result = timeout(Duration::from_secs(180), deletion).await;
+        assert!(matches!(result, Ok(Err(_))), "{result:?}");
+        let _listener = cluster.network.bind_listener(address);
+        vault.delete_unused_chunks(&|_| {}).await.unwrap();
+    });
+}
+
+#[test]
+fn open_vault_uses_updated_bootstrap_peers() {
+    run_scenario(12, 1, async |cluster| {
+        let dialer = Arc::new(RefusingDialer::default());
+        let vault = cluster.create_owner().1.with_dialer(dialer.clone());
+        vault.list().await.unwrap_err();
+        let (mut network, address) = (cluster.genesis.clone(), ([198, 18, 9, 1], 7400).into());
+        network.bootstrap_peers = vec![BootstrapPeer { address, ..cluster.peers[0].listing }];
+        vault.update_bootstrap_peers(&network).unwrap();
+        vault.list().await.unwrap_err();
+        assert!(dialer.0.lock().await.contains(&address));
+    });
+}
