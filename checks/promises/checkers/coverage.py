@@ -9,7 +9,7 @@ from .violation import Violation
 
 CHUNKING_THRESHOLD_BYTES = 2 << 20
 # The counts to reach before the faults stop, before the clients stop, and in the whole run.
-FAULT_MINIMUMS = {"success during a fault": 5}
+FAULT_MINIMUMS = {"success during a fault": 5, "get during a fault": 1}
 LOAD_MINIMUMS = FAULT_MINIMUMS | {
     "put": 5,
     "overwrite": 3,
@@ -35,9 +35,9 @@ def count_successes(history: History) -> Counter[str]:
         if command.action in ("put", "overwrite"):
             size_bytes = command.contents[command.name].size_bytes
             counts["chunked write"] += size_bytes > CHUNKING_THRESHOLD_BYTES
-        counts["success during a fault"] += command.action != "inbox" and any(
-            fault.start_s < command.start_s and command.end_s < fault.end_s for fault in faults
-        )
+        if any(fault.start_s < command.start_s and command.end_s < fault.end_s for fault in faults):
+            counts["success during a fault"] += command.action != "inbox"
+            counts["get during a fault"] += command.action == "get"
     for release in build_releases(history):
         counts["postponed release"] += bool(release.select_reports("saved"))
         counts["delivered release"] += bool(release.collections)

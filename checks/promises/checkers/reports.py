@@ -19,6 +19,10 @@ def check_reports(history: History) -> Iterator[Violation]:
             yield Violation("reports", "unexpected_exit", message, [command])
         elif command.action == "get" and command.contents:
             yield Violation("P2", "partial_output", "a failed `get` created its file", [command])
+        # No injected fault may lose a record, and a later overwrite would hide the loss.
+        if command.error_kind == "lost":
+            message = f"`{command.action}` reported a record as permanently lost"
+            yield Violation("P1", "reported_loss", message, [command])
 
 
 def check_success(command: Command) -> Iterator[Violation]:

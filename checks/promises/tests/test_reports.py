@@ -44,6 +44,12 @@ class ReportTest(CheckerTestCase):
     def test_file_of_a_refused_read_fails(self) -> None:
         self.assert_kinds([fail_command(build_get(0, FIRST))], "partial_output")
 
+    def test_refusal_fails_only_if_it_reports_a_loss(self) -> None:
+        for command in (build_get(2, None), build_scan("alice", 2)):
+            self.assert_kinds([fail_command(command, 4, "unconfirmed")])
+            history = [WRITE, fail_command(command, 4, "lost"), build_write(4, FIRST)]
+            self.assert_kinds(history, "reported_loss")
+
     def test_crash_timeout_and_missing_output_fail(self) -> None:
         for command in (
             fail_command(WRITE, 101),

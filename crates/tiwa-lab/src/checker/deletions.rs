@@ -5,23 +5,33 @@ use tiwa_protocol::register::{Body, Version};
 use super::IndexedEntry;
 use crate::history::{Action, HistoryEntry, WriteResult};
 
-/// The start time and the version of each deletion whose marker a handoff may have dropped. A deletion
-/// that reported no version explains nothing, because it could stand for any later loss.
+struct Deletion {
+    start_us: u64,
+    version: Version,
+    /// The configuration that saved the marker, or a lower bound if the outcome is unknown.
+    configuration_number: u64,
+}
+
+/// Each deletion whose marker a handoff may have dropped. A deletion that reported no version
+/// explains nothing, because it could stand for any later loss.
 #[derive(Default)]
-pub(super) struct Deletions(Vec<(u64, Version)>);
+pub(super) struct Deletions(Vec<Deletion>);
 
 impl Deletions {
     pub fn new(operations: &[IndexedEntry]) -> Self {
         let deletions = operations.iter().filter_map(|(_, entry)| {
             let Action::Write { content_hash: None, outcome } = &entry.action else { return None };
-            let version = match outcome {
-                WriteResult::Saved { version, proof, .. } => {
-                    (proof.commit.proposal.header.body == Body::Reclaimable).then_some(*version)
+            let (version, configuration_number) = match outcome {
+                WriteResult::Saved { version, proof, configuration } => {
+                    (proof.commit.proposal.header.body == Body::Reclaimable)
+                        .then_some((*version, configuration.id.number))
                 }
-                WriteResult::Unknown { version } => *version,
+                WriteResult::Unknown { version } => {
+                    version.map(|version| (version, version.generation()))
+                }
                 WriteResult::Crashed | WriteResult::Conflict | WriteResult::Refused => None,
-            };
-            Some((entry.start_us, version?))
+            }?;
+            Some(Deletion { start_us: entry.start_us, version, configuration_number })
         });
         Self(deletions.collect())
     }
@@ -33,7 +43,29 @@ impl Deletions {
         min_version: Version,
         observer: &HistoryEntry,
     ) -> Option<Version> {
-        let started = self.0.iter().filter(|&&(start_us, _)| start_us <= observer.end_us);
-        started.map(|&(_, version)| version).filter(|&version| version >= min_version).min()
+        self.iter_candidates(min_version, observer).map(|deletion| deletion.version).min()
+    }
+
+    /// Whether a deletion from `min_version` on can have been reclaimed before `writer` created the
+    /// record in `generation`. That takes 2 handoffs, of which only 1 can follow `generation`.
+    pub fn allows_recreation(
+        &self,
+        min_version: Version,
+        writer: &HistoryEntry,
+        generation: u64,
+    ) -> bool {
+        self.iter_candidates(min_version, writer).any(|deletion| {
+            deletion.version.generation() < generation && deletion.configuration_number < generation
+        })
+    }
+
+    fn iter_candidates(
+        &self,
+        min_version: Version,
+        observer: &HistoryEntry,
+    ) -> impl Iterator<Item = &Deletion> {
+        let end_us = observer.end_us;
+        (self.0.iter())
+            .filter(move |deletion| deletion.start_us <= end_us && deletion.version >= min_version)
     }
 }

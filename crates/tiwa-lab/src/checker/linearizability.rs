@@ -159,9 +159,8 @@ fn check_replaced_versions(operations: &[IndexedEntry], violations: &mut Vec<Vio
     for ((&version, &(lower, _)), (higher_version, &(higher, replaces))) in
         saved_writes.iter().zip(saved_writes.iter().skip(1))
     {
-        let is_reclaimed = |deletion: Version| deletion.generation() < higher_version.generation();
         if replaces < Some(version)
-            && !deletions.find_lowest_version(version, higher.1).is_some_and(is_reclaimed)
+            && !deletions.allows_recreation(version, higher.1, higher_version.generation())
         {
             violations.push(Violation::new(ViolationKind::LostUpdate, [lower, higher]));
         }

@@ -169,7 +169,7 @@ impl<'a> RecordChecker<'a> {
         let (&(start_us, _), _) = writes.iter().find(|&(_, other)| other == generation)?;
         let first_version = Version::start_generation(*generation);
         let (&previous, _) = self.saved_writes.range(..first_version).next_back()?;
-        (self.deletions.find_lowest_version(previous, entry)? < first_version).then_some(start_us)
+        self.deletions.allows_recreation(previous, entry, *generation).then_some(start_us)
     }
 
     fn check_uniqueness(&mut self, firing: Event) {

@@ -53,6 +53,19 @@ fn read_is_not_older_than_an_ended_write() {
 }
 
 #[test]
+fn recreation_in_the_configuration_of_the_deletion_is_a_lost_update() {
+    let build_history = |configuration_number| {
+        [
+            build_saved_write(0..1, A, 1),
+            build_saved_deletion(2..3, 2, configuration_number),
+            build_replacing_write(4..5, B, (2 << 32) + 1, 0),
+        ]
+    };
+    assert_violations(&build_history(1), &[]);
+    assert_violations(&build_history(2), &[(LostUpdate, &[1, 2])]);
+}
+
+#[test]
 fn absence_counts_as_the_deletion_that_precedes_it() {
     let history = [
         build_saved_write(0..1, A, 1),

@@ -95,7 +95,27 @@ pub fn build_release_write(
     counter: u64,
     replaced_counter: u64,
 ) -> HistoryEntry {
-    let configuration = build_configuration();
+    build_write_in_configuration(time, content, draft, counter, replaced_counter, 0)
+}
+
+pub fn build_saved_deletion(
+    time: Interval,
+    counter: u64,
+    configuration_number: u64,
+) -> HistoryEntry {
+    build_write_in_configuration(time, None, None, counter, counter - 1, configuration_number)
+}
+
+fn build_write_in_configuration(
+    time: Interval,
+    content: Option<&str>,
+    draft: Option<&ReleaseDraft>,
+    counter: u64,
+    replaced_counter: u64,
+    configuration_number: u64,
+) -> HistoryEntry {
+    let mut configuration = build_configuration();
+    configuration.id.number = configuration_number;
     let plaintext =
         content.map(|content| Plaintext { name: String::new(), content: content.into() });
     let encoded = EncodedVersion::deal_with_release(

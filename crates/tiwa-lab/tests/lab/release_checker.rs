@@ -94,6 +94,16 @@ fn earlier_check_in_counts_unless_the_record_is_created_again() {
 }
 
 #[test]
+fn earlier_check_in_counts_if_the_deletion_cannot_have_been_reclaimed() {
+    let counter = (2 << 32) + 3;
+    for (configuration_number, expected) in [(1, &[][..]), (2, &[FiredAfterCheckIn])] {
+        let deletion = build_saved_deletion(2_000_000..3_000_000, 2, configuration_number);
+        let (release, delivery) = (build_release(60, counter), build_delivery(160, counter));
+        assert_kinds(&[&[deletion, build_check_in(50, 7)], &release, &delivery], expected);
+    }
+}
+
+#[test]
 fn undecided_operation_may_or_may_not_cancel() {
     let check_in = build_event(90, ReleaseEvent::from_check_in(None));
     for entry in [[check_in], [build_write(2_000_000..3_000_000, None, WriteResult::Crashed)]] {

@@ -1,0 +1,62 @@
+# Checks that changed after a failure
+
+Model-reviewed, by a model that wrote none of them. Each counterexample comes from reading the code, unless a run is named.
+
+| Change | Was the old check wrong? | Is the new one as strict? |
+|---|---|---|
+| Erasure in `spliced-fields` (`2c52ec4`) | Yes | For honest records. It exempts too much else |
+| Reclaimed records (`a59aa30`, `d614e30`, `4574469`) | Yes | For returned values. Re-creation is now stricter, and one gap remains |
+| 16 shards in the promise check (`dca3645`) | Not shown | No: it is an easier workload |
+| The link rate of the lab's final reads (`b6c304a`, `4abe70b`) | Its set-up was | The checker is unchanged. The load is lighter |
+| `SIGKILL` in the browser test (`ad07f8f`) | Its set-up had become wrong | Yes |
+
+## Erasure in `spliced-fields`
+
+Holders must keep the shares of an unconfirmed record, and a faulty owner can leave its own record unconfirmed. The old check forbade that.
+Any honest record's row, or any other metadata than the member index, still fails, so no honest share can remain. The failing seed was not replayed.
+
+**Still open.** `is_reduced_to_faulty_records` does not test that the retained records are unconfirmed, or that there is one. A peer passes if it
+keeps the faulty owner's confirmed shares, or only its member index, forever. The exemption applies only to runs with a faulty party.
+
+## Reclaimed records
+
+A handoff drops a deletion's marker with its check-ins, so the old checker rejected correct histories. An ignored check-in ended before the record
+was created again, and therefore before its release was set. No check-in on that release is ignored. An absent read needs a deletion that started
+before the read ended and is not older than any version reported before the read, so "absent" is a linearizable answer.
+
+**Closed.** The checker compared only generations. A record of generation 0 could be deleted in configuration 2 and created again in generation 2,
+replacing nothing. Members accept that creation only up to configuration 3, and the marker stays until 4, so a saved deletion was lost. That
+passed, and also excused earlier check-ins. The new generation must now exceed the deletion's configuration. The planted faults are
+`recreation_in_the_configuration_of_the_deletion_is_a_lost_update` and `earlier_check_in_counts_if_the_deletion_cannot_have_been_reclaimed`.
+
+**Still open.** A read does not record its configuration, and neither does a deletion of unknown outcome. A marker that is lost before its second
+handoff therefore passes, unless an older version returns or the rule above applies.
+
+## The promise check
+
+The handoffs of 208 shards took over 3 minutes on a busy machine. That does not show that the check was wrong, and a fault that needs many
+simultaneous handoffs now passes. One run with 208 shards (`--planned-peers 13`, seed 1, 30 s of faults, a shared 32-core machine) had no violation and
+took 150 s, against 136 s with 16. The regular run still has 16. The same commit lowered the minimum of successes during faults from 5 to 2, and `877cf3d` restored it.
+
+The check accepted refusals from its first commit, as P2 does. That hid two breaches of P1, and each now has a rule and a planted history:
+
+| Behaviour that passed | Rule |
+|---|---|
+| A record is reported as `lost`, and the workload overwrites it before the final reads | `reported_loss` |
+| Every read during a fault is refused, while 5 other commands succeed | At least one `get` must succeed during a fault |
+
+The run above and two with 16 shards, which covered every kind of fault, pass these rules.
+
+**Still open.** A fault lasts until the network is healthy, so that `get` may follow the peers' return. A record that stays `unconfirmed` or
+`unavailable` until its next overwrite also passes.
+
+## The lab's final reads
+
+The rate changes only after the measured load, and a last final read that is refused, stale or wrong still fails P1. No history passes that failed before.
+The old rate made the lab's own CPU overload look like a lost record. The refusals were real, though: the final reads no longer expose
+[peers that lack CPU time](overload.md#the-labs-final-reads), and that weakness is not fixed. The stalled run was not repeated.
+
+## The browser test
+
+`cluster down` used to send `SIGKILL` to every peer. The test now sends that signal itself, and no assertion changed. A peer without a process ID
+makes the step throw, so the crash cannot be skipped silently. This step does not cover the page after a clean stop.
