@@ -30,6 +30,6 @@ A stop takes one sync, and 5 s if the disk hangs.
 
 ## Still open
 
-After a crash of all peers, 7 members must return: `six_intact_members_confirm_records_after_a_crash` is expected to fail. Six intact disks are then byte for byte those of 2 members that missed a write and 4 that were restored to before it. The same holds for a stop of `2af9775` or an earlier build, so a shard that such a stop left unconfirmed still needs a seventh member.
+After a crash of all peers, 7 members must return: `six_intact_members_confirm_records_after_a_crash` is expected to fail. Six intact disks are then byte for byte those of 2 members that missed a write and 4 that were restored to before it. The same holds for a stop of `2af9775` or an earlier build, so a shard that such a stop left unconfirmed still needs a seventh member. `quorum-limits.md` has the argument.
 
 The browser test used `cluster down` to make a record unconfirmed, and failed once that stop was clean. It now sends SIGKILL itself, as the command did before.

@@ -31,3 +31,9 @@ Those writes, a write with one avoided member, and a writer that stops early kee
 
 A save can take 60 s longer after the device has lost all its guards. A write that misses a member sends 3 more requests, and its
 command ends up to 3 s later. The handoff follows that write more closely, which helps an observer who links users to shards through handoffs.
+
+## Still open
+
+A holder cannot tell a write that reached 9 members from one that reached 7, unless the writer or another member tells it. If the writer
+stops, only a message between members can, and one that follows each write shows an observer its shard and time. One at a fixed rate is the audit.
+`missed_write_is_repaired_within_35_s_although_its_writer_stops` is expected to fail.

@@ -10,5 +10,5 @@ member installed it as a restarted signer does, and wrote a new tenure.
 Recovery now adds a row to each configuration that has a manifest. A later incarnation installs such a configuration without a
 tenure, so it deals but vouches for nothing. Dropping the shares instead was rejected, because they may be the last ones.
 
-`recovered_stores_confirm_no_version_from_before_their_damage` runs the case with and without the row. The cost is that a recovered
-signer that missed an activation neither seals nor deals that configuration, by a model tester's reading.
+`recovered_stores_confirm_no_version_from_before_their_damage` runs the case with and without the row.
+`recovered-store-dealt-nothing.md` has the faults that the row caused or left.

@@ -2,7 +2,6 @@
 //!
 //! The update stands for anything that 7 members must store: a commit, a check-in or the
 //! acknowledgement of a certificate. The other models rely on every trusted merge showing it.
-//! A signer that missed the activation is a member that crashed before the update.
 
 use stateright::{Model, Property};
 use tiwa_crypto::vss::{SHARE_COUNT, THRESHOLD};
@@ -19,6 +18,7 @@ const CLEAN_STOP_IS_TRUSTED: &str = "any 5 intact members that did not crash are
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum RestartDefect {
     NoSealAtStop,
+    NoSealBeforeInstallation,
     ServeAfterSeal,
     /// The record of a clean stop is not restored together with the records.
     SealOutsideStore,
@@ -36,7 +36,9 @@ struct RestartModel {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Lifecycle {
+    /// It has not seen the activation, and installs the configuration before it seals.
     #[default]
+    Seated,
     Serving,
     Stopped,
     Crashed,
@@ -59,9 +61,16 @@ impl RestartModel {
         let has_defect = |defect| self.defect == Some(defect);
         let (mut transitions, lifecycle) = (Vec::new(), member.lifecycle);
         let updated = Member { has_signed_receipt: true, has_stored_update: true, ..member };
-        if lifecycle == Lifecycle::Serving {
-            let has_stored_seal = !has_defect(RestartDefect::NoSealAtStop);
-            transitions.push(updated);
+        if lifecycle <= Lifecycle::Serving {
+            let (next, defect) = match lifecycle {
+                Lifecycle::Seated => (
+                    Member { lifecycle: Lifecycle::Serving, ..member },
+                    RestartDefect::NoSealBeforeInstallation,
+                ),
+                _ => (updated, RestartDefect::NoSealAtStop),
+            };
+            let has_stored_seal = !has_defect(defect);
+            transitions.push(next);
             transitions.push(Member { lifecycle: Lifecycle::Stopped, has_stored_seal, ..member });
             transitions.push(Member { lifecycle: Lifecycle::Crashed, ..member });
         } else if lifecycle == Lifecycle::Stopped && has_defect(RestartDefect::ServeAfterSeal) {
@@ -84,7 +93,7 @@ impl RestartModel {
         let check_merge = |seals: SealSet| {
             let sealed = seals.select_members(members);
             let continuous =
-                sealed.iter().filter(|it| it.has_stored_seal || it.lifecycle == Lifecycle::Serving);
+                sealed.iter().filter(|it| it.has_stored_seal || it.lifecycle <= Lifecycle::Serving);
             let is_trusted = match self.is_restore_recorded {
                 true => continuous.count() + seals.lying_count > SHARE_COUNT - QUORUM,
                 false => seals.is_trusted(continuous.count()),
@@ -173,6 +182,7 @@ fn restarts_are_safe_within_the_fault_budget() {
 fn each_planted_restart_defect_breaks_a_property() {
     for (defect, property) in [
         (RestartDefect::NoSealAtStop, CLEAN_STOP_IS_TRUSTED),
+        (RestartDefect::NoSealBeforeInstallation, CLEAN_STOP_IS_TRUSTED),
         (RestartDefect::ServeAfterSeal, NO_HIDDEN_UPDATE),
         (RestartDefect::SealOutsideStore, NO_HIDDEN_UPDATE),
     ] {

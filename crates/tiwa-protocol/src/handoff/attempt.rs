@@ -42,6 +42,8 @@ pub(super) struct Attempt {
     complaints: Vec<Complaint>,
     /// Whether a merge of the present contributions has left a record unconfirmed.
     is_merge_unconfirmed: bool,
+    /// The end of the wait for the dealers of fallbacks. They are asked only once a merge needs them.
+    fallback_timeout_at: Option<MonotonicTime>,
     ballot: Option<Ballot>,
 }
 
@@ -80,6 +82,7 @@ impl Attempt {
             commits: CommitTable::default(),
             complaints: Vec::new(),
             is_merge_unconfirmed: false,
+            fallback_timeout_at: None,
             ballot: None,
         }
     }
@@ -273,11 +276,15 @@ impl Attempt {
         seals.find(|seal| seal.get_id() == seal_id)
     }
 
-    fn iter_missing_dealers(&self, source: &Configuration) -> impl Iterator<Item = PeerId> {
+    fn iter_missing_dealers(
+        &self,
+        context: &Context,
+        source: &Configuration,
+    ) -> impl Iterator<Item = PeerId> {
         let missing = MemberIndex::ALL.into_iter().filter(|&index| {
             !self.find_seal((source.id.number, index)).is_some_and(Seal::has_dealing)
         });
-        missing.map(|index| source.get_seat(index).peer_id)
+        missing.map(|index| context.resolve_peer_id(source.get_seat(index)))
     }
 
     fn request_seals(&mut self, context: &mut Context, base: &Manifest) {
@@ -285,8 +292,14 @@ impl Attempt {
             return;
         }
         let configuration = base.configuration.id;
-        let dealers: BTreeSet<_> =
-            base.iter_sources().flat_map(|source| self.iter_missing_dealers(source)).collect();
+        let sources: Vec<_> = match self.fallback_timeout_at {
+            Some(_) => base.iter_sources().collect(),
+            None => base.iter_required_sources().collect(),
+        };
+        let dealers: BTreeSet<_> = sources
+            .into_iter()
+            .flat_map(|source| self.iter_missing_dealers(context, source))
+            .collect();
         for dealer in dealers {
             context.send_message(
                 dealer,
@@ -324,11 +337,13 @@ impl Attempt {
         let grace_period = if are_all_dealt { SEAL_GRACE_PERIOD } else { DEALING_GRACE_PERIOD };
         let may_wait = context.now < self.started_at + grace_period
             && base
-                .iter_sources()
-                .flat_map(|source| self.iter_missing_dealers(source))
+                .iter_required_sources()
+                .flat_map(|source| self.iter_missing_dealers(context, source))
                 .any(|dealer| context.is_active(dealer));
         let seal_count = self.contributions.len();
-        if may_wait && self.is_merge_unconfirmed {
+        let may_await_fallbacks = self.fallback_timeout_at.is_none_or(|time| context.now < time);
+        let is_awaiting_fallbacks = may_await_fallbacks && self.fallback_timeout_at.is_some();
+        if (may_wait || is_awaiting_fallbacks) && self.is_merge_unconfirmed {
             return None;
         }
         self.contributions
@@ -337,7 +352,12 @@ impl Attempt {
             self.contributions.iter().map(|(_, contribution)| &contribution.signed.seal).collect();
         let mut plan =
             base.merge_seals(context, &self.target, &seals, &self.commits, &self.complaints)?;
-        if may_wait && plan.manifest.has_earlier_sources() {
+        let must_await_fallbacks = may_await_fallbacks && plan.lacks_fallback_dealers;
+        if must_await_fallbacks && !is_awaiting_fallbacks {
+            self.fallback_timeout_at = Some(context.now + SEAL_GRACE_PERIOD);
+            self.seal_timer = RetryTimer::default();
+        }
+        if must_await_fallbacks || (may_wait && plan.manifest.has_earlier_sources()) {
             self.is_merge_unconfirmed = true;
             return None;
         }

@@ -18,7 +18,8 @@ use super::{
 };
 use crate::{
     directory::PeerId,
-    register::{Commit, MAX_RECORDS_PER_SHARD, RecordKey, RecordState, RepairHints, Version},
+    placement::ConfigurationId,
+    register::{Body, Commit, MAX_RECORDS_PER_SHARD, RecordKey, RecordState, RepairHints, Version},
     time::MonotonicTime,
 };
 
@@ -87,6 +88,22 @@ impl Audit {
     }
 }
 
+impl RecordScan {
+    /// Whether the next 2 handoffs would at least double the free slots of `configuration`.
+    fn is_filling_with_markers(&self, configuration: ConfigurationId) -> bool {
+        let is_reclaimable = |state: &&RecordState| {
+            state.pending.is_none()
+                && state.release.get_frozen_version().is_none()
+                && state.get_highest_commit().is_some_and(|Commit { proposal, .. }| {
+                    proposal.header.body == Body::Reclaimable
+                        && proposal.version().may_be_reclaimed_in(configuration.number + 2)
+                })
+        };
+        let free_slot_count = MAX_RECORDS_PER_SHARD.saturating_sub(self.states.len());
+        self.states.values().filter(is_reclaimable).count() >= free_slot_count.max(1)
+    }
+}
+
 impl Shard {
     /// Acts on what requests of clients have shown about the active configuration.
     pub fn handle_repair_hints(&mut self, context: &mut Context, hints: RepairHints) {
@@ -129,6 +146,9 @@ impl Shard {
         context.store.sync()?;
         // A handoff carries only committed versions, so it clears abandoned ones.
         self.has_gap |= scan.states.values().any(RecordState::is_staging_full);
+        // No marker is reclaimed while a late seal could add an older version.
+        self.is_handoff_requested |=
+            !self.loss.report.awaits_members && scan.is_filling_with_markers(configuration);
         let error = scan.error.or(Row::Tenure.load::<Tenure>(context.store, configuration).err());
         self.has_gap |= error.is_some() || self.load_stored_manifest(context).is_none();
         error.map_or(Ok(()), |error| Err(error.into()))

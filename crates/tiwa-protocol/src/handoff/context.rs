@@ -15,7 +15,7 @@ use tiwa_crypto::{
 use super::{DEFAULT_REPAIR_BYTES_PER_S, Envelope, HostAction, MAX_PEER_MESSAGE_BYTES, Message};
 use crate::{
     directory::{Directory, PeerId, PeerStatus},
-    placement::{Configuration, ConfigurationId},
+    placement::{Configuration, ConfigurationId, Seat},
     rate_limit::{RateLimit, TokenBucket},
     register::{Member, RecordStore, StoreError},
     time::MonotonicTime,
@@ -48,6 +48,8 @@ pub(super) struct SharedState {
     pub faulty_dealers: BTreeSet<PeerId>,
     /// Whether received messages wait so long that a missing reply proves nothing about its sender.
     pub is_backlogged: bool,
+    /// Whether an operator has moved this peer from another branch of the log.
+    pub has_rejoined: bool,
     /// The seals that all shards lacked at the latest tick.
     pub missing_seals: Vec<(PeerId, ConfigurationId)>,
     /// How many more shards this peer may seal now, as a coordinator.
@@ -58,6 +60,8 @@ pub(super) struct SharedState {
     pub due_shard_count: usize,
     /// Fragment bytes that all shards have requested and still expect.
     pub requested_repair_bytes: usize,
+    /// When a repair or copy of any shard last yielded a fragment. Shards share the bandwidth.
+    pub fragment_stored_at: Option<MonotonicTime>,
     /// How many more handoffs this peer may start to coordinate now.
     pub free_coordinator_slots: usize,
     pub directory_advanced_at: MonotonicTime,
@@ -169,6 +173,19 @@ impl Context<'_> {
         let member_index = configuration.find_member_index(self.peer_id)?;
         (configuration.get_seat(member_index).incarnation == self.incarnation)
             .then_some(member_index)
+    }
+
+    /// Returns the present ID of the peer in `seat`. It differs from the seat's if the peer has
+    /// returned after leaving the list of former peers.
+    pub fn resolve_peer_id(&self, seat: &Seat) -> PeerId {
+        self.directory.find_peer(&seat.identity_key).map_or(seat.peer_id, |(peer_id, _)| peer_id)
+    }
+
+    /// Returns this peer's index in `configuration`, whatever its ID and incarnation were then.
+    pub fn find_earlier_seat(&self, configuration: &Configuration) -> Option<MemberIndex> {
+        let identity_key = self.shared.identity_key.verifying_key();
+        let mut indexes = MemberIndex::ALL.into_iter();
+        indexes.find(|&index| configuration.get_seat(index).identity_key == identity_key)
     }
 
     pub fn is_directory_advancing(&self) -> bool {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rand::RngExt;
-use tiwa_crypto::vss::{MemberIndex, SHARE_COUNT};
+use tiwa_crypto::vss::{MemberIndex, SHARE_COUNT, THRESHOLD};
 
 use super::{
     Manifest, Message, Offer,
@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     directory::{PeerId, PeerStatus},
-    placement::{Configuration, MAX_SKIPPED_PEERS, QUORUM, compute_target_configuration},
+    placement::{Configuration, MAX_SKIPPED_PEERS, QUORUM, Seat, compute_target_configuration},
     time::MonotonicTime,
 };
 
@@ -27,8 +27,9 @@ const BACKLOGGED_TAKEOVER_DELAY: Duration = Duration::from_secs(12);
 const PREPARE_RETRY_STEP: Duration = Duration::from_millis(200);
 /// A new member that does not answer for this long is skipped.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(8);
-/// After this long, 7 members go on, and the others finish their copies after the activation.
-const COPY_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a copy may delay a repair, or make no progress. A newcomer that would displace an active
+/// member is then skipped. Any other member finishes its copy after the activation.
+pub(super) const COPY_TIMEOUT: Duration = Duration::from_secs(120);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 /// About the CPU time that the handoff of a full shard costs one member.
 const SEAL_JITTER_PER_SHARD: Duration = Duration::from_millis(100);
@@ -41,7 +42,10 @@ pub(super) struct Coordinator {
     /// False once this coordinator has skipped peers, which may answer their probes.
     may_skip: bool,
     is_shard_sealed: bool,
+    /// Whether only joins cause the handoff. A newcomer's claim of progress delays no other.
+    is_join_only: bool,
     started_at: MonotonicTime,
+    copy_advanced_at: MonotonicTime,
     prepare_timer: RetryTimer,
     offers: BTreeMap<MemberIndex, Offer>,
     copying_members: BTreeSet<MemberIndex>,
@@ -88,6 +92,7 @@ impl Shard {
             self.coordinator =
                 Some(Box::new(Coordinator::new(self.target.clone(), self.skipped.clone(), now)));
         }
+        let is_join_only = self.is_join_only(context);
         let Some((coordinator, base)) = self.coordinator.as_mut().zip(self.base.as_ref()) else {
             return;
         };
@@ -97,6 +102,7 @@ impl Shard {
                 coordinator.skip_members(context, &accused);
             }
             coordinator.is_shard_sealed = self.sealed_at.is_some();
+            coordinator.is_join_only = is_join_only;
             if coordinator.is_waiting_for_copies(context) {
                 self.progressed_at = now;
             }
@@ -140,6 +146,22 @@ impl Shard {
         }
     }
 
+    /// Whether the active configuration could keep serving as it is. A silent member counts until
+    /// its removal.
+    fn is_join_only(&self, context: &Context) -> bool {
+        let can_stay = |seat: &Seat| {
+            context.directory.get_peer(seat.peer_id).is_some_and(|peer| {
+                peer.status != PeerStatus::Removed
+                    && peer.drain.is_none()
+                    && peer.incarnation == seat.incarnation
+            })
+        };
+        // With under 5 staying members, requests only tell the newcomers to coordinate.
+        let is_requested = self.is_handoff_requested && self.count_staying_members() >= THRESHOLD;
+        !(is_requested || self.has_gap || self.sealed_at.is_some())
+            && self.active.seats.iter().all(can_stay)
+    }
+
     /// Whether no manifest can have enough seals until a silent member resumes or is removed. An
     /// attempt would only hold slots, and seal a shard that can serve again when its members resume.
     pub fn depends_on_silent_members(&self, context: &Context) -> bool {
@@ -176,7 +198,9 @@ impl Coordinator {
             skipped,
             may_skip: true,
             is_shard_sealed: false,
+            is_join_only: false,
             started_at: now,
+            copy_advanced_at: now,
             prepare_timer: RetryTimer::default(),
             offers: BTreeMap::new(),
             copying_members: BTreeSet::new(),
@@ -221,6 +245,12 @@ impl Coordinator {
         let member_index = self.target.find_member_index(from).ok_or(StepError::Ignored)?;
         match reply {
             Message::Copying => drop(self.copying_members.insert(member_index)),
+            Message::CopyAdvanced => {
+                self.copying_members.insert(member_index);
+                if base.configuration.find_member_index(from).is_none() {
+                    self.copy_advanced_at = context.now;
+                }
+            }
             Message::Offer(offer) => {
                 offer.verify_for_dealers(base, network_id, &self.target, member_index)?;
                 self.offers.insert(member_index, offer);
@@ -254,9 +284,10 @@ impl Coordinator {
     }
 
     fn is_waiting_for_copies(&self, context: &Context) -> bool {
+        let waiting_since = if self.is_join_only { self.copy_advanced_at } else { self.started_at };
         // Clients wait for a sealed shard, and a liar can claim to be copying.
         !(self.is_shard_sealed && self.offers.len() >= QUORUM)
-            && context.now < self.started_at + COPY_TIMEOUT
+            && context.now < waiting_since + COPY_TIMEOUT
             && self
                 .list_awaited_members(context)
                 .iter()
@@ -282,9 +313,29 @@ impl Coordinator {
         let is_waiting = !awaited_members.is_empty()
             && (context.now < self.started_at + OFFER_TIMEOUT
                 || self.is_waiting_for_copies(context)
-                || (self.copying_members.iter().all(|index| !awaited_members.contains(index))
+                || ((self.copying_members.iter().all(|index| !awaited_members.contains(index))
+                    || self.can_keep_displaced_members(context, base, &awaited_members))
                     && self.skip_members(context, &awaited_members)));
         !is_waiting && self.offers.len() >= QUORUM
+    }
+
+    /// Whether `members` are newcomers, and skipping them seats only old members that can stay.
+    fn can_keep_displaced_members(
+        &self,
+        context: &Context,
+        base: &Manifest,
+        members: &[MemberIndex],
+    ) -> bool {
+        let is_old_member =
+            |seat: &Seat| base.configuration.find_member_index(seat.peer_id).is_some();
+        let needs_no_copy = |seat: &Seat| {
+            self.target.find_member_index(seat.peer_id).is_some()
+                || (is_old_member(seat)
+                    && context.directory.get_listed_peer(seat.peer_id).drain.is_none())
+        };
+        !self.is_shard_sealed
+            && !members.iter().any(|&index| is_old_member(self.target.get_seat(index)))
+            && self.compute_skipping_target(context, members).0.seats.iter().all(needs_no_copy)
     }
 
     /// After a failure with newly skipped peers, starts again with the shard's `target` and skips
@@ -305,14 +356,22 @@ impl Coordinator {
         must_restart
     }
 
-    /// Starts again without as many of `members` as placement allows, if that changes the seats.
-    fn skip_members(&mut self, context: &Context, members: &[MemberIndex]) -> bool {
+    /// Returns the target and the skipped peers, without as many of `members` as placement allows.
+    fn compute_skipping_target(
+        &self,
+        context: &Context,
+        members: &[MemberIndex],
+    ) -> (Configuration, Vec<PeerId>) {
         let peer_ids = members.iter().map(|&index| self.target.get_seat(index).peer_id);
         let mut skipped = self.skipped.clone();
         skipped.extend(peer_ids.filter(|id| *id != context.peer_id && !self.skipped.contains(id)));
         skipped.truncate(MAX_SKIPPED_PEERS);
-        let target =
-            compute_target_configuration(context.directory, self.target.id.shard, &skipped);
+        (compute_target_configuration(context.directory, self.target.id.shard, &skipped), skipped)
+    }
+
+    /// Starts again without as many of `members` as placement allows, if that changes the seats.
+    fn skip_members(&mut self, context: &Context, members: &[MemberIndex]) -> bool {
+        let (target, skipped) = self.compute_skipping_target(context, members);
         let is_changed = self.may_skip
             && target != self.target
             && target.seats.iter().all(|seat| context.is_active(seat.peer_id));

@@ -14,7 +14,7 @@ use super::{
     Contribution, Message, Offer, Seal,
     context::{Context, RetryTimer, StepResult, ignore_unless},
     contribution::{CommitTable, MAX_DEALT_SHARINGS, SharingId},
-    durable::{RecordScan, Row, Tenure, load_member_index},
+    durable::{RecordScan, Row, Tenure, load_member_index, load_seated_id},
     shard::Shard,
 };
 use crate::{
@@ -138,8 +138,13 @@ impl Shard {
             subshares.push(parts);
         }
         let (mut recipients, mut ciphertexts) = (BTreeMap::new(), BTreeMap::new());
+        let seated_id = if source == self.active.id {
+            context.peer_id
+        } else {
+            load_seated_id(context, source)
+        };
         for (&member_index, offer) in offers {
-            let Some(&key) = offer.keys.get(&context.peer_id) else { continue };
+            let Some(&key) = offer.keys.get(&seated_id) else { continue };
             let part: Vec<_> =
                 subshares.iter().map(|parts| &parts[member_index.to_usize()]).collect();
             // A member that offers an unusable key gets an empty ciphertext.

@@ -11,8 +11,9 @@ use tiwa_crypto::{
 };
 use zeroize::Zeroizing;
 
-use super::{FragmentId, Manifest};
+use super::{FragmentId, Manifest, context::Context};
 use crate::{
+    directory::PeerId,
     placement::ConfigurationId,
     register::{Commit, RecordKey, RecordState, RecordStore, StoreError},
 };
@@ -35,12 +36,16 @@ pub(super) enum Row {
     ReducedTenure,
     /// Always `true`. The configuration's other rows come from a damaged store, and may be old.
     Recovered,
+    /// What the `clean_stop` module records, in the latest held configuration.
+    CleanStops,
+    /// The result of [`load_seated_id`], once the manifest is erased. Absent if the ID is unchanged.
+    SeatedId,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Tenure {
     pub member_index: MemberIndex,
-    /// Whether the process that installed the configuration also sealed it.
+    /// Whether the seated process sealed the configuration, or stopped cleanly before it served.
     pub is_sealed_continuously: bool,
 }
 
@@ -93,8 +98,12 @@ pub fn is_completeness_proof(key: &RecordKey) -> bool {
 }
 
 /// Keeps a manifest that was recovered from a damaged store from yielding a new completeness proof.
-/// The damage may have undone its installation, and every later write.
+/// The damage may have undone its installation, and every later write. The caller deletes the
+/// completeness proof, and this keeps its member index, so that the peer still deals its shares.
 pub fn mark_recovered_configuration(store: &mut dyn RecordStore, configuration: ConfigurationId) {
+    if let Some(member_index) = load_member_index(store, configuration) {
+        Row::ReducedTenure.save(store, configuration, &member_index);
+    }
     let (keys, _) = store.list_configuration(configuration);
     let has_manifest = keys.iter().filter(|key| key.is_metadata()).any(|key| {
         let bytes = store.get_record(key).ok().flatten().map(Zeroizing::new);
@@ -110,10 +119,31 @@ pub(super) fn load_member_index(
     store: &mut dyn RecordStore,
     configuration: ConfigurationId,
 ) -> Option<MemberIndex> {
-    match Row::Tenure.load::<Tenure>(store, configuration) {
-        Ok(Some(tenure)) => Some(tenure.member_index),
-        _ => Row::ReducedTenure.load(store, configuration).ok()?,
+    if let Ok(Some(tenure)) = Row::Tenure.load::<Tenure>(store, configuration) {
+        return Some(tenure.member_index);
     }
+    Row::ReducedTenure.load(store, configuration).ok().flatten().or_else(|| {
+        // A recovered or damaged store can have shares, but no tenure.
+        let (keys, _) = store.list_configuration(configuration);
+        keys.iter().filter(|key| !key.is_metadata()).find_map(|key| {
+            Some(RecordState::load(store, key).ok()?.versions().first()?.member_index)
+        })
+    })
+}
+
+/// Returns the ID that this peer had in `configuration`. Offers name a dealer's key by it, and only
+/// the peer's own store may supply it, because a complaint reveals the key of another dealer.
+pub(super) fn load_seated_id(context: &mut Context, configuration: ConfigurationId) -> PeerId {
+    let stored_id = Row::SeatedId.load(context.store, configuration).ok().flatten();
+    let find_in_manifests = || {
+        let (keys, _) = context.store.list_configuration(configuration);
+        keys.iter().filter(|key| key.is_metadata()).find_map(|key| {
+            let bytes = Zeroizing::new(context.store.get_record(key).ok()??);
+            let seated = decode::<Manifest>(&bytes).ok()?.configuration;
+            Some(seated.get_seat(context.find_earlier_seat(&seated)?).peer_id)
+        })
+    };
+    stored_id.or_else(find_in_manifests).unwrap_or(context.peer_id)
 }
 
 /// An unreadable ledger counts as empty, so its fragments are fetched again.

@@ -100,12 +100,14 @@ impl ShardHost {
             requester_buckets: BTreeMap::new(),
             faulty_dealers: BTreeSet::new(),
             is_backlogged: false,
+            has_rejoined: false,
             missing_seals: Vec::new(),
             free_coordinator_slots: MAX_CONCURRENT_COORDINATORS,
             free_seal_slots: MAX_CONCURRENT_SEALS,
             is_resharing_saturated: false,
             due_shard_count: 0,
             requested_repair_bytes: 0,
+            fragment_stored_at: None,
             directory_advanced_at: MonotonicTime::default(),
             store_error: None,
         };
@@ -142,10 +144,10 @@ impl ShardHost {
         let previous_epoch = self.membership.as_ref().map(|(directory, ..)| directory.epoch());
         let identity =
             listed.map(|(peer_id, _)| peer_id).zip(incarnation).or(previous).or_else(|| {
-                Some((
-                    directory.find_known_peer(&identity_key).filter(|_| listed.is_none())?.0,
-                    UNANNOUNCED_INCARNATION,
-                ))
+                // A removed authority stays listed until it is replaced.
+                let (peer_id, peer) = directory.find_known_peer(&identity_key)?;
+                (peer.status == PeerStatus::Removed && directory.get_seat_count(peer_id) == 0)
+                    .then_some((peer_id, UNANNOUNCED_INCARNATION))
             });
         let Some((peer_id, incarnation)) =
             identity.filter(|_| previous_epoch <= Some(directory.epoch()))
@@ -186,7 +188,8 @@ impl ShardHost {
             for (shard, held) in tracked {
                 shards.entry(shard).or_insert_with(|| Shard::new(context, shard, held));
             }
-            let has_rollback = context.directory.iter_outages().any(|outage| outage.is_rollback);
+            let has_rollback = context.shared.has_rejoined
+                || context.directory.iter_outages().any(|outage| outage.is_rollback);
             for shard in shards.values_mut() {
                 if has_rollback && incarnation != UNANNOUNCED_INCARNATION && previous != identity {
                     let result = shard.erase_foreign_configurations(context);
@@ -254,7 +257,7 @@ impl ShardHost {
         });
     }
 
-    /// Seals every configuration that this process serves. The driver calls this before it exits.
+    /// Seals every configuration that this process serves or could serve. It is the driver's last call.
     ///
     /// No later process serves them, so a store with such a seal has everything that the member
     /// acknowledged. A copy from before the stop lacks the seal, as does the store after a crash.
@@ -269,7 +272,16 @@ impl ShardHost {
                 let result = shard.seal_configuration(context);
                 context.record_error(result);
             }
+            shards.values().for_each(|shard| shard.record_clean_stop(context));
+            let result = context.store.sync().map_err(Into::into);
+            context.record_error(result);
         });
+    }
+
+    /// States, before the first epoch with an incarnation, whether the store may hold configurations
+    /// of another branch of the log.
+    pub fn set_rejoined(&mut self, has_rejoined: bool) {
+        self.shared.has_rejoined = has_rejoined;
     }
 
     /// States whether messages from peers have been queued for over a second. While they are, the

@@ -38,7 +38,6 @@ pub struct AwaitedSource {
 pub(super) struct LateSignerState {
     /// The earlier sources of the manifest that this peer serves, by number.
     awaited_sources: BTreeMap<u64, AwaitedSource>,
-    awaited_dealers: BTreeSet<(u64, PeerId)>,
     /// For each held, uninstalled configuration, the hash of each member's [`AwaitedSource`].
     reports: BTreeMap<u64, BTreeMap<PeerId, Digest>>,
 }
@@ -54,7 +53,7 @@ fn hash_sharing(version: &CarriedVersion) -> Option<Digest> {
 
 impl AwaitedSource {
     fn new(manifest: &Manifest, source: &Configuration) -> Self {
-        let pending = manifest.records.values().filter_map(|entry| entry.pending.as_ref());
+        let pending = manifest.records.values().filter_map(|entry| entry.get_pending());
         let sharing_hashes = pending
             .filter(|sharing| sharing.source == source.id.number)
             .filter_map(|sharing| hash_sharing(&sharing.version))
@@ -78,25 +77,21 @@ impl AwaitedSource {
 
 impl LateSignerState {
     pub fn set_manifest(&mut self, manifest: &Manifest) {
-        let earlier = manifest.iter_sources().filter(|it| it.id != manifest.configuration.id);
+        let earlier =
+            manifest.iter_required_sources().filter(|it| it.id != manifest.configuration.id);
         self.awaited_sources = earlier
             .map(|source| (source.id.number, AwaitedSource::new(manifest, source)))
             .collect();
-        self.awaited_dealers = manifest.list_awaited_dealers();
     }
 
-    /// Adds to `status` the sources that await `requester`, unless their numbers are in `sealable`.
+    /// Adds to `status` the sources that await its requester, and that the requester cannot seal.
     pub fn build_status_message(
         &self,
         status: MemberStatus,
-        requester: PeerId,
-        sealable: &BTreeSet<u64>,
+        uninstalled_numbers: &BTreeSet<u64>,
     ) -> Message {
-        let is_uninstalled = |number| {
-            !sealable.contains(&number) && self.awaited_dealers.contains(&(number, requester))
-        };
         let sources: BTreeMap<_, _> = (self.awaited_sources.iter())
-            .filter(|&(&number, _)| is_uninstalled(number))
+            .filter(|(number, _)| uninstalled_numbers.contains(number))
             .map(|(&number, source)| (number, source.clone()))
             .collect();
         match sources.is_empty() {
@@ -114,7 +109,10 @@ fn load_uninstalled_proposals(
 ) -> Result<Vec<StoredManifest>, StoreError> {
     let (mut keys, completeness) = store.list_configuration(configuration);
     completeness?;
-    keys.retain(|key| *key != Row::CopiedFragments.get_key(configuration));
+    // `Shard::install_manifest` gives a recovered configuration no tenure.
+    let neutral_keys = [Row::CopiedFragments, Row::Recovered, Row::CleanStops]
+        .map(|row| row.get_key(configuration));
+    keys.retain(|key| !neutral_keys.contains(key));
     let mut proposals = Vec::new();
     for key in keys.iter().filter(|key| key.is_metadata()) {
         // A key does not reveal its manifest's hash, so each row is decoded as a manifest.
@@ -188,6 +186,8 @@ mod tests {
         Row::Manifest(hash).save(&mut store, configuration, &manifest);
         let shares = Some(BTreeMap::<RecordId, Share>::new());
         Row::Shares(hash).save(&mut store, configuration, &shares);
+        assert_eq!(count_proposals(&mut store), 1);
+        Row::Recovered.save(&mut store, configuration, &true);
         assert_eq!(count_proposals(&mut store), 1);
 
         let mut other_store = store.clone();

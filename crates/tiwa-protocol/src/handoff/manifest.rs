@@ -17,10 +17,11 @@ use super::{
     Complaint, Dependency, Seal,
     context::Context,
     contribution::{CommitTable, SharingId},
+    sharing_selection::{DealtSharing, Selection, index_holders, select_sharings},
 };
 use crate::{
     directory::{PeerId, PeerStatus},
-    placement::{Configuration, ConfigurationId, QUORUM},
+    placement::{Configuration, ConfigurationId, QUORUM, Seat},
     register::{
         Body, CarriedVersion, Commit, MAX_RECORDS_PER_SHARD, ShardUncertainty, Uncertainty,
     },
@@ -35,8 +36,8 @@ const MIN_CONTINUOUS_SEALS: usize = SHARE_COUNT - QUORUM + 1;
 pub struct Manifest {
     pub(super) configuration: Configuration,
     pub(super) records: BTreeMap<RecordId, ManifestEntry>,
-    /// Earlier configurations from which a late seal or dealing can still help, and the latest closed
-    /// one, by number.
+    /// Earlier configurations from which a late seal or dealing can still help, those of fallback
+    /// sharings, and the latest closed one, by number.
     pub(super) unresolved: BTreeMap<u64, SealedConfiguration>,
     pub(super) releases: ReleaseManifest,
 }
@@ -45,8 +46,9 @@ pub struct Manifest {
 pub(super) struct ManifestEntry {
     /// The highest version that was reshared.
     pub surviving: Option<CarriedVersion>,
-    /// A higher, possibly saved version that had under 5 dealers.
-    pub pending: Option<Sharing>,
+    /// A higher, possibly saved version that had under 5 dealers, or else the fallback: the surviving
+    /// version as an earlier configuration holds it. As few as 7 members get the new shares.
+    earlier_sharing: Option<Sharing>,
 }
 
 /// A version as the members of configuration number `source` hold it.
@@ -61,7 +63,7 @@ pub(super) struct SealedConfiguration {
     configuration: Configuration,
     /// `is_continuous` of every complete seal that a manifest has merged. Empty once closed.
     seals: BTreeMap<MemberIndex, bool>,
-    /// The members that dealt in the latest handoff, and were not accused.
+    /// The members that dealt in the latest handoff, and were not accused. All, if none is awaited.
     contributors: BTreeSet<MemberIndex>,
     /// For each member, how many more records its seals may add to a manifest.
     record_allowances: [usize; SHARE_COUNT],
@@ -73,6 +75,8 @@ pub(super) struct MergePlan {
     /// In record ID order.
     pub reshares: Vec<Reshare>,
     pub weights: BTreeMap<[MemberIndex; THRESHOLD], DealerWeights>,
+    /// Whether a carried version has under 5 dealers, and so has its fallback.
+    pub lacks_fallback_dealers: bool,
 }
 
 pub(super) struct Reshare {
@@ -84,9 +88,25 @@ pub(super) struct Reshare {
     pub positions: [(usize, usize); THRESHOLD],
 }
 
+impl Sharing {
+    pub fn has_proposal_of(&self, version: &CarriedVersion) -> bool {
+        self.version.commit.proposal == version.commit.proposal
+    }
+}
+
 impl ManifestEntry {
+    /// Returns the higher, possibly saved version that had under 5 dealers.
+    pub fn get_pending(&self) -> Option<&Sharing> {
+        self.earlier_sharing.as_ref().filter(|_| self.get_fallback().is_none())
+    }
+
+    fn get_fallback(&self) -> Option<&Sharing> {
+        let surviving = self.surviving.as_ref()?;
+        self.earlier_sharing.as_ref().filter(|sharing| sharing.has_proposal_of(surviving))
+    }
+
     fn find_reclaimable_marker(&self) -> Option<&Commit> {
-        let commit = &self.surviving.as_ref().filter(|_| self.pending.is_none())?.commit;
+        let commit = &self.surviving.as_ref().filter(|_| self.get_pending().is_none())?.commit;
         (commit.proposal.header.body == Body::Reclaimable).then_some(commit)
     }
 }
@@ -103,13 +123,23 @@ impl SealedConfiguration {
     }
 
     /// Whether saved versions may be lost, and no late seal can settle that.
-    fn is_closed(&self) -> bool {
+    pub fn is_closed(&self) -> bool {
         self.seals.is_empty()
+    }
+
+    pub fn count_absent_dealers(&self) -> usize {
+        SHARE_COUNT - self.contributors.len()
     }
 
     /// Whether its members still seal and deal.
     fn is_source(&self) -> bool {
         !self.is_closed() || self.contributors.len() < SHARE_COUNT
+    }
+
+    /// Whether a record is unconfirmed until its members seal or deal. Any other source only has
+    /// fallbacks, and its members erase it once every active member has its shares.
+    fn is_awaited(&self) -> bool {
+        !self.is_decided() || self.contributors.len() < SHARE_COUNT
     }
 
     /// Whether late seals add no commit or certificate, because clients have relied on the merge.
@@ -128,12 +158,39 @@ impl Manifest {
         }
     }
 
+    /// Returns a substitute for the lost manifest of the later, abandoned `configuration`, from which
+    /// a merge reshares what this manifest's members hold. That merge closes `configuration`, so it
+    /// confirms none of those versions.
+    pub(super) fn into_substitute(self, configuration: Configuration) -> Self {
+        let source = self.configuration.id.number;
+        let sealed = SealedConfiguration {
+            configuration: self.configuration,
+            // Without any seal it would be closed, and its members' commits would not count.
+            seals: [(MemberIndex::ALL[0], false)].into(),
+            contributors: BTreeSet::new(),
+            record_allowances: [MAX_RECORDS_PER_SHARD.saturating_sub(self.records.len());
+                SHARE_COUNT],
+        };
+        let records = self.records.into_iter().filter_map(|(record_id, entry)| {
+            let earlier_sharing = Some(Sharing { source, version: entry.surviving? });
+            Some((record_id, ManifestEntry { surviving: None, earlier_sharing }))
+        });
+        let unresolved = [(source, sealed)].into();
+        Self { configuration, records: records.collect(), unresolved, releases: self.releases }
+    }
+
     pub(super) fn compute_hash(&self) -> Digest {
         hash_value("tiwa/1/manifest", self)
     }
 
     /// Iterates over the configurations whose members seal and deal in the next handoff.
     pub(super) fn iter_sources(&self) -> impl Iterator<Item = &Configuration> {
+        let earlier = self.unresolved.values().filter(|sealed| sealed.is_source());
+        earlier.map(|sealed| &sealed.configuration).chain([&self.configuration])
+    }
+
+    /// As [`Self::iter_sources`], without those that only have fallbacks.
+    pub(super) fn iter_required_sources(&self) -> impl Iterator<Item = &Configuration> {
         let earlier = self.iter_earlier_sources().map(|(_, sealed)| &sealed.configuration);
         earlier.chain([&self.configuration])
     }
@@ -143,7 +200,7 @@ impl Manifest {
     }
 
     fn iter_earlier_sources(&self) -> impl Iterator<Item = (&u64, &SealedConfiguration)> {
-        self.unresolved.iter().filter(|(_, sealed)| sealed.is_source())
+        self.unresolved.iter().filter(|(_, sealed)| sealed.is_awaited())
     }
 
     pub(super) fn get_uncertainty(&self) -> ShardUncertainty {
@@ -158,7 +215,7 @@ impl Manifest {
 
     /// Counts the records whose highest known version has under 5 shares.
     pub(super) fn count_unreadable_records(&self) -> usize {
-        self.records.values().filter(|entry| entry.pending.is_some()).count()
+        self.records.values().filter(|entry| entry.get_pending().is_some()).count()
     }
 
     pub(super) fn count_content_records(&self) -> usize {
@@ -171,13 +228,12 @@ impl Manifest {
     }
 
     /// Lists the earlier members whose return justifies a handoff, by configuration number.
-    pub(super) fn list_awaited_dealers(&self) -> BTreeSet<(u64, PeerId)> {
-        let mut dealers = BTreeSet::new();
+    pub(super) fn list_awaited_dealers(&self) -> Vec<(u64, Seat)> {
+        let mut dealers = Vec::new();
         for (&number, sealed) in self.iter_earlier_sources() {
             let absent =
                 MemberIndex::ALL.into_iter().filter(|index| !sealed.contributors.contains(index));
-            dealers
-                .extend(absent.map(|index| (number, sealed.configuration.get_seat(index).peer_id)));
+            dealers.extend(absent.map(|index| (number, *sealed.configuration.get_seat(index))));
         }
         dealers
     }
@@ -190,7 +246,7 @@ impl Manifest {
             }
             let source = sealed.configuration.id;
             let pending = self.records.iter().filter(|(_, entry)| {
-                entry.pending.as_ref().is_some_and(|pending| pending.source == source.number)
+                entry.get_pending().is_some_and(|pending| pending.source == source.number)
             });
             Dependency::Records(
                 pending.map(|(id, _)| Dependency::compute_tag(source, id)).collect(),
@@ -206,7 +262,7 @@ impl Manifest {
         let surviving = entry.surviving.as_ref();
         let written_in =
             surviving.map_or(0, |version| version.commit.proposal.configuration.number);
-        entry.pending.is_some()
+        entry.get_pending().is_some()
             || self.unresolved.range(written_in..).any(|(_, sealed)| !sealed.is_trusted())
     }
 
@@ -266,9 +322,10 @@ impl Manifest {
         {
             return None;
         }
-        let holders = index_holders(seals, complaints);
+        let accused = self.list_accused_seals(complaints);
+        let holders = index_holders(seals, &accused);
         let mut manifest = Self::new(target.clone());
-        manifest.unresolved = self.tally_seals(seals, complaints);
+        manifest.unresolved = self.tally_seals(seals, &accused);
         manifest.close_sources(context, self.configuration.id);
         let candidates = self.list_candidates(seals, commits, &mut manifest.unresolved);
         let get_effect = |ballot: &Ballot| {
@@ -286,7 +343,7 @@ impl Manifest {
                 CertificateEffect::Deferred
             }
         };
-        let evidence = self.iter_sources().flat_map(|source| {
+        let evidence = self.iter_required_sources().flat_map(|source| {
             let seals = seals.iter().filter(move |seal| seal.source == source.id);
             seals.map(move |seal| (source, seal.evidence_hashes.as_slice()))
         });
@@ -299,7 +356,7 @@ impl Manifest {
         );
         manifest.releases.bind_headers(|record_id, version| {
             let entry = self.records.get(record_id)?;
-            let pending = entry.pending.iter().map(|pending| &pending.version);
+            let pending = entry.get_pending().map(|pending| &pending.version);
             let mut headers = entry
                 .surviving
                 .iter()
@@ -308,42 +365,40 @@ impl Manifest {
             Some(headers.find(|header| header.version == version)?.compute_hash())
         });
         let (mut reshares, mut weights) = (Vec::new(), BTreeMap::new());
-        let mut awaited_sources = BTreeSet::new();
+        let (mut awaited_sources, mut lacks_fallback_dealers) = (BTreeSet::new(), false);
+        let fallback_sources: BTreeSet<_> = (self.unresolved.iter())
+            .filter(|(_, sealed)| sealed.is_source() && !sealed.is_awaited())
+            .map(|(&number, _)| number)
+            .collect();
         for (record_id, mut candidates) in candidates {
             if let Some(certified) = manifest.releases.get_certified_version(&record_id) {
                 apply_certificate(&mut candidates, certified);
             }
-            let entry = manifest.records.entry(record_id).or_default();
-            for (rank, Sharing { source, version }) in candidates.into_iter().enumerate() {
-                if let Some((_, commitments)) = version.to_proposal().get_commitments() {
-                    let sharing_id = SharingId::new(&version.commit.proposal.header, commitments);
-                    let positions = holders.get(&(source, sharing_id.compute_hash()));
-                    let positions = positions.map_or(&[][..], Vec::as_slice);
-                    let Some(&positions) = positions.first_chunk() else {
-                        if rank == 0 {
-                            let sealed = manifest.unresolved.get(&source);
-                            let absent_count =
-                                sealed.map_or(0, |sealed| SHARE_COUNT - sealed.contributors.len());
-                            if positions.len() + absent_count >= THRESHOLD {
-                                awaited_sources.insert(source);
-                            }
-                            entry.pending = Some(Sharing { source, version });
-                        }
-                        continue;
-                    };
-                    let dealers = positions.map(|(seal_index, _)| seals[seal_index].dealer);
-                    weights.entry(dealers).or_insert_with(|| DealerWeights::new(dealers));
-                    reshares.push(Reshare { record_id, source, sharing_id, dealers, positions });
-                }
-                entry.surviving = Some(version);
-                break;
+            let Selection { surviving, earlier, is_awaited } =
+                select_sharings(&candidates, &holders, &manifest.unresolved, &fallback_sources);
+            awaited_sources.extend(earlier.filter(|_| is_awaited).map(|sharing| sharing.source));
+            let entry = ManifestEntry {
+                surviving: surviving.map(|dealt| dealt.sharing.version.clone()),
+                earlier_sharing: earlier.cloned(),
+            };
+            let fallback = self.records.get(&record_id).and_then(ManifestEntry::get_fallback);
+            lacks_fallback_dealers |= fallback.is_some() && entry.surviving.is_none();
+            manifest.records.insert(record_id, entry);
+            if let Some(DealtSharing { sharing, sharing_id: Some(sharing_id), positions }) =
+                surviving
+                && let Some(&positions) = positions.first_chunk()
+            {
+                let dealers = positions.map(|(seal_index, _)| seals[seal_index].dealer);
+                weights.entry(dealers).or_insert_with(|| DealerWeights::new(dealers));
+                let source = sharing.source;
+                reshares.push(Reshare { record_id, source, sharing_id, dealers, positions });
             }
         }
         let is_abandoned = context.directory.is_abandoned(self.configuration.id);
         manifest.resolve_sources(is_abandoned, awaited_sources);
         self.omit_reclaimed_records(&mut manifest);
         manifest.releases.retain_records(|record_id| manifest.records.contains_key(record_id));
-        Some(MergePlan { manifest, reshares, weights })
+        Some(MergePlan { manifest, reshares, weights, lacks_fallback_dealers })
     }
 
     /// Closes the sources that the directory has given up. It precedes the merge of certificates,
@@ -364,12 +419,14 @@ impl Manifest {
 
     /// Drops the sources that have no further use.
     fn resolve_sources(&mut self, is_abandoned: bool, awaited_sources: BTreeSet<u64>) {
+        let fallbacks = self.records.values().filter_map(ManifestEntry::get_fallback);
+        let fallback_sources: BTreeSet<_> = fallbacks.map(|fallback| fallback.source).collect();
         self.unresolved.retain(|&number, sealed| {
             let is_awaited = awaited_sources.contains(&number) && !is_abandoned;
-            if sealed.is_closed() && !is_awaited {
+            if sealed.is_decided() && !is_awaited {
                 sealed.contributors = MemberIndex::ALL.into();
             }
-            !sealed.is_trusted() || is_awaited
+            !sealed.is_trusted() || is_awaited || fallback_sources.contains(&number)
         });
         // The latest closed configuration makes all that the earlier ones do unconfirmed.
         let mut closed = self.unresolved.iter().filter(|(_, sealed)| sealed.is_closed());
@@ -395,10 +452,25 @@ impl Manifest {
         });
     }
 
+    /// Lists the seal IDs of each accused dealer in all sources. With one complaint for each seal,
+    /// 4 dealers could outlast the wait for signatures by corrupting their fallbacks too.
+    fn list_accused_seals(&self, complaints: &[Complaint]) -> BTreeSet<(u64, MemberIndex)> {
+        let seats = || {
+            self.iter_sources().flat_map(|source| {
+                MemberIndex::ALL
+                    .map(|index| ((source.id.number, index), source.get_seat(index).peer_id))
+            })
+        };
+        let is_named = |id| complaints.iter().any(|it| it.part.signed.seal.get_id() == id);
+        let dealers: BTreeSet<_> =
+            seats().filter(|&(id, _)| is_named(id)).map(|(_, dealer)| dealer).collect();
+        seats().filter(|(_, dealer)| dealers.contains(dealer)).map(|(id, _)| id).collect()
+    }
+
     fn tally_seals(
         &self,
         seals: &[&Seal],
-        complaints: &[Complaint],
+        accused: &BTreeSet<(u64, MemberIndex)>,
     ) -> BTreeMap<u64, SealedConfiguration> {
         let tally_source = |source: &Configuration| {
             let earlier = self.unresolved.get(&source.id.number).cloned();
@@ -413,7 +485,7 @@ impl Manifest {
             sealed.contributors.clear();
             for seal in seals.iter().filter(|seal| seal.source == source.id) {
                 // Any other member may hold the fifth share of a version, and deal it later.
-                if seal.has_dealing() && !is_accused(seal, complaints) {
+                if seal.has_dealing() && !accused.contains(&seal.get_id()) {
                     sealed.contributors.insert(seal.dealer);
                 }
                 if seal.is_complete && !is_closed {
@@ -458,8 +530,10 @@ impl Manifest {
         for (&record_id, entry) in &self.records {
             let source = self.configuration.id.number;
             let surviving = entry.surviving.clone().map(|version| Sharing { source, version });
-            candidates
-                .insert(record_id, surviving.into_iter().chain(entry.pending.clone()).collect());
+            candidates.insert(
+                record_id,
+                surviving.into_iter().chain(entry.earlier_sharing.clone()).collect(),
+            );
         }
         let hashes: BTreeSet<_> = seals
             .iter()
@@ -527,28 +601,4 @@ fn apply_certificate(candidates: &mut Vec<Sharing>, certified: CertifiedVersion)
     } else {
         candidates.retain(|sharing| sharing.version.commit.proposal.version() != certified.version);
     }
-}
-
-fn is_accused(seal: &Seal, complaints: &[Complaint]) -> bool {
-    complaints.iter().any(|complaint| complaint.part.signed.seal.get_id() == seal.get_id())
-}
-
-/// Maps each source number and sharing hash to its positions in distinct, unaccused dealings.
-fn index_holders(
-    seals: &[&Seal],
-    complaints: &[Complaint],
-) -> BTreeMap<(u64, Digest), Vec<(usize, usize)>> {
-    let mut holders = BTreeMap::<_, Vec<(usize, usize)>>::new();
-    for (seal_index, seal) in seals.iter().enumerate() {
-        if is_accused(seal, complaints) {
-            continue;
-        }
-        for (item_index, &hash) in seal.sharing_hashes.iter().enumerate() {
-            let positions = holders.entry((seal.source.number, hash)).or_default();
-            if positions.last().is_none_or(|&(last_index, _)| last_index != seal_index) {
-                positions.push((seal_index, item_index));
-            }
-        }
-    }
-    holders
 }

@@ -50,7 +50,7 @@ pub enum Envelope {
 /// A request or a reply. The requester repeats a request until it has the reply.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Message {
-    /// From a coordinator to a new member. Answered by `Copying` or `Offer`.
+    /// From a coordinator to a new member. Answered by `Copying`, `CopyAdvanced` or `Offer`.
     Prepare,
     /// The new member is still fetching the manifest or its fragments.
     Copying,
@@ -130,6 +130,12 @@ pub enum Message {
     ForwardedSignatures(BTreeMap<MemberIndex, Signature>),
     /// As `Status`, with the configurations that await the requester but that it cannot seal.
     LateSignerStatus(MemberStatus, BTreeMap<u64, AwaitedSource>),
+    /// As `Copying`, from a peer that has recently stored a fragment of any shard.
+    CopyAdvanced,
+    /// To a member of an abandoned configuration, from a peer that lacks its manifest.
+    GetEarlierManifest,
+    /// The latest manifest of an earlier configuration that the sender has installed.
+    EarlierManifest(Box<Manifest>),
 }
 
 /// A new member's ephemeral keys for one handoff.

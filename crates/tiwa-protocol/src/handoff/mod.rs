@@ -4,6 +4,7 @@
 
 mod attempt;
 mod audit;
+mod clean_stop;
 mod commit_summary;
 mod confirmation;
 mod context;
@@ -11,6 +12,7 @@ mod contribution;
 mod coordinator;
 mod dealer;
 mod durable;
+mod earlier_manifest;
 mod forwarding;
 mod fragment_retention;
 mod host;
@@ -24,9 +26,11 @@ mod pacing;
 mod repair;
 mod repair_history;
 mod repair_task;
+mod restart_history;
 mod retirement;
 mod seal_demand;
 mod shard;
+mod sharing_selection;
 mod signer;
 mod skip;
 

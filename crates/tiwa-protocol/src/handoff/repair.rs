@@ -344,6 +344,9 @@ impl Shard {
             context,
             finished.iter().filter_map(|(&id, pieces)| Some((id, pieces.as_deref()?))),
         )?;
+        if !finished.is_empty() {
+            context.shared.fragment_stored_at = Some(context.now);
+        }
         for (id, pieces) in finished {
             self.repair.unavailable.remove(&id);
             let task = self.repair.tasks.remove(&id).filter(|_| pieces.is_none());

@@ -14,29 +14,31 @@ use tiwa_crypto::{
 use super::{
     Dependency, FragmentId, Manifest, MemberStatus, Message,
     context::{Context, RetryTimer, StepError, StepResult, UNANNOUNCED_INCARNATION},
-    durable::{RecordScan, Row, load_ledger, load_member_index},
+    durable::{RecordScan, Row, load_ledger, load_member_index, load_seated_id},
     fragment_retention::{FragmentReports, FragmentSet},
     shard::Shard,
 };
 use crate::{
     directory::{PeerId, PeerStatus, Role},
-    placement::QUORUM,
+    placement::{QUORUM, Seat},
     register::{RecordKey, StoreError},
     time::MonotonicTime,
 };
 
 const STATUS_RETRY_STEP: Duration = Duration::from_millis(500);
 /// After this long 5 equal reports are enough, complete or not, so that 4 liars cannot prevent
-/// erasure. One is honest, and no merge uses shares on which the active manifest does not depend.
+/// erasure. One is honest, and the active manifest lists any other shares only as fallbacks.
 const UNANIMITY_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(super) struct Retirement {
     /// The unresolved configurations of the active manifest, if this peer serves it.
     unresolved: Option<BTreeMap<u64, Dependency>>,
+    /// The numbers of the configurations whose dealings the next merge accepts.
+    source_numbers: BTreeSet<u64>,
     /// Whether this member got its share of every version in that manifest.
     has_carried_shares: bool,
-    awaited_dealers: BTreeSet<(u64, PeerId)>,
+    awaited_dealers: Vec<(u64, Seat)>,
     /// The held earlier configurations, by number.
     superseded: BTreeMap<u64, SupersededConfiguration>,
     fragment_reports: FragmentReports,
@@ -58,6 +60,7 @@ struct SupersededConfiguration {
 impl Retirement {
     pub fn set_manifest(&mut self, manifest: &Manifest, has_carried_shares: bool) {
         self.unresolved = Some(manifest.list_dependencies());
+        self.source_numbers = manifest.iter_sources().map(|source| source.id.number).collect();
         self.has_carried_shares = has_carried_shares;
         self.awaited_dealers = manifest.list_awaited_dealers();
     }
@@ -73,7 +76,7 @@ impl Retirement {
     }
 
     pub fn may_be_unresolved(&self, number: u64) -> bool {
-        self.unresolved.as_ref().is_none_or(|unresolved| unresolved.contains_key(&number))
+        self.unresolved.is_none() || self.source_numbers.contains(&number)
     }
 }
 
@@ -142,10 +145,12 @@ impl Shard {
         sealable: &BTreeSet<u64>,
     ) {
         // A handoff that cannot include the requester's seal would repeat indefinitely.
-        self.is_handoff_requested |= context.is_active(requester)
-            && sealable
-                .iter()
-                .any(|&number| self.retirement.awaited_dealers.contains(&(number, requester)));
+        let awaited_numbers: BTreeSet<_> = (self.retirement.awaited_dealers.iter())
+            .filter(|(_, seat)| context.resolve_peer_id(seat) == requester)
+            .map(|&(number, _)| number)
+            .collect();
+        self.is_handoff_requested |=
+            context.is_active(requester) && !awaited_numbers.is_disjoint(sealable);
         if let Some(unresolved) = self.retirement.unresolved.clone() {
             // Any owner can cause a later gap or an unavailable fragment, and no earlier share
             // repairs either.
@@ -156,7 +161,8 @@ impl Shard {
                 .map(|id| id.compute_tag(self.active.id))
                 .collect();
             let status = MemberStatus { is_complete, unresolved, missing_fragments };
-            let message = self.late_signer.build_status_message(status, requester, sealable);
+            let message =
+                self.late_signer.build_status_message(status, &(&awaited_numbers - sealable));
             context.send_message(requester, self.active.id, &[], message);
         }
     }
@@ -276,6 +282,11 @@ impl Shard {
         if let Some(member_index) = load_member_index(context.store, configuration) {
             Row::ReducedTenure.save(context.store, configuration, &member_index);
             retained_keys.insert(Row::ReducedTenure.get_key(configuration));
+        }
+        let seated_id = load_seated_id(context, configuration);
+        if seated_id != context.peer_id {
+            Row::SeatedId.save(context.store, configuration, &seated_id);
+            retained_keys.insert(Row::SeatedId.get_key(configuration));
         }
         context.store.retain_records(configuration, &retained_keys)?;
         if let Some(superseded) = self.retirement.superseded.get_mut(&number) {

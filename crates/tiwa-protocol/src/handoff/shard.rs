@@ -19,12 +19,13 @@ use super::{
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     coordinator::Coordinator,
     dealer::DealerState,
-    durable::{Row, StoredManifest, Tenure, load_ledger},
+    durable::{Row, StoredManifest, Tenure, load_ledger, load_member_index},
     late_signer::LateSignerState,
     loss::{LossReport, LossState},
     pacing::QueuePosition,
     repair::RepairQueue,
     repair_task::VersionStatus,
+    restart_history::RestartHistory,
     retirement::Retirement,
     seal_demand::SealDemands,
     signer::SignerState,
@@ -41,7 +42,7 @@ use crate::{
 };
 
 /// How long a configuration with its predecessor's seats serves before anything but placement can
-/// end it. Otherwise one faulty member's requests could keep the shard sealed.
+/// end it. Otherwise one faulty member's requests or repeated restarts could keep the shard sealed.
 const MIN_SERVING_PERIOD: Duration = Duration::from_secs(5);
 /// The period doubles up to this, and starts again after a configuration has served 4 times as long.
 const MAX_SERVING_PERIOD: Duration = Duration::from_secs(160);
@@ -70,8 +71,9 @@ pub(super) struct Shard {
     pub skipped: Vec<PeerId>,
     pub target: Configuration,
     pub created_at: MonotonicTime,
-    /// Zero if the previous configuration had other seats.
+    /// Zero if the previous configuration had other seats, apart from repeated restarts.
     serving_period: Duration,
+    restart_history: RestartHistory,
     pub live_member_count: usize,
     pub last_seal_duration: Option<Duration>,
     /// The active manifest, in memory only during a handoff.
@@ -120,6 +122,7 @@ impl Shard {
             skipped: Vec::new(),
             created_at: context.now,
             serving_period: activation.map_or(MIN_SERVING_PERIOD, |_| Duration::ZERO),
+            restart_history: RestartHistory::default(),
             live_member_count: 0,
             last_seal_duration: None,
             base: None,
@@ -163,7 +166,11 @@ impl Shard {
             let next = Self::new(context, shard, std::mem::take(&mut self.held));
             let previous = std::mem::replace(self, next);
             self.last_seal_duration = seal_duration;
-            if self.active.seats == previous.active.seats {
+            self.restart_history = previous.restart_history;
+            let restart_count =
+                self.restart_history.count_repeated_restarts(&previous.active, &self.active);
+            self.restart_history.record_handoff(&previous.active, &self.active);
+            if restart_count.is_some() {
                 let is_repeated = context.now < previous.created_at + 4 * MAX_SERVING_PERIOD;
                 let period = if is_repeated { 2 * previous.serving_period } else { Duration::ZERO };
                 self.serving_period = period.clamp(MIN_SERVING_PERIOD, MAX_SERVING_PERIOD);
@@ -207,7 +214,8 @@ impl Shard {
         let is_old_member = self.active.find_member_index(from).is_some();
         let is_new_member = target.find_member_index(from).is_some();
         let step = match &message {
-            Message::Seal(_) => Some(Step::Seal),
+            // A refused request must not delay the first coordinator once the serving period ends.
+            Message::Seal(_) if self.is_handoff_allowed(context.now) => Some(Step::Seal),
             Message::Propose(_) => Some(Step::Propose),
             Message::SharesStored(_) => Some(Step::Confirm),
             _ => None,
@@ -234,6 +242,12 @@ impl Shard {
             Message::GetNonSigners => self.send_non_signers(context, from),
             Message::NonSigners(members) if is_old_member => {
                 self.accusations.set_statement(from, members)
+            }
+            Message::GetEarlierManifest if is_old_member || is_new_member => {
+                self.send_earlier_manifest(context, from)?
+            }
+            Message::EarlierManifest(manifest) if is_old_member => {
+                self.handle_earlier_manifest(from, manifest)
             }
             Message::Probe => self.handle_probe(context, from),
             Message::ProbeReply => self.handle_probe_reply(from, context.now),
@@ -328,11 +342,18 @@ impl Shard {
             && self.repair.iter_missing_fragments().all(|id| is_exempt(&id.record_id))
     }
 
+    pub fn count_staying_members(&self) -> usize {
+        let seats = self.active.seats.iter();
+        seats.filter(|seat| self.target.find_member_index(seat.peer_id).is_some()).count()
+    }
+
     pub fn is_handoff_allowed(&self, now: MonotonicTime) -> bool {
+        let restart_count =
+            self.restart_history.count_repeated_restarts(&self.active, &self.target);
         // Only a sealed member makes an early request, and 3 of them leave no quorum for clients.
         self.sealed_at.is_some()
             || self.requesters.len() > SHARE_COUNT - QUORUM
-            || self.target.seats != self.active.seats
+            || restart_count.is_none_or(|it| it > 0 && self.live_member_count < QUORUM + it)
             || now >= self.created_at + self.serving_period
     }
 
@@ -369,8 +390,12 @@ impl Shard {
             .filter(|_| !self.has_served && self.sealed_at.is_none());
         let has_carried_shares =
             shares.as_ref().map_or(0, BTreeMap::len) == manifest.count_content_records();
-        // A later incarnation installs only shares that it finds. Its store may have been wiped.
-        if seat.is_some() || shares.is_some() {
+        // Without shares or the record of a stop, a later incarnation's store may have been wiped.
+        if seat.is_some()
+            || shares.is_some()
+            || (self.has_stopped_before(context, &self.active)
+                && load_member_index(context.store, self.active.id).is_none())
+        {
             self.install_manifest(context, &manifest, self.manifest_hash, shares)?;
         }
         let Some(member_index) = seat else {
@@ -403,22 +428,32 @@ impl Shard {
         shares: Option<BTreeMap<RecordId, Share>>,
     ) -> StepResult {
         let member_index =
-            manifest.configuration.find_member_index(context.peer_id).ok_or(StepError::Ignored)?;
+            context.find_earlier_seat(&manifest.configuration).ok_or(StepError::Ignored)?;
         let configuration = manifest.configuration.id;
-        if let Some(hash) = manifest_hash {
-            // A signer has already stored the manifest.
-            if shares.is_none() {
-                Row::Manifest(hash).save(context.store, configuration, manifest);
-            }
-            Row::Shares(hash).save(context.store, configuration, &None::<()>);
+        // A restored store needs the seats of configuration 0 too, once the directory lacks them.
+        let hash = manifest_hash.unwrap_or_else(|| manifest.compute_hash());
+        // A signer has already stored the manifest.
+        if shares.is_none() {
+            Row::Manifest(hash).save(context.store, configuration, manifest);
         }
+        Row::Shares(hash).save(context.store, configuration, &None::<()>);
         let (mut shares, ledger) =
             (shares.unwrap_or_default(), load_ledger(context.store, configuration));
+        // An earlier incarnation may have served the configuration before its store was damaged.
+        let is_recovered = context.find_seat(&manifest.configuration).is_none()
+            && Row::Recovered.load::<bool>(context.store, configuration) != Ok(None);
         for (&record_id, entry) in &manifest.records {
+            let key = RecordKey { configuration, record_id };
+            // A state that survived the damage is at least as new as the manifest.
+            if is_recovered
+                && RecordState::load(context.store, &key).is_ok_and(|it| !it.versions().is_empty())
+            {
+                continue;
+            }
             let mut state = RecordState::default();
             state.release = manifest.releases.build_state(&record_id);
             state.is_unconfirmed = manifest.is_unconfirmed(entry);
-            state.pending = entry.pending.as_ref().map(|sharing| sharing.version.commit.clone());
+            state.pending = entry.get_pending().map(|sharing| sharing.version.commit.clone());
             if let Some(surviving) = &entry.surviving {
                 let proposal = &surviving.commit.proposal;
                 let share = shares.remove(&record_id);
@@ -435,17 +470,15 @@ impl Shard {
                     );
                 }
             }
-            state.save(context.store, &RecordKey { configuration, record_id });
+            state.save(context.store, &key);
         }
         self.repair.prune_history(context.now);
-        manifest.releases.install_feeds(context.store, configuration);
-        // An earlier incarnation may have served the configuration before its store was damaged.
-        if context.find_seat(&manifest.configuration).is_none()
-            && Row::Recovered.load::<bool>(context.store, configuration) != Ok(None)
-        {
+        if is_recovered {
             Row::ReducedTenure.save(context.store, configuration, &member_index);
         } else {
-            let tenure = Tenure { member_index, is_sealed_continuously: false };
+            manifest.releases.install_feeds(context.store, configuration);
+            let is_sealed_continuously = self.has_stopped_before(context, &manifest.configuration);
+            let tenure = Tenure { member_index, is_sealed_continuously };
             Row::Tenure.save(context.store, configuration, &tenure);
         }
         self.held.insert(configuration.number);
@@ -484,12 +517,7 @@ impl Shard {
             (self.due_since, self.progressed_at) = (Some(now), now);
         }
         // Newcomers do not track the shard, and must coordinate if only liars may stay.
-        let staying = self
-            .active
-            .seats
-            .iter()
-            .filter(|seat| self.target.find_member_index(seat.peer_id).is_some());
-        if (has_local_reason || staying.count() < THRESHOLD)
+        if (has_local_reason || self.count_staying_members() < THRESHOLD)
             && self.active.find_member_index(context.peer_id).is_some()
             && (self.has_gap || now >= self.progressed_at + REQUEST_RETRY_STEP)
             && self.request_timer.start_attempt(REQUEST_RETRY_STEP, now)

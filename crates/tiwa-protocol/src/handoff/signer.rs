@@ -18,6 +18,7 @@ use super::{
     confirmation::{AcceptedProposal, TAKEOVER_TIMEOUT},
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     contribution::CommitTable,
+    coordinator::COPY_TIMEOUT,
     durable::{Row, StoredManifest},
     forwarding::Forwarding,
     manifest::MergePlan,
@@ -29,9 +30,12 @@ use crate::{
     directory::{ActivationProposal, DrainReason, PeerId},
     placement::Configuration,
     register::Commit,
+    time::MonotonicTime,
 };
 
 const INVENTORY_RETRY_STEP: Duration = Duration::from_millis(400);
+/// How long a stored fragment counts as progress. It spans several of a coordinator's requests.
+const COPY_PROGRESS_LIFETIME: Duration = Duration::from_secs(30);
 const PROPOSAL_INTERVAL_STEP: Duration = Duration::from_millis(250);
 /// Proposals of one coordinator that are not rate-limited. Excluding a faulty dealer takes 2.
 const PROPOSAL_BURST_COUNT: u32 = 2 * MAX_FAULTY_MEMBERS as u32 + 1;
@@ -49,6 +53,7 @@ pub(super) struct SignerState {
     /// The indexes at which a target committee has seated this peer, and whether the fragments of
     /// each are queued.
     copies: BTreeMap<MemberIndex, bool>,
+    copy_started_at: Option<MonotonicTime>,
     /// The skipped peers of the latest target committee that seats this peer.
     pub skipped: Vec<PeerId>,
     /// The coordinators that wait for this peer's offer.
@@ -67,6 +72,7 @@ impl SignerState {
         Self {
             ephemeral_secret: Secret::generate(&mut context.rng),
             copies: BTreeMap::new(),
+            copy_started_at: None,
             skipped: Vec::new(),
             waiting_coordinators: BTreeSet::new(),
             offer: None,
@@ -102,7 +108,7 @@ impl Shard {
             && self.can_take_seat(context)
             && let Some(member_index) = context.find_seat(&self.target)
         {
-            self.start_copy(member_index, self.skipped.clone());
+            self.start_copy(member_index, self.skipped.clone(), context.now);
         }
         if self.needs_manifest(context) {
             self.load_base(context)?;
@@ -162,7 +168,7 @@ impl Shard {
     ) -> StepResult {
         let member_index = context.find_seat(target).ok_or(StepError::Ignored)?;
         ignore_unless(self.can_take_seat(context))?;
-        self.start_copy(member_index, skipped.to_vec());
+        self.start_copy(member_index, skipped.to_vec(), context.now);
         self.send_non_signers(context, coordinator);
         if self.verify_skipped_peers(context, skipped).is_err() {
             // After an error, a newcomer would discard the shard and its probes.
@@ -171,7 +177,13 @@ impl Shard {
         self.signer.waiting_coordinators.insert(coordinator);
         self.advance_signer(context)?;
         if self.signer.waiting_coordinators.contains(&coordinator) {
-            context.send_message(coordinator, self.active.id, &[], Message::Copying);
+            let stored_at = context.shared.fragment_stored_at;
+            let message =
+                match stored_at.is_some_and(|at| context.now < at + COPY_PROGRESS_LIFETIME) {
+                    true => Message::CopyAdvanced,
+                    false => Message::Copying,
+                };
+            context.send_message(coordinator, self.active.id, &[], message);
         }
         Ok(())
     }
@@ -378,9 +390,13 @@ impl Shard {
         Row::Shares(manifest_hash).save(context.store, target.id, &Some(shares));
         self.held.insert(target.id.number);
         context.store.sync()?;
+        let mut sources = Vec::from_iter(base.iter_sources().cloned());
+        for seat in sources.iter_mut().flat_map(|source| &mut source.seats) {
+            seat.peer_id = context.resolve_peer_id(seat);
+        }
         let fragments = plan.reshares.iter().filter_map(|reshare| {
             let surviving = plan.manifest.records[&reshare.record_id].surviving.as_ref()?;
-            let source = base.iter_sources().find(|source| source.id.number == reshare.source)?;
+            let source = sources.iter().find(|source| source.id.number == reshare.source)?;
             Some((&surviving.commit.proposal, source))
         });
         self.queue_missing_fragments(context, recipient, fragments, VersionStatus::Committed);
@@ -399,10 +415,10 @@ impl Shard {
         manifest: &Manifest,
         demanded_members: &[PeerId],
     ) -> StepResult {
-        let is_dealing_omitted = manifest
-            .list_awaited_dealers()
-            .into_iter()
-            .any(|(number, dealer)| number == self.active.id.number && context.is_active(dealer));
+        let is_dealing_omitted =
+            manifest.list_awaited_dealers().into_iter().any(|(number, seat)| {
+                number == self.active.id.number && context.is_active(seat.peer_id)
+            });
         let has_departure = self.active.seats.iter().any(|seat| {
             context.directory.get_listed_peer(seat.peer_id).drain == Some(DrainReason::Departure)
         });
@@ -418,8 +434,16 @@ impl Shard {
         !context.store.is_full() || self.active.find_member_index(context.peer_id).is_some()
     }
 
+    /// Whether this peer is a newcomer whose copy a coordinator may have stopped waiting for.
+    pub fn is_copy_overdue(&self, context: &Context) -> bool {
+        self.active.find_member_index(context.peer_id).is_none()
+            && !self.repair.is_idle()
+            && self.signer.copy_started_at.is_some_and(|at| context.now >= at + COPY_TIMEOUT / 2)
+    }
+
     /// A member that has served the active configuration already has its fragments.
-    fn start_copy(&mut self, member_index: MemberIndex, skipped: Vec<PeerId>) {
+    fn start_copy(&mut self, member_index: MemberIndex, skipped: Vec<PeerId>, now: MonotonicTime) {
+        self.signer.copy_started_at.get_or_insert(now);
         self.signer.copies.entry(member_index).or_insert(self.has_served && !self.has_gap);
         self.signer.skipped = skipped;
     }

@@ -109,9 +109,12 @@ impl Shard {
         }
     }
 
-    /// A peer that cannot store a proposal does not answer, so that it can be skipped.
+    /// A peer that cannot store a proposal, or copy in time, does not answer, so that it can be skipped.
     pub fn handle_probe(&self, context: &mut Context, from: PeerId) {
-        if !self.signer.is_store_failing && self.can_take_seat(context) {
+        if !self.signer.is_store_failing
+            && self.can_take_seat(context)
+            && !self.is_copy_overdue(context)
+        {
             context.send_message(from, self.active.id, &[], Message::ProbeReply);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tiwa_protocol::{directory::PeerId, placement::ShardId, register::RecordStore};
+use tiwa_protocol::{directory::PeerId, register::RecordStore};
 
 use super::{
     adversary::Misbehavior,
@@ -25,12 +25,15 @@ pub(super) fn delay_fifth_dealer(cluster: &mut Cluster) {
     members[..4].iter().for_each(|&signer| cluster.get_peer(signer).host = None);
     cluster.run_for(Duration::from_secs(1));
     // One of the 5 remaining members seals, but has no share to deal.
-    let active = cluster.directory.get_configuration(ShardId(0)).id;
     let record_ids: Vec<_> = cluster.clients.records.iter().map(|it| it.keys.record_id()).collect();
     let store = &mut cluster.get_peer(members[4]).store;
-    let keys = store.list_configuration(active).0.into_iter();
-    let retained_keys = keys.filter(|key| !record_ids.contains(&key.record_id)).collect();
-    store.retain_records(active, &retained_keys).expect("no sync fails in this scenario");
+    for configuration in store.list_configurations() {
+        let keys = store.list_configuration(configuration).0.into_iter();
+        let retained_keys = keys.filter(|key| !record_ids.contains(&key.record_id)).collect();
+        store
+            .retain_records(configuration, &retained_keys)
+            .expect("no sync fails in this scenario");
+    }
     expect_unconfirmed_records(cluster);
     restart_signers(cluster, &members[..1]);
 }

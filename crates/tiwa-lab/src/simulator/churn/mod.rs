@@ -14,7 +14,11 @@ mod known_issues;
 mod late_signer_scripts;
 mod obstruction_scripts;
 #[cfg(test)]
+mod placement_tests;
+#[cfg(test)]
 mod recovered_store_tests;
+#[cfg(test)]
+mod redundancy_tests;
 mod release;
 mod resource_scripts;
 mod scenarios;

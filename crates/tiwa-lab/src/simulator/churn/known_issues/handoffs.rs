@@ -1,51 +1,17 @@
-//! Handoffs that reduce a shard's redundancy or availability, with honest members.
+//! Handoffs that reduce a shard's availability, or start too late.
 
 use std::time::Duration;
 
-use tiwa_protocol::{
-    directory::Role,
-    handoff::{DEFAULT_REPAIR_BYTES_PER_S, ShardHost},
-    placement::compute_target_configuration,
-    register::MemoryStore,
+use tiwa_crypto::vss::THRESHOLD;
+
+use crate::simulator::{
+    churn::{
+        cluster::{Cluster, Event},
+        redundancy_tests::{count_refusals_after_3_failures, list_members, miss_handoffs},
+        release::splicing::commit_withheld_records,
+    },
+    client::OperationKind,
 };
-
-use crate::simulator::churn::{
-    byzantine_scripts::SHARD,
-    cluster::{Cluster, Event},
-};
-
-/// Adds peers that copy at `bytes_per_s` until one is in the target committee. Returns the cluster
-/// 10 s after the next activation.
-fn seat_newcomer(bytes_per_s: u64) -> Cluster {
-    let mut cluster = Cluster::start(1, 1, 40);
-    cluster.clients.scenario.multi_stripe_probability = 0.0;
-    cluster.save_records();
-    let seats = cluster.directory.get_configuration(SHARD).seats;
-    let has_newcomer = (0..20).any(|_| {
-        cluster.add_peer();
-        let peer = cluster.peers.last_mut().unwrap();
-        peer.host = Some(ShardHost::new(peer.identity_key.clone(), bytes_per_s));
-        cluster.run_for(Duration::from_secs(4));
-        compute_target_configuration(&cluster.directory, SHARD, &[]).seats != seats
-    });
-    assert!(has_newcomer);
-    assert!(cluster.run_until(Duration::from_secs(600), |it| it.metrics.handoff_count > 0));
-    cluster.run_for(Duration::from_secs(10));
-    assert_eq!(cluster.report.failures, []);
-    cluster
-}
-
-#[test]
-#[should_panic(expected = "known issue: the join left under 9 complete members")]
-fn join_whose_copy_takes_200_s_keeps_9_complete_members() {
-    let pieces = seat_newcomer(DEFAULT_REPAIR_BYTES_PER_S).repair_pieces;
-    let copy_bytes: u64 = pieces.iter().map(|&(.., byte_count)| byte_count as u64).sum();
-    assert!(seat_newcomer(copy_bytes / 60).is_repaired());
-    assert!(
-        seat_newcomer(copy_bytes / 200).is_repaired(),
-        "known issue: the join left under 9 complete members"
-    );
-}
 
 /// Drops the next `Event::Epoch`, which would schedule all later ones.
 fn stall_directory(cluster: &mut Cluster) {
@@ -78,67 +44,64 @@ fn shard_serves_reads_if_the_directory_stalls_during_its_handoff() {
     assert_eq!(refusal_count, 0, "known issue: the sealed shard refuses reads");
 }
 
-/// `paused_count` members miss a handoff. At its activation they resume, one
-/// other member stops, and 2 lose their stores. Returns the number of refused reads after the repair.
-fn count_refusals_after_missed_handoff(paused_count: usize) -> usize {
+/// Two members miss a write, whose writer reaches no peer after `writer_lifetime`. Returns whether
+/// a handoff follows within 35 s.
+fn is_missed_write_repaired(seed: u64, writer_lifetime: Duration) -> bool {
+    let mut cluster = Cluster::start(seed, 1, 1);
+    cluster.clients.unreachable_peers = cluster.shuffle_members()[..2].to_vec();
+    cluster.start_operation(0, OperationKind::Overwrite);
+    cluster.run_for(writer_lifetime);
+    cluster.clients.unreachable_peers = cluster.list_peer_ids();
+    cluster.run_for(Duration::from_secs(35).saturating_sub(writer_lifetime));
+    assert_eq!((cluster.report.history.len(), cluster.count_failed_operations(0)), (1, 0));
+    cluster.metrics.handoff_count > 0
+}
+
+#[test]
+#[should_panic(expected = "known issue: the repair waits for an audit")]
+fn missed_write_is_repaired_within_35_s_although_its_writer_stops() {
+    // With any one seed, an audit may happen to be early enough.
+    let is_repaired = |lifetime_s| {
+        (1..=6).all(|seed| is_missed_write_repaired(seed, Duration::from_secs(lifetime_s)))
+    };
+    assert!(is_repaired(10));
+    assert!(is_repaired(2), "known issue: the repair waits for an audit");
+}
+
+/// Returns the cluster after a handoff of records whose fifth fragments a faulty member withholds.
+fn run_handoff_with_withheld_fragments() -> Cluster {
     let mut cluster = Cluster::start(1, 1, 1);
-    cluster.save_records();
-    let members = cluster.directory.get_configuration(SHARD).seats.map(|seat| seat.peer_id);
-    // Spare storage peers would replace the paused members.
-    let storage_peers = cluster.directory.iter_peers_with_role(Role::Storage);
-    let spares: Vec<_> =
-        storage_peers.map(|(id, _)| id).filter(|id| !members.contains(id)).collect();
-    for spare in spares {
-        cluster.submit_departure(spare);
-        cluster.run_for(Duration::from_secs(5));
-    }
-    let paused = &members[9 - paused_count..];
-    cluster.get_peer(members[3]).restart_process();
-    cluster.set_partitioned(paused, true);
+    let faulty = commit_withheld_records(&mut cluster);
+    cluster.get_peer(faulty).restart_process();
     cluster.wait_for_handoff();
-    assert_eq!(cluster.directory.get_configuration(SHARD).seats.map(|seat| seat.peer_id), members);
+    cluster.run_for(Duration::from_secs(60));
     assert_eq!(cluster.report.failures, []);
-    cluster.set_partitioned(paused, false);
-    cluster.get_peer(members[0]).host = None;
-    for &member in &members[1..3] {
-        cluster.get_peer(member).store = MemoryStore::default();
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "known issue: the shard was sealed for")]
+fn owner_and_one_member_keep_a_shard_sealed_for_under_20_s() {
+    let duration = run_handoff_with_withheld_fragments().metrics.max_seal_duration;
+    assert!(duration.as_secs() < 20, "known issue: the shard was sealed for {duration:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the network is degraded")]
+fn owner_and_one_member_do_not_degrade_the_network_status() {
+    let cluster = run_handoff_with_withheld_fragments();
+    let statuses = cluster.peers.iter().flat_map(|peer| &peer.host).flat_map(|it| it.get_status());
+    let report_count = statuses.filter(|status| status.loss.lacks_fragments).count();
+    // The faulty member can add a report of its own.
+    assert!(report_count + 1 < THRESHOLD, "known issue: the network is degraded");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the shard refuses reads")]
+fn shard_serves_after_3_failures_although_2_crashed_members_missed_its_handoff() {
+    let mut cluster = miss_handoffs(2, 1);
+    for &member in &list_members(&cluster)[7..] {
         cluster.get_peer(member).restart_process();
     }
-    cluster.add_peer();
-    cluster.run_for(Duration::from_secs(180));
-    assert!(cluster.metrics.handoff_count > 1);
-    cluster.read_records()
-}
-
-#[test]
-#[should_panic(expected = "known issue: the record is unreadable")]
-fn record_survives_2_failures_and_a_departure_after_a_handoff_with_7_signers() {
-    assert_eq!(count_refusals_after_missed_handoff(0), 0);
-    assert_eq!(count_refusals_after_missed_handoff(2), 0, "known issue: the record is unreadable");
-}
-
-/// Three members leave, and their first `full_count` successors have full stores.
-fn is_repaired_with_full_successors(full_count: usize) -> bool {
-    let mut cluster = Cluster::start(1, 1, 1);
-    cluster.save_records();
-    let members = cluster.shuffle_members();
-    let mut excluded = members[..3].to_vec();
-    for _ in 0..full_count {
-        let seats = compute_target_configuration(&cluster.directory, SHARD, &excluded).seats;
-        let successor = seats.iter().find(|seat| !members.contains(&seat.peer_id)).unwrap().peer_id;
-        cluster.get_peer(successor).store.is_full = true;
-        excluded.push(successor);
-    }
-    members[..3].iter().for_each(|&member| cluster.submit_departure(member));
-    let is_repaired = cluster
-        .run_until(Duration::from_secs(600), |it| it.metrics.handoff_count > 0 && it.is_repaired());
-    assert_eq!(cluster.report.failures, []);
-    is_repaired
-}
-
-#[test]
-#[should_panic(expected = "known issue: the shard is not repaired")]
-fn shard_is_repaired_although_5_candidates_have_full_stores() {
-    assert!(is_repaired_with_full_successors(2));
-    assert!(is_repaired_with_full_successors(5), "known issue: the shard is not repaired");
+    assert_eq!(count_refusals_after_3_failures(cluster), 0, "known issue: the shard refuses reads");
 }

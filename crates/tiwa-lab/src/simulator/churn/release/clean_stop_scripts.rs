@@ -46,8 +46,53 @@ fn restart_cleanly(cluster: &mut Cluster, absent_members: &[PeerId]) {
 
 #[cfg(test)]
 mod tests {
+    use tiwa_protocol::directory::Entry;
+
     use super::*;
-    use crate::simulator::churn::cluster::Peer;
+    use crate::simulator::{
+        churn::{byzantine_scripts::SHARD, cluster::Peer},
+        client::OperationKind,
+    };
+
+    /// All peers stop cleanly just before an activation, and 4 signers never return. Of the other members,
+    /// `early_count` have stopped before the proposal.
+    fn count_refusals_after_stop_during_handoff(early_count: usize) -> usize {
+        let mut cluster = Cluster::start(1, 1, RECORD_COUNT);
+        cluster.save_records();
+        let members = cluster.directory.get_configuration(SHARD).seats.map(|seat| seat.peer_id);
+        cluster.get_peer(members[0]).restart_process();
+        let deadline = cluster.scheduler.now() + Duration::from_secs(30);
+        while cluster.seals.is_empty() && cluster.scheduler.now() < deadline {
+            cluster.run_for(Duration::from_micros(1));
+        }
+        for &member in &members[4 - early_count..4] {
+            cluster
+                .call_host(member, |host, store, now, rng| host.handle_shutdown(store, now, rng));
+            cluster.get_peer(member).host = None;
+        }
+        assert!(cluster.run_until(Duration::from_secs(30), |cluster| {
+            cluster.pending_entries.iter().any(|entry| matches!(entry, Entry::Activation(_)))
+        }));
+        restart_cleanly(&mut cluster, &members[5..]);
+        cluster.wait_for_repair();
+        assert!(cluster.metrics.handoff_count > 1);
+        let refusal_count = cluster.read_records();
+        if refusal_count == 0 {
+            cluster.run_operations(OperationKind::FinalRead);
+            assert_eq!(cluster.into_report().0.failures, []);
+        }
+        refusal_count
+    }
+
+    #[test]
+    fn five_signers_confirm_records_after_a_clean_stop_during_their_activation() {
+        assert_eq!(count_refusals_after_stop_during_handoff(0), 0);
+    }
+
+    #[test]
+    fn member_that_stopped_cleanly_before_the_proposal_counts_as_the_fifth() {
+        assert_eq!(count_refusals_after_stop_during_handoff(1), 0);
+    }
 
     #[test]
     #[should_panic(expected = "known issue: a crash of all peers")]

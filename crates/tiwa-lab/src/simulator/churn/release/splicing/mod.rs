@@ -132,16 +132,9 @@ pub fn splice_fields(cluster: &mut Cluster) {
 
 /// The member also restarts every minute, which is less than a holder may delay a repair.
 pub fn withhold_fragments(cluster: &mut Cluster) {
-    cluster.start_faulty_party(1);
-    cluster.releases.party.probabilities.fragment_omission = 1.0;
-    let faulty = cluster.releases.party.members[0];
-    let configuration = cluster.choose_configuration();
-    let mut holders = cluster.shuffle_members().to_vec();
-    holders.sort_by_key(|&member| member != faulty);
-    for _ in 0..WITHHELD_RECORD_COUNT {
-        cluster.commit_large_record(&configuration, &holders[..THRESHOLD]);
-    }
-    let (first_number, started_at) = (configuration.id.number, cluster.scheduler.now());
+    let first_number = cluster.directory.get_configuration(ShardId(0)).id.number;
+    let faulty = commit_withheld_records(cluster);
+    let started_at = cluster.scheduler.now();
     while cluster.scheduler.now() < started_at + ERASURE_TIMEOUT + WITHHOLDING_DELAY {
         cluster.get_peer(faulty).restart_process();
         let handoff_count = cluster.metrics.handoff_count;
@@ -154,6 +147,20 @@ pub fn withhold_fragments(cluster: &mut Cluster) {
     let is_erased = held.all(|id| id.number > first_number);
     cluster.check_expectation(is_erased, "shares are erased while fragments are withheld");
     cluster.releases.party.probabilities = Probabilities::default();
+}
+
+/// Returns the faulty member, which sends no fragment of the records that it and 4 others hold.
+pub fn commit_withheld_records(cluster: &mut Cluster) -> PeerId {
+    cluster.start_faulty_party(1);
+    cluster.releases.party.probabilities.fragment_omission = 1.0;
+    let faulty = cluster.releases.party.members[0];
+    let configuration = cluster.choose_configuration();
+    let mut holders = cluster.shuffle_members().to_vec();
+    holders.sort_by_key(|&member| member != faulty);
+    for _ in 0..WITHHELD_RECORD_COUNT {
+        cluster.commit_large_record(&configuration, &holders[..THRESHOLD]);
+    }
+    faulty
 }
 
 fn run_random_step(cluster: &mut Cluster, updated_records: &[RecordId]) {

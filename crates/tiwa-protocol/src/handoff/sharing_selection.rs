@@ -1,0 +1,116 @@
+//! Selects the sharing of one record that a handoff reshares, and the one that its manifest keeps.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tiwa_crypto::{
+    hash::Digest,
+    vss::{MemberIndex, THRESHOLD},
+};
+
+use super::{
+    Seal,
+    contribution::SharingId,
+    manifest::{SealedConfiguration, Sharing},
+};
+
+/// Maps each source number and sharing hash to its positions in distinct, unaccused dealings.
+type HolderIndex = BTreeMap<(u64, Digest), Vec<(usize, usize)>>;
+
+#[derive(Clone, Copy)]
+pub(super) struct DealtSharing<'a> {
+    pub sharing: &'a Sharing,
+    /// `None` for a deletion, which needs no dealer.
+    pub sharing_id: Option<SharingId>,
+    /// For each dealer, the index of its seal and the index of the version in its dealing.
+    pub positions: &'a [(usize, usize)],
+}
+
+#[derive(Default)]
+pub(super) struct Selection<'a> {
+    /// The first candidate that is a deletion or has 5 dealers.
+    pub surviving: Option<DealtSharing<'a>>,
+    /// A sharing of the newest version: the fallback if that version survives, and else pending.
+    pub earlier: Option<&'a Sharing>,
+    /// Whether `earlier` is pending, and absent dealers could complete it.
+    pub is_awaited: bool,
+}
+
+impl<'a> DealtSharing<'a> {
+    fn new(sharing: &'a Sharing, holders: &'a HolderIndex) -> Self {
+        let Sharing { source, version } = sharing;
+        let sharing_id = (version.to_proposal().get_commitments())
+            .map(|(_, commitments)| SharingId::new(&version.commit.proposal.header, commitments));
+        let positions = sharing_id.and_then(|id| holders.get(&(*source, id.compute_hash())));
+        Self { sharing, sharing_id, positions: positions.map_or(&[], Vec::as_slice) }
+    }
+
+    fn is_recoverable(&self) -> bool {
+        self.sharing_id.is_none() || self.positions.len() >= THRESHOLD
+    }
+}
+
+/// Selects among one record's `candidates`, which are ordered newest first. `fallback_sources` are
+/// those of `sources` that the previous manifest does not await.
+///
+/// A fallback stays the same while as many members deal it as the newer sharing, since 2 members
+/// can miss several handoffs. Only those of the oldest source do, which bounds the sources.
+pub(super) fn select_sharings<'a>(
+    candidates: &'a [Sharing],
+    holders: &'a HolderIndex,
+    sources: &BTreeMap<u64, SealedConfiguration>,
+    fallback_sources: &BTreeSet<u64>,
+) -> Selection<'a> {
+    let mut dealt = candidates.iter().map(|sharing| DealtSharing::new(sharing, holders));
+    let surviving = dealt.clone().find(DealtSharing::is_recoverable);
+    let Some(newest) = dealt.next() else { return Selection::default() };
+    let is_newest = |other: &DealtSharing| other.sharing.has_proposal_of(&newest.sharing.version);
+    let older = dealt.next().filter(is_newest);
+    let get_source = |dealt: &DealtSharing| sources.get(&dealt.sharing.source);
+    if let Some(reshared) = surviving.filter(is_newest) {
+        let retained = older.filter(|older| {
+            Some(&older.sharing.source) == fallback_sources.first()
+                && older.positions.len() >= reshared.positions.len()
+        });
+        let fallback = Some(retained.unwrap_or(reshared)).filter(|fallback| {
+            fallback.sharing_id.is_some()
+                && get_source(fallback).is_some_and(|source| !source.is_closed())
+        });
+        return Selection { surviving, earlier: fallback.map(|it| it.sharing), is_awaited: false };
+    }
+    let can_be_completed = |dealt: &DealtSharing| {
+        let absent_count = get_source(dealt).map_or(0, SealedConfiguration::count_absent_dealers);
+        dealt.positions.len() + absent_count >= THRESHOLD
+    };
+    let (pending, is_awaited) = match older {
+        Some(older)
+            if older.positions.len() > newest.positions.len() && can_be_completed(&older) =>
+        {
+            (older, true)
+        }
+        // The members of a source that was not awaited may have erased it.
+        _ => (
+            newest,
+            can_be_completed(&newest) && !fallback_sources.contains(&newest.sharing.source),
+        ),
+    };
+    Selection { surviving, earlier: Some(pending.sharing), is_awaited }
+}
+
+pub(super) fn index_holders(
+    seals: &[&Seal],
+    accused: &BTreeSet<(u64, MemberIndex)>,
+) -> HolderIndex {
+    let mut holders = HolderIndex::new();
+    for (seal_index, seal) in seals.iter().enumerate() {
+        if accused.contains(&seal.get_id()) {
+            continue;
+        }
+        for (item_index, &hash) in seal.sharing_hashes.iter().enumerate() {
+            let positions = holders.entry((seal.source.number, hash)).or_default();
+            if positions.last().is_none_or(|&(last_index, _)| last_index != seal_index) {
+                positions.push((seal_index, item_index));
+            }
+        }
+    }
+    holders
+}

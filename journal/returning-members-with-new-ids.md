@@ -1,0 +1,26 @@
+# Awaited members that returned with new IDs never dealt
+
+Found by a model tester on real processes. Three members were absent after a crash, and returned with intact stores after 136 other
+departures. Their shards stayed unconfirmed.
+
+## Cause
+
+The directory had dropped them from its list of former peers, so each got a new ID. Manifests name awaited members by their old IDs.
+Their status requests therefore started no handoff, requests for seals and fragments went nowhere, and no offer had a key for them.
+
+## Fix
+
+Members resolve a seat to its present ID by its identity key. Offers keep the old IDs, so that they do not depend on the epoch, and the
+dealer reads its old ID from its stored manifest. It keeps that ID in a row of its own if it erases the manifest first.
+
+Letting the coordinator name the old ID was rejected. A faulty one could name an accomplice's, whose key a complaint then reveals.
+
+## Test
+
+`awaited_member_deals_after_it_has_returned_with_a_new_peer_id`. Its first version failed with the fix too, because the 128 visitors had
+used up the join rate, and the member was never admitted.
+
+## Cost and limits
+
+One new kind of row. A dealer of an earlier configuration decodes its manifest. A member cannot deal under a new ID if it had erased that
+manifest under the old one, or if an earlier build installed the configuration and its number is 0.

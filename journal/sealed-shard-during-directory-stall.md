@@ -1,0 +1,21 @@
+# A directory stall leaves sealed shards refusing
+
+Found by a model tester on real processes. Shards that were in a handoff when the directory stalled refused all requests until it
+continued. This is still open: `shard_serves_reads_if_the_directory_stalls_during_its_handoff` is expected to fail.
+
+## Cause
+
+A seal is final, and only the directory activates the next configuration. Members stop sealing 8 s after the last epoch, which is too late for these shards.
+
+## Options
+
+All were rejected by reasoning. None was implemented.
+
+| Option | Assessment |
+|---|---|
+| Serve again after a timeout | A member cannot tell a stall from a partition, behind which the activation was accepted. Reads would be stale, and writes lost |
+| Let 3 signers withdraw, so that no activation can form | The 7 signatures exist 0.24 s after the seal, and the directory accepts them once it continues |
+| Serve only reads, until a member sees the activation | Seven old and 7 new members share 5 peers if no seat changes, and one fewer for each that does. A stall usually follows failures, so seats do change. Check-ins would still fail |
+| Let the new members serve before the activation | Competing coordinators can each have 7 signatures, and the directory picks one. The members would need their own consensus, which clients must verify |
+
+The last is the only complete fix, and is a new protocol.
