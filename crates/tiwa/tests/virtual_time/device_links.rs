@@ -15,7 +15,7 @@ use futures_util::{
     future::{BoxFuture, join_all},
 };
 use tiwa_client::{
-    Secret, Vault,
+    Secret,
     vault::{Progress, PutMode, root::CHUNK_BYTES},
 };
 use tiwa_protocol::directory::BootstrapPeer;
