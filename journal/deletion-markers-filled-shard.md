@@ -13,11 +13,13 @@ one of them does about every 13 s, usually before the shard is full. Markers tha
 
 Acting on the first refusal was rejected, because creations would then fail until 2 handoffs had ended.
 
-## Test
+That alone failed under steady deletions, because the serving period doubles to 160 s, in which they fill the shard. A manifest with 300
+new markers therefore starts the next handoff, and limits the period to 20 s.
 
-`shard_that_is_full_of_deletion_markers_accepts_a_new_record`.
+## Tests
+
+`shard_that_is_full_of_deletion_markers_accepts_a_new_record` and `shard_with_10_deletions_a_second_is_never_full`.
 
 ## Cost
 
-Up to 2 handoffs for each deletion in a full shard, limited by the serving period. That period grows to 160 s, so a shard that gets
-several deletions a second for many minutes can still refuse creations between handoffs.
+Up to 2 handoffs for each deletion in a full shard, limited by the serving period. An owner who keeps rewriting 300 markers can cause a handoff every 20 s.

@@ -218,6 +218,13 @@ impl Manifest {
         self.records.values().filter(|entry| entry.get_pending().is_some()).count()
     }
 
+    /// Counts the reclaimable markers that were written in the previous configuration.
+    pub(super) fn count_new_markers(&self) -> usize {
+        let markers = self.records.values().filter_map(ManifestEntry::find_reclaimable_marker);
+        let number = self.configuration.id.number;
+        markers.filter(|commit| commit.proposal.configuration.number + 1 == number).count()
+    }
+
     pub(super) fn count_content_records(&self) -> usize {
         let surviving = self.records.values().filter_map(|entry| entry.surviving.as_ref());
         surviving.filter(|version| version.commit.proposal.stripe_count() > 0).count()

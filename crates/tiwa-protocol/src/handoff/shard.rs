@@ -37,7 +37,7 @@ use crate::{
         Configuration, ConfigurationId, MAX_SKIPPED_PEERS, QUORUM, ShardId,
         compute_target_configuration,
     },
-    register::{RecordKey, RecordState},
+    register::{MAX_RECORDS_PER_SHARD, RecordKey, RecordState},
     time::MonotonicTime,
 };
 
@@ -46,6 +46,10 @@ use crate::{
 const MIN_SERVING_PERIOD: Duration = Duration::from_secs(5);
 /// The period doubles up to this, and starts again after a configuration has served 4 times as long.
 const MAX_SERVING_PERIOD: Duration = Duration::from_secs(160);
+/// A manifest with this many new deletion markers starts the handoff that reclaims them.
+const MIN_RECLAIMED_MARKERS: usize = MAX_RECORDS_PER_SHARD / 4;
+/// It also limits the serving period to this, or steady deletions would fill the shard within one.
+const MAX_RECLAIMING_PERIOD: Duration = Duration::from_secs(20);
 const REFRESH_INTERVAL_MS: u64 = 24 * 3_600_000;
 /// How long a skipped peer stays out of the shard.
 const SKIP_PERIOD_MS: u64 = 600_000;
@@ -415,6 +419,10 @@ impl Shard {
         );
         self.retirement.set_manifest(&manifest, has_carried_shares);
         self.late_signer.set_manifest(&manifest);
+        if manifest.count_new_markers() >= MIN_RECLAIMED_MARKERS {
+            self.serving_period = self.serving_period.min(MAX_RECLAIMING_PERIOD);
+            self.is_handoff_requested = true;
+        }
         self.has_served = true;
         Ok(())
     }

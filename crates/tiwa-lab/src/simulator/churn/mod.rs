@@ -16,6 +16,8 @@ mod obstruction_scripts;
 #[cfg(test)]
 mod placement_tests;
 #[cfg(test)]
+mod reclaiming_tests;
+#[cfg(test)]
 mod recovered_store_tests;
 #[cfg(test)]
 mod redundancy_tests;
