@@ -161,7 +161,9 @@ impl Network {
     /// Restarts one member, which starts a handoff, and waits for it.
     pub fn run_handoff(&mut self) {
         let previous = self.get_configuration().id;
-        self.restart_peers(&self.list_members()[8..]);
+        // A further restart of the last 2 restarted members would wait for the serving period.
+        let index = 8 - previous.number as usize % 3;
+        self.restart_peers(&self.list_members()[index..=index]);
         self.run_seconds(3);
         assert!(self.get_configuration().id > previous);
     }
