@@ -130,10 +130,6 @@ impl Vault {
         let cached = pass.cache.records.get(&record_index);
         let cached_policy = cached.and_then(CachedRecord::as_release).map(|release| release.policy);
         let mut visit = Visit { name: target.name.clone(), record_index, ..Visit::default() };
-        if let Some(fired) = cached.filter(|record| record.is_fired()) {
-            let (version, state) = (Some(fired.version), Some(Err(VaultError::Fired)));
-            return Visit { version, policy: cached_policy, state, ..visit };
-        }
         let permit = pass.acquire_read_permit().await;
         let spread_count = if target.is_scheduled { 1 } else { target.release_count };
         delay_read(spread_count).await;
@@ -176,6 +172,16 @@ impl Vault {
                 })
             }
         };
+        // A loss of data can undo a firing, and another device can then renew the release. The cache
+        // therefore counts only if the record is lost, or is unavailable in a network without a loss.
+        if let Some(fired) = cached.filter(|record| record.is_fired())
+            && visit.policy.is_none()
+            && state.is_err()
+            && (is_lost || self.network().list_data_losses().is_empty())
+        {
+            let (version, state) = (Some(fired.version), Some(Err(VaultError::Fired)));
+            return Visit { version, policy: cached_policy, state, ..visit };
+        }
         // The fired version will never be cached, so the cached release records its firing.
         if is_lost
             && matches!(state, Err(VaultError::Fired))

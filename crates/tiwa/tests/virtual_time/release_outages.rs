@@ -135,3 +135,22 @@ fn lost_fired_record_is_fired_for_its_owner_and_lost_for_its_recipient() {
         }
     });
 }
+
+#[test]
+fn check_in_postpones_a_release_that_was_renewed_after_its_firing_was_lost() {
+    run_scenario(12, 1, async |cluster| {
+        let (owner, laptop) = cluster.create_owner();
+        fire_release(&laptop, "story").await;
+        let members = list_members(cluster).await;
+        assert_eq!(attempt_check_in(&laptop).await.unwrap(), ReleaseState::Fired { is_new: true });
+        erase_stores(cluster, &members).await;
+        abandon_all_shards(cluster).await;
+        assert_eq!(attempt_check_in(&laptop).await.unwrap(), ReleaseState::Fired { is_new: false });
+
+        let desktop = cluster.add_device(&owner).with_consent_handler(|_| true);
+        save_text(&desktop, "story", "new content").await;
+        set_release(&desktop, "story", HOUR).await;
+        let state = attempt_check_in(&laptop).await.unwrap();
+        assert!(matches!(state, ReleaseState::Pending { .. }), "{state:?}");
+    });
+}
