@@ -17,11 +17,7 @@ the rows that are durable. A revocation also deletes only the store's own files.
 | Read both B-trees through SQLite | A bad header, root page or early WAL frame still loses every row |
 | Take every row that verifies | Erasing a configuration leaves stale rows of its neighbours in free pages |
 
-The first version failed on an 80 MiB disk that held 64 MiB. The growth of the new WAL was a wrong guess: a checkpoint
-after each batch bounds that, but the test still failed. The old WAL had taken the last block, and freeing the pages that it
-supersedes was not enough either. **This case is open:** the old WAL cannot be freed in parts, because a resumed recovery
-would then read older frames. `known_issue_recovery_on_a_full_disk_fails_until_space_is_added` shows it, and that no row is
-lost. The passing test has 88 MiB.
+This version failed on an 80 MiB disk that held 64 MiB: see [recovery on a full disk](recovery-on-a-full-disk.md).
 
 The tests' child processes also showed that a fork keeps a closed store's lock, so it is released explicitly.
 

@@ -46,10 +46,16 @@ impl FillLevel {
     }
 }
 
-/// Makes SQLite keep the database within its part of `cap_bytes`, and returns that part.
+/// Makes SQLite keep the database within its part of `cap_bytes`, and returns that part. A database
+/// that already exceeds it is critical, and keeps that level's share of space for its handoffs.
 pub fn limit_database_size(connection: &Connection, cap_bytes: u64) -> Result<u64, StoreError> {
     let max_bytes = cap_bytes.max(MIN_DISK_CAP_BYTES) - AUXILIARY_BYTES;
-    let page_count = u32::try_from(max_bytes / PAGE_BYTES).unwrap_or(u32::MAX);
+    let used_bytes = measure_used_bytes(connection);
+    let limit_bytes = match used_bytes > max_bytes {
+        true => used_bytes * 100 / CRITICAL_PERCENT,
+        false => max_bytes,
+    };
+    let page_count = u32::try_from(limit_bytes / PAGE_BYTES).unwrap_or(u32::MAX);
     connection.pragma_update(None, "max_page_count", page_count).map_err(convert_database_error)?;
     Ok(max_bytes)
 }

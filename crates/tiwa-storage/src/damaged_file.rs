@@ -92,11 +92,31 @@ impl DamagedFile {
         }
     }
 
+    /// Whether the file exists, and no other hard link would see a change.
+    pub fn is_modifiable(&self) -> bool {
+        (self.file.as_ref()).is_some_and(|file| file.metadata().is_ok_and(|it| it.nlink() == 1))
+    }
+
+    pub fn write_bytes(&self, offset: u64, bytes: &[u8]) -> Result<(), StoreError> {
+        self.modify_file(|file| file.write_all_at(bytes, offset))
+    }
+
+    pub fn sync_data(&self) -> Result<(), StoreError> {
+        self.modify_file(File::sync_data)
+    }
+
+    pub fn truncate_to_empty(&self) -> Result<(), StoreError> {
+        self.modify_file(|file| file.set_len(0))
+    }
+
+    fn modify_file(&self, modify: impl FnOnce(&File) -> io::Result<()>) -> Result<(), StoreError> {
+        let result = self.file.as_ref().map_or(Err(ErrorKind::NotFound.into()), modify);
+        result.map_err(|error| convert_io_error("write", &self.path, error))
+    }
+
     /// Frees the disk space of `offsets`, unless the file has another hard link.
     pub fn deallocate_range(&self, offsets: Range<u64>) {
-        if let Some(file) = &self.file
-            && file.metadata().is_ok_and(|metadata| metadata.nlink() == 1)
-        {
+        if let Some(file) = self.file.as_ref().filter(|_| self.is_modifiable()) {
             // A file system without holes frees the space when the file is deleted.
             let _ = punch_hole(file, offsets);
         }

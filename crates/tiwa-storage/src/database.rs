@@ -17,8 +17,11 @@ use crate::{
 const FORMAT_VERSION: i64 = 1;
 /// `application_id` is this plus the version, so a damaged version is not taken for a newer one.
 const APPLICATION_ID_BASE: i64 = 0x5469_7700;
-/// The schema creates `records` first, and a root page never moves.
+/// These follow from the order in which the schema creates its B-trees. A root page never moves.
 pub const RECORDS_ROOT_PAGE: PageNumber = 2;
+pub const PIECES_ROOT_PAGE: PageNumber = 4;
+pub const INDEX_ROOT_PAGES: [PageNumber; 2] = [3, 5];
+pub const SUMMARY_PAGE: PageNumber = 6;
 
 /// The exclusive locking mode keeps the WAL index on the heap. Otherwise it is a memory-mapped
 /// file, whose truncation raises SIGBUS. `fullfsync` has an effect on macOS only.
@@ -93,11 +96,16 @@ fn verify_format_version(connection: &Connection) -> Result<(), StoreError> {
     }
 }
 
-/// Reads the summary row, and compares it with the copy in `summary_file`.
+/// Reads the summary row, and compares it with the copy in `summary_file` and with
+/// `min_commit_count`, which the frames of the WAL show.
 ///
 /// The copy is written after each commit and never synced. It can lag behind the database, and is
 /// ahead only if the database lost commits: SQLite silently drops a damaged suffix of its WAL.
-pub fn load_summary(connection: &Connection, summary_file: &File) -> Result<Summary, StoreError> {
+pub fn load_summary(
+    connection: &Connection,
+    summary_file: &File,
+    min_commit_count: u64,
+) -> Result<Summary, StoreError> {
     let mut bytes = [0; Summary::ENCODED_BYTES];
     let copy =
         summary_file.read_exact_at(&mut bytes, 0).ok().and_then(|()| Summary::from_bytes(&bytes));
@@ -105,14 +113,12 @@ pub fn load_summary(connection: &Connection, summary_file: &File) -> Result<Summ
         Err(StoreError::Damaged(_)) => None,
         result => result?,
     };
-    match (row.as_deref().and_then(Summary::from_bytes), copy) {
-        (Some(summary), Some(copy)) if copy.commit_count > summary.commit_count => {
-            Err(StoreError::Damaged(format!(
-                "the database has {} of {} commits",
-                summary.commit_count, copy.commit_count,
-            )))
-        }
-        (summary, copy) => summary.or(copy).ok_or_else(|| {
+    let expected_count = min_commit_count.max(copy.map_or(0, |copy| copy.commit_count));
+    match row.as_deref().and_then(Summary::from_bytes).or(copy) {
+        Some(summary) if summary.commit_count < expected_count => Err(StoreError::Damaged(
+            format!("the database has {} of {expected_count} commits", summary.commit_count),
+        )),
+        summary => summary.ok_or_else(|| {
             StoreError::Damaged("both copies of the summary are unreadable".to_owned())
         }),
     }

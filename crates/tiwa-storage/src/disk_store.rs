@@ -26,13 +26,14 @@ use crate::{
         refill_reserve,
     },
     database::{load_summary, open_database, set_checkpoint_on_close, write_summary},
-    directory::{KEY_FILE_NAME, LockedDirectory, SUMMARY_FILE_NAME},
+    directory::{KEY_FILE_NAME, LockedDirectory, SUMMARY_FILE_NAME, WAL_FILE_NAME},
     error::{convert_database_error, convert_io_error},
     key_file::KeyFile,
     record_index::{RecordIndex, encode_record_key},
     recovery::{DAMAGE_MARKER_FILE_NAME, is_recovery_pending},
-    summary::Summary,
-    table::{PIECES, RECORDS, ScanSource},
+    summary::{Summary, TableDigest},
+    table::{PIECES, RECORDS, Salt, ScanSource},
+    wal_reader::WalReader,
 };
 
 /// Disk space that is kept for check-ins, votes and seals.
@@ -67,8 +68,19 @@ pub struct DiskStore {
 struct Batch {
     records: BTreeMap<RecordKey, Zeroizing<Vec<u8>>>,
     deleted_records: Vec<RecordKey>,
+    /// Rows of a recovery, whose salts and ciphertexts keep their row IDs.
+    recovered_records: Vec<(RecordKey, Salt, Vec<u8>)>,
     /// `None` deletes the piece.
     pieces: BTreeMap<PieceKey, Option<Vec<u8>>>,
+}
+
+impl Batch {
+    fn is_empty(&self) -> bool {
+        self.records.is_empty()
+            && self.deleted_records.is_empty()
+            && self.recovered_records.is_empty()
+            && self.pieces.is_empty()
+    }
 }
 
 impl DiskStore {
@@ -92,12 +104,14 @@ impl DiskStore {
         mut directory: LockedDirectory,
         rng: StdRng,
     ) -> Result<Self, StoreError> {
+        let min_commit_count =
+            WalReader::open(&directory.path().join(WAL_FILE_NAME))?.get_min_commit_count();
         let connection = open_database(&directory)?;
         let key_file = KeyFile::load(directory.open_file(KEY_FILE_NAME)?).map_err(|error| {
             convert_io_error("read", &directory.path().join(KEY_FILE_NAME), error)
         })?;
         let summary_file = directory.open_file(SUMMARY_FILE_NAME)?;
-        let summary = load_summary(&connection, &summary_file)?;
+        let summary = load_summary(&connection, &summary_file, min_commit_count)?;
         set_checkpoint_on_close(&connection, true)?;
         let record_index = RecordIndex::load(&connection, summary.records);
         directory.sync_entries()?;
@@ -154,6 +168,20 @@ impl DiskStore {
         let mut keys = self.key_file.iter_keys(key.configuration);
         let plaintext = keys.find_map(|key| key.open_message(&encoded_key, ciphertext).ok());
         plaintext.ok_or_else(create_lost_key_error)
+    }
+
+    /// Adds a row for `key`, which must have none. It is readable after the next sync.
+    pub(crate) fn put_recovered_record(&mut self, key: RecordKey, salt: Salt, ciphertext: Vec<u8>) {
+        self.batch.recovered_records.push((key, salt, ciphertext));
+    }
+
+    /// Deletes the synced row of `key` at the next sync.
+    pub(crate) fn delete_record(&mut self, key: RecordKey) {
+        self.batch.deleted_records.push(key);
+    }
+
+    pub(crate) fn get_records_digest(&self) -> TableDigest {
+        self.summary.records
     }
 
     /// Makes the next commit overwrite the WAL instead of extending it.
@@ -286,6 +314,12 @@ impl DiskStore {
             )?;
             record_rows.push((key, row_id));
         }
+        for (key, salt, ciphertext) in &batch.recovered_records {
+            let (encoded_key, digest) = (encode_record_key(key), &mut summary.records);
+            let row_id =
+                RECORDS.insert_row(&transaction, &encoded_key, *salt, ciphertext, digest)?;
+            record_rows.push((*key, row_id));
+        }
         write_summary(&transaction, summary)?;
         transaction.commit().map_err(convert_database_error)?;
 
@@ -404,7 +438,7 @@ impl RecordStore for DiskStore {
 
     fn sync(&mut self) -> Result<(), StoreError> {
         let batch = mem::take(&mut self.batch);
-        if batch.records.is_empty() && batch.pieces.is_empty() {
+        if batch.is_empty() {
             return Ok(());
         }
         self.directory.verify_entries()?;

@@ -15,8 +15,10 @@ mod key_file;
 mod page_reader;
 mod record_index;
 mod recovery;
+mod row_selection;
 mod summary;
 mod table;
+mod wal_reader;
 
 pub use capacity::MIN_DISK_CAP_BYTES;
 pub use directory_log::DirectoryLog;

@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     path::PathBuf,
 };
 
@@ -10,32 +11,44 @@ use tiwa_protocol::register::StoreError;
 
 use crate::{
     damaged_file::DamagedFile,
+    database::SUMMARY_PAGE,
+    summary::Summary,
     table::{RowId, Salt},
+    wal_reader::{Frame, WalReader},
 };
 
 /// Counted from 1.
 pub type PageNumber = u32;
 
-const PAGE_BYTES: usize = 4096;
+pub const PAGE_BYTES: usize = 4096;
+const INDEX_INTERIOR_TYPE: u8 = 2;
+const INDEX_LEAF_TYPE: u8 = 10;
 const TABLE_INTERIOR_TYPE: u8 = 5;
 const TABLE_LEAF_TYPE: u8 = 13;
 const LEAF_HEADER_BYTES: usize = 8;
 const POINTER_BYTES: usize = size_of::<PageNumber>();
+const INTERIOR_HEADER_BYTES: usize = LEAF_HEADER_BYTES + POINTER_BYTES;
 /// The limits on the part of a payload that its leaf holds.
 const MAX_LOCAL_BYTES: usize = PAGE_BYTES - 35;
 const MIN_LOCAL_BYTES: usize = (PAGE_BYTES - 12) * 32 / 255 - 23;
 const FREELIST_POINTER_OFFSET: usize = 32;
-const WAL_HEADER_BYTES: u64 = 32;
-const WAL_HEADER_SALT_OFFSET: u64 = 16;
-const FRAME_HEADER_BYTES: u64 = 24;
-const FRAME_SALT_OFFSET: u64 = 8;
-const FRAME_BYTES: u64 = FRAME_HEADER_BYTES + PAGE_BYTES as u64;
+/// The payload length, row ID and record header that precede the summary in its cell.
+const SUMMARY_OFFSET: usize = 4;
 
 pub struct PageReader {
     database: DamagedFile,
-    wal: DamagedFile,
-    /// The offset in `wal` of each page's latest committed version.
-    wal_offsets: BTreeMap<PageNumber, u64>,
+    wal: WalReader,
+    /// Oldest first.
+    committed_frames: Vec<Frame>,
+    latest_frames: BTreeMap<PageNumber, Frame>,
+}
+
+#[derive(Clone, Copy)]
+pub struct PageVersion {
+    pub number: PageNumber,
+    /// `None` for the version in the database file.
+    pub frame: Option<Frame>,
+    pub is_latest: bool,
 }
 
 /// An unverified row of `records` or `pieces`.
@@ -55,35 +68,76 @@ struct LeafCell {
 }
 
 impl PageReader {
-    pub fn open([database_path, wal_path]: &[PathBuf; 2]) -> Result<Self, StoreError> {
+    /// At least `min_commit_count` commits of the database were durable.
+    pub fn open(
+        [database_path, wal_path]: &[PathBuf; 2],
+        min_commit_count: u64,
+    ) -> Result<Self, StoreError> {
         let database = DamagedFile::probe_blocks(database_path)?;
-        let wal = DamagedFile::probe_blocks(wal_path)?;
-        Ok(Self { database, wal_offsets: index_wal_frames(&wal)?, wal })
+        let wal = WalReader::open(wal_path)?;
+        let summary_page = database.read_range(get_page_offsets(SUMMARY_PAGE))?;
+        let checkpointed_count =
+            summary_page.as_deref().and_then(parse_summary).map_or(0, |it| it.commit_count);
+        let mut committed_frames =
+            wal.list_committed_frames(checkpointed_count, min_commit_count).to_vec();
+        committed_frames.retain(|frame| frame.page_number > 0);
+        let latest_frames = committed_frames.iter().map(|it| (it.page_number, *it)).collect();
+        Ok(Self { database, wal, committed_frames, latest_frames })
     }
 
-    pub fn iter_page_numbers(&self) -> impl Iterator<Item = PageNumber> {
+    pub fn get_wal_bytes(&self) -> u64 {
+        self.wal.file.length
+    }
+
+    /// Frees the space of the WAL, at the cost of the older versions of its pages.
+    pub fn checkpoint_wal(self) -> Result<(), StoreError> {
+        if !self.database.is_modifiable() || !self.wal.file.is_modifiable() {
+            return Ok(());
+        }
+        // A damaged page number must not extend the file by terabytes.
+        let max_bytes = self.database.length + self.get_wal_bytes();
+        let frames = self.latest_frames.values().copied();
+        let frames = frames.filter(|frame| get_page_offsets(frame.page_number).end <= max_bytes);
+        self.wal.move_frames(frames, &self.database)
+    }
+
+    /// Iterates over the pages of the database file, and then over the frames from the newest.
+    pub fn iter_page_versions(&self) -> impl Iterator<Item = PageVersion> {
         let page_count = (self.database.length / PAGE_BYTES as u64) as PageNumber;
-        let appended = self.wal_offsets.keys().copied().filter(move |&number| number > page_count);
-        (1..=page_count).chain(appended)
+        let frames = self.committed_frames.iter().rev().map(|it| (it.page_number, Some(*it)));
+        (1..=page_count).map(|number| (number, None)).chain(frames).map(|(number, frame)| {
+            let latest_offset = self.latest_frames.get(&number).map(|latest| latest.offset);
+            PageVersion { number, frame, is_latest: latest_offset == frame.map(|it| it.offset) }
+        })
     }
 
     /// A lost page reads as zeros.
-    fn read_page(&self, number: PageNumber) -> Result<Vec<u8>, StoreError> {
-        let page = match self.wal_offsets.get(&number) {
-            _ if number == 0 => None,
-            Some(&offset) => self.wal.read_range(offset..offset + PAGE_BYTES as u64)?,
-            None => self.database.read_range(get_end_offset(number - 1)..get_end_offset(number))?,
+    pub fn read_version(&self, version: PageVersion) -> Result<Vec<u8>, StoreError> {
+        let page = match &version.frame {
+            _ if version.number == 0 => None,
+            Some(frame) => self.wal.read_page(frame)?,
+            None => self.database.read_range(get_page_offsets(version.number))?,
         };
         Ok(page.unwrap_or_else(|| vec![0; PAGE_BYTES]))
     }
 
-    /// Lists the pages that are still reachable from the root of a table.
+    /// Reads the latest version of page `number`.
+    pub fn read_page(&self, number: PageNumber) -> Result<Vec<u8>, StoreError> {
+        let frame = self.latest_frames.get(&number).copied();
+        self.read_version(PageVersion { number, frame, is_latest: true })
+    }
+
+    pub fn read_summary(&self) -> Result<Option<Summary>, StoreError> {
+        Ok(parse_summary(&self.read_page(SUMMARY_PAGE)?))
+    }
+
+    /// Lists the pages that are still reachable from the root of a table or an index.
     pub fn list_tree_pages(&self, root: PageNumber) -> Result<BTreeSet<PageNumber>, StoreError> {
         let (mut visited, mut pending) = (BTreeSet::from([root]), vec![root]);
         while let Some(number) = pending.pop() {
             let page = self.read_page(number)?;
-            if page[0] == TABLE_INTERIOR_TYPE {
-                let cells = iter_cells(&page, LEAF_HEADER_BYTES + POINTER_BYTES);
+            if matches!(page[0], TABLE_INTERIOR_TYPE | INDEX_INTERIOR_TYPE) {
+                let cells = iter_cells(&page, INTERIOR_HEADER_BYTES);
                 let children = cells.chain([&page[LEAF_HEADER_BYTES..]]).map(decode_u32);
                 pending.extend(children.filter(|&child| visited.insert(child)));
             }
@@ -104,13 +158,14 @@ impl PageReader {
         Ok(leaves)
     }
 
-    /// Returns no row unless page `number` is the leaf of a table.
-    pub fn read_rows(&self, number: PageNumber) -> Result<Vec<RawRow>, StoreError> {
-        let (page, mut rows) = (self.read_page(number)?, Vec::new());
-        if page[0] != TABLE_LEAF_TYPE {
-            return Ok(rows);
-        }
-        for cell in iter_cells(&page, LEAF_HEADER_BYTES).filter_map(parse_leaf_cell) {
+    /// Returns the rows in `version` whose key and ID pass `is_selected`.
+    pub fn read_rows(
+        &self,
+        version: PageVersion,
+        is_selected: impl Fn(&[u8], RowId) -> bool,
+    ) -> Result<Vec<RawRow>, StoreError> {
+        let (page, mut rows) = (self.read_version(version)?, Vec::new());
+        for cell in iter_leaf_cells(&page).filter(|it| is_selected(&it.row.key, it.row.row_id)) {
             let LeafCell { mut row, value_bytes, first_overflow_page: mut next } = cell;
             while row.value.len() < value_bytes && row.overflow_pages.insert(next) {
                 let overflow = self.read_page(next)?;
@@ -123,48 +178,65 @@ impl PageReader {
         Ok(rows)
     }
 
-    /// Frees the pages of the database file that the WAL replaces.
-    pub fn deallocate_superseded_pages(&self) {
-        self.deallocate_pages(self.wal_offsets.keys().copied().collect());
-    }
-
-    /// Frees the disk space of `numbers`, whose rows must be durable elsewhere.
+    /// Frees the disk space of `numbers`, whose latest rows must be durable elsewhere. A page that
+    /// the WAL supersedes stays, because its older version may supply other rows.
     pub fn deallocate_pages(&self, numbers: BTreeSet<PageNumber>) {
-        let numbers: Vec<_> = numbers.range(1..).copied().collect();
+        let mut numbers: Vec<_> = numbers.range(1..).copied().collect();
+        numbers.retain(|number| !self.latest_frames.contains_key(number));
         for run in numbers.chunk_by(|previous, next| previous + 1 == *next) {
-            let (first, last) = (run[0], run[run.len() - 1]);
-            self.database.deallocate_range(get_end_offset(first - 1)..get_end_offset(last));
+            let [first, last] = [run[0], run[run.len() - 1]].map(get_page_offsets);
+            self.database.deallocate_range(first.start..last.end);
         }
     }
 }
 
-/// Unlike SQLite, this continues after a frame with a wrong checksum.
-fn index_wal_frames(wal: &DamagedFile) -> Result<BTreeMap<PageNumber, u64>, StoreError> {
-    let read_salt = |offset| wal.read_range(offset..offset + 8);
-    // Frames from before the last checkpoint have another salt. Every commit has a second frame,
-    // which is in another block than the header.
-    let current_salts = [
-        read_salt(WAL_HEADER_SALT_OFFSET)?,
-        read_salt(WAL_HEADER_BYTES + FRAME_BYTES + FRAME_SALT_OFFSET)?,
-    ];
-    let (mut committed, mut uncommitted) = (BTreeMap::new(), Vec::new());
-    for frame_index in 0..wal.length.saturating_sub(WAL_HEADER_BYTES) / FRAME_BYTES {
-        let offset = WAL_HEADER_BYTES + frame_index * FRAME_BYTES;
-        if let Some(fields) = wal.read_range(offset..offset + FRAME_SALT_OFFSET)?
-            && current_salts.contains(&read_salt(offset + FRAME_SALT_OFFSET)?)
-        {
-            uncommitted.push((decode_u32(&fields), offset + FRAME_HEADER_BYTES));
-            let is_commit = decode_u32(&fields[POINTER_BYTES..]) != 0;
-            if is_commit {
-                committed.extend(uncommitted.drain(..));
-            }
-        }
-    }
-    Ok(committed)
+pub fn get_page_offsets(number: PageNumber) -> Range<u64> {
+    let end = u64::from(number) * PAGE_BYTES as u64;
+    end - PAGE_BYTES as u64..end
 }
 
-fn get_end_offset(number: PageNumber) -> u64 {
-    u64::from(number) * PAGE_BYTES as u64
+pub fn parse_summary(page: &[u8]) -> Option<Summary> {
+    let cell = iter_cells(page, LEAF_HEADER_BYTES).next()?;
+    Summary::from_bytes(cell.get(SUMMARY_OFFSET..SUMMARY_OFFSET + Summary::ENCODED_BYTES)?)
+}
+
+/// Returns the unverified `(key, row ID)` pairs in a table's leaf or in any page of an index.
+pub fn parse_entries(page: &[u8]) -> Vec<(Vec<u8>, RowId)> {
+    match page[0] {
+        INDEX_LEAF_TYPE => {
+            iter_cells(page, LEAF_HEADER_BYTES).filter_map(parse_index_cell).collect()
+        }
+        INDEX_INTERIOR_TYPE => iter_cells(page, INTERIOR_HEADER_BYTES)
+            .filter_map(|cell| parse_index_cell(cell.get(POINTER_BYTES..)?))
+            .collect(),
+        _ => iter_leaf_cells(page).map(|cell| (cell.row.key, cell.row.row_id)).collect(),
+    }
+}
+
+/// A key is too short to overflow.
+fn parse_index_cell(mut cell: &[u8]) -> Option<(Vec<u8>, RowId)> {
+    let [_payload_bytes, _header_bytes, key_type, id_type] =
+        [(); 4].map(|()| take_varint(&mut cell));
+    let (key, remainder) = cell.split_at_checked(get_blob_bytes(key_type?)?)?;
+    let id_bytes = match id_type? {
+        byte_count @ 1..=4 => byte_count as usize,
+        5 => 6,
+        6 => 8,
+        _ => return None,
+    };
+    let (&first_byte, other_bytes) = remainder.get(..id_bytes)?.split_first()?;
+    let append_byte = |row_id: RowId, &byte: &u8| row_id << 8 | RowId::from(byte);
+    Some((key.to_vec(), other_bytes.iter().fold(first_byte.cast_signed().into(), append_byte)))
+}
+
+fn get_blob_bytes(serial_type: u64) -> Option<usize> {
+    usize::try_from(serial_type.checked_sub(12)? / 2).ok()
+}
+
+/// Yields nothing unless `page` is the leaf of a table.
+fn iter_leaf_cells(page: &[u8]) -> impl Iterator<Item = LeafCell> {
+    let cells = iter_cells(page, LEAF_HEADER_BYTES).take_while(|_| page[0] == TABLE_LEAF_TYPE);
+    cells.filter_map(parse_leaf_cell)
 }
 
 /// Iterates over the bytes from the start of each cell to the end of `page`.
@@ -181,7 +253,6 @@ fn parse_leaf_cell(mut cell: &[u8]) -> Option<LeafCell> {
     let (mut payload, trailer) = cell.split_at_checked(compute_local_bytes(payload_bytes))?;
     let [_header_bytes, _id_type, key_type, _salt_type, value_type] =
         [(); 5].map(|()| take_varint(&mut payload));
-    let get_blob_bytes = |serial_type: u64| usize::try_from(serial_type.checked_sub(12)? / 2).ok();
     let (key, remainder) = payload.split_at_checked(get_blob_bytes(key_type?)?)?;
     let (&salt, value) = remainder.split_first_chunk()?;
     let (key, value) = (key.to_vec(), value.to_vec());
@@ -215,6 +286,6 @@ fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
 }
 
 /// Returns 0 if `bytes` is too short.
-fn decode_u32(bytes: &[u8]) -> u32 {
+pub fn decode_u32(bytes: &[u8]) -> u32 {
     bytes.first_chunk().copied().map_or(0, u32::from_be_bytes)
 }

@@ -18,16 +18,17 @@ use zeroize::Zeroizing;
 
 use crate::{
     DiskStore,
-    capacity::RESERVE_FILE_NAME,
+    capacity::{RESERVE_FILE_NAME, measure_available_bytes},
     damaged_file::confirm_damage,
-    database::RECORDS_ROOT_PAGE,
     directory::{
         DATABASE_FILE_NAME, KEY_FILE_NAME, LockedDirectory, SUMMARY_FILE_NAME, WAL_FILE_NAME,
     },
     disk_store::decode_piece_key,
     error::convert_io_error,
-    page_reader::PageReader,
+    page_reader::{PAGE_BYTES, PageReader},
     record_index::decode_record_key,
+    row_selection::RowSelection,
+    summary::Summary,
     table::{PIECES, RECORDS},
 };
 
@@ -36,17 +37,21 @@ pub(crate) const DAMAGE_MARKER_FILE_NAME: &str = "needs-recovery";
 const DATABASE_FILE_NAMES: [&str; 2] = [DATABASE_FILE_NAME, WAL_FILE_NAME];
 /// The names of the damaged database and its WAL until all their rows have moved.
 const SOURCE_FILE_NAMES: [&str; 2] = ["recovery-source.sqlite", "recovery-source.sqlite-wal"];
+/// The name of the damaged database's `last-commit` meanwhile.
+const SOURCE_SUMMARY_FILE_NAME: &str = "recovery-source.last-commit";
 /// These describe the damaged database, or hold space that the new one needs.
 const AUXILIARY_FILE_NAMES: [&str; 3] =
     [SUMMARY_FILE_NAME, DAMAGE_MARKER_FILE_NAME, RESERVE_FILE_NAME];
-const PAGES_PER_BATCH: usize = 512;
+const MAX_PAGES_PER_BATCH: u64 = 512;
+/// A batch takes its size in the WAL and again in the database, and can exceed its limit.
+const AVAILABLE_BYTES_PER_BATCH_PAGE: u64 = 4 * PAGE_BYTES as u64;
 
 impl DiskStore {
     /// Like [`Self::open`], but first rebuilds a store that cannot list or write its rows.
     /// Also returns that damage, for the operator's log. Handoffs then restore what was lost.
     ///
-    /// A rebuilt store never vouches for an absent record. After an error or a crash, the next call
-    /// continues with every row.
+    /// A rebuilt store vouches for an absent record only if it has exactly the records of the last
+    /// commit. After an error or a crash, the next call continues with every row.
     pub fn open_or_recover(directory: &Path) -> Result<(Self, Option<StoreError>), StoreError> {
         adopt_replacement(directory)
             .map_err(|error| convert_io_error("recover", directory, error))?;
@@ -56,6 +61,11 @@ impl DiskStore {
         }
     }
 
+    /// Whether `directory` holds a store, intact or not.
+    pub fn exists(directory: &Path) -> bool {
+        [DATABASE_FILE_NAME, KEY_FILE_NAME].iter().any(|name| directory.join(name).exists())
+    }
+
     /// Overwrites the keys of the closed store in `directory`, and then deletes its files.
     pub fn erase_store(directory: &Path) -> io::Result<()> {
         let key_file = File::options().write(true).open(directory.join(KEY_FILE_NAME));
@@ -63,9 +73,12 @@ impl DiskStore {
             file.write_all_at(&vec![0; file.metadata()?.len() as usize], 0)?;
             file.sync_data()
         }))?;
-        for names in
-            [&[KEY_FILE_NAME][..], &AUXILIARY_FILE_NAMES, &SOURCE_FILE_NAMES, &DATABASE_FILE_NAMES]
-        {
+        for names in [
+            &[KEY_FILE_NAME, SOURCE_SUMMARY_FILE_NAME][..],
+            &AUXILIARY_FILE_NAMES,
+            &SOURCE_FILE_NAMES,
+            &DATABASE_FILE_NAMES,
+        ] {
             remove_files(directory, names)?;
         }
         // A mount point stays, and so does a directory with other files.
@@ -96,19 +109,52 @@ fn rebuild_store(path: &Path) -> Result<DiskStore, StoreError> {
     let convert_error = |error| convert_io_error("recover", path, error);
     let directory = LockedDirectory::open(path)?;
     rename_damaged_database(path).map_err(convert_error)?;
-    let source = PageReader::open(&SOURCE_FILE_NAMES.map(|name| path.join(name)))?;
-    source.deallocate_superseded_pages();
+    let summary_copy = read_source_summary(path);
+    let source = open_source(&directory, summary_copy.map_or(0, |copy| copy.commit_count))?;
+    let page_count = measure_available_bytes(&directory) / AVAILABLE_BYTES_PER_BATCH_PAGE;
+    let pages_per_batch = page_count.clamp(1, MAX_PAGES_PER_BATCH) as usize;
+    let summaries = source.read_summary()?.into_iter().chain(summary_copy);
+    let expected = summaries.max_by_key(|summary| summary.commit_count);
+    let selection = RowSelection::load(&source, expected)?;
     let mut store = DiskStore::open_locked(directory, StdRng::from_rng(&mut rand::rng()))?;
-    let piece_keys = move_intact_rows(&source, &mut store)?;
+    let piece_keys = move_intact_rows(&source, &selection, pages_per_batch, &mut store)?;
+    // Without the copy, nothing shows whether the last commits are lost.
+    let has_all_records = summary_copy.and(expected).map(|summary| summary.records)
+        == Some(store.get_records_digest());
     for configuration in store.list_configurations() {
-        for key in store.list_configuration(configuration).0 {
-            unmark_missing_pieces(&mut store, &key, &piece_keys)?;
+        let (keys, _) = store.list_configuration(configuration);
+        for key in &keys {
+            unmark_missing_pieces(&mut store, key, &piece_keys)?;
         }
-        mark_recovered_configuration(&mut store, configuration);
+        if !has_all_records {
+            mark_recovered_configuration(&mut store, configuration);
+            keys.into_iter().filter(is_completeness_proof).for_each(|key| store.delete_record(key));
+        }
         store.sync()?;
     }
     remove_source_files(path).map_err(convert_error)?;
     Ok(store)
+}
+
+/// An unreadable copy only makes the recovery distrust its rows.
+fn read_source_summary(directory: &Path) -> Option<Summary> {
+    Summary::from_bytes(&fs::read(directory.join(SOURCE_SUMMARY_FILE_NAME)).ok()?)
+}
+
+/// The space of a WAL is freed only at the end. Without room for its rows, it is checkpointed first.
+fn open_source(
+    directory: &LockedDirectory,
+    min_commit_count: u64,
+) -> Result<PageReader, StoreError> {
+    let paths = SOURCE_FILE_NAMES.map(|name| directory.path().join(name));
+    let source = PageReader::open(&paths, min_commit_count)?;
+    let required_bytes =
+        source.get_wal_bytes() + MAX_PAGES_PER_BATCH * AVAILABLE_BYTES_PER_BATCH_PAGE;
+    if source.get_wal_bytes() == 0 || measure_available_bytes(directory) >= required_bytes {
+        return Ok(source);
+    }
+    source.checkpoint_wal()?;
+    PageReader::open(&paths, min_commit_count)
 }
 
 fn rename_damaged_database(directory: &Path) -> io::Result<()> {
@@ -122,26 +168,28 @@ fn rename_damaged_database(directory: &Path) -> io::Result<()> {
             false => tiwa_fs::write_private_file(&source, &[])?,
         }
     }
+    if !database.try_exists()? {
+        let [summary, source_summary] =
+            [SUMMARY_FILE_NAME, SOURCE_SUMMARY_FILE_NAME].map(|name| directory.join(name));
+        ignore_absence(tiwa_fs::rename_durably(&summary, &source_summary))?;
+    }
     remove_files(directory, &AUXILIARY_FILE_NAMES)
 }
 
-/// Adds the rows of `source` that `store` lacks, and returns the keys of all its pieces.
+/// Adds the selected rows of `source` that `store` lacks, and returns the keys of all its pieces.
 fn move_intact_rows(
     source: &PageReader,
+    selection: &RowSelection,
+    pages_per_batch: usize,
     store: &mut DiskStore,
 ) -> Result<BTreeSet<PieceKey>, StoreError> {
     let (piece_keys, completeness) = store.list_pieces();
     completeness?;
     let mut piece_keys = BTreeSet::from_iter(piece_keys);
     let mut record_keys = BTreeSet::from_iter(store.list_records()?);
-    // Erasing a configuration leaves stale records in free pages. The reachable pages come first,
-    // in case the freelist is lost.
-    let record_pages = source.list_tree_pages(RECORDS_ROOT_PAGE)?;
-    let stale_pages = &source.list_free_pages()? - &record_pages;
-    let other_pages = source.iter_page_numbers().filter(|number| !record_pages.contains(number));
     let mut moved_pages = BTreeSet::new();
-    for number in record_pages.iter().copied().chain(other_pages) {
-        for row in source.read_rows(number)? {
+    for version in source.iter_page_versions() {
+        for row in source.read_rows(version, |key, row_id| selection.is_selected(key, row_id))? {
             if PIECES.compute_row_id(&row.key, &row.salt, &row.value) == row.row_id
                 && let Some(key) = decode_piece_key(&row.key)
             {
@@ -149,19 +197,18 @@ fn move_intact_rows(
                     store.put_piece(&key, &row.value);
                 }
             } else if RECORDS.compute_row_id(&row.key, &row.salt, &row.value) == row.row_id
-                && !stale_pages.contains(&number)
                 && let Some(key) = decode_record_key(&row.key)
-                && let Ok(value) = store.decrypt_record(&key, &row.value).map(Zeroizing::new)
+                && store.decrypt_record(&key, &row.value).map(Zeroizing::new).is_ok()
             {
-                if !is_completeness_proof(&key) && record_keys.insert(key) {
-                    store.put_record(&key, &value);
+                if record_keys.insert(key) {
+                    store.put_recovered_record(key, row.salt, row.value);
                 }
             } else {
                 continue;
             }
-            moved_pages.extend(row.overflow_pages.into_iter().chain([number]));
+            moved_pages.extend(row.overflow_pages.into_iter().chain([version.number]));
         }
-        if moved_pages.len() >= PAGES_PER_BATCH {
+        if moved_pages.len() >= pages_per_batch {
             store.sync()?;
             source.deallocate_pages(mem::take(&mut moved_pages));
             store.restart_wal()?;
@@ -175,7 +222,7 @@ fn remove_source_files(directory: &Path) -> io::Result<()> {
     let [source, source_wal] = SOURCE_FILE_NAMES;
     // Without its WAL, the database would offer deleted rows to a repeated recovery.
     tiwa_fs::write_private_file(&directory.join(source), &[])?;
-    for name in [source_wal, source] {
+    for name in [SOURCE_SUMMARY_FILE_NAME, source_wal, source] {
         remove_files(directory, &[name])?;
         tiwa_fs::sync_path(directory)?;
     }
@@ -203,7 +250,6 @@ fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::summary::Summary;
 
     #[test]
     fn interrupted_recovery_does_not_hide_lost_commits() {

@@ -37,3 +37,15 @@ fn store_is_full_then_critical_then_fails_at_its_cap_and_recovers_after_deletion
     let mut store = tiwa_storage::DiskStore::open(directory.path()).unwrap();
     assert_eq!(store.get_piece(&build_key(piece_count - 1)), Ok(None));
 }
+
+#[test]
+fn store_above_a_lowered_cap_is_critical_and_takes_the_writes_of_a_handoff() {
+    let (_directory, mut store) = create_sample_store(1);
+    store.put_piece(&create_piece_key(1), &vec![0; 30_000_000]);
+    store.sync().unwrap();
+    store.set_max_bytes(MIN_DISK_CAP_BYTES).unwrap();
+    store.update_capacity();
+    assert!(!store.has_piece_space());
+    store.put_record(&create_record_key(1), &vec![0; 500_000]);
+    assert_eq!(store.sync(), Ok(()));
+}

@@ -111,8 +111,8 @@ fn transient_read_error_does_not_empty_the_directory_log() {
     });
 }
 
-/// Recovers 64 MiB of pieces on a file system of `size_mib`, after `prepare_recovery` has run.
-fn assert_recovery_at_mount_point(size_mib: u32, prepare_recovery: impl FnOnce(&Path)) {
+/// Recovers 64 MiB of pieces on a file system of `size_mib`.
+fn assert_recovery_at_mount_point(size_mib: u32) {
     let Some(directory) = env::var_os(MOUNT_POINT_VARIABLE).map(PathBuf::from) else {
         let mount_point = tempfile::tempdir().unwrap();
         let create_command = || {
@@ -135,7 +135,6 @@ fn assert_recovery_at_mount_point(size_mib: u32, prepare_recovery: impl FnOnce(&
     }
     drop(store);
     fs::write(directory.join("needs-recovery"), []).unwrap();
-    prepare_recovery(&directory);
     let (mut store, damage) = DiskStore::open_or_recover(&directory).unwrap();
     assert!(damage.is_some());
     for index in 0..=u8::MAX {
@@ -143,19 +142,13 @@ fn assert_recovery_at_mount_point(size_mib: u32, prepare_recovery: impl FnOnce(&
     }
 }
 
+/// On 80 MiB, the WAL takes the last block, and the store has no reserve.
 #[test]
-fn store_at_a_mount_point_recovers_without_space_for_a_copy() {
-    assert_recovery_at_mount_point(88, |_| {});
+fn store_on_a_full_disk_recovers_without_space_for_a_copy() {
+    assert_recovery_at_mount_point(80);
 }
 
-/// The WAL takes the last block, and the store has no reserve.
 #[test]
-fn known_issue_recovery_on_a_full_disk_fails_until_space_is_added() {
-    assert_recovery_at_mount_point(80, |directory| {
-        let error = DiskStore::open_or_recover(directory).err().expect("the known issue is fixed");
-        assert!(error.to_string().contains("disk is full"), "{error}");
-        let mut command = Command::new("mount");
-        command.args(["--options-mode", "ignore", "-o", "remount,size=96m"]).arg(directory);
-        assert!(command.status().unwrap().success());
-    });
+fn store_at_a_mount_point_recovers_without_space_for_a_copy() {
+    assert_recovery_at_mount_point(88);
 }

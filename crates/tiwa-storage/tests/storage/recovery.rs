@@ -83,6 +83,71 @@ fn damaged_start_of_the_wal_loses_no_later_commit() {
     }
 }
 
+#[test]
+fn zeroed_first_blocks_of_the_wal_lose_no_row() {
+    let (source, _store) = create_sample_store(RECORD_COUNT);
+    let directory = copy_directory(source.path());
+    modify_file(&directory.path().join("store.sqlite-wal"), |content| {
+        content[..2 * PAGE_BYTES].fill(0)
+    });
+    assert_eq!(count_lost_rows(directory.path()), 0);
+}
+
+/// Every row has an older version in the WAL, which `count_lost_rows` rejects. Two frames list the
+/// latest one, so one lost frame must not hide it.
+#[test]
+fn zeroed_wal_frame_reverts_no_row() {
+    const FRAME_BYTES: usize = 24 + PAGE_BYTES;
+    let (source, _store) = create_sample_store(RECORD_COUNT);
+    let length = fs::read(source.path().join("store.sqlite-wal")).unwrap().len();
+    for offset in (32..length).step_by(FRAME_BYTES) {
+        println!("offset {offset}");
+        let directory = copy_directory(source.path());
+        modify_file(&directory.path().join("store.sqlite-wal"), |content| {
+            content[offset..][..FRAME_BYTES].fill(0)
+        });
+        assert!(count_lost_rows(directory.path()) <= MAX_ROWS_PER_PAGE);
+    }
+}
+
+/// A block overlaps two frames, which can be the only two that list a row's latest version.
+#[test]
+fn store_with_a_zeroed_wal_block_never_opens_with_a_reverted_row() {
+    let (source, _store) = create_sample_store(RECORD_COUNT);
+    let length = fs::read(source.path().join("store.sqlite-wal")).unwrap().len();
+    for offset in (0..length).step_by(PAGE_BYTES) {
+        let directory = copy_directory(source.path());
+        modify_file(&directory.path().join("store.sqlite-wal"), |content| {
+            content[offset..length.min(offset + PAGE_BYTES)].fill(0)
+        });
+        if let Ok(mut store) = DiskStore::open(directory.path()) {
+            count_damaged_reads(&mut store, RECORD_COUNT);
+        }
+    }
+}
+
+/// `last-commit` is not synced, so a power cut can leave an old one.
+#[test]
+fn damaged_wal_is_detected_despite_an_old_summary_file() {
+    let (source, mut store) = create_sample_store(RECORD_COUNT);
+    let old_summary = fs::read(source.path().join("last-commit")).unwrap();
+    let old_length = fs::read(source.path().join("store.sqlite-wal")).unwrap().len();
+    for value in [b"first", b"later"] {
+        store.put_record(&create_record_key(0), value);
+        store.delete_piece(&create_piece_key(1));
+        store.sync().unwrap();
+    }
+    let directory = copy_directory(source.path());
+    fs::write(directory.path().join("last-commit"), old_summary).unwrap();
+    // The checksum of the next commit's first frame.
+    modify_file(&directory.path().join("store.sqlite-wal"), |content| {
+        content[old_length + 16] ^= 1
+    });
+    let (mut store, _) = DiskStore::open_or_recover(directory.path()).unwrap();
+    assert_eq!(store.get_record(&create_record_key(0)), Ok(Some(b"later".to_vec())));
+    assert_eq!(store.get_piece(&create_piece_key(1)), Ok(None));
+}
+
 /// Erasing a configuration frees pages without zeroing them.
 #[test]
 fn stale_row_in_a_free_page_is_not_recovered() {
@@ -102,10 +167,10 @@ fn stale_row_in_a_free_page_is_not_recovered() {
     drop(store);
     fs::write(directory.path().join("needs-recovery"), []).unwrap();
     // The database header locates the free pages, and the root of `records` the live ones.
-    for page_index in [0, 1] {
+    for page_indexes in [0..1, 1..2, 0..2] {
         let copy = copy_directory(directory.path());
         modify_file(&copy.path().join("store.sqlite"), |content| {
-            content[page_index * PAGE_BYTES..][..PAGE_BYTES].fill(0)
+            content[page_indexes.start * PAGE_BYTES..page_indexes.end * PAGE_BYTES].fill(0)
         });
         let (mut store, _) = DiskStore::open_or_recover(copy.path()).unwrap();
         assert_eq!(store.list_records().unwrap().len(), indexes.len());
