@@ -48,6 +48,8 @@ fn create_reply(context: &PeerContext, request: AccessMessage) -> Option<AccessM
             AccessMessage::Health(PeerHealth {
                 incarnation: context.view.borrow().get_incarnation().map(|(_, number)| number),
                 is_connected: status.is_connected,
+                is_stalled: context.status.watchdog.is_stalled(),
+                issuer_fault: status.issuer_fault,
                 has_stopped_voting: status.has_stopped_voting,
                 unconfirmed_shards: status.list_unconfirmed_shards(),
                 unrepairable_shards: status.list_unrepairable_shards(),

@@ -39,6 +39,7 @@ use crate::{
     read_network_file,
     status::SharedStatus,
     storage_driver::{StorageChannels, run_storage},
+    store_location::verify_store_location,
     system_clocks::start_unadjusted_clock,
     ticker::suspend_idle_thread,
 };
@@ -62,7 +63,7 @@ pub(crate) struct PeerContext {
     pub status: SharedStatus,
     pub view: watch::Receiver<PeerView>,
     pub directory_commands: mpsc::Sender<DirectoryCommand>,
-    /// Set while the peer is a guard and its store holds no share.
+    /// Set while the peer is a guard, and has erased its shares or waited 30 s to do so.
     pub accepts_clients: AtomicBool,
     /// Set to make the storage thread seal its configurations and return.
     pub is_shutting_down: AtomicBool,
@@ -83,11 +84,13 @@ pub fn run_peer(config_path: &Path) -> Result<(), PeerError> {
 /// Like [`run_peer`], for a test cluster whose circuits `observer` records. No option, file or
 /// environment variable of the `tiwa` program reaches this.
 pub fn run_observed_peer(config_path: &Path, observer: CircuitObserver) -> Result<(), PeerError> {
+    // Once an upgrade has replaced the file, Linux reports a path that does not exist.
+    let executable = std::env::current_exe();
     match run_incarnation(config_path, observer) {
         Err(error @ PeerError::StoreDamaged(_)) => {
             tracing::warn!(%error, "restarting");
             flush_log();
-            let executable = std::env::current_exe().map_err(PeerError::Runtime)?;
+            let executable = executable.map_err(PeerError::Runtime)?;
             Err(PeerError::Runtime(
                 Command::new(executable).args(std::env::args_os().skip(1)).exec(),
             ))
@@ -111,6 +114,7 @@ fn run_incarnation(config_path: &Path, observer: CircuitObserver) -> Result<(), 
         let config = PeerConfig::load(config_path)?;
         start_logging(config.log_level);
         let status = SharedStatus::publish_to_file(config_path)?;
+        verify_store_location(config_path, &config.get_store_path())?;
         if let Err(error) = tiwa_transport::check_congestion_control() {
             tracing::warn!(%error, "TCP links will be slow on lossy paths; run `modprobe tcp_bbr`");
         }
@@ -213,18 +217,26 @@ pub(crate) async fn run_tasks(
         context.is_shutting_down.store(true, Ordering::Relaxed);
         tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
     };
-    tokio::select! {
+    let result = tokio::select! {
         never = forward_leave => never,
+        never = context.status.watchdog.run_checks() => never,
         () = forward_shutdown => Ok(()),
         result = run_task("directory", is_embedded, || run_directory(directory_channels)) => result,
         result = run_task("storage", is_embedded, || run_storage(storage_channels)) => result,
         result = run_task("monitor", is_embedded, || monitor.run()) => result,
         result = run_task("issuer", is_embedded, || issuer.run()) => result,
         never = run_overlay(&context, overlay_links, request_sender, issuer_queue, replies) => never,
-    }?;
+    };
     if context.is_shutting_down.load(Ordering::Relaxed) {
-        return Ok(());
+        return result.map_err(|error| match error {
+            // That error would restart a peer that was told to stop.
+            PeerError::StoreDamaged(_) => {
+                PeerError::for_file(&context.config.get_store_path())(error)
+            }
+            _ => error,
+        });
     }
+    result?;
     publish_membership(&context).map_or(Ok(()), |cause| Err(PeerError::Departed(cause)))
 }
 

@@ -119,6 +119,9 @@ impl DirectLinks {
         channel: DirectChannel,
         message: Vec<u8>,
     ) {
+        if self.context.status.watchdog.is_withdrawn() {
+            return;
+        }
         let mut routes = self.lock_routes();
         let route = routes.entry((remote_key, channel)).or_default();
         if let Some(connection) = route.connections.iter().flatten().next() {

@@ -20,6 +20,12 @@ pub enum PeerError {
     /// Another process runs the peer that this file configures.
     #[error("the peer of {0:?} is already running")]
     AlreadyRunning(PathBuf),
+    /// The status file names this process ID, which is not valid in the caller's PID namespace.
+    #[error(
+        "the peer's process ID {0} is not valid in this PID namespace; run this command in the \
+         container or on the host where the peer was started"
+    )]
+    ForeignProcess(u32),
     /// Another process has announced itself with this identity key.
     #[error("another process has joined with this peer's identity key; run each seed_file once")]
     Superseded,

@@ -21,11 +21,17 @@ pub fn write_network_file(path: &Path, network: &SignedGenesis) -> Result<(), Pe
     replace_file(path, &network.to_toml())
 }
 
-/// Reads a UTF-8 file, up to one byte past [`MAX_NETWORK_FILE_BYTES`].
+/// Reads a UTF-8 file of at most [`MAX_NETWORK_FILE_BYTES`].
 pub fn read_text_file(path: &Path) -> Result<String, PeerError> {
-    File::open(path)
+    let text = File::open(path)
         .and_then(|file| std::io::read_to_string(file.take(MAX_NETWORK_FILE_BYTES as u64 + 1)))
-        .map_err(PeerError::for_file(path))
+        .map_err(PeerError::for_file(path))?;
+    if text.len() > MAX_NETWORK_FILE_BYTES {
+        return Err(PeerError::for_file(path)(format!(
+            "it exceeds {MAX_NETWORK_FILE_BYTES} bytes"
+        )));
+    }
+    Ok(text)
 }
 
 /// Creates a file with mode 0600. It fails if `path` exists.

@@ -1,6 +1,6 @@
 //! The issuer's key file, and the thread that signs. It is idle unless the groups name this peer.
 
-use std::{fs, sync::Arc};
+use std::{fs, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::encoding::{decode, encode};
@@ -8,19 +8,29 @@ use tiwa_protocol::{
     directory::IssuerInfo,
     overlay::CircuitHandle,
     register::Request,
-    token::{IssuerKeys, IssuerRefusal, IssuerReply, IssuerRequest},
+    token::{IssuerFault, IssuerKeys, IssuerRefusal, IssuerReply, IssuerRequest},
 };
 use tiwa_storage::DiskLedger;
-use tokio::sync::mpsc;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep_until},
+};
 use zeroize::Zeroizing;
 
 use crate::{
-    PeerConfig, PeerError, create_private_file, daemon::PeerContext, logging::log_untimed_warning,
+    PeerConfig, PeerError, create_private_file, daemon::PeerContext,
+    directory_driver::DirectoryCommand, logging::log_untimed_warning,
 };
 
 /// Most requests that wait for the issuer's thread. Further circuits are refused.
 const MAX_QUEUED_REQUESTS: usize = 256;
 const LEDGER_DIRECTORY_NAME: &str = "issuer";
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A ledger that opens may still fail each request, so a standby serves for this long after one.
+const LEDGER_RETRY_DELAY: Duration = Duration::from_secs(60);
+
+/// A fault, and its details for the log.
+type Failure = (IssuerFault, String);
 
 /// The format of the key file.
 #[derive(Serialize, Deserialize)]
@@ -68,8 +78,11 @@ pub struct IssuerDriver {
     context: Arc<PeerContext>,
     requests: mpsc::Receiver<QueuedRequest>,
     replies: mpsc::Sender<(CircuitHandle, Vec<u8>)>,
-    /// Opened for the first request, so that the keys can be created while the peer runs.
+    /// Opened once the directory names this peer, so that the keys can be created while it runs.
     files: Option<(IssuerKeys, DiskLedger)>,
+    next_check_at: Instant,
+    /// `None` before the first check.
+    published_fault: Option<Option<IssuerFault>>,
 }
 
 impl IssuerDriver {
@@ -79,37 +92,83 @@ impl IssuerDriver {
     ) -> (Self, IssuerQueue) {
         let (sender, requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let queue = IssuerQueue { context: context.clone(), requests: sender };
-        (Self { context, requests, replies, files: None }, queue)
+        let (files, next_check_at, published_fault) = (None, Instant::now(), None);
+        (Self { context, requests, replies, files, next_check_at, published_fault }, queue)
     }
 
     pub async fn run(mut self) -> Result<(), PeerError> {
-        let mut has_logged_error = false;
-        while let Some((handle, request)) = self.requests.recv().await {
-            let reply = self.answer_request(&request).unwrap_or_else(|error| {
-                // A request caused the line, so it has no timestamp and is not repeated.
-                if !std::mem::replace(&mut has_logged_error, true) {
-                    log_untimed_warning(format_args!("the peer issues no storage token: {error}"));
+        loop {
+            tokio::select! {
+                biased;
+                () = sleep_until(self.next_check_at) => self.check_files().await,
+                request = self.requests.recv() => {
+                    let Some((handle, request)) = request else { return Ok(()) };
+                    let reply = self.answer_request(&request).await;
+                    // This fails only while the process is ending.
+                    let _ = self.replies.send((handle, encode(&reply))).await;
                 }
-                Err(IssuerRefusal::Unavailable)
-            });
-            // This fails only while the process is ending.
-            let _ = self.replies.send((handle, encode(&reply))).await;
+            }
+        }
+    }
+
+    async fn check_files(&mut self) {
+        self.next_check_at = Instant::now() + CHECK_INTERVAL;
+        let view = self.context.view.borrow().clone();
+        // Until the peer is listed, its directory may be out of date.
+        if view.get_peer_id().is_some() {
+            let identity_key = self.context.identity_key.verifying_key();
+            let mut issuers = view.directory.issuers().iter();
+            let listing = issuers.find(|issuer| issuer.identity_key == identity_key);
+            let failure = listing.and_then(|listing| self.open_files(listing).err());
+            self.publish_failure(failure).await;
+        }
+    }
+
+    fn open_files(&mut self, listing: &IssuerInfo) -> Result<(), Failure> {
+        let is_listed = |keys: &IssuerKeys| keys.to_info(listing.identity_key) == *listing;
+        self.files.take_if(|(keys, _)| !is_listed(keys));
+        if self.files.is_none() {
+            let config = &self.context.config;
+            let keys = (config.read_issuer_keys())
+                .map_err(|error| (IssuerFault::UnreadableKey, error.to_string()))?;
+            if !is_listed(&keys) {
+                return Err((IssuerFault::WrongKey, format!("{:?}", config.get_issuer_key_path())));
+            }
+            let ledger = DiskLedger::open(&config.data_dir.join(LEDGER_DIRECTORY_NAME))
+                .map_err(|error| (IssuerFault::FailedLedger, error.to_string()))?;
+            self.files = Some((keys, ledger));
         }
         Ok(())
     }
 
-    fn answer_request(&mut self, request: &IssuerRequest) -> Result<IssuerReply, PeerError> {
-        let config = &self.context.config;
-        let path = config.data_dir.join(LEDGER_DIRECTORY_NAME);
-        let (keys, ledger) = match &mut self.files {
-            Some(files) => files,
-            files @ None => files.insert((
-                config.read_issuer_keys()?,
-                DiskLedger::open(&path).map_err(PeerError::for_file(&path))?,
-            )),
-        };
+    async fn answer_request(&mut self, request: &IssuerRequest) -> IssuerReply {
+        let (keys, ledger) = self.files.as_mut().ok_or(IssuerRefusal::Unavailable)?;
         let directory = self.context.view.borrow().directory.clone();
-        keys.handle_request(ledger, &directory, request, &mut rand::rng())
-            .map_err(PeerError::for_file(&path))
+        match keys.handle_request(ledger, &directory, request, &mut rand::rng()) {
+            Ok(reply) => reply,
+            Err(error) => {
+                (self.files, self.next_check_at) = (None, Instant::now() + LEDGER_RETRY_DELAY);
+                self.publish_failure(Some((IssuerFault::FailedLedger, error.to_string()))).await;
+                Err(IssuerRefusal::Unavailable)
+            }
+        }
+    }
+
+    /// Passes a changed result to the status, the log and the directory.
+    async fn publish_failure(&mut self, failure: Option<Failure>) {
+        let fault = failure.as_ref().map(|&(fault, _)| fault);
+        if self.published_fault.replace(fault) == Some(fault) {
+            return;
+        }
+        if let Some((fault, detail)) = failure {
+            // A request may have caused the line, so it has no timestamp.
+            log_untimed_warning(format_args!(
+                "the peer issues no storage token: {fault} ({detail})"
+            ));
+        }
+        self.context.status.update_status(|status| status.issuer_fault = fault);
+        let command = DirectoryCommand::SetIssuerFailed(fault.is_some());
+        // This fails only while the process is ending.
+        let _ = self.context.directory_commands.send(command).await;
     }
 }

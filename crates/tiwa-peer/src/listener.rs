@@ -122,6 +122,10 @@ impl Listener {
     async fn accept_quic_connections(self: Arc<Self>, socket: QuicListener) {
         loop {
             let ((attempt, source), listener) = (socket.accept().await, self.clone());
+            // A completed handshake would show a neighbour that this peer is alive.
+            if self.context.status.watchdog.is_withdrawn() {
+                continue;
+            }
             self.start_handshake(source, async move {
                 let connection = listener.acceptor.accept_quic(attempt).await.ok();
                 connection.filter(|connection| listener.is_listed(connection))

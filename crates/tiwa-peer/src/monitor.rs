@@ -22,6 +22,11 @@ use crate::{
 
 /// One charge unit lasts this long at 8 Gbit/s.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// 20 s, after which a neighbour that has stopped is no longer listed as reachable.
+const LINK_WARNING_CHECK_COUNT: u64 = 80;
+/// Why a peer that [`crate::PeerStatus::lacks_link`] is not ready.
+pub const MISSING_LINK_REASON: &str =
+    "a link to another peer is closed; if that lasts, check that the peer's port is open for UDP";
 /// Usage depends on clients, so a scraper must not be able to date its changes.
 const USAGE_SAMPLE_INTERVAL: Duration = Duration::from_secs(3600);
 
@@ -57,14 +62,11 @@ impl Monitor {
         let ledger =
             config.max_monthly_traffic.map(|_| TrafficLedger::load(config_path)).transpose()?;
         let usage = ResourceUsage::new(config, ledger.as_ref(), None);
-        let directory = context.view.borrow().directory.clone();
-        if config.max_monthly_traffic.is_some_and(|cap| is_cap_reached(cap, usage, &directory)) {
-            return Err(PeerError::Departed(DepartureCause::TrafficCapReached));
-        }
         if let Some(cap) = config.max_bandwidth_mbit_s {
             tiwa_transport::limit_process_bandwidth(compute_payload_rate(cap.get()));
         }
         if let Some(cap) = config.max_monthly_traffic {
+            evaluate_cap(cap, usage, &context.view.borrow())?;
             tiwa_transport::Throttle::limit_unlisted_traffic(compute_unlisted_rate(cap));
         }
         Ok(Self { context, ledger })
@@ -90,7 +92,7 @@ impl Monitor {
 
     async fn run_checks(&mut self, sample: &Cell<ResourceUsage>) -> Result<(), PeerError> {
         let (context, mut sampled_at) = (self.context.clone(), Instant::now());
-        let mut is_leaving = false;
+        let (mut is_leaving, mut disconnected_check_count) = (false, 0);
         loop {
             if sampled_at.elapsed() >= USAGE_SAMPLE_INTERVAL {
                 sample.set(self.measure_usage());
@@ -98,6 +100,14 @@ impl Monitor {
             }
             let view = context.view.borrow().clone();
             publish_membership(&context);
+            let is_disconnected = context.status.update_status(|status| status.lacks_link());
+            disconnected_check_count =
+                if is_disconnected { disconnected_check_count + 1 } else { 0 };
+            if disconnected_check_count == LINK_WARNING_CHECK_COUNT
+                && !context.status.watchdog.is_withdrawn()
+            {
+                tracing::warn!("{MISSING_LINK_REASON}");
+            }
             let traffic_cause = self.check_traffic(&view, sample.get().disk_bytes)?;
             if let Some(cause) = traffic_cause.or(check_bandwidth(&context.config, &view))
                 && !is_leaving
@@ -123,17 +133,17 @@ impl Monitor {
         view: &PeerView,
         disk_bytes: u64,
     ) -> Result<Option<DepartureCause>, PeerError> {
-        let day = get_current_day(self.get_network_time_ms());
+        let network_time_ms = self.get_network_time_ms();
         let (Some(cap), Some(ledger)) = (self.context.config.max_monthly_traffic, &mut self.ledger)
         else {
             return Ok(None);
         };
         let process_bytes = add_packet_overhead(tiwa_transport::get_transferred_bytes());
         // A full disk must not stop the peer.
-        if let Err(error) = ledger.charge_traffic(process_bytes, day) {
+        if let Err(error) = ledger.charge_traffic(process_bytes, get_current_day(network_time_ms)) {
             tracing::warn!(%error, "the traffic count is kept only in memory");
         }
-        let used_bytes = ledger.sum_recent_bytes(day);
+        let used_bytes = ledger.sum_monthly_bytes(network_time_ms);
         let usage = ResourceUsage { disk_bytes, monthly_traffic_bytes: Some(used_bytes) };
         evaluate_cap(cap, usage, view)
     }

@@ -5,10 +5,7 @@ use std::{fs, path::Path};
 use tiwa_protocol::register::RecordStore;
 use tiwa_storage::DiskStore;
 
-use crate::{
-    PeerConfig, PeerError,
-    traffic_ledger::{TrafficLedger, get_current_day},
-};
+use crate::{PeerConfig, PeerError, traffic_ledger::TrafficLedger};
 
 /// What a peer uses of its volunteer's resources.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,10 +32,9 @@ impl ResourceUsage {
         ledger: Option<&TrafficLedger>,
         network_time_ms: Option<u64>,
     ) -> Self {
-        let day = get_current_day(network_time_ms);
         Self {
             disk_bytes: sum_file_sizes(&config.data_dir),
-            monthly_traffic_bytes: ledger.map(|ledger| ledger.sum_recent_bytes(day)),
+            monthly_traffic_bytes: ledger.map(|ledger| ledger.sum_monthly_bytes(network_time_ms)),
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File, TryLockError},
     io::ErrorKind,
+    os::unix::fs::MetadataExt,
     path::Path,
     sync::{
         Arc, Mutex,
@@ -18,9 +19,10 @@ use tiwa_protocol::{
     directory::{PeerId, Role},
     placement::ShardId,
     time::MAX_CLOCK_OFFSET_MS,
+    token::IssuerFault,
 };
 
-use crate::{DepartureCause, PeerError, system_clocks::read_uptime};
+use crate::{DepartureCause, PeerError, system_clocks::read_uptime, watchdog::Watchdog};
 
 const INSTANCE_LOCK_EXTENSION: &str = "lock";
 const STATUS_LOCK_EXTENSION: &str = "status.lock";
@@ -40,11 +42,23 @@ pub(crate) enum DiskThread {
     Storage = 2,
 }
 
+impl DiskThread {
+    /// Clears `mask` and returns true if it has the bits of all threads.
+    pub fn take_full_mask(mask: &AtomicU8) -> bool {
+        let full_mask = Self::Directory as u8 | Self::Storage as u8;
+        mask.compare_exchange(full_mask, 0, Ordering::Relaxed, Ordering::Relaxed).is_ok()
+    }
+}
+
 /// What a running peer reports about itself. Nothing in it depends on clients.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+// A running process of an earlier build writes fewer fields.
+#[serde(default)]
 pub struct PeerStatus {
     /// The process ID.
     pub pid: u32,
+    /// The inode of the PID namespace in which `pid` is valid.
+    pub pid_namespace_id: Option<u64>,
     /// The machine's uptime when all threads that use the disk had last made progress.
     pub heartbeat_uptime_s: Option<u64>,
     /// The peer's ID, while the directory lists this process.
@@ -85,6 +99,8 @@ pub struct PeerStatus {
     pub recovery_count: u32,
     /// The Unix times between which other peers' log has lost epochs that this peer holds.
     pub lost_period_ms: Option<(u64, u64)>,
+    /// Why the peer cannot sign storage tokens, if it is an issuer.
+    pub issuer_fault: Option<IssuerFault>,
 }
 
 /// One peer's view of one shard.
@@ -102,15 +118,24 @@ pub struct ShardReport {
     pub seal_to_activation_ms: Option<u64>,
     /// The records whose latest version had under 5 shares in the last handoff, or has under 5
     /// fragments.
+    #[serde(default)]
     pub unreadable_record_count: usize,
     /// Whether the peer lacks a fragment that it cannot rebuild from those of other members.
     #[serde(default)]
     pub lacks_fragments: bool,
     /// Whether some records stay unconfirmed until earlier members return or are abandoned.
+    #[serde(default)]
     pub awaits_members: bool,
 }
 
 impl PeerStatus {
+    /// Returns `pid`, unless it could name another process in the caller's PID namespace.
+    pub fn get_local_pid(&self) -> Result<u32, PeerError> {
+        let ids = self.pid_namespace_id.zip(read_pid_namespace_id());
+        let is_local = self.pid > 0 && ids.is_none_or(|(peer_id, own_id)| peer_id == own_id);
+        is_local.then_some(self.pid).ok_or(PeerError::ForeignProcess(self.pid))
+    }
+
     /// Sums [`ShardReport::unreadable_record_count`].
     pub fn count_unreadable_records(&self) -> usize {
         self.shards.iter().map(|shard| shard.unreadable_record_count).sum()
@@ -129,6 +154,11 @@ impl PeerStatus {
     /// Whether the directory lists the peer, its links are open and it serves all its seats.
     pub fn is_ready(&self) -> bool {
         self.peer_id.is_some() && self.is_connected && self.is_serving
+    }
+
+    /// Whether the directory lists the peer, and one of its links is closed.
+    pub fn lacks_link(&self) -> bool {
+        self.peer_id.is_some() && !self.is_connected
     }
 
     /// Whether the process is paused, waits for its disk or cannot replace its status file.
@@ -163,6 +193,8 @@ pub struct SharedStatus {
     status: Arc<Mutex<PeerStatus>>,
     /// The [`DiskThread`]s that have made progress since the last heartbeat.
     progress_mask: Arc<AtomicU8>,
+    /// Independent of the heartbeat, which a blocked status file also stops.
+    pub(crate) watchdog: Arc<Watchdog>,
 }
 
 impl SharedStatus {
@@ -177,6 +209,7 @@ impl SharedStatus {
         let file = Self::default();
         file.update_status(|status| {
             status.pid = std::process::id();
+            status.pid_namespace_id = read_pid_namespace_id();
             status.heartbeat_uptime_s = read_heartbeat_uptime_s();
         });
         let source = file.clone();
@@ -209,12 +242,11 @@ impl SharedStatus {
     /// Records one iteration of the event loop of `thread`.
     pub(crate) fn record_progress(&self, thread: DiskThread) {
         self.progress_mask.fetch_or(thread as u8, Ordering::Relaxed);
+        self.watchdog.record_progress(thread);
     }
 
     fn update_heartbeat(&self) {
-        let full_mask = DiskThread::Directory as u8 | DiskThread::Storage as u8;
-        if self.progress_mask.load(Ordering::Relaxed) == full_mask {
-            self.progress_mask.store(0, Ordering::Relaxed);
+        if DiskThread::take_full_mask(&self.progress_mask) {
             let uptime_s = read_heartbeat_uptime_s();
             self.update_status(|status| status.heartbeat_uptime_s = uptime_s);
         }
@@ -229,6 +261,10 @@ impl SharedStatus {
     pub(crate) fn update_status<T>(&self, update: impl FnOnce(&mut PeerStatus) -> T) -> T {
         update(&mut self.status.lock().expect("no update panics"))
     }
+}
+
+fn read_pid_namespace_id() -> Option<u64> {
+    fs::metadata("/proc/self/ns/pid").ok().map(|metadata| metadata.ino())
 }
 
 /// Rounds down, so that an idle peer writes its status once in [`HEARTBEAT_INTERVAL_S`].

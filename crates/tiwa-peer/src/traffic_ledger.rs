@@ -46,6 +46,13 @@ impl TrafficLedger {
         Ok(Self { path, daily_bytes, charged_bytes: 0 })
     }
 
+    /// Returns the traffic that counts against the cap. Without `network_time_ms`, the month ends no
+    /// earlier than the latest charge, because the wall clock may be slow.
+    pub fn sum_monthly_bytes(&self, network_time_ms: Option<u64>) -> u64 {
+        let latest_day = self.daily_bytes.keys().last().filter(|_| network_time_ms.is_none());
+        self.sum_recent_bytes(get_current_day(network_time_ms).max(*latest_day.unwrap_or(&0)))
+    }
+
     /// Sums `current_day` and the 31 before it. Later days count too, in case the clock went back.
     pub fn sum_recent_bytes(&self, current_day: u64) -> u64 {
         let recent_days = self.daily_bytes.range(current_day.saturating_sub(DAYS_PER_MONTH)..);

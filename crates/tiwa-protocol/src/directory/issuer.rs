@@ -7,7 +7,10 @@ use tiwa_crypto::{
     signature::VerifyingKey,
 };
 
-use super::{Directory, PeerId, Role};
+use super::{
+    Directory, PeerId, Role,
+    extension::{ExtensionRow, TableId},
+};
 
 /// The issuer and its standbys.
 pub const MAX_ISSUER_COUNT: usize = 4;
@@ -48,9 +51,28 @@ impl Directory {
         (peer.role == Role::Storage && peer.is_reachable()).then_some(peer_id)
     }
 
-    /// Returns the first reachable issuer, which is the only one that signs.
+    /// Returns the first reachable issuer that has not failed, which is the only one that signs.
     pub fn find_active_issuer(&self) -> Option<(PeerId, &IssuerInfo)> {
-        self.issuers().iter().find_map(|issuer| Some((self.find_issuer_peer(issuer)?, issuer)))
+        (self.issuers().iter())
+            .filter_map(|issuer| Some((self.find_issuer_peer(issuer)?, issuer)))
+            .find(|&(peer_id, _)| !self.is_issuer_failed(peer_id))
+    }
+
+    /// Whether the peer has stated that it cannot sign storage tokens.
+    pub fn is_issuer_failed(&self, peer_id: PeerId) -> bool {
+        self.extensions.get_row(TableId::FailedIssuers, peer_id.0).is_some()
+    }
+
+    pub(super) fn set_issuer_failed(&mut self, peer_id: PeerId, is_failed: bool) {
+        if is_failed {
+            self.insert_extension_row(
+                TableId::FailedIssuers,
+                peer_id.0,
+                ExtensionRow::FailedIssuer,
+            );
+        } else {
+            self.extensions.remove_row(TableId::FailedIssuers, peer_id.0, self.header.number);
+        }
     }
 
     /// Whether the peer with `identity_key` is the issuer or a standby.

@@ -6,6 +6,7 @@ use super::cell::{CELL_BYTES, CellBody, CircuitId, FailureReason, MAX_CELLS_PER_
 use crate::{
     directory::{AuthorityProof, PeerId, SyncRequest},
     placement::ShardId,
+    token::IssuerFault,
 };
 
 /// Upper bound on the length of an encoded [`AccessMessage`] about a circuit.
@@ -56,6 +57,10 @@ pub struct PeerHealth {
     pub incarnation: Option<u32>,
     /// Whether all its overlay links to reachable peers are open.
     pub is_connected: bool,
+    /// Whether a thread that uses its disk makes no progress.
+    pub is_stalled: bool,
+    /// Why it cannot sign storage tokens, if it is an issuer.
+    pub issuer_fault: Option<IssuerFault>,
     /// Whether it votes only after the next recovery of the directory.
     pub has_stopped_voting: bool,
     /// Its shards that have unconfirmed records until earlier members return or are abandoned.

@@ -29,6 +29,21 @@ pub trait IssuerLedger {
     fn set_counters(&mut self, counters: &[(Digest, u32)]) -> Result<(), StoreError>;
 }
 
+/// Why a peer that the groups have named as an issuer cannot sign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum IssuerFault {
+    /// The key file is missing, inaccessible or damaged.
+    #[error("its issuer.key is missing or unreadable; restore it, or decide `set-issuers`")]
+    UnreadableKey,
+    /// The key file holds other keys than the directory lists.
+    #[error("its issuer.key differs from the listed key; restore it, or decide `set-issuers`")]
+    WrongKey,
+    /// The ledger failed.
+    #[error("its ledger cannot be read or written; check data_dir/issuer and its disk")]
+    FailedLedger,
+}
+
 /// An issuer's private keys.
 ///
 /// With a single key, a voucher could be exchanged for another voucher any number of times, and a
@@ -71,7 +86,8 @@ impl IssuerKeys {
         if !is_active {
             return Ok(Err(IssuerRefusal::Unavailable));
         }
-        let Some((account_key, quota)) = verify_payment(&request.payment, directory) else {
+        let Some((account_key, quota)) = verify_payment(ledger, &request.payment, directory)?
+        else {
             return Ok(Err(IssuerRefusal::InvalidPayment));
         };
         let key = match request.payment {
@@ -93,17 +109,27 @@ impl IssuerKeys {
 }
 
 /// Returns the ledger key and the quota of a valid `payment`.
-fn verify_payment(payment: &Payment, directory: &Directory) -> Option<(Digest, u32)> {
-    match payment {
+fn verify_payment(
+    ledger: &mut impl IssuerLedger,
+    payment: &Payment,
+    directory: &Directory,
+) -> Result<Option<(Digest, u32)>, StoreError> {
+    Ok(match payment {
         Payment::Invitation(invitation) => {
-            invitation.verify(directory).ok().map(|()| (invitation.compute_id(), invitation.quota))
+            let account_key = invitation.compute_id();
+            // A charged invitation was verified under the group's key of that time, and only its
+            // holders know the random serial.
+            let is_valid = invitation.verify(directory).is_ok()
+                || (directory.get_group(invitation.group).is_ok()
+                    && ledger.get_counter(&account_key)? > 0);
+            is_valid.then_some((account_key, invitation.quota))
         }
         Payment::Voucher { serial, signature } => (directory.issuers().iter())
             .any(|issuer| {
                 issuer.voucher_key.verify_value(VOUCHER_DOMAIN, serial, signature).is_ok()
             })
             .then(|| (hash_value(VOUCHER_DOMAIN, serial), 1)),
-    }
+    })
 }
 
 /// Returns the number of messages to sign, and what then remains of `quota`.

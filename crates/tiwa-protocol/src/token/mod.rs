@@ -9,7 +9,7 @@ mod message;
 mod wallet;
 
 pub use invitation::{Invitation, MalformedInvitation};
-pub use issuer::{IssuerKeys, IssuerLedger};
+pub use issuer::{IssuerFault, IssuerKeys, IssuerLedger};
 pub use message::{
     IssuedBatch, IssuerRefusal, IssuerReply, IssuerRequest, MAX_BATCH_SIZE, Payment, StorageToken,
 };

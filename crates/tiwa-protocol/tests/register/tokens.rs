@@ -259,3 +259,28 @@ fn invitation_code_survives_wrapping_and_capitals_but_not_a_lost_character() {
         assert_eq!(Invitation::from_code(text).unwrap_err(), MalformedInvitation);
     }
 }
+
+#[test]
+fn invitation_in_use_survives_the_replacement_of_its_group_key() {
+    let mut issuers = Issuers::new();
+    let mut wallet = issuers.create_wallet(MAX_BATCH_SIZE as u32 + 1);
+    assert_eq!(issuers.withdraw_batch(&mut wallet), (MAX_BATCH_SIZE, 1));
+    let key = SigningKey::from_secret(&Secret::from_bytes([1; 32])).verifying_key();
+    let group = Group { key, ..issuers.directory.groups()[0].clone() };
+    let mut decision =
+        GroupDecision::new(&issuers.directory, ParameterChange::SetGroup(GroupId(0), group));
+    for (group_id, seed) in (0..).map(GroupId).zip(&issuers.network.group_seeds) {
+        let group_key = SigningKey::from_secret(seed);
+        decision.add_signature(issuers.directory.network_id(), group_id, &group_key);
+    }
+    issuers.directory =
+        issuers.directory.apply_entries(&[Entry::GroupDecision(decision)], 1).unwrap();
+
+    let pending = wallet.plan_withdrawal().unwrap().build_request(&issuers.get_info(0)).unwrap();
+    let reply = issuers.send_request(0, &pending.request);
+    assert!(reply.is_ok(), "the invitation in use got {reply:?}");
+    let unused_wallet = issuers.create_wallet(1);
+    let withdrawal = unused_wallet.plan_withdrawal().unwrap();
+    let request = withdrawal.build_request(&issuers.get_info(0)).unwrap().request;
+    assert_eq!(issuers.send_request(0, &request), Err(IssuerRefusal::InvalidPayment));
+}

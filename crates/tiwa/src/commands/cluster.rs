@@ -185,6 +185,7 @@ async fn remove_peer(
             directory.get_peer(peer_id).is_none_or(|peer| peer.status == PeerStatus::Removed),
             "peer {index} stopped before it had left; run `tiwa cluster up` and repeat this command"
         );
+        cluster.verify_erasure(index)?;
     } else if !session.is_confirmed {
         ask_confirmation(&format!("Delete the shares of peer {index} without a handoff?"))?;
     }

@@ -202,7 +202,11 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             "unavailable",
             "check the network connection and run the same command again; retrying is safe",
         ),
-        _ if matches!(error.downcast_ref(), Some(PeerError::Departed(_))) => {
+        _ if matches!(
+            error.downcast_ref(),
+            Some(PeerError::Departed(_) | PeerError::Superseded)
+        ) =>
+        {
             return Failure { exit_code: EXIT_DEPARTED, kind: "departed", hint: None };
         }
         _ if error.is::<UsageError>() => {

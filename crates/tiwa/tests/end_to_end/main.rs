@@ -5,5 +5,4 @@ mod backward_compatibility;
 mod browser;
 mod churn;
 mod command_line;
-mod known_issues;
 mod operators;

@@ -16,6 +16,7 @@ use tiwa_protocol::{
     directory::{Directory, GroupId, LinkRate, MIN_SPARE_AUTHORITY_COUNT, PeerId, Role},
     overlay::PeerHealth,
     placement::{QUORUM, ShardId},
+    token::IssuerFault,
 };
 use tokio::time::{Instant, sleep};
 
@@ -62,8 +63,11 @@ struct NetworkHealth {
     max_link_rate: LinkRate,
     min_protocol_version: u32,
     requires_tokens: bool,
-    /// In order of priority. `None` for one that is unreachable.
+    /// In order of priority. `None` for one that is unreachable or cannot sign.
     issuers: Vec<Option<PeerId>>,
+    failed_issuers: BTreeMap<PeerId, IssuerFault>,
+    /// Peers that answer, but wait for their disks. They count as unreachable.
+    stalled_peers: Vec<PeerId>,
     authority_count: usize,
     authority_quorum: usize,
     unreachable_authorities: Vec<PeerId>,
@@ -119,6 +123,10 @@ impl NetworkHealth {
         is_advancing: bool,
         answers: &BTreeMap<PeerId, PeerHealth>,
     ) -> Self {
+        let mut answers = answers.clone();
+        let stalled_peers: Vec<_> =
+            answers.extract_if(.., |_, it| it.is_stalled).map(|(id, _)| id).collect();
+        let answers = &answers;
         let authorities = directory.get_authorities();
         let unreachable_authorities: Vec<_> = authorities
             .members
@@ -160,8 +168,17 @@ impl NetworkHealth {
             }
         }
         degraded_shards.sort_by_key(|shard| shard.live_member_count);
+        let failed_issuers: BTreeMap<_, _> = (directory.issuers().iter())
+            .filter_map(|issuer| directory.find_issuer_peer(issuer))
+            .filter_map(|id| Some((id, answers.get(&id)?.issuer_fault?)))
+            .collect();
+        let can_sign = |id: &PeerId| {
+            answers.contains_key(id)
+                && !failed_issuers.contains_key(id)
+                && !directory.is_issuer_failed(*id)
+        };
         let issuers: Vec<_> = (directory.issuers().iter())
-            .map(|issuer| directory.find_issuer_peer(issuer).filter(|id| answers.contains_key(id)))
+            .map(|issuer| directory.find_issuer_peer(issuer).filter(can_sign))
             .collect();
         let live_guard_count = (directory.iter_peers_with_role(Role::Guard))
             .filter(|&(peer_id, peer)| live_peers.contains(&(peer_id, peer.incarnation)))
@@ -178,6 +195,7 @@ impl NetworkHealth {
             && unreachable_authorities.is_empty()
             && issuers.iter().all(Option::is_some)
             && live_guard_count > 0
+            && stalled_peers.is_empty()
             && disconnected_peers.is_empty()
             && unconfirmed_shards.is_empty()
             && unrepairable_shards.is_empty()
@@ -195,6 +213,8 @@ impl NetworkHealth {
             max_link_rate: directory.get_link_rate_range()[1],
             requires_tokens: directory.requires_tokens(),
             issuers,
+            failed_issuers,
+            stalled_peers,
             min_protocol_version: directory.min_protocol_version(),
             authority_count: authorities.members.len(),
             authority_quorum: authorities.get_quorum(),
@@ -222,13 +242,14 @@ impl NetworkHealth {
         }
     }
 
-    fn has_recovered(&self, group_id: Option<GroupId>) -> bool {
+    fn has_recovered(&self, group_id: Option<GroupId>) -> Result<bool> {
         let Some(group) = group_id.map(|group_id| &self.groups[usize::from(group_id.0)]) else {
-            return self.state == NetworkState::Healthy;
+            return Ok(self.state == NetworkState::Healthy);
         };
-        self.state != NetworkState::Stalled
+        ensure!(group.quota > 0, "the group {:?} has been removed from the network", group.name);
+        Ok(self.state != NetworkState::Stalled
             && group.unreachable_peer_count == 0
-            && group.unserved_seat_count == 0
+            && group.unserved_seat_count == 0)
     }
 
     fn describe_issuers(&self) -> String {
@@ -236,7 +257,7 @@ impl NetworkHealth {
         match reachable.next() {
             Some(peer_id) => format!("peer {peer_id}; reachable standbys: {}", reachable.count()),
             None if self.requires_tokens => {
-                "none is reachable, so new records are refused; decide `set-issuers`".to_owned()
+                "none can sign, so new records are refused; decide `set-issuers`".to_owned()
             }
             None => "none; anyone may create records".to_owned(),
         }
@@ -244,9 +265,11 @@ impl NetworkHealth {
 
     fn format_warnings(&self) -> String {
         let disconnected: Vec<_> = self.disconnected_peers.iter().map(|id| id.0).collect();
+        let stalled: Vec<_> = self.stalled_peers.iter().map(|id| id.0).collect();
         let warnings = [
             (self.state == NetworkState::Stalled, "no epoch is made and nothing is repaired; if the missing authorities will not return, run `tiwa network recover`".to_owned()),
             (self.live_guard_count == 0, "no guard is live, so no user can connect".to_owned()),
+            (!stalled.is_empty(), format!("peers {stalled:?} wait for their disks; if that lasts, other peers take their seats")),
             (!disconnected.is_empty(), format!("peers {disconnected:?} lack a link; if that lasts, a firewall blocks UDP at one end")),
             (!self.unconfirmed_shards.is_empty(), format!("{} shards have unconfirmed records; if their missing members will not return, decide `abandon-shards`", self.unconfirmed_shards.len())),
             (!self.unrepairable_shards.is_empty(), format!("{} shards have records with under {THRESHOLD} fragments; start the peers that have stopped or left, which keep theirs", self.unrepairable_shards.len())),
@@ -257,7 +280,13 @@ impl NetworkHealth {
         let rollbacks = (self.rollbacks.iter())
             .map(|&(start_ms, end_ms)| describe_data_loss(DataLoss::Rollback { start_ms, end_ms }));
         let warnings = warnings.into_iter().filter_map(|(applies, text)| applies.then_some(text));
-        warnings.chain(rollbacks).map(|text| format!("Warning: {text}.\n")).collect()
+        let issuer_warnings = (self.failed_issuers.iter())
+            .map(|(peer_id, fault)| format!("peer {peer_id} issues no storage token: {fault}"));
+        warnings
+            .chain(issuer_warnings)
+            .chain(rollbacks)
+            .map(|text| format!("Warning: {text}.\n"))
+            .collect()
     }
 
     fn format_text(&self) -> String {
@@ -378,12 +407,31 @@ pub async fn report_status(arguments: StatusArguments) -> Result<Report> {
     loop {
         let health = measure_health(&mut directory).await;
         let text = health.format_text();
-        if timeout_s.is_none() || health.has_recovered(group_id) {
+        if timeout_s.is_none() || health.has_recovered(group_id)? {
             return Ok(Report { text, json: serde_json::to_value(health)? });
         }
         ensure!(
             Instant::now() < deadline,
             NetworkUnavailable(format!("the timeout of --wait has expired\n{text}"))
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiwa_protocol::directory::generate_local_network;
+
+    use super::*;
+
+    #[test]
+    fn wait_for_a_removed_group_fails() {
+        let addresses = ["192.0.2.1:7400".parse().unwrap(); 12];
+        let network = generate_local_network(&addresses, LinkRate::default(), &mut rand::rng());
+        let directory = network.genesis.verify().unwrap();
+        let mut health = NetworkHealth::new(&directory, true, &BTreeMap::new());
+        health.groups[0] = GroupHealth { quota: 1, ..GroupHealth::default() };
+        assert!(health.has_recovered(Some(GroupId(0))).unwrap());
+        health.groups[0].quota = 0;
+        assert!(health.has_recovered(Some(GroupId(0))).is_err());
     }
 }

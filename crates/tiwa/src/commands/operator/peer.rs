@@ -13,11 +13,11 @@ use nix::{
 };
 use serde_json::json;
 use tiwa_peer::{
-    PeerConfig, PeerStatus, ResourceUsage, count_stored_configurations, is_peer_running,
-    read_network_file, read_status,
+    MISSING_LINK_REASON, PeerConfig, PeerStatus, ResourceUsage, count_stored_configurations,
+    is_peer_running, read_network_file, read_status,
 };
 use tiwa_protocol::{
-    directory::{self, Directory},
+    directory::{self, Directory, PeerId},
     placement::compute_target_configuration,
 };
 use tokio::time::{Instant, sleep};
@@ -36,6 +36,11 @@ use crate::commands::{
 use crate::directory_client::{DirectoryClient, NetworkUnavailable};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Longer than a peer without seats waits until it may erase its shares.
+const HANDOFF_TIMEOUT: Duration = Duration::from_secs(900);
+const SUCCESSOR_CHECK_INTERVAL: Duration = Duration::from_secs(20);
+const NO_SUCCESSOR_REASON: &str =
+    "no other peer can take this peer's seats; ask a partner group to admit one first";
 const STALL_REASON: &str = "the process is paused, or its disk is hung, full or read-only";
 const FORK_REASON: &str = "other peers were rolled back, and their log has lost epochs that this peer \
     holds; keep its files and tell your partner group, which may ask you to run `tiwa peer rejoin`";
@@ -177,7 +182,13 @@ fn build_status_report(
         "stalled" => Some(STALL_REASON.to_owned()),
         "forked" => Some(FORK_REASON.to_owned()),
         _ => status.and_then(|status| {
-            status.refusal.clone().or(status.departure_cause.map(|cause| cause.to_string()))
+            let issuer_reason = status
+                .issuer_fault
+                .map(|fault| format!("the peer issues no storage token: {fault}"));
+            let lacks_link = state == "connecting" && status.lacks_link();
+            (status.refusal.clone().or(status.departure_cause.map(|cause| cause.to_string())))
+                .or(issuer_reason)
+                .or(lacks_link.then(|| MISSING_LINK_REASON.to_owned()))
         }),
     };
     let mut text = format!("State: {state}\n");
@@ -192,10 +203,6 @@ fn build_status_report(
     }
     if status.is_some_and(|status| status.has_stopped_voting) {
         text += "Warning: the peer has stopped voting; unless a recovery follows, replace it\n";
-    }
-    if state == "connecting" && status.is_some_and(|status| !status.is_connected) {
-        text +=
-            "Warning: a link to another peer is closed; if that lasts, check that UDP is open\n";
     }
     text += &format!("Address: {}\n", config.get_advertised_address());
     if let Some(status @ PeerStatus { peer_id: Some(peer_id), role: Some(role), .. }) = status {
@@ -236,16 +243,14 @@ fn build_status_report(
 }
 
 fn delete_directory_log(config_path: &Path, session: &Session) -> Result<Report> {
-    let path = PeerConfig::load(config_path)?.get_directory_log_path();
+    let config = PeerConfig::load(config_path)?;
     ensure!(!is_peer_running(config_path)?, "the peer is running; stop it first");
     if !session.is_confirmed {
         ask_confirmation(
             "The peer will erase its shares from handoffs that the others have lost. Rejoin?",
         )?;
     }
-    if path.exists() {
-        std::fs::remove_dir_all(&path).with_context(|| format!("cannot delete {path:?}"))?;
-    }
+    config.reset_directory_log()?;
     print_progress("Start the peer again.");
     Ok(Report::from_json(json!({ "state": "down" })))
 }
@@ -264,26 +269,14 @@ async fn leave_network(config_path: &Path, session: &Session) -> Result<Report> 
         (!is_removed || directory.get_seat_count(peer_id) > 0).then_some(peer_id)
     };
     let mut directory = fetch_directory(&config).await?;
-    if let Some(peer_id) = find_peer_id(&directory)
-        && let Some(shard) = directory.iter_seated_shards(peer_id).next()
-    {
-        let successors = compute_target_configuration(&directory, shard, &[peer_id]);
-        ensure!(
-            successors.find_member_index(peer_id).is_none(),
-            "no other peer can take this peer's seats; ask a partner group to admit one first"
-        );
-    }
+    ensure!(
+        find_peer_id(&directory).is_none_or(|peer_id| has_successors(&directory, peer_id)),
+        "{NO_SUCCESSOR_REASON}"
+    );
     if !session.is_confirmed {
         ask_confirmation("Hand off all seats and leave the network?")?;
     }
-    let (state, status) = read_state(config_path)?;
-    ensure!(state != "stalled", "the peer cannot hand off its seats: {STALL_REASON}");
-    if let Some(status) = status {
-        ensure!(status.pid > 0, "the status file of {config_path:?} has no process ID");
-        kill(Pid::from_raw(status.pid.try_into()?), Signal::SIGUSR1)
-            .context("cannot signal the peer; run this command as the peer's user")?;
-        print_progress("The peer is leaving. It continues if this command is interrupted.");
-        wait_until_down(config_path).await?;
+    if drain_process(&config, config_path).await? {
         directory = fetch_directory(&config).await?;
     }
     ensure!(
@@ -300,13 +293,49 @@ async fn leave_network(config_path: &Path, session: &Session) -> Result<Report> 
     Ok(Report::from_json(json!({ "state": "left" })))
 }
 
-async fn wait_until_down(config_path: &Path) -> Result<()> {
-    let mut printed_count = None;
-    while let Some(PeerStatus { seat_count, .. }) = read_status(config_path)? {
-        if printed_count.replace(seat_count) != Some(seat_count) {
-            print_progress(&format!("Seats to hand off: {seat_count}"));
+fn has_successors(directory: &Directory, peer_id: PeerId) -> bool {
+    directory.iter_seated_shards(peer_id).next().is_none_or(|shard| {
+        let successors = compute_target_configuration(directory, shard, &[peer_id]);
+        successors.find_member_index(peer_id).is_none()
+    })
+}
+
+/// Asks the peer's process to leave, and waits until it has ended. Returns false if none ran.
+async fn drain_process(config: &PeerConfig, config_path: &Path) -> Result<bool> {
+    let (mut signalled_pid, mut printed_count) = (None, None);
+    let (mut progressed_at, mut checked_at) = (Instant::now(), Instant::now());
+    loop {
+        let (state, status) = read_state(config_path)?;
+        ensure!(state != "stalled", "the peer cannot hand off its seats: {STALL_REASON}");
+        let Some(status) = status else { return Ok(signalled_pid.is_some()) };
+        // A process that has replaced the first one may not know of the request.
+        if signalled_pid.replace(status.pid) != Some(status.pid) {
+            kill(Pid::from_raw(status.get_local_pid()?.try_into()?), Signal::SIGUSR1)
+                .context("cannot signal the peer; run this command as the peer's user")?;
+            print_progress("The peer is leaving. It continues if this command is interrupted.");
+        }
+        if printed_count.replace(status.seat_count) != Some(status.seat_count) {
+            print_progress(&format!("Seats to hand off: {}", status.seat_count));
+            progressed_at = Instant::now();
+        }
+        ensure!(
+            progressed_at.elapsed() < HANDOFF_TIMEOUT,
+            NetworkUnavailable(format!(
+                "the peer has handed off no seat for {} s, and keeps trying",
+                HANDOFF_TIMEOUT.as_secs()
+            ))
+        );
+        // Another peer may have started to leave at the same time.
+        if progressed_at.max(checked_at).elapsed() >= SUCCESSOR_CHECK_INTERVAL {
+            if let (Some(peer_id), Ok(directory)) = (status.peer_id, fetch_directory(config).await)
+            {
+                ensure!(
+                    has_successors(&directory, peer_id),
+                    "{NO_SUCCESSOR_REASON}; the peer keeps serving until then"
+                );
+            }
+            checked_at = Instant::now();
         }
         sleep(POLL_INTERVAL).await;
     }
-    Ok(())
 }

@@ -1,10 +1,12 @@
 //! Volunteers and partner groups, who run the commands of their guides on separate machines.
 
 mod founding;
+mod hung_disk;
 mod lifecycle;
 mod machine;
 mod manual;
 mod monitoring_faults;
+mod peer_startup;
 mod recovery;
 mod tokens;
 mod volunteer;

@@ -1,13 +1,14 @@
 //! One peer process whose log, status files or metrics address fail.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::Write,
     net::{TcpListener, TcpStream},
     os::{fd::OwnedFd, unix::net::UnixStream},
     path::PathBuf,
     process::{Child, Command},
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use bytesize::ByteSize;
@@ -158,4 +159,22 @@ fn peer_acquires_its_status_lock_and_metrics_address_once_they_are_free() {
     peer.wait_for_heartbeats();
     drop(listener);
     wait_until("the peer serves metrics", || TcpStream::connect(address).is_ok());
+}
+
+/// At the founding link rates, the reserve for a departure exceeds the remaining 100 GB. A ledger
+/// that ends 30 days ahead is what a slow clock shows.
+#[test]
+fn peer_within_its_traffic_cap_starts_with_any_clock() {
+    const DAILY_BYTES: u64 = 183 * bytesize::GB;
+    for clock_lag_days in [0, 30] {
+        let cap = ByteSize(32 * DAILY_BYTES + 100 * bytesize::GB);
+        let mut peer = Peer::create(|config| config.max_monthly_traffic = Some(cap));
+        let last_day = UNIX_EPOCH.elapsed().unwrap().as_secs() / 86_400 + clock_lag_days;
+        let ledger: BTreeMap<_, _> = (0..40).map(|age| (last_day - age, DAILY_BYTES)).collect();
+        let text = serde_json::to_string(&ledger).unwrap();
+        fs::write(peer.config_path.with_extension("traffic"), text).unwrap();
+        let _reader = peer.start_with_blocked_output();
+        peer.wait_for_heartbeats();
+        peer.terminate_process();
+    }
 }

@@ -16,7 +16,11 @@ use super::{
 use crate::command_line::support::CommandAssertions;
 
 /// The volunteer leaves on request, for each of her traffic caps, and after a revocation.
-pub fn join_and_leave(coordinator: &Machine, administrator: &Machine, load: &Load) {
+pub fn join_and_leave(
+    coordinator: &Machine,
+    [administrator, other_administrator]: [&Machine; 2],
+    load: &Load,
+) {
     let addresses = allocate_loopback_addresses(3).unwrap();
     let (mut volunteer, metrics_address) = (Machine::new(addresses[0].listen), addresses[1].listen);
     coordinator.send_file("network.toml", &volunteer, "network.toml");
@@ -45,11 +49,18 @@ pub fn join_and_leave(coordinator: &Machine, administrator: &Machine, load: &Loa
     volunteer.follow_guide("tiwa peer leave").expect_json(0);
     assert_eq!(get_listed_state(), "absent");
     volunteer.expect_peer_exit(0);
+    // A former peer can return, so its group must find it with only a restored `group.key`.
+    std::fs::remove_dir_all(administrator.get_path("group/admitted")).unwrap();
+    assert_eq!(get_listed_state(), "absent");
+    volunteer.send_file("join-request.toml", other_administrator, "join-request.toml");
+    other_administrator.follow_guide("tiwa group admit").expect_error(1, "another group");
+    let mut revocation = other_administrator.follow_guide("tiwa group revoke");
+    revocation.env("IDENTITY_KEY", &identity_key).expect_error(1, "belongs to the group");
 
     for (old_cap, cap, expected_text) in [
         ("40 TB", "1 TB", "lowest link rate needs"),
         ("40 TB", "600 MB", "is used up"),
-        ("mbit_s = 100", "mbit_s = 25", "highest link rate needs"),
+        ("mbit_s = 300", "mbit_s = 25", "highest link rate needs"),
     ] {
         volunteer.edit_file("peer.toml", old_cap, cap);
         volunteer.start_peer();

@@ -15,7 +15,7 @@ use nix::{
 use serde_json::json;
 use tiwa::commands::failure::classify_error;
 use tiwa_crypto::hash::Digest;
-use tiwa_peer::{PeerConfig, PeerError, compute_min_bandwidth_cap, read_status};
+use tiwa_peer::{PeerConfig, PeerError, PeerStatus, compute_min_bandwidth_cap, read_status};
 use tiwa_protocol::directory::{LinkRate, generate_local_network};
 
 use crate::command_line::support::{EXECUTABLE, TestNetwork};
@@ -46,7 +46,6 @@ fn run_peer_startup(config_path: &Path) -> String {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the peer silently created a new store")]
 fn peer_reports_that_its_data_directory_has_become_empty() {
     let network = TestNetwork::create();
     let config_path = get_config_path(&network);
@@ -60,22 +59,17 @@ fn peer_reports_that_its_data_directory_has_become_empty() {
     let is_reported = log.contains("store") || log.contains("data");
     assert!(
         is_reported || !config.get_store_path().exists(),
-        "known issue: the peer silently created a new store: {log}"
+        "the peer silently created a new store: {log}"
     );
 }
 
 #[test]
-#[should_panic(expected = "known issue: the systemd unit restarts exit code 1")]
 fn peer_with_a_duplicate_identity_exits_with_a_code_that_is_not_restarted() {
     let exit_code = classify_error(&PeerError::Superseded.into()).exit_code;
-    assert!(
-        matches!(exit_code, 0 | 6),
-        "known issue: the systemd unit restarts exit code {exit_code}"
-    );
+    assert!(matches!(exit_code, 0 | 6), "the systemd unit restarts exit code {exit_code}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: the status is unreadable: missing field")]
 fn status_of_a_running_peer_of_the_first_release_is_readable() {
     let directory = tempfile::tempdir().unwrap();
     let config_path = directory.path().join("peer.toml");
@@ -91,13 +85,12 @@ fn status_of_a_running_peer_of_the_first_release_is_readable() {
     fs::write(config_path.with_extension("status"), status.to_string()).unwrap();
     let result = read_status(&config_path);
     if let Err(PeerError::File { reason, .. }) = &result {
-        panic!("known issue: the status is unreadable: {reason}");
+        panic!("the status is unreadable: {reason}");
     }
     assert_eq!(result.unwrap().unwrap().epoch, 7);
 }
 
 #[test]
-#[should_panic(expected = "known issue: the guide's --max-bandwidth")]
 fn bandwidth_cap_of_the_guide_suffices_at_the_default_link_rates() {
     let guide = include_str!("../../../../../docs/volunteers.md");
     let mut words = guide.split_whitespace().skip_while(|&word| word != "--max-bandwidth");
@@ -108,6 +101,39 @@ fn bandwidth_cap_of_the_guide_suffices_at_the_default_link_rates() {
     let min_mbit_s = compute_min_bandwidth_cap(&network.genesis.verify().unwrap());
     assert!(
         cap_mbit_s >= min_mbit_s,
-        "known issue: the guide's --max-bandwidth {cap_mbit_s} is below the required {min_mbit_s}"
+        "the guide's --max-bandwidth {cap_mbit_s} is below the required {min_mbit_s}"
     );
+}
+
+#[test]
+fn endless_file_gets_a_short_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_command = |arguments: &str| {
+        let mut command = Command::new(EXECUTABLE);
+        command.args(arguments.split(' ')).current_dir(&directory).output().unwrap()
+    };
+    assert!(run_command("group init name").status.success());
+    let output = run_command("group admit /dev/zero --output credential.toml");
+    assert_eq!(output.status.code(), Some(1));
+    assert!(output.stderr.len() < 1000, "the error has {} bytes", output.stderr.len());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("exceeds"));
+}
+
+#[test]
+fn process_id_of_another_pid_namespace_is_not_signalled() {
+    let network = TestNetwork::create();
+    let config_path = get_config_path(&network);
+    let mut bystander = Command::new("sleep").arg("60").spawn().unwrap();
+    let lock = File::create(config_path.with_extension("status.lock")).unwrap();
+    lock.lock().unwrap();
+    let status =
+        PeerStatus { pid: bystander.id(), pid_namespace_id: Some(1), ..Default::default() };
+    fs::write(config_path.with_extension("status"), json!(status).to_string()).unwrap();
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["cluster", "remove", "12", "--kill", "--yes", "--dir"]);
+    let output = command.arg(network.cluster.network_path().parent().unwrap()).output().unwrap();
+    drop(lock);
+    assert!(bystander.try_wait().unwrap().is_none(), "an unrelated process was signalled");
+    bystander.kill().and_then(|()| bystander.wait()).unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("PID namespace"), "{output:?}");
 }

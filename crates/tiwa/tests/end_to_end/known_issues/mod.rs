@@ -1,4 +1,0 @@
-//! Expected failures. Only the assertion of a broken promise has a `known issue` message.
-
-mod input;
-mod peer;
