@@ -4,7 +4,9 @@ Found by a model tester. After the scan of `init --recover` had failed, `ls` lis
 
 **Cause.** Only that scan stored which content the device had recovered.
 
-**Fix.** The scan first creates the file `recovery-pending`. The first listing that succeeds stores the content's digests, and removes it.
+**Fix.** The scan first creates the file `recovery-pending`. Each listing then stores the digests of the records that the device did not know, and the first that succeeds removes the file.
+
+The first fix stored those of all records. A model tester showed that `ls` then let `rm` delete another device's later, unread version of a record that this device had read.
 
 **Test.** `listing_completes_a_failed_recovery`.
 

@@ -8,7 +8,10 @@ use std::{
 use serde::Serialize;
 use tiwa_crypto::hash::Digest;
 
-use super::{ReleaseTerms, Vault, VaultError, index::ContentSummary};
+use super::{
+    RecordInfo, ReleaseTerms, Vault, VaultError,
+    index::{ContentSummary, Index},
+};
 
 /// Holds the digest of each record's content at recovery, by record index.
 const RECOVERED_FILE_NAME: &str = "recovered";
@@ -74,17 +77,29 @@ impl Vault {
         self.state.store_cache(PENDING_RECOVERY_FILE_NAME, &true)
     }
 
-    /// Stores the digests of the cached records, if a recovery is pending. It follows a listing.
-    pub(super) fn complete_recovery(&self) -> Result<(), VaultError> {
-        if !self.state.load_cache::<bool>(PENDING_RECOVERY_FILE_NAME)? {
-            return Ok(());
-        }
-        let index = self.state.load_index()?;
-        let digests: BTreeMap<_, _> = (index.records.iter())
-            .filter_map(|(&record_index, record)| Some((record_index, record.as_content()?.digest)))
-            .collect();
-        self.state.update_cache(RECOVERED_FILE_NAME, |stored| digests.clone_into(stored))?;
-        self.state.remove_file(PENDING_RECOVERY_FILE_NAME)
+    /// Like [`Self::refresh_and_list`]. While a recovery is pending, the records that this device did
+    /// not know count as recovered. A later version of a known one is another device's change.
+    pub(super) async fn list_and_recover(
+        &self,
+        record_indexes: Vec<u64>,
+    ) -> Result<Vec<RecordInfo>, VaultError> {
+        let is_pending: bool = self.state.load_cache(PENDING_RECOVERY_FILE_NAME)?;
+        let earlier_index = is_pending.then(|| self.state.load_index()).transpose()?;
+        let result = self.refresh_and_list(record_indexes).await;
+        let Some(earlier_index) = earlier_index else { return result };
+        let mut index = self.state.load_index()?;
+        index.records.retain(|record_index, _| !earlier_index.records.contains_key(record_index));
+        self.store_recovered_digests(&index)?;
+        let records = result?;
+        self.state.remove_file(PENDING_RECOVERY_FILE_NAME).map(|()| records)
+    }
+
+    pub(super) fn store_recovered_digests(&self, index: &Index) -> Result<(), VaultError> {
+        let digests = (index.records.iter()).filter_map(|(&record_index, record)| {
+            Some((record_index, record.as_content()?.digest))
+        });
+        let add_digests = |stored: &mut BTreeMap<u64, Digest>| stored.extend(digests.clone());
+        self.state.update_cache(RECOVERED_FILE_NAME, add_digests).map(drop)
     }
 
     /// Whether [`Self::recover_records`] found exactly this content.

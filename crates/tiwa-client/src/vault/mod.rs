@@ -291,8 +291,7 @@ impl Vault {
     pub async fn list(&self) -> Result<Vec<RecordInfo>, VaultError> {
         let names = self.refresh_catalog().await?.list_names();
         let record_indexes = names.iter().map(|name| derive_record_index(&self.seed, name));
-        let records = self.refresh_and_list(record_indexes.collect()).await?;
-        self.complete_recovery().map(|()| records)
+        self.list_and_recover(record_indexes.collect()).await
     }
 
     /// Lists the records in the index cache, in name order, without using the network.
@@ -305,7 +304,8 @@ impl Vault {
     /// after [`Self::create`] with a recovered seed. If it fails, the next listing completes it.
     pub async fn recover_records(&self) -> Result<Vec<RecordInfo>, VaultError> {
         self.begin_recovery()?;
-        self.list().await
+        let records = self.list().await?;
+        self.store_recovered_digests(&self.state.load_index()?).map(|()| records)
     }
 
     /// Returns the members that refused or misbehaved since the last call, in failed calls too.

@@ -49,8 +49,7 @@ impl Vault {
 
     async fn read_uncertain_records(&self) -> Result<Vec<RecordInfo>, VaultError> {
         let uncertain_records = list_uncertain_records(&self.state.load_index()?, &self.seed);
-        let records = self.refresh_and_list(uncertain_records).await?;
-        self.complete_recovery().map(|()| records)
+        self.list_and_recover(uncertain_records).await
     }
 }
 

@@ -16,7 +16,7 @@ use futures_util::{
 };
 use tiwa_client::{
     Secret,
-    vault::{Progress, PutMode, root::CHUNK_BYTES},
+    vault::{Progress, PutMode, VaultError, root::CHUNK_BYTES},
 };
 use tiwa_protocol::directory::BootstrapPeer;
 use tiwa_transport::{ByteStream, Dialer};
@@ -150,8 +150,13 @@ fn listing_completes_a_failed_recovery() {
         save_text(&vault, "notes", "content").await;
         let device = cluster.add_device(&owner);
         assert!(timeout(Duration::from_millis(10), device.recover_records()).await.is_err());
-        assert_eq!(device.list_names().await.unwrap(), ["notes"]);
+        save_text(&vault, "draft", "first").await;
+        device.get("draft").await.unwrap();
+        save_text(&vault, "draft", "second").await;
+        assert!(matches!(device.remove("draft").await, Err(VaultError::UnseenVersion)));
+        assert_eq!(device.list_names().await.unwrap(), ["draft", "notes"]);
         device.remove("notes").await.unwrap();
+        assert!(matches!(device.remove("draft").await, Err(VaultError::UnseenVersion)));
 
         // Content that is listed after the recovery stays protected.
         save_text(&vault, "later", "content").await;
