@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use super::{
     Manifest,
     context::{Context, StepResult},
+    earlier_manifest::EarlierManifestSearch,
     shard::Shard,
 };
 use crate::time::MonotonicTime;
@@ -29,8 +30,9 @@ pub(super) struct LossState {
     noticed_at: Option<MonotonicTime>,
     /// Whether the directory has shown a restore during the active configuration.
     is_restored: bool,
-    /// Whether the shard's base is an empty substitute for a manifest that no member supplied.
+    /// Whether the shard's base is a substitute for a manifest that no member supplied.
     pub has_substitute_base: bool,
+    pub earlier_manifest_search: EarlierManifestSearch,
     pub report: LossReport,
 }
 
@@ -58,10 +60,21 @@ impl Shard {
     }
 
     /// Continues without the manifest of an abandoned configuration. Returns whether it does.
-    pub fn substitute_missing_base(&mut self, context: &Context) -> bool {
-        let is_overdue = context.directory.is_abandoned(self.active.id)
-            && self.loss.noticed_at.is_some_and(|time| context.now >= time + MANIFEST_TIMEOUT);
-        if is_overdue && self.base.is_none() {
+    pub fn substitute_missing_base(&mut self, context: &mut Context) -> bool {
+        if !context.directory.is_abandoned(self.active.id)
+            || (self.base.is_some() && !self.loss.has_substitute_base)
+        {
+            return false;
+        }
+        self.request_earlier_manifests(context);
+        if self.loss.noticed_at.is_none_or(|time| context.now < time + MANIFEST_TIMEOUT) {
+            return false;
+        }
+        if let Some(earlier) = self.loss.earlier_manifest_search.result.take() {
+            self.base = Some(Arc::new(earlier.into_substitute(self.active.clone())));
+            (self.loss.has_substitute_base, self.coordinator, self.signer.offer) =
+                (true, None, None);
+        } else if self.base.is_none() {
             self.base = Some(Arc::new(Manifest::new(self.active.clone())));
             self.loss.has_substitute_base = true;
         }

@@ -7,6 +7,7 @@ use tiwa_protocol::{directory::Role, placement::ShardId};
 
 use crate::{
     cluster::{Cluster, run_scenario, sleep_s},
+    lost_shards::abandon_all_shards,
     owner::{count_received_releases, read_text, save_text, set_release},
 };
 
@@ -24,6 +25,14 @@ async fn restore_before_updates(cluster: &mut Cluster, indexes: &[usize]) -> Vau
         save_text(&vault, name, "new").await;
     }
     drop(vault);
+    restore_peers(cluster, indexes).await;
+    cluster.wait_until_settled().await;
+    sleep_s(10).await;
+    cluster.wait_until_settled().await;
+    cluster.create_blank_device(&owner.seed)
+}
+
+async fn restore_peers(cluster: &mut Cluster, indexes: &[usize]) {
     sleep_s(10).await;
     cluster.kill_peers(indexes).await;
     indexes.iter().for_each(|&index| cluster.restore_snapshot(index));
@@ -36,10 +45,6 @@ async fn restore_before_updates(cluster: &mut Cluster, indexes: &[usize]) -> Vau
     let has_caught_up = || cluster.find_peers(|status| status.epoch < epoch).is_empty();
     cluster.wait_until("the restored peers fetch the lost epochs", has_caught_up).await;
     cluster.start_peers(other_indexes);
-    cluster.wait_until_settled().await;
-    sleep_s(10).await;
-    cluster.wait_until_settled().await;
-    cluster.create_blank_device(&owner.seed)
 }
 
 async fn has_recorded_rollback(cluster: &Cluster) -> bool {
@@ -77,5 +82,42 @@ fn three_running_members_keep_a_restored_shard_open() {
         assert!(!cluster.fetch_directory().await.is_restored(ShardId(0)));
         assert_eq!(read_text(&cluster.create_blank_device(&owner.seed), "unchanged").await, "old");
         assert!(device.get("edited").await.is_err(), "the overwrite has at most 3 shares");
+    });
+}
+
+#[test]
+fn snapshot_from_before_handoffs_is_readable_after_an_abandonment() {
+    run_scenario(13, 1, async |cluster| {
+        let (owner, vault) = cluster.create_owner();
+        let members = cluster.find_peers(|status| status.seat_count > 0);
+        let restart_member = async |cluster: &mut Cluster, index: usize| {
+            cluster.kill_peers(&[members[index]]).await;
+            cluster.start_peers(&[members[index]]);
+            cluster.wait_until_settled().await;
+            // The members erase the previous configuration.
+            sleep_s(3).await;
+        };
+        save_text(&vault, "carried", "carried").await;
+        restart_member(cluster, 0).await;
+        save_text(&vault, "written", "written").await;
+        drop(vault);
+        cluster.take_snapshot();
+        restart_member(cluster, 1).await;
+        restart_member(cluster, 2).await;
+        let mut indexes = cluster.list_running_peers();
+        indexes.remove(cluster.list_peers_with_role(Role::Guard)[0]);
+        restore_peers(cluster, &indexes).await;
+        sleep_s(10).await;
+        abandon_all_shards(cluster).await;
+
+        let device = cluster.create_blank_device(&owner.seed);
+        for name in ["carried", "written"] {
+            let result = device.get(name).await;
+            let is_unconfirmed =
+                matches!(result, Err(VaultError::Lost { has_surviving_version: true }));
+            assert!(is_unconfirmed, "{name}: {result:?}");
+            let (_, content) = device.open_surviving_record(name).await.unwrap();
+            assert_eq!(device.read_content(&content).await.unwrap(), name.as_bytes());
+        }
     });
 }
