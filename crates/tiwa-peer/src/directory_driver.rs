@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use tiwa_crypto::onion::OnionPublicKey;
 use tiwa_protocol::{
-    directory::{Directory, DirectoryAction, DirectoryNode, Entry, Membership, NodeConfig, PeerId},
+    directory::{
+        Directory, DirectoryAction, DirectoryNode, Entry, Membership, NodeConfig, PeerId,
+        encode_rejoin_record,
+    },
     link::DirectChannel,
     overlay::LinkReport,
     placement::ConfigurationId,
@@ -15,7 +18,7 @@ use tiwa_storage::DirectoryLog;
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    PeerError,
+    PeerConfig, PeerError,
     daemon::PeerContext,
     direct_links::{DirectLinks, DirectMessage},
     onion_keyring::OnionKeyring,
@@ -38,6 +41,8 @@ pub enum DirectoryCommand {
     ExpireOnionKey(OnionPublicKey),
     /// The seals that the shard host lacks, and the time of that observation.
     SetMissingSeals(Vec<(PeerId, ConfigurationId)>, MonotonicTime),
+    SetIssuerFailed(bool),
+    SetStoreFull(bool),
     Leave,
 }
 
@@ -81,6 +86,20 @@ impl LogProgress {
             status.has_stopped_voting = node.has_stopped_voting();
             status.recovery_count = directory.count_recoveries();
         });
+    }
+}
+
+impl PeerConfig {
+    /// Makes a stopped peer discard its directory log, and follow that of the other peers.
+    pub fn reset_directory_log(&self) -> Result<(), PeerError> {
+        let path = self.get_directory_log_path();
+        let (mut log, _) = DirectoryLog::open(&path).map_err(PeerError::for_file(&path))?;
+        let records = [(0, encode_rejoin_record())];
+        match log.write_records(&records) {
+            Err(StoreError::Damaged(_)) => log.rebuild(&records).map(drop),
+            result => result,
+        }
+        .map_err(PeerError::for_file(&path))
     }
 }
 
@@ -211,6 +230,7 @@ impl DirectoryChannels {
             node.rotate_onion_key(onion_key, now);
         }
         view.onion_keys = keyring.list_keys();
+        view.has_rejoined = node.has_rejoined();
         self.context.status.update_status(|status| {
             // The other threads set these again once they have applied the change.
             if status.directory_hash != directory.get_public_hash() {
@@ -257,6 +277,8 @@ fn handle_command(
             node.set_missing_seals(&seals, observed_at)
         }
         DirectoryCommand::ExpireOnionKey(key) => keyring.expire_key(key),
+        DirectoryCommand::SetIssuerFailed(is_failed) => node.set_issuer_failed(is_failed, now),
+        DirectoryCommand::SetStoreFull(is_full) => node.set_store_full(is_full, now),
         DirectoryCommand::Leave => node.request_departure(now),
     }
 }

@@ -16,6 +16,8 @@ pub struct PeerView {
     pub links: Arc<BTreeSet<AssignedLink>>,
     /// Newest last.
     pub onion_keys: Vec<OnionSecretKey>,
+    /// Whether the peer has ever left another branch of the log.
+    pub has_rejoined: bool,
 }
 
 impl PeerView {
@@ -25,6 +27,7 @@ impl PeerView {
             membership: Membership::Announcing,
             links: Arc::default(),
             onion_keys: Vec::new(),
+            has_rejoined: false,
         }
     }
 

@@ -81,8 +81,8 @@ pub fn compute_shard(shard_count: u32, record_id: &RecordId) -> ShardId {
 /// is due when its seats differ from those of [`Directory::get_configuration`].
 ///
 /// Members that stay keep their index. In a mass silence or a small network, a silent member stays
-/// while the other 8 are active. If too few peers are eligible, current members keep the remaining
-/// seats, whatever their status.
+/// while the other 8 are active. A peer with a full store is eligible only if it is a member. If too
+/// few peers are eligible, current members keep the remaining seats, whatever their status.
 ///
 /// # Panics
 ///
@@ -103,8 +103,11 @@ pub fn compute_target_configuration(
         .filter(|_| active_count == SHARE_COUNT - 1)
         .map(|&(peer_id, peer)| Candidate::new(peer_id, peer));
     let candidates = directory.get_candidates().iter().copied().chain(deferred_member);
-    let mut committee =
-        select_committee(shard, candidates.filter(|peer| !skipped.contains(&peer.peer_id)));
+    let is_eligible = |peer: &Candidate| {
+        !skipped.contains(&peer.peer_id)
+            && (!peer.is_store_full || active.find_member_index(peer.peer_id).is_some())
+    };
+    let mut committee = select_committee(shard, candidates.filter(is_eligible));
 
     // The current members satisfy the group limit, so they can always complete the committee.
     let mut fallback_members = members;
@@ -148,12 +151,18 @@ pub fn rank_peers<'a>(
 pub(crate) struct Candidate {
     pub peer_id: PeerId,
     pub group: GroupId,
-    seed: u64,
+    pub seed: u64,
+    pub is_store_full: bool,
 }
 
 impl Candidate {
     pub fn new(peer_id: PeerId, peer: &PeerInfo) -> Self {
-        Self { peer_id, group: peer.group, seed: peer.placement_seed.to_u64() }
+        Self {
+            peer_id,
+            group: peer.group,
+            seed: peer.placement_seed.to_u64(),
+            is_store_full: false,
+        }
     }
 }
 

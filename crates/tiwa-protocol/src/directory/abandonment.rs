@@ -28,10 +28,27 @@ impl Directory {
         })
     }
 
-    /// Skips those of `configurations` that were handed off while the groups signed.
+    /// Whether `configuration` or a later one of its shard was abandoned.
+    pub fn has_abandoned_since(&self, configuration: ConfigurationId) -> bool {
+        matches!(
+            self.extensions.get_row(TableId::AbandonedShards, configuration.shard.0),
+            Some(&ExtensionRow::AbandonedShard { number, .. }) if number >= configuration.number
+        )
+    }
+
+    /// Returns the active configuration that a decision on `configuration` abandons. A handoff while
+    /// the groups sign carries the missing members over, as unconfirmed records.
+    pub fn find_abandonment_target(
+        &self,
+        configuration: ConfigurationId,
+    ) -> Option<ConfigurationId> {
+        let number = self.shards.get(configuration.shard.0)?.number;
+        (number >= configuration.number).then_some(ConfigurationId { number, ..configuration })
+    }
+
     pub(super) fn abandon_configurations(&mut self, configurations: &[ConfigurationId]) {
-        for &id @ ConfigurationId { shard, number } in configurations {
-            if self.is_active_configuration(id) {
+        for &id in configurations {
+            if let Some(ConfigurationId { shard, number }) = self.find_abandonment_target(id) {
                 let row = ExtensionRow::AbandonedShard { number, time_ms: self.time_ms() };
                 self.insert_extension_row(TableId::AbandonedShards, shard.0, row);
             }

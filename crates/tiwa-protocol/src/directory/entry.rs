@@ -65,6 +65,10 @@ pub enum StatementKind {
         /// Required if the directory has no record of the peer.
         credential: Option<Credential>,
     },
+    /// States whether this issuer of storage tokens cannot sign. It outlasts the incarnation.
+    SetIssuerFailed(bool),
+    /// While this is true, the peer keeps its seats but gets no further one.
+    SetStoreFull(bool),
 }
 
 /// A peer's signed statement.
@@ -207,8 +211,8 @@ pub enum ParameterChange {
     SetMaxLinkRate(LinkRate),
     /// Confirms a recent authority set, so that peers drop the proofs since the last checkpoint.
     Checkpoint(#[serde(with = "tiwa_crypto::encoding::opaque")] Box<CertifiedGroups>),
-    /// Hands off these configurations without their missing members, and so gives up every record
-    /// that the remaining members cannot rebuild.
+    /// Hands off these configurations, or their active successors, without the missing members, and
+    /// so gives up every record that the remaining members cannot rebuild.
     AbandonShards(Vec<ConfigurationId>),
 }
 

@@ -42,6 +42,10 @@ pub(super) enum TableId {
     Restores,
     /// Keyed by shard.
     RestoredShards,
+    /// Keyed by the ID of a peer that has stated that it cannot sign storage tokens.
+    FailedIssuers,
+    /// Keyed by the ID of a listed peer.
+    FullPeers,
 }
 
 /// One variant for each [`TableId`].
@@ -59,6 +63,8 @@ pub(super) enum ExtensionRow {
     AbandonedShard { number: u64, time_ms: u64 },
     Restore,
     RestoredShard { number: u64, verdict_epoch: u64 },
+    FailedIssuer,
+    FullPeer { stated_ms: u64 },
 }
 
 /// The changed tables.

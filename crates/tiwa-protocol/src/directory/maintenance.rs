@@ -93,6 +93,10 @@ impl Directory {
         let epoch = self.epoch();
         match self.compute_change(entry, cache)? {
             Change::Peer(peer_id, peer) => self.set_peer(peer_id, peer),
+            Change::IssuerFailed(peer_id, peer, is_failed) => {
+                self.set_peer(peer_id, peer);
+                self.set_issuer_failed(peer_id, is_failed);
+            }
             Change::Shard(shard, row, record) => {
                 self.set_shard(shard, row);
                 self.activations.insert(shard.0, record, epoch);
@@ -113,6 +117,10 @@ impl Directory {
             }
             Change::Rollback(key, outage) => self.insert_rollback(key, outage),
             Change::Restore(key, outage) => self.insert_restore(key, outage),
+            Change::StoreFull(peer_id, peer, is_full) => {
+                self.set_store_full(peer_id, is_full);
+                self.set_peer(peer_id, peer);
+            }
         }
         if let Entry::GroupDecision(decision @ GroupDecision { change, .. }) = entry {
             match change {
@@ -195,6 +203,7 @@ impl Directory {
                 self.former_peers.remove(oldest_key, epoch);
                 self.set_designated(PeerId(oldest_key), false);
             }
+            self.set_store_full(peer_id, false);
             self.peers.remove(peer_id.0, epoch);
             self.former_peers.insert(peer_id.0, peer, epoch);
             self.reset_peer_indexes();

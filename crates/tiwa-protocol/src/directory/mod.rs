@@ -7,6 +7,7 @@ mod abandonment;
 mod admission;
 mod assembly;
 mod authority;
+mod capacity;
 mod certified_groups;
 mod checkpoint;
 mod designation;
@@ -59,7 +60,7 @@ pub use link_rate::{LinkRate, Utilization};
 pub use node::{
     Block, ClockReading, ClockReport, ConsensusMessage, DirectoryAction, DirectoryNode, Envelope,
     MAX_MESSAGE_BYTES, Membership, Message, NodeConfig, Proposal, SEAL_DEMAND_REPORTER_COUNT,
-    SEAL_VERDICT_REPORTER_COUNT, UpdateChunk, Vote, count_seal_reporters,
+    SEAL_VERDICT_REPORTER_COUNT, UpdateChunk, Vote, count_seal_reporters, encode_rejoin_record,
 };
 pub use parameters::{Group, GroupId, PROTOCOL_VERSION};
 pub use peer::{DrainReason, PeerId, PeerInfo, PeerStatus, Role};

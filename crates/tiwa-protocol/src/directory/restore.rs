@@ -5,7 +5,7 @@
 //! a quorum has also skipped that predecessor, an honest authority has lost it.
 
 use super::{
-    Directory, LogOutage,
+    AuthoritySet, Directory, Finding, LogOutage,
     extension::{ExtensionRow, TableId},
     validation::Change,
 };
@@ -57,6 +57,12 @@ impl Directory {
             !outage.is_rollback
                 && self.time_ms() <= outage.end_ms.saturating_add(ATTESTATION_PERIOD_MS)
         })
+    }
+
+    /// Returns the set of which a quorum must attest `finding`.
+    pub(super) fn get_attesters(&self, finding: Finding) -> &AuthoritySet {
+        let outage = self.iter_outage_rows().find(|&(key, _)| finding == Finding::Restore(key));
+        outage.map_or(self.get_authorities(), |(_, outage)| &outage.authorities)
     }
 
     pub(super) fn evaluate_restore(&self, outage_key: u32) -> Option<Change> {

@@ -3,6 +3,8 @@
 //! The restored authorities see the lost period as an outage of the log. Any certified epoch from
 //! inside that outage therefore proves the rollback.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -19,6 +21,8 @@ const MIN_OUTAGE_MS: u64 = 5_000;
 const RETAINED_OUTAGE_COUNT: usize = 8;
 /// After this long, the keys of former authorities can no longer claim a rollback.
 const PROOF_PERIOD_MS: u64 = 30 * 86_400_000;
+/// Bounds a client's stored directory. A proof has about 1.3 kB.
+const MAX_CLIENT_PROOF_COUNT: usize = 16;
 
 /// A period in which the log has no epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,6 +75,14 @@ impl Directory {
             earlier.authority_proofs.iter().find(|proof| proof.header.number >= first_epoch);
         let mut proofs = earlier.to_proof().into_iter().chain(first_change.map(|p| (**p).clone()));
         proofs.find(|proof| self.validate_rollback(proof).is_ok())
+    }
+
+    /// Drops the proofs of authority sets that a client does not keep for [`Self::find_rollback_proof`].
+    pub(super) fn retain_rollback_proofs(&mut self) {
+        let excess_count = self.authority_proofs.len().saturating_sub(MAX_CLIENT_PROOF_COUNT);
+        if excess_count > 0 {
+            Arc::make_mut(&mut self.authority_proofs).drain(..excess_count);
+        }
     }
 
     /// Whether `other` is an earlier epoch, whose later time this log has since corrected.

@@ -76,7 +76,8 @@ pub struct Directory {
     pub(super) certificate: Option<Certificate>,
     /// The set that certifies `header`.
     pub(super) signers: AuthoritySet,
-    /// One proof for each generation after the first that no checkpoint replaces. Empty at a client.
+    /// One proof for each generation after the first that no checkpoint replaces. A client keeps only
+    /// the latest that it has received, to prove a rollback.
     pub(super) authority_proofs: Arc<Vec<Arc<AuthorityProof>>>,
     /// One row: the set that certifies the next epoch.
     pub(super) authorities: Table<AuthoritySet>,
@@ -256,12 +257,15 @@ impl Directory {
         self.get_peer(peer_id).expect("members and authorities stay listed")
     }
 
-    /// Returns the peers that placement may give a new seat.
+    /// Returns the peers that placement may seat.
     pub(crate) fn get_candidates(&self) -> &[Candidate] {
         self.candidates.get_or_init(|| {
             self.iter_peers_with_role(Role::Storage)
                 .filter(|(_, peer)| peer.status == PeerStatus::Active && peer.drain.is_none())
-                .map(|(peer_id, peer)| Candidate::new(peer_id, peer))
+                .map(|(peer_id, peer)| Candidate {
+                    is_store_full: self.is_store_full(peer_id),
+                    ..Candidate::new(peer_id, peer)
+                })
                 .collect()
         })
     }

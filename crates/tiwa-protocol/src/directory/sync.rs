@@ -253,11 +253,14 @@ impl Directory {
         let mut trust = Trust::new(self, update.list_bridges());
         trust.follow_proofs(new_proofs, scope)?;
         let mut next = self.apply_rows(update, trust.signers, scope)?;
-        if scope == Scope::Peer && !new_proofs.is_empty() {
+        if !new_proofs.is_empty() {
             Arc::make_mut(&mut next.authority_proofs).extend_from_slice(new_proofs);
         }
         if update.extensions.contains_key(&TableId::Checkpoints) {
             next.prune_authority_proofs();
+        }
+        if scope == Scope::Client {
+            next.retain_rollback_proofs();
         }
         Ok(next)
     }
@@ -302,7 +305,6 @@ impl Directory {
             next.set_shard(ShardId(shard), row);
         }
         if scope == Scope::Client {
-            next.authority_proofs = Arc::default();
             next.activations = Table::default();
             next.former_peers = Table::default();
         } else if let Some((activations, former_peers)) = &update.peer_tables {

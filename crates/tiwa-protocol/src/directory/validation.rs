@@ -93,6 +93,7 @@ pub enum EntryError {
 /// The effect of a valid entry.
 pub(super) enum Change {
     Peer(PeerId, PeerInfo),
+    IssuerFailed(PeerId, PeerInfo, bool),
     Shard(ShardId, ShardRow, ActivationRecord),
     Parameters(Parameters),
     Revocation(GroupId, VerifyingKey),
@@ -101,6 +102,7 @@ pub(super) enum Change {
     StableAddresses(GroupId, ExtensionRow),
     Rollback(u32, LogOutage),
     Restore(u32, LogOutage),
+    StoreFull(PeerId, PeerInfo, bool),
 }
 
 pub(super) fn require(condition: bool, error: EntryError) -> Result<(), EntryError> {
@@ -137,6 +139,11 @@ impl Directory {
                 self.former_peers.iter().find(|(_, peer)| peer.identity_key == *key)?;
             Some((PeerId(id), peer))
         })
+    }
+
+    /// Iterates over the listed peers, and then the former ones.
+    pub fn iter_known_peers(&self) -> impl Iterator<Item = &PeerInfo> {
+        self.peers.iter().chain(self.former_peers.iter()).map(|(_, peer)| peer)
     }
 
     /// Looks up a listed or former peer by ID.
@@ -213,6 +220,14 @@ impl Directory {
                 peer.set_status(PeerStatus::Active, log_time_ms);
             }
             StatementKind::Leave => peer.drain = Some(DrainReason::Departure),
+            StatementKind::SetIssuerFailed(is_failed) => {
+                require(!is_failed || self.is_issuer(&identity_key), EntryError::Obsolete)?;
+                return Ok(Change::IssuerFailed(peer_id, peer, is_failed));
+            }
+            StatementKind::SetStoreFull(is_full) => {
+                require(self.may_set_store_full(peer_id, is_full), EntryError::Obsolete)?;
+                return Ok(Change::StoreFull(peer_id, peer, is_full));
+            }
         }
         match kind {
             StatementKind::Announce { credential, .. } => {
@@ -281,7 +296,7 @@ impl Directory {
         cache: &mut SignatureCache,
     ) -> Result<Change, EntryError> {
         let change = self.evaluate_finding(*finding).ok_or(EntryError::Obsolete)?;
-        require_signatures(attestations.len(), self.get_authorities().get_quorum())?;
+        require_signatures(attestations.len(), self.get_attesters(*finding).get_quorum())?;
         for (&authority, attestation) in attestations {
             self.validate_attestation(*finding, authority, attestation, cache)?;
         }
@@ -305,7 +320,7 @@ impl Directory {
         };
         let expired_ms = self.header.log_time_ms.saturating_sub(MAX_ATTESTATION_AGE_MS);
         require(log_time_ms >= changed_ms.max(expired_ms), EntryError::Obsolete)?;
-        let key = self.get_authorities().members.get(&authority).ok_or(InvalidSignature)?;
+        let key = self.get_attesters(finding).members.get(&authority).ok_or(InvalidSignature)?;
         let value = (self.network_id, finding, log_time_ms);
         Ok(cache.verify_value(key, ATTESTATION_DOMAIN, &value, &signature)?)
     }

@@ -1,9 +1,12 @@
 //! Tests of the directory: its rules without consensus, and its nodes on a seeded network.
 
+mod abandonment;
+mod capacity;
 mod checker;
 mod checkpoints;
 mod client_sync;
 mod consensus;
+mod departures;
 mod failure_detection;
 mod fixture;
 mod format_v1;
@@ -17,5 +20,6 @@ mod network;
 mod network_time;
 mod recovery;
 mod relaying;
+mod restores;
 mod roles;
 mod rules;

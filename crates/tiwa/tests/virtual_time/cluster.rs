@@ -14,7 +14,8 @@ use tempfile::TempDir;
 use tiwa::{cluster::generate_network, directory_client::DirectoryClient};
 use tiwa_crypto::{secret::Secret, signature::SigningKey};
 use tiwa_peer::{
-    EmbeddedHost, PeerConfig, PeerStatus, SharedStatus, run_embedded_peer, write_network_file,
+    EmbeddedHost, PeerConfig, PeerError, PeerStatus, SharedStatus, run_embedded_peer,
+    write_network_file,
 };
 use tiwa_protocol::directory::{
     BootstrapPeer, Credential, Directory, Entry, GroupDecision, GroupId, LinkRate, ParameterChange,
@@ -51,7 +52,7 @@ pub struct Peer {
 }
 
 struct Process {
-    task: JoinHandle<()>,
+    task: JoinHandle<Result<(), PeerError>>,
     status: SharedStatus,
     leave: Arc<Notify>,
 }
@@ -141,9 +142,7 @@ impl Cluster {
             let (own_status, own_leave) = (status.clone(), leave.clone());
             let task = tokio::task::spawn_local(async move {
                 let config_path = path.join("peer.toml");
-                run_embedded_peer(&config_path, host, own_status, own_leave.notified())
-                    .await
-                    .unwrap();
+                run_embedded_peer(&config_path, host, own_status, own_leave.notified()).await
             });
             self.peers[index].process = Some(Process { task, status, leave });
         }
@@ -154,8 +153,18 @@ impl Cluster {
             self.network.isolate_host(self.peers[index].listing.address);
             let task = self.peers[index].process.take().expect("the peer runs").task;
             task.abort();
-            assert!(!task.await.is_err_and(|error| error.is_panic()), "peer {index} failed");
+            match task.await {
+                Ok(result) => result.unwrap(),
+                Err(error) => assert!(!error.is_panic(), "peer {index} failed"),
+            }
         }
+    }
+
+    pub async fn wait_for_exit(&mut self, index: usize) -> Result<(), PeerError> {
+        let task = self.peers[index].process.take().expect("the peer runs").task;
+        let result = tokio::time::timeout(WAIT_TIMEOUT, task).await.expect("the peer exits");
+        self.network.isolate_host(self.peers[index].listing.address);
+        result.unwrap()
     }
 
     /// Waits until the peers have handed off their seats and exited, and deletes their files.

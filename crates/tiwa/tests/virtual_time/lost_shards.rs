@@ -6,10 +6,14 @@ use tiwa_client::{
     DataLoss,
     vault::{PutMode, RecordLoss, VaultError},
 };
+use tiwa_crypto::keys::RecordId;
+use tiwa_peer::count_stored_configurations;
 use tiwa_protocol::{
     directory::{ParameterChange, Role},
-    placement::ShardId,
+    placement::{ConfigurationId, ShardId},
+    register::{RecordKey, RecordStore},
 };
+use tiwa_storage::DiskStore;
 
 use crate::{
     cluster::{Cluster, run_scenario, sleep_s},
@@ -115,5 +119,29 @@ fn shard_without_any_store_serves_again_and_confirms_no_absence() {
         let result = cluster.create_blank_device(&owner.seed).get("notes").await;
         assert!(matches!(result, Err(VaultError::Lost { has_surviving_version: false })));
         assert!(verify_service_for_new_user(cluster).await);
+    });
+}
+
+#[test]
+fn guard_that_must_keep_rows_of_a_blocked_shard_accepts_clients() {
+    run_scenario(12, 1, async |cluster| {
+        cluster.restart_after(Duration::ZERO).await;
+        erase_stores(cluster, &cluster.list_peers_with_role(Role::Storage)[..5]).await;
+        // A promoted member has such rows, until 5 members report that they can be erased.
+        let index = cluster.list_peers_with_role(Role::Guard)[0];
+        let config = cluster.get_config(index);
+        cluster.kill_peers(&[index]).await;
+        let mut store = DiskStore::open(&config.get_store_path()).unwrap();
+        let configuration = ConfigurationId { shard: ShardId(0), number: 0 };
+        let record_id = RecordId::from_bytes([1; 32]);
+        store.put_record(&RecordKey { configuration, record_id }, b"row");
+        store.sync().unwrap();
+        drop(store);
+
+        cluster.start_peers(&[index]);
+        sleep_s(45).await;
+        assert!(cluster.get_status(index).is_serving, "the guard refuses clients");
+        cluster.kill_peers(&[index]).await;
+        assert_eq!(count_stored_configurations(&config).unwrap(), 1);
     });
 }

@@ -110,6 +110,7 @@ impl Cluster {
             return;
         }
         peer.reachable_at = now;
+        let is_full = peer.store.is_full;
         if peer.incarnation.is_none() || (status == PeerStatus::Removed && !peer.is_departing) {
             let kind = StatementKind::Announce {
                 onion_key: OnionPublicKey([9; 32]),
@@ -122,6 +123,8 @@ impl Cluster {
             }
         } else if status == PeerStatus::Silent {
             self.apply_statement(peer_id, StatementKind::Resume);
+        } else if is_full != self.directory.is_store_full(peer_id) {
+            self.apply_statement(peer_id, StatementKind::SetStoreFull(is_full));
         }
     }
 

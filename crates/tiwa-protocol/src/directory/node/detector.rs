@@ -8,7 +8,6 @@ use std::{
 use super::{
     Message,
     context::Context,
-    skipped_epochs::SkippedEpochs,
     suspects::{RelayedSuspects, relay_suspects},
 };
 use crate::{
@@ -54,7 +53,6 @@ pub(super) struct FailureDetector {
     /// Each peer's latest report, and when it arrived.
     reports: BTreeMap<PeerId, (MonotonicTime, Vec<Finding>)>,
     pub relayed_suspects: RelayedSuspects,
-    pub skipped_epochs: SkippedEpochs,
     investigations: BTreeMap<Finding, Investigation>,
     tick_count: u64,
 }
@@ -130,10 +128,10 @@ impl FailureDetector {
         sender: PeerId,
         attestations: Vec<(Finding, Attestation)>,
     ) -> Vec<Verdict> {
-        let quorum = context.directory.get_authorities().get_quorum();
         let mut verdicts = Vec::new();
         for (finding, attestation) in attestations {
             let Some(investigation) = self.investigations.get_mut(&finding) else { continue };
+            let quorum = context.directory.get_attesters(finding).get_quorum();
             let attestations = &mut investigation.attestations;
             attestations.insert(sender, attestation);
             if attestations.len() >= quorum {
@@ -176,13 +174,8 @@ impl FailureDetector {
                     SEAL_DEMAND_COUNT + investigation.max_demand_count / SEAL_DEMANDS_PER_TICK
                 }
                 Finding::Slow(_) | Finding::Utilization(..) => 0,
-                Finding::Restore(_) => {
-                    // A build without this finding drops the whole message that contains it.
-                    let attestation =
-                        Attestation::sign(&context.directory, finding, &context.identity_key);
-                    context.send_to_authorities(Message::Attest(vec![(finding, attestation)]));
-                    continue;
-                }
+                // `attest_restores` sends these attestations.
+                Finding::Restore(_) => continue,
             };
             if investigation.probe_count < required_probe_count {
                 investigation.probe_count += 1;
@@ -217,8 +210,8 @@ impl FailureDetector {
         for peer_id in self.relayed_suspects.list_reported_peers(context) {
             suspicions.entry(Finding::Silent(peer_id)).or_default();
         }
-        for finding in self.skipped_epochs.list_findings(context) {
-            suspicions.entry(finding).or_default();
+        for (outage_key, _) in directory.iter_recent_outages() {
+            suspicions.entry(Finding::Restore(outage_key)).or_default();
         }
         suspicions.retain(|&finding, _| context.next_epoch.evaluate_finding(finding).is_some());
         // Unannounced and slow peers may have no neighbour, so they are probed without a report.

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use tiwa_crypto::signature::VerifyingKey;
 
 use super::{
-    DirectoryAction, DirectoryNode, Envelope, Message, consensus::ConsensusInput, storage::Record,
-    voter::Voter,
+    DirectoryAction, DirectoryNode, Envelope, Message, consensus::ConsensusInput,
+    skipped_epochs::attest_restores, voter::Voter,
 };
 use crate::{
     directory::{Directory, Entry, PeerId, sync::Scope},
@@ -43,12 +43,26 @@ impl DirectoryNode {
         is_admitted
     }
 
+    /// A peer on a lost branch serves nothing on this one, so its bytes must not keep it listed.
+    pub(super) fn exchange_fork_notice(&mut self, sender: VerifyingKey, envelope: &Envelope) {
+        let is_notice = matches!(envelope.message, Message::Forked);
+        if self.follower.fork.is_some() && !is_notice {
+            self.context.send_message([sender], Message::Forked);
+        }
+        let Some((peer_id, _)) = self.context.directory.find_peer(&sender) else { return };
+        if is_notice {
+            self.forked_peers.insert(peer_id, envelope.epoch);
+        } else if self.forked_peers.get(&peer_id) != Some(&envelope.epoch) {
+            self.forked_peers.remove(&peer_id);
+        }
+    }
+
     pub(super) fn dispatch_message(&mut self, sender: VerifyingKey, envelope: Envelope) {
         let context = &mut self.context;
         let sender_id = context.directory.find_peer(&sender).map(|(peer_id, _)| peer_id);
         self.follower.handle_claimed_epoch(context, sender, envelope.epoch);
         match (sender_id, envelope.message) {
-            (_, Message::Status) => {}
+            (_, Message::Status | Message::Forked) => {}
             (_, Message::Probe) => context.send_message([sender], Message::Status),
             (_, Message::Fetch { base, offset }) => {
                 let byte_count = self.follower.handle_fetch(context, sender, base, offset);
@@ -98,6 +112,8 @@ impl DirectoryNode {
         if let Some(voter) = &mut self.voter {
             voter.handle_tick(&mut self.context);
         }
+        attest_restores(&mut self.context);
+        self.forked_peers.retain(|&peer_id, _| self.context.directory.get_peer(peer_id).is_some());
         if !self.submitter.was_announced() || now >= self.next_epoch_request_at {
             self.next_epoch_request_at = now + EPOCH_REQUEST_INTERVAL;
             self.request_missed_epochs();
@@ -133,8 +149,9 @@ impl DirectoryNode {
 
     /// Starts, advances or stops the authority role, as the latest directory says.
     pub(super) fn update_voter(&mut self, saved_inputs: &[ConsensusInput]) {
+        let is_rejoining = self.has_rejoined() && self.context.directory.epoch() == 0;
         let context = &mut self.context;
-        let own_id = context.get_own_peer_id();
+        let own_id = context.get_own_peer_id().filter(|_| !is_rejoining);
         match (
             own_id.filter(|&id| context.directory.get_authorities().contains(id)),
             &mut self.voter,
@@ -152,16 +169,11 @@ impl DirectoryNode {
         let update = directory
             .create_update(context.directory.epoch(), Scope::Peer)
             .expect("an installed directory is certified and later than its predecessor");
-        if let Some(voter) = &mut self.voter {
-            voter.detector.skipped_epochs.record_update(&context.directory, &directory);
-        }
+        let directory = Arc::new(directory);
+        let record = context.record_log.record_epoch(&context.directory, &directory, &update);
         context.next_epoch = directory.begin_epoch(0);
-        context.directory = Arc::new(directory);
-        context.persist_record(&if context.record_log.is_checkpoint_due() {
-            Record::Checkpoint(context.directory.clone())
-        } else {
-            Record::Update(Box::new(update.clone()))
-        });
+        context.directory = directory;
+        context.persist_record(&record);
         context.actions.push_back(DirectoryAction::DirectoryUpdated(context.directory.clone()));
         self.follower.handle_epoch(context, &update, self.reporter.get_neighbours());
         self.submitter.handle_epoch(context);

@@ -88,6 +88,8 @@ pub enum Message {
     ClockReply(Digest, ClockReport),
     /// Asks any peer to submit this proof, whose sender is on a lost branch of the log.
     Rollback(Box<AuthorityProof>),
+    /// The sender is on a lost branch, and counts as silent until its epoch changes.
+    Forked,
 }
 
 /// A part of an encoded update.

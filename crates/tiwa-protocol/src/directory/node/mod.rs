@@ -38,6 +38,7 @@ pub use message::{
     ConsensusMessage, Envelope, MAX_MESSAGE_BYTES, Message, Proposal, UpdateChunk, Vote,
 };
 use rand::{CryptoRng, RngExt};
+pub use storage::encode_rejoin_record;
 pub use submitter::Membership;
 use tiwa_crypto::{
     hash::Digest,
@@ -88,6 +89,8 @@ pub struct DirectoryNode {
     /// `None` until an epoch has announced this process.
     epoch_clock: Option<EpochClock>,
     sender_buckets: BTreeMap<BucketKey, TokenBucket>,
+    /// The epoch of each listed peer that has sent [`Message::Forked`] at its latest one.
+    forked_peers: BTreeMap<PeerId, u64>,
     next_tick_at: MonotonicTime,
     next_epoch_request_at: MonotonicTime,
 }
@@ -112,6 +115,7 @@ impl DirectoryNode {
             voter: None,
             epoch_clock: None,
             sender_buckets: BTreeMap::new(),
+            forked_peers: BTreeMap::new(),
             next_tick_at: now + dispatch::TICK_INTERVAL,
             next_epoch_request_at: now + dispatch::EPOCH_TIMEOUT,
             bootstrap_keys: config.bootstrap_keys,
@@ -151,13 +155,16 @@ impl DirectoryNode {
     /// Malformed messages, and those over the sender's rate limit, are dropped.
     pub fn handle_message(&mut self, sender: VerifyingKey, bytes: &[u8], now: MonotonicTime) {
         self.context.now = now;
-        if let Some((peer_id, _)) = self.context.directory.find_peer(&sender) {
+        if let Some((peer_id, _)) = self.context.directory.find_peer(&sender)
+            && !self.forked_peers.contains_key(&peer_id)
+        {
             self.reporter.handle_bytes_received(peer_id, now);
             self.clear_suspicion(peer_id);
         }
         if self.admit_message(sender, bytes.len())
             && let Some(envelope) = Envelope::from_bytes(bytes)
         {
+            self.exchange_fork_notice(sender, &envelope);
             self.dispatch_message(sender, envelope);
             self.advance_voter();
         }
@@ -191,6 +198,25 @@ impl DirectoryNode {
         self.context.now = now;
         self.submitter.is_leaving = true;
         self.submitter.update_statement(&mut self.context);
+    }
+
+    /// States whether this peer, if it is an issuer, cannot sign. The next issuer then takes over.
+    pub fn set_issuer_failed(&mut self, is_failed: bool, now: MonotonicTime) {
+        self.context.now = now;
+        self.submitter.is_issuer_failed = Some(is_failed);
+        self.submitter.update_statement(&mut self.context);
+    }
+
+    /// States whether the peer's store is full, so that placement gives it no further seat.
+    pub fn set_store_full(&mut self, is_full: bool, now: MonotonicTime) {
+        self.context.now = now;
+        self.submitter.is_store_full = Some(is_full);
+        self.submitter.update_statement(&mut self.context);
+    }
+
+    /// Whether the records once started with [`encode_rejoin_record`].
+    pub fn has_rejoined(&self) -> bool {
+        self.context.record_log.skipped_epochs.has_rejoined
     }
 
     /// Stops voting until the log has had `min_recovery_count` recoveries. The driver stores that
@@ -232,7 +258,9 @@ impl DirectoryNode {
     /// Records when bytes last arrived from a watched peer. Without a call in the last second,
     /// the node probes that peer itself.
     pub fn handle_bytes_received(&mut self, peer_id: PeerId, received_at: MonotonicTime) {
-        if self.reporter.handle_bytes_received(peer_id, received_at) {
+        if !self.forked_peers.contains_key(&peer_id)
+            && self.reporter.handle_bytes_received(peer_id, received_at)
+        {
             self.clear_suspicion(peer_id);
         }
     }

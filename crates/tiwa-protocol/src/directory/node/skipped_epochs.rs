@@ -1,38 +1,58 @@
-//! The epochs that an authority has never stored, from which it attests a restore.
+//! The epochs that a peer has never stored, from which an authority attests a restore.
 
 use std::ops::Range;
 
-use super::context::Context;
-use crate::directory::{Directory, Finding};
+use serde::{Deserialize, Serialize};
 
-/// A restore shows in the first updates after a start, so later ranges are dropped.
-const MAX_RANGE_COUNT: usize = 16;
+use super::{Message, context::Context};
+use crate::directory::{Attestation, Directory, Finding, LogOutage};
 
-#[derive(Default)]
-pub(super) struct SkippedEpochs(Vec<Range<u64>>);
+/// Only the ranges that can matter for a recent or a future outage.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SkippedEpochs {
+    ranges: Vec<Range<u64>>,
+    /// Whether an operator has discarded this peer's earlier log, which was on another branch.
+    pub has_rejoined: bool,
+}
+
+/// Returns the epoch that each voter of the last epoch before `outage` had stored.
+fn get_base_epoch(outage: &LogOutage) -> u64 {
+    outage.first_epoch.saturating_sub(2)
+}
 
 impl SkippedEpochs {
-    /// Records that this authority went from `previous` directly to `next`.
+    /// Records that this peer went from `previous` directly to `next`.
     pub fn record_update(&mut self, previous: &Directory, next: &Directory) {
+        let is_evidence = match previous.epoch() {
+            // An empty disk makes no complete seal, but a peer that rejoins keeps its store.
+            0 => self.has_rejoined,
+            // A recovery epoch has no voters.
+            _ => previous.count_recoveries() == next.count_recoveries(),
+        };
         let range = previous.epoch() + 1..next.epoch();
-        // An empty disk makes no complete seal, and a recovery epoch has no voters.
-        if !range.is_empty()
-            && self.0.len() < MAX_RANGE_COUNT
-            && previous.epoch() > 0
-            && previous.count_recoveries() == next.count_recoveries()
-        {
-            self.0.push(range);
+        if is_evidence && !range.is_empty() {
+            self.ranges.push(range);
         }
-    }
-
-    /// Lists a finding for each recent outage on whose preceding epoch this authority cannot have
-    /// voted, unless it was restored.
-    pub fn list_findings(&self, context: &Context) -> Vec<Finding> {
-        let outages = context.directory.iter_recent_outages().filter(|(_, outage)| {
-            let base_epoch = outage.first_epoch.saturating_sub(2);
-            self.0.iter().any(|range| range.contains(&base_epoch))
-                && context.get_own_peer_id().is_some_and(|id| outage.authorities.contains(id))
+        self.ranges.retain(|range| {
+            range.end == next.epoch()
+                || next.iter_recent_outages().any(|(_, it)| range.contains(&get_base_epoch(it)))
         });
-        outages.map(|(key, _)| Finding::Restore(key)).collect()
+    }
+}
+
+/// Attests each recent outage on whose preceding epoch this peer, then an authority, cannot have
+/// voted unless it was restored. The log may have replaced it since.
+pub(super) fn attest_restores(context: &mut Context) {
+    let (directory, own_id) = (context.directory.clone(), context.get_own_peer_id());
+    for (key, outage) in directory.iter_recent_outages() {
+        let ranges = &context.record_log.skipped_epochs.ranges;
+        if ranges.iter().any(|range| range.contains(&get_base_epoch(outage)))
+            && own_id.is_some_and(|id| outage.authorities.contains(id))
+        {
+            // A build without this finding drops the whole message that contains it.
+            let finding = Finding::Restore(key);
+            let attestation = Attestation::sign(&directory, finding, &context.identity_key);
+            context.send_to_authorities(Message::Attest(vec![(finding, attestation)]));
+        }
     }
 }

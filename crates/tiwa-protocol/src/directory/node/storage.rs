@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{DirectoryAction, consensus::ConsensusInput};
+use super::{DirectoryAction, consensus::ConsensusInput, skipped_epochs::SkippedEpochs};
 use crate::directory::{
     Directory, DirectoryFormatError,
     sync::{Scope, Update, decode_stored, encode_stored},
@@ -20,14 +20,25 @@ pub(super) enum Record {
     Update(Box<Update>),
     /// Inputs to consensus on the epoch with this number.
     ConsensusInputs(u64, Vec<ConsensusInput>),
+    /// A checkpoint, and what the replaced records showed about skipped epochs.
+    AnnotatedCheckpoint(Arc<Directory>, SkippedEpochs),
+    /// The first record after an operator has discarded the log.
+    Rejoin,
 }
 
-/// Tracks the size of the stored records.
+/// Returns the record that must replace all others for a node to change its branch of the log.
+/// Until the node has an epoch from another peer it does not vote, or the log could start again.
+pub fn encode_rejoin_record() -> Vec<u8> {
+    encode_stored(&Record::Rejoin)
+}
+
+/// Tracks the size of the stored records, and the epochs that they omit.
 #[derive(Default)]
 pub(super) struct RecordLog {
     record_count: u32,
     checkpoint_bytes: usize,
     appended_bytes: usize,
+    pub skipped_epochs: SkippedEpochs,
 }
 
 impl RecordLog {
@@ -43,14 +54,19 @@ impl RecordLog {
                 result => result?,
             };
             match &record {
-                Record::Checkpoint(stored) if stored.network_id() != directory.network_id() => {
-                    return Err(DirectoryFormatError::WrongNetwork);
-                }
-                Record::Checkpoint(stored) => {
+                Record::Checkpoint(stored) | Record::AnnotatedCheckpoint(stored, _) => {
+                    if stored.network_id() != directory.network_id() {
+                        return Err(DirectoryFormatError::WrongNetwork);
+                    }
+                    if let Record::AnnotatedCheckpoint(_, skipped_epochs) = &record {
+                        log.skipped_epochs = skipped_epochs.clone();
+                    }
                     directory = Arc::new(directory.restore_checkpoint(stored))
                 }
+                Record::Rejoin => log.skipped_epochs.has_rejoined = true,
                 Record::Update(update) if update.header.number > directory.epoch() => {
                     let Ok(next) = directory.apply_update(update, Scope::Peer) else { break };
+                    log.skipped_epochs.record_update(&directory, &next);
                     directory = Arc::new(next);
                     inputs.clear();
                 }
@@ -64,7 +80,24 @@ impl RecordLog {
         Ok((log, directory, inputs))
     }
 
-    pub fn is_checkpoint_due(&self) -> bool {
+    /// Returns the record for the step from `previous` to `next`, which `update` describes.
+    pub fn record_epoch(
+        &mut self,
+        previous: &Directory,
+        next: &Arc<Directory>,
+        update: &Update,
+    ) -> Record {
+        self.skipped_epochs.record_update(previous, next);
+        if !self.is_checkpoint_due() {
+            Record::Update(Box::new(update.clone()))
+        } else if self.skipped_epochs == SkippedEpochs::default() {
+            Record::Checkpoint(next.clone())
+        } else {
+            Record::AnnotatedCheckpoint(next.clone(), self.skipped_epochs.clone())
+        }
+    }
+
+    fn is_checkpoint_due(&self) -> bool {
         self.record_count >= MAX_RECORDS_PER_CHECKPOINT
             || self.appended_bytes >= self.checkpoint_bytes.max(MIN_BYTES_PER_CHECKPOINT)
     }
@@ -77,8 +110,8 @@ impl RecordLog {
 
     fn count_record(&mut self, record: &Record, byte_count: usize) {
         match record {
-            Record::Checkpoint(_) => {
-                *self = Self { checkpoint_bytes: byte_count, ..Self::default() }
+            Record::Checkpoint(_) | Record::AnnotatedCheckpoint(..) => {
+                (self.record_count, self.checkpoint_bytes, self.appended_bytes) = (0, byte_count, 0)
             }
             _ => self.appended_bytes += byte_count,
         }

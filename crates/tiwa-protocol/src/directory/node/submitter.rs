@@ -39,7 +39,7 @@ pub enum Membership {
     },
     /// Another process has announced itself with the same identity key. This one should stop.
     Superseded,
-    /// The peer asked to leave, and is removed.
+    /// The peer asked to leave or its group was expelled, and it is removed.
     Departed,
 }
 
@@ -56,6 +56,10 @@ pub(super) struct Submitter {
     /// This process's keys from the listed one onwards. The last one is to be listed.
     onion_keys: Vec<OnionPublicKey>,
     pub is_leaving: bool,
+    /// `None` until the driver has measured the store.
+    pub is_store_full: Option<bool>,
+    /// `None` until the driver has checked the issuer's files.
+    pub is_issuer_failed: Option<bool>,
     pub membership: Membership,
     was_announced: bool,
     statement: Option<Statement>,
@@ -72,6 +76,8 @@ impl Submitter {
             credential: config.credential,
             onion_keys: vec![config.onion_key],
             is_leaving: false,
+            is_store_full: None,
+            is_issuer_failed: None,
             membership: Membership::Announcing,
             was_announced: false,
             statement: None,
@@ -144,10 +150,32 @@ impl Submitter {
             let statement = Statement::sign(&context.directory, kind, &context.identity_key);
             match context.validate_entry(&Entry::Statement(statement.clone())) {
                 Ok(()) => self.statement = Some(statement),
-                Err(error) => self.membership = Membership::Refused(error),
+                Err(error) => self.handle_refusal(context, error),
             }
             self.send_statement(context, 0);
         }
+    }
+
+    /// Sets the membership after `error`, and distinguishes the refusals that are permanent.
+    fn handle_refusal(&mut self, context: &Context, error: EntryError) {
+        let (directory, key) = (&context.directory, context.identity_key.verifying_key());
+        let own_group = (self.credential.map(|credential| credential.group))
+            .or_else(|| Some(context.genesis.find_peer(&key)?.1.group));
+        self.membership = match (error, own_group) {
+            // The group was expelled while this peer was down.
+            (EntryError::UnknownGroup(_), _) if directory.find_known_peer(&key).is_some() => {
+                self.is_leaving = true;
+                Membership::Departed
+            }
+            // A founder has no credential, and the replacement of a group's key voids one.
+            (EntryError::UnknownPeer, Some(group)) if directory.is_revoked(group, key) => {
+                Membership::Refused(EntryError::Revoked)
+            }
+            (EntryError::UnknownPeer, Some(group)) => {
+                Membership::Refused(directory.get_group(group).err().unwrap_or(error))
+            }
+            _ => Membership::Refused(error),
+        };
     }
 
     /// Returns the statement that the directory lacks.
@@ -163,13 +191,21 @@ impl Submitter {
             // A revocation, an expulsion or an earlier process may have started the departure.
             self.is_leaving |= peer.drain == Some(DrainReason::Departure);
             self.membership = Membership::Announced { peer_id, incarnation: peer.incarnation };
+            let changed_issuer_state = (self.is_issuer_failed)
+                .map(|is_failed| is_failed && context.directory.is_issuer(&peer.identity_key))
+                .filter(|&is_failed| is_failed != context.directory.is_issuer_failed(peer_id));
             return if peer.status == PeerStatus::Silent {
                 Some(StatementKind::Resume)
             } else if self.is_leaving && peer.drain != Some(DrainReason::Departure) {
                 Some(StatementKind::Leave)
+            } else if let Some(is_failed) = changed_issuer_state {
+                Some(StatementKind::SetIssuerFailed(is_failed))
+            } else if peer.onion_key != Some(onion_key) {
+                Some(StatementKind::RotateOnionKey(onion_key))
             } else {
-                (peer.onion_key != Some(onion_key))
-                    .then_some(StatementKind::RotateOnionKey(onion_key))
+                (self.is_store_full)
+                    .filter(|&is_full| context.next_epoch.may_set_store_full(peer_id, is_full))
+                    .map(StatementKind::SetStoreFull)
             };
         }
         self.membership = match listing {

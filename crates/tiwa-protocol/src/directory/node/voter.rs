@@ -85,8 +85,11 @@ impl Voter {
             (Some(sender), Message::Suspects(list)) if is_authority => {
                 self.detector.relayed_suspects.insert_list(sender, list, context.now);
             }
-            (Some(sender), Message::Attest(mut attestations)) if is_authority => {
-                attestations.retain(|&(finding, _)| !self.pool.has_verdict(finding));
+            (Some(sender), Message::Attest(mut attestations)) => {
+                attestations.retain(|&(finding, _)| {
+                    context.directory.get_attesters(finding).contains(sender)
+                        && !self.pool.has_verdict(finding)
+                });
                 for verdict in self.detector.handle_attestations(context, sender, attestations) {
                     self.pool.insert_entry(
                         context,

@@ -1,4 +1,3 @@
 //! Expected failures. Only the assertion of a broken promise has a `known issue` message.
 
-mod abandonment;
 mod network_time;

@@ -64,23 +64,3 @@ fn handoff_with_5_seals_and_3_liars_gives_no_stale_read() {
     let is_stale = matches!(run_faulty_handoff(2, 3, 4), ReadResult::NotFound { .. });
     assert!(!is_stale, "known issue: the read is stale");
 }
-
-#[test]
-#[should_panic(expected = "known issue: one member caused")]
-fn restarts_of_one_member_cause_no_more_handoffs_than_its_requests() {
-    // The serving period doubles from 5 s to 160 s.
-    const MAX_HANDOFF_COUNT: usize = 6;
-    let mut cluster = Cluster::start(1, 1, 1);
-    cluster.save_records();
-    let [member, ..] = cluster.shuffle_members();
-    for _ in 0..16 {
-        cluster.get_peer(member).restart_process();
-        cluster.run_for(Duration::from_secs(10));
-    }
-    assert_eq!(cluster.report.failures, []);
-    let handoff_count = cluster.metrics.handoff_count;
-    assert!(
-        handoff_count <= MAX_HANDOFF_COUNT,
-        "known issue: one member caused {handoff_count} handoffs in 160 s"
-    );
-}

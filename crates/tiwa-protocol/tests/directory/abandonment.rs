@@ -8,7 +8,6 @@ use tiwa_protocol::{
 use crate::fixture::{Fixture, advance_epoch};
 
 #[test]
-#[should_panic(expected = "known issue: the accepted decision skipped the shard")]
 fn accepted_decision_abandons_a_shard_that_had_a_handoff_meanwhile() {
     let (mut fixture, shard) = (Fixture::new(16, 1), ShardId(0));
     let directory = fixture.announce_founders();
@@ -19,8 +18,5 @@ fn accepted_decision_abandons_a_shard_that_had_a_handoff_meanwhile() {
     let directory = advance_epoch(&directory, &[Entry::Activation(activation)]);
 
     let directory = advance_epoch(&directory, &[decision]);
-    assert!(
-        directory.is_abandoned(target.id),
-        "known issue: the accepted decision skipped the shard"
-    );
+    assert!(directory.is_abandoned(target.id), "the accepted decision skipped the shard");
 }

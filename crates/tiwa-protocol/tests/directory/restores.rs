@@ -1,0 +1,96 @@
+//! Authorities that are restored from a snapshot.
+
+use std::ops::Range;
+
+use tiwa_protocol::directory::{Entry, PeerId, StatementKind};
+
+use crate::{
+    client_sync::sync_client,
+    fixture::{Fixture, advance_epoch},
+    network::Network,
+};
+
+/// Stops the hosts at `indexes` for 10 s, and removes their last 15 s of records.
+fn restore_hosts(network: &mut Network, indexes: Range<usize>) {
+    let snapshots: Vec<_> = network.hosts.iter().map(|host| host.records.clone()).collect();
+    network.run_for_ms(15_000);
+    for index in indexes {
+        network.kill_host(index);
+        // A restored authority may repeat a vote on the epoch that was undecided.
+        network.hosts[index].is_faulty = true;
+        network.hosts[index].records = snapshots[index].clone();
+    }
+    network.run_for_ms(10_000);
+}
+
+fn has_recorded_rollback(network: &Network) -> bool {
+    network.get_latest_epoch().iter_outages().any(|outage| outage.is_rollback)
+}
+
+#[test]
+fn second_restart_of_restored_authorities_does_not_hide_the_restore() {
+    let mut network = Network::start_peers(14, 1);
+    restore_hosts(&mut network, 0..13);
+    let epoch = network.get_node(13).get_directory().epoch();
+    (0..8).for_each(|index| network.start_host(index));
+    network.wait_until(30_000, |network| {
+        network.iter_nodes().all(|node| node.get_directory().epoch() >= epoch)
+    });
+    (0..13).for_each(|index| network.start_host(index));
+    network.wait_until(20_000, has_recorded_rollback);
+}
+
+#[test]
+fn replaced_authority_attests_a_restore_after_the_others_have_restarted() {
+    let mut network = Network::start_peers(16, 1);
+    restore_hosts(&mut network, 0..9);
+    (0..8).for_each(|index| network.start_host(index));
+    // Each authority writes a checkpoint in this time.
+    network.run_for_ms(150_000);
+    assert!(!network.get_latest_epoch().get_authorities().contains(PeerId(8)));
+    assert!(!has_recorded_rollback(&network), "8 attestations are no verdict");
+    (0..9).for_each(|index| network.start_host(index));
+    network.wait_until(20_000, has_recorded_rollback);
+}
+
+#[test]
+fn repeated_restarts_with_intact_records_are_no_restore() {
+    let mut network = Network::start_peers(14, 1);
+    for first_index in [0, 4, 8] {
+        // These authorities skip epochs, some of which precede an outage.
+        (first_index..first_index + 4).for_each(|index| network.kill_host(index));
+        network.run_for_ms(7_000);
+        (0..14).for_each(|index| network.kill_host(index));
+        network.run_for_ms(10_000);
+        (0..14).for_each(|index| network.start_host(index));
+        network.wait_until(20_000, Network::is_healthy);
+        network.run_for_ms(5_000);
+    }
+    assert!(!has_recorded_rollback(&network));
+}
+
+#[test]
+fn device_proves_a_rollback_of_a_branch_that_replaced_most_authorities() {
+    let mut fixture = Fixture::new(24, 1);
+    let mut snapshot = fixture.announce_founders();
+    snapshot.certify_epoch(|id| fixture.get_key(id));
+    let mut restored = snapshot.apply_entries(&[], snapshot.time_ms() + 3_600_000).unwrap();
+    restored.certify_epoch(|id| fixture.get_key(id));
+
+    let mut departures: Vec<_> = (0..8)
+        .map(|id| fixture.sign_statement(&snapshot, PeerId(id), StatementKind::Leave))
+        .collect();
+    let first_view = sync_client(&snapshot, &fixture.genesis);
+    let (mut lost, mut online_view) = (snapshot, first_view.clone());
+    for _ in 0..10 {
+        lost = advance_epoch(&lost, &std::mem::take(&mut departures));
+        lost.certify_epoch(|id| fixture.get_key(id));
+        online_view = sync_client(&lost, &online_view);
+    }
+    assert_eq!(lost.get_authorities().generation, 8);
+    for view in [online_view, sync_client(&lost, &first_view), sync_client(&lost, &fixture.genesis)]
+    {
+        let proof = restored.find_rollback_proof(&view).expect("the device has a proof");
+        assert_eq!(restored.validate_entry(&Entry::Rollback(proof.into())), Ok(()));
+    }
+}
