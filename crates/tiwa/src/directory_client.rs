@@ -120,6 +120,11 @@ impl DirectoryClient {
         }
     }
 
+    /// Like [`Self::fetch_directory`], with the former peers, which can return.
+    pub async fn fetch_peer_directory(&self, network: &SignedGenesis) -> Result<Directory> {
+        self.fetch_peer_tables(&network.verify()?, &self.fetch_directory(network).await?).await
+    }
+
     /// Downloads a peer's tables of the epoch of `latest`, or of a later one, from an authority.
     pub async fn fetch_peer_tables(
         &self,
@@ -192,7 +197,7 @@ impl DirectoryClient {
     }
 
     /// Sends the certified recovery epoch `recovered`, which applies from `anchor_epoch`, to its
-    /// authorities. Returns once they have certified a later epoch.
+    /// authorities. Returns once they have certified a later epoch during this call.
     pub async fn submit_recovery(
         &self,
         recovered: Directory,
@@ -200,9 +205,16 @@ impl DirectoryClient {
     ) -> Result<Directory> {
         let message = (recovered.create_update_message(anchor_epoch))
             .context("the recovery epoch does not fit in one message")?;
-        let recovery_epoch = recovered.epoch();
-        let is_done = |directory: &Directory| directory.epoch() > recovery_epoch;
-        self.repeat_message(recovered, &message, is_done, "make a new epoch").await
+        let (latest, _) = self.poll_authorities(&recovered).await;
+        let known_epoch = latest.epoch();
+        let is_done = |directory: &Directory| directory.epoch() > known_epoch;
+        let result = self.repeat_message(latest, &message, is_done, "make a new epoch").await;
+        if known_epoch == recovered.epoch() {
+            return result;
+        }
+        result.context(
+            "this recovery ended an earlier stall; start a new one with `tiwa peer stop-voting`",
+        )
     }
 
     /// Sends `message` to the authorities until their latest epoch `is_done`.

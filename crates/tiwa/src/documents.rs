@@ -104,9 +104,9 @@ impl Proposal {
                 directory.min_protocol_version() == *version
             }
             ParameterChange::Checkpoint(anchor) => directory.get_checkpoint() == Some(anchor),
-            ParameterChange::AbandonShards(ids) => ids
-                .iter()
-                .all(|&id| directory.is_abandoned(id) || !directory.is_active_configuration(id)),
+            ParameterChange::AbandonShards(ids) => {
+                ids.iter().all(|&id| directory.has_abandoned_since(id))
+            }
         };
         self.network_id == directory.network_id() && self.sequence < next_sequence && has_value
     }

@@ -1,13 +1,14 @@
 //! The groups restart a directory that has lost 5 of its 13 authorities.
 
-use tiwa_protocol::directory::{GroupVotes, RecoveryProposal, Role};
+use tiwa_protocol::directory::{Directory, GroupVotes, RecoveryProposal, Role};
 
 use crate::{
     cluster::{Cluster, run_scenario, sleep_s},
     owner::{read_text, save_text},
 };
 
-async fn recover_directory(cluster: &mut Cluster) {
+/// Returns the recovery epoch, and the epoch from which it applies.
+async fn recover_directory(cluster: &mut Cluster) -> (Directory, u64) {
     let survivors = cluster.find_peers(|status| status.is_authority);
     for &index in &survivors {
         cluster.get_config(index).stop_voting(0).unwrap();
@@ -30,7 +31,8 @@ async fn recover_directory(cluster: &mut Cluster) {
             cluster.group_keys.iter().map(|key| (key.verifying_key(), cast_vote(key))).collect();
         recovery.add_votes(&votes).unwrap()
     });
-    operator.submit_recovery(recovered.unwrap(), recovery.anchor_epoch).await.unwrap();
+    operator.submit_recovery(recovered.clone().unwrap(), recovery.anchor_epoch).await.unwrap();
+    (recovered.unwrap(), recovery.anchor_epoch)
 }
 
 #[test]
@@ -50,7 +52,7 @@ fn recovery_repairs_every_shard_and_old_authorities_join_the_new_log() {
         assert!(!is_alerted());
         cluster.wait_until("every peer reports the stall", is_alerted).await;
 
-        recover_directory(cluster).await;
+        let (recovered, anchor_epoch) = recover_directory(cluster).await;
         cluster.wait_until_settled().await;
         assert!(cluster.find_peers(|status| status.is_directory_stalled).is_empty());
         for device in [&vault, &cluster.create_blank_device(&owner.seed)] {
@@ -62,5 +64,17 @@ fn recovery_repairs_every_shard_and_old_authorities_join_the_new_log() {
         cluster.wait_until_settled().await;
         assert_eq!(cluster.find_peers(|status| status.recovery_count == 1).len(), 18);
         save_text(&vault, "later", "content").await;
+
+        let operator = cluster.create_operator();
+        operator.submit_recovery(recovered.clone(), anchor_epoch).await.unwrap();
+        let mut stopped = cluster.list_running_peers();
+        let survivor = cluster.find_peers(|it| it.is_authority).into_iter().find(|&index| {
+            recovered.get_authorities().contains(cluster.get_status(index).peer_id.unwrap())
+        });
+        stopped.retain(|&index| Some(index) != survivor);
+        cluster.kill_peers(&stopped).await;
+        sleep_s(2).await;
+        let result = operator.submit_recovery(recovered, anchor_epoch).await;
+        assert!(result.is_err(), "an earlier recovery does not end a new stall");
     });
 }

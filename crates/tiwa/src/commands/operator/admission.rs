@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, path::Path};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
 use tiwa_crypto::signature::VerifyingKey;
@@ -23,7 +23,7 @@ use crate::commands::{
 };
 use crate::directory_client::DirectoryClient;
 
-/// A peer that the directory lists in the group, or that the group has admitted.
+/// A listed or former peer of the group, or one that the group has admitted.
 #[derive(Serialize)]
 struct GroupPeer {
     identity_key: VerifyingKey,
@@ -57,14 +57,25 @@ impl GroupPeer {
 
 fn list_peers(group: &GroupState, directory: &Directory) -> Result<Vec<GroupPeer>> {
     let group_id = group.find_group_id(directory)?;
-    let mut peers: Vec<_> = (directory.iter_peers().filter(|(_, peer)| peer.group == group_id))
-        .map(|(_, peer)| JoinRequest { identity_key: peer.identity_key, address: peer.address })
+    let mut peers: Vec<_> = (directory.iter_known_peers().filter(|peer| peer.group == group_id))
+        .map(|peer| JoinRequest { identity_key: peer.identity_key, address: peer.address })
         .collect();
     let mut unlisted = group.list_admissions()?;
-    unlisted.retain(|request| peers.iter().all(|peer| peer.identity_key != request.identity_key));
+    unlisted.retain(|request| directory.find_known_peer(&request.identity_key).is_none());
     unlisted.sort_by_key(|request| request.address);
     peers.extend(unlisted);
     Ok(peers.into_iter().map(|request| GroupPeer::new(directory, group_id, request)).collect())
+}
+
+/// Returns the name of the group of a listed or former peer, unless that is `group_id`. The directory
+/// keeps such a peer in its group, whatever credential it has.
+pub fn find_other_group(
+    directory: &Directory,
+    group_id: GroupId,
+    identity_key: VerifyingKey,
+) -> Option<&str> {
+    let (_, peer) = directory.find_known_peer(&identity_key)?;
+    (peer.group != group_id).then(|| directory.groups()[usize::from(peer.group.0)].name.as_str())
 }
 
 /// The directory would accept an entry for a mistyped key, and the intended peer would not change.
@@ -73,6 +84,10 @@ fn find_group_peer(
     directory: &Directory,
     identity_key: VerifyingKey,
 ) -> Result<GroupPeer> {
+    let group_id = group.find_group_id(directory)?;
+    if let Some(name) = find_other_group(directory, group_id, identity_key) {
+        bail!("this peer belongs to the group {name:?}, and only that group can change it");
+    }
     (list_peers(group, directory)?.into_iter())
         .find(|peer| peer.identity_key == identity_key)
         .context("the group has admitted no peer with this key; `tiwa group peers` lists them")
@@ -110,7 +125,7 @@ pub fn admit_peer(
     let &JoinRequest { identity_key, address } = request;
     ensure!(
         !directory.is_revoked(group_id, identity_key)
-            && directory.find_peer(&identity_key).is_none_or(|(_, peer)| peer.group == group_id),
+            && find_other_group(directory, group_id, identity_key).is_none(),
         "this identity key is revoked or belongs to another group; the volunteer must run \
          `tiwa peer init` in a new directory"
     );

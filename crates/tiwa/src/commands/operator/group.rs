@@ -161,7 +161,7 @@ pub async fn run_command(arguments: GroupArguments, session: &Session) -> Result
         }
         GroupCommand::Admit { is_designated, request_path, output_path, network } => {
             let (group, request) = (location.open_group()?, read_document(&request_path)?);
-            let directory = network.fetch_directory().await?;
+            let directory = network.fetch_peer_directory().await?;
             admission::admit_peer(
                 &group,
                 &directory,
@@ -177,7 +177,8 @@ pub async fn run_command(arguments: GroupArguments, session: &Session) -> Result
             quota,
         ),
         GroupCommand::Peers(network) => {
-            admission::report_peers(&location.open_group()?, &network.fetch_directory().await?)
+            let group = location.open_group()?;
+            admission::report_peers(&group, &network.fetch_peer_directory().await?)
         }
         GroupCommand::Designate(peer) => set_designation(&location, peer, true, session).await,
         GroupCommand::Undesignate(peer) => set_designation(&location, peer, false, session).await,
@@ -187,7 +188,8 @@ pub async fn run_command(arguments: GroupArguments, session: &Session) -> Result
                 .await
         }
         GroupCommand::Revoke(PeerSelection { identity_key, network }) => {
-            let (group, directory) = (location.open_group()?, network.fetch_directory().await?);
+            let (group, directory) =
+                (location.open_group()?, network.fetch_peer_directory().await?);
             admission::revoke_peer(&group, directory, identity_key, session).await
         }
     }
@@ -199,7 +201,7 @@ async fn set_designation(
     is_designated: bool,
     session: &Session,
 ) -> Result<Report> {
-    let (group, directory) = (location.open_group()?, network.fetch_directory().await?);
+    let (group, directory) = (location.open_group()?, network.fetch_peer_directory().await?);
     admission::set_designation(&group, directory, identity_key, is_designated, session).await
 }
 

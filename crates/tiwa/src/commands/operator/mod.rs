@@ -32,6 +32,11 @@ pub struct NetworkLocation {
 }
 
 impl NetworkLocation {
+    async fn fetch_peer_directory(&self) -> Result<Directory> {
+        let network = read_network_file(&self.network_path)?;
+        DirectoryClient::default().fetch_peer_directory(&network).await
+    }
+
     async fn fetch_directory(&self) -> Result<Directory> {
         DirectoryClient::default().fetch_directory(&read_network_file(&self.network_path)?).await
     }

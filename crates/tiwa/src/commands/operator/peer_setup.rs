@@ -19,10 +19,10 @@ use tiwa_peer::{
 use tiwa_protocol::directory::{Directory, Entry, EntryError, PeerKeys, Statement, StatementKind};
 
 use super::{
+    admission::find_other_group,
     describe_link_rate,
     documents::{IssuedCredential, JoinRequest, read_document, write_document},
     network::list_bootstrap_peers,
-    peer::fetch_directory,
 };
 use crate::commands::{
     failure::UsageError,
@@ -194,8 +194,15 @@ async fn store_credential(config_path: &Path, config: &PeerConfig, path: &Path) 
         issued.identity_key == identity_key.verifying_key(),
         "{path:?} is for another peer; send this peer's join-request.toml to the group"
     );
-    let directory = fetch_directory(config).await?;
+    let network = read_network_file(&config.network_file)?;
+    let directory = DirectoryClient::default().fetch_peer_directory(&network).await?;
     ensure!(issued.network_id == directory.network_id(), "{path:?} is for another network");
+    if let Some(name) = find_other_group(&directory, issued.credential.group, issued.identity_key) {
+        anyhow::bail!(
+            "this peer belongs to the group {name:?}; to join another, run `tiwa peer init` in a \
+             new directory"
+        );
+    }
     // The announcement is only validated. The daemon sends its own.
     let announcement = StatementKind::Announce {
         onion_key: OnionSecretKey::from_secret(&Secret::generate(&mut rand::rng())).public_key(),

@@ -10,7 +10,7 @@ use tiwa_protocol::{
         MAX_ABANDONED_CONFIGURATIONS, PROTOCOL_VERSION, ParameterChange, PeerInfo,
         RecoveryProposal,
     },
-    placement::ShardId,
+    placement::{ConfigurationId, ShardId},
 };
 
 use super::{
@@ -217,7 +217,7 @@ fn review_change(change: &ParameterChange, directory: &Directory) -> Result<Stri
         ),
         ParameterChange::AbandonShards(ids) => {
             let active: Vec<_> =
-                ids.iter().filter(|&&id| directory.is_active_configuration(id)).collect();
+                ids.iter().filter_map(|&id| directory.find_abandonment_target(id)).collect();
             let seats = active.iter().flat_map(|id| directory.get_configuration(id.shard).seats);
             let missing_peers: BTreeSet<_> = (seats.map(|seat| seat.peer_id))
                 .filter(|&id| !directory.get_peer(id).is_some_and(PeerInfo::is_reachable))
@@ -280,6 +280,24 @@ pub fn sign_proposal(
     Ok(GroupSignature { subject_id, group_key: group.key.verifying_key(), signature })
 }
 
+/// Fails if a handoff since the proposal has returned one of the shards of `ids` to service. The log
+/// cannot know that, and every device would report a loss.
+async fn verify_shards_are_blocked(ids: &[ConfigurationId], directory: &Directory) -> Result<()> {
+    let handed_off = ids.iter().filter(|&&id| !directory.is_active_configuration(id));
+    let mut shards: BTreeSet<_> = handed_off.map(|id| id.shard.0).collect();
+    if !shards.is_empty() {
+        for shard in health::list_blocked_shards(directory).await {
+            shards.remove(&shard.0);
+        }
+    }
+    ensure!(
+        shards.is_empty(),
+        "shards {shards:?} no longer wait for missing members; if others do, run \
+         `tiwa network propose abandon-shards` again"
+    );
+    Ok(())
+}
+
 pub async fn submit_proposal(arguments: SubmitArguments) -> Result<Report> {
     if read_format(&arguments.proposal_path)?.as_deref()
         == Some(Encoded::<RecoveryProposal>::FORMAT)
@@ -299,6 +317,10 @@ pub async fn submit_proposal(arguments: SubmitArguments) -> Result<Report> {
             decision.signatures.insert(group_id, received.signature);
         }
         let entry = Entry::GroupDecision(decision);
+        directory.validate_entry(&entry)?;
+        if let ParameterChange::AbandonShards(ids) = &proposal.change {
+            verify_shards_are_blocked(ids, &directory).await?;
+        }
         directory = DirectoryClient::default().submit_entry(directory, &entry).await?;
         ensure!(
             proposal.is_in_effect(&directory),

@@ -135,7 +135,7 @@ pub async fn submit_votes(
     network: &NetworkLocation,
 ) -> Result<Report> {
     let proposal = read_proposal(proposal_path)?;
-    let (genesis, mut latest) = fetch_epochs(network).await?;
+    let genesis = read_network_file(&network.network_path)?.verify()?;
     // The groups have checked the base, and an earlier call may already have advanced the log.
     let mut recovery = proposal.verify(&genesis, &genesis)?;
     let signatures = read_signatures(signature_paths, recovery.compute_ballot_id())?;
@@ -144,10 +144,8 @@ pub async fn submit_votes(
     let certified = (recovery.add_votes(&votes).ok())
         .with_context(|| format!("valid signatures of {quorum} different groups are required"))?;
     let Some(recovered) = certified else { return request_votes(&recovery, proposal_path) };
-    if latest.epoch() <= recovered.epoch() {
-        latest =
-            DirectoryClient::default().submit_recovery(recovered, recovery.anchor_epoch).await?;
-    }
+    let latest =
+        DirectoryClient::default().submit_recovery(recovered, recovery.anchor_epoch).await?;
     print_progress("The directory runs again.");
     Ok(Report::from_json(json!({ "state": "recovered", "epoch": latest.epoch() })))
 }

@@ -109,22 +109,28 @@ impl Partners {
         self.coordinator.follow_guide("tiwa network status").expect_json(0)
     }
 
-    /// Collects one signature too few, checks that the submission fails, and then completes it.
-    pub fn decide_change(&self, change: &str) {
+    /// Proposes `change` and collects the required signatures.
+    /// A submission with one too few must fail.
+    pub fn sign_change(&self, change: &str) {
         let coordinator = &self.coordinator;
         let proposal =
             coordinator.follow_guide("tiwa network propose").env("CHANGE", change).expect_json(0);
         let required_count = proposal["required_signature_count"].as_u64().unwrap() as usize;
-        let build_submission = || coordinator.follow_guide("tiwa network submit");
         fs::remove_dir_all(coordinator.get_path("signatures")).unwrap();
         for (index, group) in self.groups[..required_count].iter().enumerate() {
             if index + 1 == required_count {
-                build_submission().expect_error(1, &format!("{required_count} are required"));
+                let mut submission = coordinator.follow_guide("tiwa network submit");
+                submission.expect_error(1, &format!("{required_count} are required"));
             }
             coordinator.send_file("proposal.toml", &group.administrator, "proposal.toml");
             group.administrator.follow_guide("tiwa group sign proposal.toml").expect_json(0);
             group.administrator.submit_file("signature.toml", coordinator, "signatures");
         }
+    }
+
+    pub fn decide_change(&self, change: &str) {
+        self.sign_change(change);
+        let build_submission = || self.coordinator.follow_guide("tiwa network submit");
         build_submission().expect_json(0);
         // A repeat after a lost answer succeeds.
         build_submission().expect_json(0);
@@ -209,7 +215,8 @@ fn guides_work_from_founding_to_departure_under_load() {
     partners.decide_change("set-quota SEVENTH 5");
     partners.decide_change("set-link-rate 9.6");
     partners.decide_change("set-max-link-rate 15");
-    volunteer::join_and_leave(&partners.coordinator, &administrator, &load);
+    let administrators = [&administrator, &partners.groups[0].administrator];
+    volunteer::join_and_leave(&partners.coordinator, administrators, &load);
     partners.decide_change("expel-group Seventh");
     administrator.follow_guide("tiwa group peers").expect_error(1, "no group with this key");
     load.verify_all_records();

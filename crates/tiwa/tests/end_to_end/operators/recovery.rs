@@ -62,17 +62,21 @@ impl Partners {
             device.build_command("get third").output().unwrap().stdout == b"test passphrase"
         });
 
+        self.sign_change("abandon-shards 0 1 2 3");
         lost_peers.iter().for_each(|&(group, peer)| self.groups[group].peers[peer].start_peer());
         let (group_index, peer_index) = lost_peers[0];
         let group = &self.groups[group_index];
         let mut command = group.administrator.follow_guide("tiwa group set-addresses");
         command.env("ADDRESSES", &group.peers[peer_index].name).expect_json(0);
         wait_until(|| self.get_status()["authority_count"] == 13);
-        // The decision skips a shard that is handed off while the groups sign.
+        // The returning peers' handoffs have ended the configurations that the groups signed.
+        let build_submission = || self.coordinator.follow_guide("tiwa network submit");
+        self.coordinator.follow_guide("tiwa network status --wait").expect_json(0);
+        build_submission().expect_error(1, "no longer wait for missing members");
+        // A promotion may still hand off this healthy shard, which is refused in the same way.
         wait_until(|| {
-            self.coordinator.follow_guide("tiwa network status --wait").expect_json(0);
-            self.decide_change("abandon-shards 0");
-            self.get_status()["abandoned_shard_count"] == 1
+            self.sign_change("abandon-shards 0");
+            build_submission().output().unwrap().status.success()
         });
         self.decide_change("checkpoint");
         let status = self.coordinator.follow_guide("tiwa network status --wait").expect_json(0);
