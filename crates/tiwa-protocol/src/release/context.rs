@@ -48,6 +48,14 @@ impl Position {
         RecordKey { configuration: self.configuration.id, record_id }
     }
 
+    /// Sends `message` to all other members.
+    pub fn broadcast_message(&self, outbox: &mut Outbox, message: ReleaseMessage) {
+        for index in MemberIndex::ALL.into_iter().filter(|&index| index != self.member_index) {
+            let peer_id = self.configuration.get_seat(index).peer_id;
+            outbox.send_message(peer_id, self.configuration.id, message.clone());
+        }
+    }
+
     /// Sends `message` to `recipient`, or to all other members if that is `None`.
     pub fn send_to_members(
         &self,

@@ -37,15 +37,7 @@ impl GraceExchange {
         self.report_count += 1;
         self.next_report_at = context.now + REPORT_INTERVAL;
         let Some(end_ms) = outages.get_grace_end_ms(context.time_ms) else { return };
-        let configuration = &position.configuration;
-        for index in MemberIndex::ALL.into_iter().filter(|&index| index != position.member_index) {
-            let peer_id = configuration.get_seat(index).peer_id;
-            context.outbox.send_message(
-                peer_id,
-                configuration.id,
-                ReleaseMessage::GraceEnd(end_ms),
-            );
-        }
+        position.broadcast_message(context.outbox, ReleaseMessage::GraceEnd(end_ms));
     }
 
     /// Returns the latest end that 3 members have reported. They can withhold the quorum until then

@@ -148,6 +148,16 @@ impl ReleaseHost {
                             .adopt_grace_period(end_ms, time_ms);
                     }
                 }
+                (ReleaseMessage::GuardQuery, Some(_)) => {
+                    if self.guard_heartbeats.has_recent_heartbeat(now) {
+                        context.outbox.send_message(from, about, ReleaseMessage::GuardHeard);
+                    }
+                }
+                (ReleaseMessage::GuardHeard, Some(seat)) => {
+                    if seat.position.configuration.find_member_index(from).is_some() {
+                        self.guard_heartbeats.record_answer(now);
+                    }
+                }
                 (request, Some(seat)) => {
                     used_seats.push(about);
                     match seat.feeds.handle_request(context, from, is_guard, request) {
@@ -188,7 +198,9 @@ impl ReleaseHost {
         }
         let is_advancing =
             self.latest_epoch.is_some_and(|(_, time)| now < time + DIRECTORY_STALL_TIMEOUT);
-        let is_guard_outage = self.guard_heartbeats.is_outage(directory, peer_id, now);
+        let is_cut_off = self.guard_heartbeats.is_cut_off(directory, peer_id, now);
+        let is_query_due = is_cut_off && self.guard_heartbeats.take_due_query(now);
+        let is_guard_outage = is_cut_off && !self.guard_heartbeats.has_recent_answer(now);
         let backward_step_ms =
             std::mem::replace(&mut self.tick_time_ms, time_ms).saturating_sub(time_ms);
         let histories =
@@ -196,6 +208,9 @@ impl ReleaseHost {
         for (id, slot) in &mut self.seats {
             let Some(seat) = slot else { continue };
             let outages = self.outages.entry(id.shard).or_default();
+            if is_query_due {
+                seat.position.broadcast_message(context.outbox, ReleaseMessage::GuardQuery);
+            }
             let has_quorum = has_live_quorum(directory, &seat.position.configuration);
             // A handoff resolves split votes. It only delays a round that waits for an overload or
             // a partition to end.

@@ -49,6 +49,10 @@ pub enum ReleaseMessage {
     Envelopes(FeedId, Vec<Envelope>),
     /// Between members of a new configuration: the network time at which the sender's grace period ends.
     GraceEnd(u64),
+    /// From a member that hears no guard. A member that does answers with `GuardHeard`.
+    GuardQuery,
+    /// The sender has just received a guard's heartbeat.
+    GuardHeard,
 }
 
 /// How far one envelope's delivery to one feed member has advanced.

@@ -170,3 +170,19 @@ fn fires_during_guard_silence(guard_count: usize) -> bool {
 fn long_silence_of_all_guards_ends_with_a_grace_period_and_that_of_one_delays_nothing() {
     assert_eq!([3, 1].map(fires_during_guard_silence), [false, true]);
 }
+
+#[test]
+fn members_that_hear_no_guard_vote_if_another_member_hears_one() {
+    let mut network = Network::start(7);
+    let draft = set_release(&mut network, 200);
+    let guards = network.directory.iter_peers_with_role(Role::Guard);
+    let guard_ids = Vec::from_iter(guards.map(|(peer_id, _)| peer_id));
+    for second in 0..205 {
+        let id = network.get_configuration().id;
+        for &member in &network.list_members()[..if second == 0 { 9 } else { 1 }] {
+            guard_ids.iter().for_each(|&it| network.inject_batch(it, member, id, Vec::new()));
+        }
+        network.run_seconds(1);
+    }
+    network.assert_released(&draft, Some("notes"));
+}
