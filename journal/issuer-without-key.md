@@ -11,3 +11,6 @@ because the peer's seats and vote still work, and it must learn of the decision 
 **Test.** `standby_takes_over_from_an_issuer_without_its_key`.
 
 **Cost.** One new statement and one extension table, which earlier builds cannot decode. A log without them is unchanged.
+
+**Open.** A standby exchanges vouchers but issues none, because its key would mark their holders. A model tester showed that
+refills and new users therefore wait until the first issuer is repaired or replaced. `network status` says so.

@@ -269,6 +269,7 @@ impl NetworkHealth {
         let warnings = [
             (self.state == NetworkState::Stalled, "no epoch is made and nothing is repaired; if the missing authorities will not return, run `tiwa network recover`".to_owned()),
             (self.live_guard_count == 0, "no guard is live, so no user can connect".to_owned()),
+            (self.issuers.first() == Some(&None), "refills and new users wait for the first issuer; repair it, or decide `set-issuers`".to_owned()),
             (!stalled.is_empty(), format!("peers {stalled:?} wait for their disks; if that lasts, other peers take their seats")),
             (!disconnected.is_empty(), format!("peers {disconnected:?} lack a link; if that lasts, a firewall blocks UDP at one end")),
             (!self.unconfirmed_shards.is_empty(), format!("{} shards have unconfirmed records; if their missing members will not return, decide `abandon-shards`", self.unconfirmed_shards.len())),
