@@ -11,7 +11,10 @@ Their status requests therefore started no handoff, requests for seals and fragm
 ## Fix
 
 Members resolve a seat to its present ID by its identity key. Offers keep the old IDs, so that they do not depend on the epoch, and the
-dealer reads its old ID from its stored manifest. It keeps that ID in a row of its own if it erases the manifest first.
+dealer stores its old ID once 5 members have stated it in their status replies.
+
+The first version read that ID from the dealer's stored manifest. A model tester saw that an erasure usually removes the manifest first,
+and that such a member would then start a handoff after every serving period, without ever dealing.
 
 Letting the coordinator name the old ID was rejected. A faulty one could name an accomplice's, whose key a complaint then reveals.
 
@@ -20,7 +23,6 @@ Letting the coordinator name the old ID was rejected. A faulty one could name an
 `awaited_member_deals_after_it_has_returned_with_a_new_peer_id`. Its first version failed with the fix too, because the 128 visitors had
 used up the join rate, and the member was never admitted.
 
-## Cost and limits
+## Cost
 
-One new kind of row. A dealer of an earlier configuration decodes its manifest. A member cannot deal under a new ID if it had erased that
-manifest under the old one, or if an earlier build installed the configuration and its number is 0.
+One new kind of row, and one more field in a status reply.

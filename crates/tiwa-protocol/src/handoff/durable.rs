@@ -38,7 +38,8 @@ pub(super) enum Row {
     Recovered,
     /// What the `clean_stop` module records, in the latest held configuration.
     CleanStops,
-    /// The result of [`load_seated_id`], once the manifest is erased. Absent if the ID is unchanged.
+    /// The [`PeerId`] that was seated, if 5 members have stated that it differs from the present one.
+    /// A false ID would select another dealer's key, which a complaint can reveal.
     SeatedId,
 }
 
@@ -131,19 +132,9 @@ pub(super) fn load_member_index(
     })
 }
 
-/// Returns the ID that this peer had in `configuration`. Offers name a dealer's key by it, and only
-/// the peer's own store may supply it, because a complaint reveals the key of another dealer.
+/// Returns the ID that this peer had in `configuration`, by which offers name its key.
 pub(super) fn load_seated_id(context: &mut Context, configuration: ConfigurationId) -> PeerId {
-    let stored_id = Row::SeatedId.load(context.store, configuration).ok().flatten();
-    let find_in_manifests = || {
-        let (keys, _) = context.store.list_configuration(configuration);
-        keys.iter().filter(|key| key.is_metadata()).find_map(|key| {
-            let bytes = Zeroizing::new(context.store.get_record(key).ok()??);
-            let seated = decode::<Manifest>(&bytes).ok()?.configuration;
-            Some(seated.get_seat(context.find_earlier_seat(&seated)?).peer_id)
-        })
-    };
-    stored_id.or_else(find_in_manifests).unwrap_or(context.peer_id)
+    Row::SeatedId.load(context.store, configuration).ok().flatten().unwrap_or(context.peer_id)
 }
 
 /// An unreadable ledger counts as empty, so its fragments are fetched again.

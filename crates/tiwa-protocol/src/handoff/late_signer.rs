@@ -17,7 +17,7 @@ use super::{
     Manifest, MemberStatus, Message,
     context::{Context, StepResult, ignore_unless},
     contribution::SharingId,
-    durable::{Row, StoredManifest, load_member_index},
+    durable::{Row, StoredManifest, load_member_index, load_seated_id},
     shard::Shard,
 };
 use crate::{
@@ -32,13 +32,15 @@ pub struct AwaitedSource {
     configuration_hash: Digest,
     /// The hash of each of its sharings that has had under 5 dealers.
     sharing_hashes: BTreeSet<Digest>,
+    /// The recipient's ID in it, if the directory has given that peer a new one.
+    earlier_id: Option<PeerId>,
 }
 
 #[derive(Default)]
 pub(super) struct LateSignerState {
     /// The earlier sources of the manifest that this peer serves, by number.
     awaited_sources: BTreeMap<u64, AwaitedSource>,
-    /// For each held, uninstalled configuration, the hash of each member's [`AwaitedSource`].
+    /// For each held configuration, the hash of each member's [`AwaitedSource`].
     reports: BTreeMap<u64, BTreeMap<PeerId, Digest>>,
 }
 
@@ -58,7 +60,7 @@ impl AwaitedSource {
             .filter(|sharing| sharing.source == source.id.number)
             .filter_map(|sharing| hash_sharing(&sharing.version))
             .collect();
-        Self { configuration_hash: hash_configuration(source), sharing_hashes }
+        Self { configuration_hash: hash_configuration(source), sharing_hashes, earlier_id: None }
     }
 
     /// Returns the proposal for this configuration that has the most awaited sharings. Its signer
@@ -84,16 +86,22 @@ impl LateSignerState {
             .collect();
     }
 
-    /// Adds to `status` the sources that await its requester, and that the requester cannot seal.
+    /// Adds to `status` each source that awaits `requester` under another ID, or whose number is not
+    /// in `sealable`. `seated_ids` has the requester's ID in each source that awaits it.
     pub fn build_status_message(
         &self,
         status: MemberStatus,
-        uninstalled_numbers: &BTreeSet<u64>,
+        requester: PeerId,
+        seated_ids: &BTreeMap<u64, PeerId>,
+        sealable: &BTreeSet<u64>,
     ) -> Message {
-        let sources: BTreeMap<_, _> = (self.awaited_sources.iter())
-            .filter(|(number, _)| uninstalled_numbers.contains(number))
-            .map(|(&number, source)| (number, source.clone()))
-            .collect();
+        let describe_source = |(&number, source): (&u64, &AwaitedSource)| {
+            let earlier_id = Some(*seated_ids.get(&number)?).filter(|&id| id != requester);
+            (earlier_id.is_some() || !sealable.contains(&number))
+                .then(|| (number, AwaitedSource { earlier_id, ..source.clone() }))
+        };
+        let sources: BTreeMap<_, _> =
+            self.awaited_sources.iter().filter_map(describe_source).collect();
         match sources.is_empty() {
             true => Message::Status(status),
             false => Message::LateSignerStatus(status, sources),
@@ -110,7 +118,7 @@ fn load_uninstalled_proposals(
     let (mut keys, completeness) = store.list_configuration(configuration);
     completeness?;
     // `Shard::install_manifest` gives a recovered configuration no tenure.
-    let neutral_keys = [Row::CopiedFragments, Row::Recovered, Row::CleanStops]
+    let neutral_keys = [Row::CopiedFragments, Row::Recovered, Row::CleanStops, Row::SeatedId]
         .map(|row| row.get_key(configuration));
     keys.retain(|key| !neutral_keys.contains(key));
     let mut proposals = Vec::new();
@@ -140,7 +148,9 @@ impl Shard {
         let mut are_all_confirmed = true;
         for (&number, source) in sources.range(..self.active.id.number) {
             let id = self.get_configuration_id(number);
-            if !self.held.contains(&number) || load_member_index(context.store, id).is_some() {
+            let is_installed = load_member_index(context.store, id).is_some();
+            let earlier_id = source.earlier_id.filter(|&it| it != load_seated_id(context, id));
+            if !self.held.contains(&number) || (is_installed && earlier_id.is_none()) {
                 continue;
             }
             let hash = hash_value("tiwa/1/awaited-source", source);
@@ -148,8 +158,15 @@ impl Shard {
             reports.insert(from, hash);
             if reports.values().filter(|&&other| other == hash).count() < THRESHOLD {
                 are_all_confirmed = false;
-            } else if let Some(StoredManifest { manifest, shares }) =
-                source.select_proposal(load_uninstalled_proposals(context.store, id)?)
+                continue;
+            }
+            if let Some(earlier_id) = earlier_id {
+                Row::SeatedId.save(context.store, id, &earlier_id);
+                context.store.sync()?;
+            }
+            if !is_installed
+                && let Some(StoredManifest { manifest, shares }) =
+                    source.select_proposal(load_uninstalled_proposals(context.store, id)?)
             {
                 self.install_manifest(context, &manifest, Some(manifest.compute_hash()), shares)?;
             }

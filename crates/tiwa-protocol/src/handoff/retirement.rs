@@ -145,12 +145,12 @@ impl Shard {
         sealable: &BTreeSet<u64>,
     ) {
         // A handoff that cannot include the requester's seal would repeat indefinitely.
-        let awaited_numbers: BTreeSet<_> = (self.retirement.awaited_dealers.iter())
+        let seated_ids: BTreeMap<_, _> = (self.retirement.awaited_dealers.iter())
             .filter(|(_, seat)| context.resolve_peer_id(seat) == requester)
-            .map(|&(number, _)| number)
+            .map(|&(number, seat)| (number, seat.peer_id))
             .collect();
-        self.is_handoff_requested |=
-            context.is_active(requester) && !awaited_numbers.is_disjoint(sealable);
+        self.is_handoff_requested |= context.is_active(requester)
+            && sealable.iter().any(|number| seated_ids.contains_key(number));
         if let Some(unresolved) = self.retirement.unresolved.clone() {
             // Any owner can cause a later gap or an unavailable fragment, and no earlier share
             // repairs either.
@@ -162,7 +162,7 @@ impl Shard {
                 .collect();
             let status = MemberStatus { is_complete, unresolved, missing_fragments };
             let message =
-                self.late_signer.build_status_message(status, &(&awaited_numbers - sealable));
+                self.late_signer.build_status_message(status, requester, &seated_ids, sealable);
             context.send_message(requester, self.active.id, &[], message);
         }
     }
@@ -283,9 +283,7 @@ impl Shard {
             Row::ReducedTenure.save(context.store, configuration, &member_index);
             retained_keys.insert(Row::ReducedTenure.get_key(configuration));
         }
-        let seated_id = load_seated_id(context, configuration);
-        if seated_id != context.peer_id {
-            Row::SeatedId.save(context.store, configuration, &seated_id);
+        if load_seated_id(context, configuration) != context.peer_id {
             retained_keys.insert(Row::SeatedId.get_key(configuration));
         }
         context.store.retain_records(configuration, &retained_keys)?;

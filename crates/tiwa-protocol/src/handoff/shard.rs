@@ -355,9 +355,10 @@ impl Shard {
         let restart_count =
             self.restart_history.count_repeated_restarts(&self.active, &self.target);
         // Only a sealed member makes an early request, and 3 of them leave no quorum for clients.
+        // With under 8 serving members, a write would not survive 2 failures and a departure.
         self.sealed_at.is_some()
             || self.requesters.len() > SHARE_COUNT - QUORUM
-            || restart_count.is_none_or(|it| it > 0 && self.live_member_count < QUORUM + it)
+            || restart_count.is_none_or(|it| it > 0 && self.live_member_count <= QUORUM + it)
             || now >= self.created_at + self.serving_period
     }
 

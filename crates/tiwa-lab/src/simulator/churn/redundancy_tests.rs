@@ -6,7 +6,7 @@ use tiwa_protocol::{
     directory::{PeerId, Role},
     handoff::{DEFAULT_REPAIR_BYTES_PER_S, ShardHost},
     placement::compute_target_configuration,
-    register::MemoryStore,
+    register::{MemoryStore, RecordStore},
 };
 
 use super::{byzantine_scripts::SHARD, cluster::Cluster};
@@ -166,6 +166,14 @@ fn awaited_member_deals_after_it_has_returned_with_a_new_peer_id() {
         cluster.get_peer(visitor).host = None;
     }
     assert_eq!(cluster.read_records(), 1);
+    // An earlier erasure may have left only the awaited record, and no manifest with the old ID.
+    let record_id = cluster.clients.records[0].keys.record_id();
+    let store = &mut cluster.get_peer(members[2]).store;
+    for configuration in store.list_configurations() {
+        let keys = store.list_configuration(configuration).0.into_iter();
+        let retained_keys = keys.filter(|key| key.record_id == record_id).collect();
+        store.retain_records(configuration, &retained_keys).unwrap();
+    }
     cluster.add_peer_with_identity(identity_key);
     cluster.peers.last_mut().unwrap().store =
         std::mem::take(&mut cluster.get_peer(members[2]).store);
@@ -174,4 +182,16 @@ fn awaited_member_deals_after_it_has_returned_with_a_new_peer_id() {
     assert_eq!(cluster.read_records(), 0, "the returned member has not dealt");
     cluster.run_operations(OperationKind::FinalRead);
     assert_eq!(cluster.into_report().0.failures, []);
+}
+
+#[test]
+fn two_members_that_restart_repeatedly_are_seated_without_a_serving_period() {
+    let mut cluster = Cluster::start(1, 1, 1);
+    cluster.save_records();
+    let members = cluster.shuffle_members();
+    for index in 0..5 {
+        members[..2].iter().for_each(|&member| cluster.get_peer(member).restart_process());
+        let is_repaired = cluster.run_until(Duration::from_secs(10), Cluster::is_repaired);
+        assert!(is_repaired, "restart {index} left writes with 7 holders");
+    }
 }
