@@ -8,6 +8,8 @@ Found by a model tester. At 384 kbit/s, `inbox`, `ls` and `init --recover` faile
 
 The first fix kept that connection after a slow download. The next download then waited behind the spare pieces of the previous one, and timed out, so it now gets a new connection.
 
+The second fix counted the time to connect. Through a proxy that takes 4 s, each download was then slow and got a new connection: a model tester measured 137 s for an `ls` that had taken 30 s. That time is now excluded (`slow_connection_attempts_do_not_cause_a_connection_for_each_download`).
+
 Counting the link's progress as the operation's was rejected, since a cancellation would still wait for minutes.
 
 **Test.** `large_records_are_listed_and_collected_over_a_slow_link_and_block_no_cancellation`.

@@ -58,6 +58,8 @@ impl DownloadQueue {
         let _permits = self.permits.acquire_many(permit_count).await;
         let create_client = || Client::new(client.network(), &client.seed);
         let client = self.lock_state().client.get_or_insert_with(create_client).clone();
+        // The time to connect says nothing about the link's bandwidth.
+        client.connect().await?;
         let started_at = Instant::now();
         let result = client.run_read_operation(create_operation).await;
         let mut state = self.lock_state();

@@ -86,6 +86,17 @@ impl Dialer for ThrottledDialer {
     }
 }
 
+/// Takes 4 s to open a stream, like a proxy that builds a circuit, and counts the streams.
+#[derive(Debug)]
+struct DelayedDialer(VirtualDialer, AtomicU64);
+
+impl Dialer for DelayedDialer {
+    fn open_stream(&self, address: SocketAddr) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
+        let open = sleep_s(4).then(move |()| self.0.open_stream(address));
+        open.inspect(|_| _ = self.1.fetch_add(1, Ordering::Relaxed)).boxed()
+    }
+}
+
 /// Refuses every connection, and keeps its address.
 #[derive(Debug, Default)]
 struct RefusingDialer(Mutex<Vec<SocketAddr>>);
@@ -140,6 +151,22 @@ fn large_records_are_listed_and_collected_over_a_slow_link_and_block_no_cancella
         for content in contents {
             assert_eq!(content.unwrap().size_bytes, LARGE_BYTES as u64);
         }
+    });
+}
+
+#[test]
+fn slow_connection_attempts_do_not_cause_a_connection_for_each_download() {
+    const RECORD_COUNT: u64 = 6;
+    run_scenario(12, 1, async |cluster| {
+        let (owner, vault) = cluster.create_owner();
+        for number in 0..RECORD_COUNT {
+            vault.put(&number.to_string(), vec![7; 80_000], PutMode::Create).await.unwrap();
+        }
+        let dialer = Arc::new(DelayedDialer(cluster.create_user_dialer(), AtomicU64::new(0)));
+        let device = cluster.add_device(&owner).with_dialer(dialer.clone());
+        assert_eq!(device.recover_records().await.unwrap().len() as u64, RECORD_COUNT);
+        let stream_count = dialer.1.load(Ordering::Relaxed);
+        assert!(stream_count <= RECORD_COUNT, "stream_count is {stream_count}");
     });
 }
 
@@ -199,5 +226,24 @@ fn open_vault_uses_updated_bootstrap_peers() {
         vault.update_bootstrap_peers(&network).unwrap();
         vault.list().await.unwrap_err();
         assert!(dialer.0.lock().await.contains(&address));
+    });
+}
+
+#[test]
+fn check_ins_that_queue_on_a_slow_link_keep_their_guard() {
+    run_scenario(12, 1, async |cluster| {
+        let ((owner, vault), dialer) = (cluster.create_owner(), ThrottledDialer::create(cluster));
+        let network = Arc::new(vault.network().with_dialer(dialer.clone()));
+        let network_id = network.directory().network_id();
+        let client = &tiwa_client::Client::new(network, &owner.seed);
+        let check_ins = (0..64).map(|index| async move {
+            let keys =
+                tiwa_client::RecordKeys::derive(&Secret::from_bytes([index; 32]), &network_id, 0);
+            let started_at = tokio::time::Instant::now();
+            client.check_in(&keys, 0).await.map(|_| started_at.elapsed())
+        });
+        let durations = join_all(check_ins).await.into_iter().flatten();
+        assert!(durations.max() > Some(Duration::from_secs(12)), "no saved check-in has queued");
+        assert_eq!(dialer.dialer.reached_addresses.lock().unwrap().len(), 1);
     });
 }
