@@ -24,6 +24,7 @@ use crate::{
     download_queue::DownloadQueue,
     feed_scan::ScanClock,
     guard_finder::GuardFinder,
+    link_activity::LinkActivity,
     operation_driver::OperationDriver,
     record_activity::{ActiveRecords, Download},
     session::{Command, Session},
@@ -41,6 +42,7 @@ pub struct Client {
     pub(crate) active_records: ActiveRecords,
     pub(crate) clock: Clock,
     pub(crate) scan_clock: ScanClock,
+    pub(crate) link_activity: LinkActivity,
     /// See [`Self::to_urgent`].
     pub(crate) is_urgent: bool,
     /// Selects the guards.
@@ -124,6 +126,7 @@ impl Client {
             clock,
             scan_clock: ScanClock::default(),
             wallet_store: Arc::new(MemoryWalletStore::default()),
+            link_activity: LinkActivity::default(),
             is_urgent: false,
             seed: seed.clone(),
             download_queue: Arc::default(),

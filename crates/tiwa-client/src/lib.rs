@@ -12,6 +12,7 @@ mod error;
 mod feed_scan;
 mod guard_finder;
 mod guard_link;
+mod link_activity;
 mod network_view;
 mod operation_driver;
 mod peer_search;

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tiwa_crypto::{keys::RecordId, vss::SHARE_COUNT};
+use tiwa_crypto::{encoding::decode, keys::RecordId, vss::SHARE_COUNT};
 use tiwa_protocol::{
     register::{
-        AdmissionTracker, MemberFault, Operation, RequestEvent, RequestId, SaveProof, Substitution,
-        WriteOperation,
+        AdmissionTracker, MemberFault, Operation, Reply, RequestEvent, RequestId, SaveProof,
+        Substitution, WriteOperation,
     },
     time::MonotonicTime,
 };
@@ -38,6 +38,7 @@ pub(crate) struct OperationDriver {
 
 impl OperationDriver {
     pub fn new(client: Client, permit: OwnedSemaphorePermit) -> Self {
+        client.link_activity.record_operation_start();
         let (event_sender, events) = mpsc::unbounded_channel();
         Self {
             started_at: client.clock.now(),
@@ -105,6 +106,11 @@ impl OperationDriver {
         }
         for (request_id, event) in events {
             let now = clock.now();
+            if let RequestEvent::Reply(message) = &event
+                && matches!(decode(message), Ok(Reply::Served { .. }))
+            {
+                self.client.link_activity.record_served_request();
+            }
             if let Some(event) = self.substitution.filter_event(request_id, event, now) {
                 self.admission.handle_event(operation, request_id, event, now, &mut rand::rng());
             }

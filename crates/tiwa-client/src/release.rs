@@ -19,8 +19,9 @@ use crate::{
     Version, session::Command,
 };
 
-/// A check-in that takes longer continues through a standby guard. A guard that forwards only a few
-/// circuits could otherwise delay each attempt until members refuse its time.
+/// A check-in that takes longer continues through a standby guard, once the link is idle. A guard
+/// that forwards only a few circuits could otherwise delay each attempt until members refuse its
+/// time.
 const CHECK_IN_GUARD_TIMEOUT: Duration = Duration::from_secs(12);
 
 /// A committee's answer to a status query.
@@ -138,6 +139,7 @@ impl Client {
         );
         let replace_guard = async {
             sleep(CHECK_IN_GUARD_TIMEOUT).await;
+            self.link_activity.wait_until_idle().await;
             let _ = self.commands.send(Command::ReplaceGuard { connected_before: now });
             std::future::pending::<std::convert::Infallible>().await
         };

@@ -25,6 +25,7 @@ use super::{
     release_visit::{Target, Visit},
     remote::MAX_CONCURRENT_READS,
 };
+use crate::Client;
 
 const FIRST_REMINDER_DELAY: Duration = Duration::from_secs(10);
 /// With a spread, the interval is a tenth of that if it is longer.
@@ -33,7 +34,8 @@ const MIN_REMINDER_INTERVAL: Duration = Duration::from_secs(30);
 const SCHEDULE_VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time between reads of the release index while a check-in is delayed.
 const INDEX_POLL_INTERVAL_MS: Range<u64> = 5000..8000;
-/// A read that takes longer probably lacks a quorum, and no longer counts against the concurrent reads.
+/// A read that takes longer on an idle link probably lacks a quorum, and no longer counts against
+/// the concurrent reads.
 const MAX_READ_PERMIT_DURATION: Duration = Duration::from_secs(5);
 
 /// The timing of [`Vault::check_in_with`].
@@ -67,7 +69,7 @@ pub enum CheckInProgress {
 
 type ProgressHandler<'a> = &'a (dyn Fn(CheckInProgress) + Sync);
 
-/// Holds a permit until it is dropped, or for [`MAX_READ_PERMIT_DURATION`].
+/// Holds a permit until it is dropped, or the link is idle after [`MAX_READ_PERMIT_DURATION`].
 pub struct ReadPermit {
     _holder: JoinSet<()>,
 }
@@ -114,11 +116,12 @@ impl<'a> Pass<'a> {
         Self::new(cache, false, Duration::ZERO, &|_| {})
     }
 
-    pub async fn acquire_read_permit(&self) -> ReadPermit {
+    pub async fn acquire_read_permit(&self, client: &Client) -> ReadPermit {
         let permit = self.read_permits.clone().acquire_owned().await;
-        let mut holder = JoinSet::new();
+        let (mut holder, link_activity) = (JoinSet::new(), client.link_activity.clone());
         holder.spawn(async move {
             sleep(MAX_READ_PERMIT_DURATION).await;
+            link_activity.wait_until_idle().await;
             drop(permit);
         });
         ReadPermit { _holder: holder }

@@ -201,6 +201,8 @@ impl Drop for DiskReservation<'_> {
 /// Returns how many of `free_bytes` releases may take.
 fn compute_usable_bytes(free_bytes: u128, volume_bytes: u128, is_small: bool) -> u128 {
     match is_small {
+        // Some file systems, such as ramfs, report no size.
+        true if volume_bytes == 0 => u128::MAX,
         true => {
             free_bytes.saturating_sub(MIN_FREE_BYTES_AFTER_SMALL_RELEASE.min(volume_bytes / 10))
         }
@@ -274,6 +276,14 @@ mod tests {
         assert!(reserve_bytes(1, 8 << 30).is_none());
         drop(reservation);
         assert_eq!(reserved_bytes.load(Ordering::Relaxed), 0);
+    }
+
+    #[test]
+    fn volume_without_a_size_takes_only_small_releases() {
+        assert_eq!(
+            [true, false].map(|is_small| compute_usable_bytes(0, 0, is_small) > 0),
+            [true, false]
+        );
     }
 
     #[test]

@@ -130,7 +130,7 @@ impl Vault {
         let cached = pass.cache.records.get(&record_index);
         let cached_policy = cached.and_then(CachedRecord::as_release).map(|release| release.policy);
         let mut visit = Visit { name: target.name.clone(), record_index, ..Visit::default() };
-        let permit = pass.acquire_read_permit().await;
+        let permit = pass.acquire_read_permit(&self.client).await;
         let spread_count = if target.is_scheduled { 1 } else { target.release_count };
         delay_read(spread_count).await;
         let header = self.read_checked(record_index, cached, ReadHint::HeaderOnly).await;
