@@ -106,9 +106,9 @@ fn deliver_message(
     node.deliver_bytes(bytes, move |node, bytes, _| {
         node.handle_message(key.verifying_key(), bytes, now)
     });
-    let Envelope { epoch, message } = Envelope::from_bytes(bytes).unwrap();
+    let Envelope { epoch, epoch_hash, message } = Envelope::from_bytes(bytes).unwrap();
     for message in list_alternatives(message, sender) {
-        node.add_case("message", &encode(&Envelope { epoch, message }), move |bytes| {
+        node.add_case("message", &encode(&Envelope { epoch, epoch_hash, message }), move |bytes| {
             let mut envelope: Envelope = decode_prefix(bytes)?;
             if let Message::Consensus(ConsensusMessage::Votes(votes)) = &mut envelope.message {
                 for vote in votes.iter_mut().filter(|vote| vote.voter == sender) {

@@ -231,8 +231,7 @@ impl DirectoryClient {
             Connector::for_peer(directory.network_id(), &link_key, Ipv4Addr::UNSPECIFIED.into());
         let repeat_until_done = async {
             while !is_done(&directory) {
-                let bytes =
-                    Envelope { epoch: directory.epoch(), message: message.clone() }.to_bytes();
+                let bytes = Envelope::new(&directory, message.clone()).to_bytes();
                 let purpose = LinkPurpose::Direct(DirectChannel::Directory);
                 let _submissions: JoinSet<_> = (self.iter_authorities(&directory))
                     .map(|(_, address, key)| {

@@ -128,7 +128,8 @@ fn forged_download_does_not_block_the_catch_up_of_an_authority() {
     };
     let liar_key = network.hosts[15].key;
     let send_forgery = |network: &mut Network, message| {
-        let bytes = Envelope { epoch: u64::MAX, message }.to_bytes();
+        let bytes =
+            Envelope { epoch: u64::MAX, epoch_hash: Default::default(), message }.to_bytes();
         network.call_node(5, |node, now| node.handle_message(liar_key, &bytes, now));
         network.run_for_ms(1_000);
     };

@@ -25,8 +25,7 @@ fn evaluate_membership(
         DirectoryNode::new(config, genesis, &[], START_TIME_MS, now, &mut fixture.rng).unwrap();
     let mut directory = directory.clone();
     directory.certify_epoch(|id| fixture.get_key(id));
-    let envelope =
-        Envelope { epoch: directory.epoch(), message: directory.create_update_message(0).unwrap() };
+    let envelope = Envelope::new(&directory, directory.create_update_message(0).unwrap());
     node.handle_message(fixture.get_key(PeerId(0)).verifying_key(), &envelope.to_bytes(), now);
     assert_eq!(node.get_directory().epoch(), directory.epoch());
     node.get_membership()

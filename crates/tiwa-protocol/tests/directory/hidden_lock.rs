@@ -17,8 +17,8 @@ fn send_faulty_votes(network: &mut Network, receiver_index: usize, ballot: Ballo
         let key = network.fixture.get_key(voter).clone();
         let signature = ballot.sign(network.fixture.genesis.network_id(), &key);
         let votes = ConsensusMessage::Votes(vec![Vote { voter, ballot, signature }]);
-        let bytes =
-            Envelope { epoch: ballot.epoch - 1, message: Message::Consensus(votes) }.to_bytes();
+        let bytes = Envelope::new(&network.epochs[&(ballot.epoch - 1)], Message::Consensus(votes))
+            .to_bytes();
         network.call_node(receiver_index, |node, now| {
             node.handle_message(key.verifying_key(), &bytes, now)
         });

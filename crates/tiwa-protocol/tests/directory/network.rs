@@ -317,7 +317,7 @@ impl Network {
 
     /// Sends `message` from a host to every other one, bypassing the sender's node.
     pub fn inject_message(&mut self, index: usize, message: Message) {
-        let bytes = Envelope { epoch: self.get_latest_epoch().epoch(), message }.to_bytes();
+        let bytes = Envelope::new(&self.get_latest_epoch(), message).to_bytes();
         for receiver in (0..self.hosts.len()).filter(|&receiver| receiver != index) {
             self.transmit_message(index, self.hosts[receiver].key, &bytes);
         }

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use tiwa_protocol::directory::{Entry, PeerId, StatementKind};
+use tiwa_crypto::hash::Digest;
+use tiwa_protocol::directory::*;
 
 use crate::{
     client_sync::sync_client,
@@ -93,4 +94,39 @@ fn device_proves_a_rollback_of_a_branch_that_replaced_most_authorities() {
         let proof = restored.find_rollback_proof(&view).expect("the device has a proof");
         assert_eq!(restored.validate_entry(&Entry::Rollback(proof.into())), Ok(()));
     }
+}
+
+/// Sends host 0 a precommit of peer 1, and returns whether a catch-up reply contains it.
+fn is_vote_returned(is_other_branch: bool) -> bool {
+    let mut network = Network::start_peers(13, 1);
+    network.run_for_ms(1_000);
+    let (directory, voter) = (network.get_node(0).get_directory().clone(), PeerId(1));
+    let (epoch, epoch_hash) = (directory.epoch() + 1, Some(Digest([1; 32])));
+    let ballot = Ballot { epoch, round: 0, kind: VoteKind::Precommit, epoch_hash };
+    let signature = ballot.sign(directory.network_id(), network.fixture.get_key(voter));
+    let votes = ConsensusMessage::Votes(vec![Vote { voter, ballot, signature }]);
+    let mut envelope = Envelope::new(&directory, Message::Consensus(votes));
+    if is_other_branch {
+        envelope.epoch_hash = Digest([2; 32]);
+    }
+    let request = Envelope::new(&directory, Message::CatchUpRequest(Digest::default()));
+    let (sender, now) = (network.hosts[1].key, network.now);
+    let node = network.hosts[0].node.as_mut().unwrap();
+    for envelope in [envelope, request] {
+        node.handle_message(sender, &envelope.to_bytes(), now);
+    }
+    let mut replies = std::iter::from_fn(|| node.poll_action()).filter_map(|action| {
+        let DirectoryAction::Send { bytes, .. } = action else { return None };
+        let Message::CatchUpReply(_, votes) = Envelope::from_bytes(&bytes)?.message else {
+            return None;
+        };
+        Some(votes)
+    });
+    replies.next().unwrap().iter().any(|vote| vote.ballot == ballot)
+}
+
+#[test]
+fn rejoining_authority_is_not_bound_by_its_vote_on_another_branch() {
+    assert!(is_vote_returned(false));
+    assert!(!is_vote_returned(true));
 }

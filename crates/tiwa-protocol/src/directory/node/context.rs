@@ -97,7 +97,7 @@ impl Context {
     }
 
     pub fn send_message(&mut self, keys: impl IntoIterator<Item = VerifyingKey>, message: Message) {
-        let envelope = Envelope { epoch: self.directory.epoch(), message };
+        let envelope = Envelope::new(&self.directory, message);
         let bytes = envelope.to_bytes();
         for peer in keys {
             if peer == self.identity_key.verifying_key() {

@@ -12,8 +12,8 @@ use tiwa_crypto::{
 use super::{Block, ClockReport, suspects::SuspectList};
 use crate::{
     directory::{
-        Attestation, AuthorityProof, Ballot, Certificate, ClockReading, Entry, Finding, PeerId,
-        SyncRequest,
+        Attestation, AuthorityProof, Ballot, Certificate, ClockReading, Directory, Entry, Finding,
+        PeerId, SyncRequest,
     },
     placement::ConfigurationId,
 };
@@ -31,11 +31,18 @@ const WIRE_VERSION: u8 = 1;
 pub struct Envelope {
     /// The sender's latest epoch.
     pub epoch: u64,
+    /// The hash of that epoch, which distinguishes the branches of a forked log.
+    pub epoch_hash: Digest,
     /// The content.
     pub message: Message,
 }
 
 impl Envelope {
+    /// Wraps `message` for a sender whose latest epoch is `directory`.
+    pub fn new(directory: &Directory, message: Message) -> Self {
+        Self { epoch: directory.epoch(), epoch_hash: directory.compute_epoch_hash(), message }
+    }
+
     /// Encodes the envelope after the wire version.
     pub fn to_bytes(&self) -> Vec<u8> {
         encode(&(WIRE_VERSION, self))
