@@ -12,7 +12,7 @@ Consensus messages named only the sender's epoch number. When the restored log p
 
 ## Fix
 
-Every envelope has the hash of the sender's epoch. A node drops consensus messages and catch-up replies that have its own epoch number and another hash.
+Every envelope has the hash of the sender's epoch. A node drops consensus messages and catch-up replies that have its own epoch number and another hash. A first version checked only on arrival, and so missed the messages of later epochs, which a node defers until it reaches their number.
 
 ## Test
 
@@ -20,4 +20,4 @@ Every envelope has the hash of the sender's epoch. A node drops consensus messag
 
 ## Cost
 
-32 bytes in each directory message. Votes that an earlier build has already stored stay, so a log that has stalled in this way needs a [recovery](../docs/recovery.md#the-directory-has-stalled).
+32 bytes in each directory message. Votes that an earlier build has already stored stay, so a log that has already stalled in this way is not healed.

@@ -69,6 +69,12 @@ impl Context {
         self.min_recovery_count > self.directory.count_recoveries()
     }
 
+    /// Whether a sender's latest `epoch` has this node's number, but not its hash. A vote from there
+    /// would bind its voter to a block that is invalid on this branch.
+    pub fn is_on_other_branch(&self, epoch: u64, epoch_hash: Digest) -> bool {
+        epoch == self.directory.epoch() && epoch_hash != self.directory.compute_epoch_hash()
+    }
+
     pub fn get_own_peer_id(&self) -> Option<PeerId> {
         self.directory.find_peer(&self.identity_key.verifying_key()).map(|(peer_id, _)| peer_id)
     }

@@ -63,10 +63,6 @@ impl DirectoryNode {
         self.follower.handle_claimed_epoch(context, sender, envelope.epoch);
         match (sender_id, envelope.message) {
             (_, Message::Status | Message::Forked) => {}
-            // A vote of another branch would bind its voter to a block that is invalid on this one.
-            (_, Message::Consensus(_) | Message::CatchUpReply(..))
-                if envelope.epoch == context.directory.epoch()
-                    && envelope.epoch_hash != context.directory.compute_epoch_hash() => {}
             (_, Message::Probe) => context.send_message([sender], Message::Status),
             (_, Message::Fetch { base, offset }) => {
                 let byte_count = self.follower.handle_fetch(context, sender, base, offset);

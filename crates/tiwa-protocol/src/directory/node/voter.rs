@@ -5,6 +5,8 @@ use std::{
     mem,
 };
 
+use tiwa_crypto::hash::Digest;
+
 use super::{
     Block, ConsensusMessage, Envelope, Message, Vote,
     authority_clock::AuthorityClock,
@@ -31,7 +33,7 @@ pub(super) struct Voter {
     pub pool: EntryPool,
     pub detector: FailureDetector,
     /// Messages that arrived before this authority reached their sender's epoch or caught up.
-    deferred_messages: BTreeMap<PeerId, VecDeque<(u64, ConsensusMessage)>>,
+    deferred_messages: BTreeMap<PeerId, VecDeque<((u64, Digest), ConsensusMessage)>>,
 }
 
 impl Voter {
@@ -110,7 +112,10 @@ impl Voter {
             (Some(sender), Message::ClockReply(nonce, report)) if is_authority => {
                 self.clock.handle_report(context, sender, nonce, report);
             }
-            (Some(sender), Message::CatchUpReply(nonce, votes)) if is_authority => {
+            (Some(sender), Message::CatchUpReply(nonce, votes))
+                if is_authority
+                    && !context.is_on_other_branch(envelope.epoch, envelope.epoch_hash) =>
+            {
                 self.catch_up.handle_reply(
                     &context.directory,
                     sender,
@@ -121,7 +126,8 @@ impl Voter {
                 self.resume_consensus(context);
             }
             (Some(sender), Message::Consensus(message)) if is_authority => {
-                self.handle_consensus_message(context, sender, envelope.epoch, message);
+                let sender_epoch = (envelope.epoch, envelope.epoch_hash);
+                self.handle_consensus_message(context, sender, sender_epoch, message);
             }
             _ => {}
         }
@@ -182,9 +188,12 @@ impl Voter {
         &mut self,
         context: &mut Context,
         sender: PeerId,
-        sender_epoch: u64,
+        (sender_epoch, epoch_hash): (u64, Digest),
         message: ConsensusMessage,
     ) {
+        if context.is_on_other_branch(sender_epoch, epoch_hash) {
+            return;
+        }
         if sender_epoch == context.directory.epoch() && self.may_vote(context) {
             self.pacemaker.handle_message(context, sender, message);
         } else if sender_epoch >= context.directory.epoch() {
@@ -192,7 +201,7 @@ impl Voter {
             if messages.len() == MAX_DEFERRED_MESSAGES_PER_AUTHORITY {
                 messages.pop_front();
             }
-            messages.push_back((sender_epoch, message));
+            messages.push_back(((sender_epoch, epoch_hash), message));
         }
     }
 }
