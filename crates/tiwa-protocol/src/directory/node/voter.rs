@@ -25,6 +25,9 @@ use crate::{
 
 const MAX_DEFERRED_MESSAGES_PER_AUTHORITY: usize = 6;
 
+/// An epoch's number and hash.
+type EpochId = (u64, Digest);
+
 pub(super) struct Voter {
     pub peer_id: PeerId,
     catch_up: CatchUp,
@@ -33,7 +36,7 @@ pub(super) struct Voter {
     pub pool: EntryPool,
     pub detector: FailureDetector,
     /// Messages that arrived before this authority reached their sender's epoch or caught up.
-    deferred_messages: BTreeMap<PeerId, VecDeque<((u64, Digest), ConsensusMessage)>>,
+    deferred_messages: BTreeMap<PeerId, VecDeque<(EpochId, ConsensusMessage)>>,
 }
 
 impl Voter {
@@ -188,7 +191,7 @@ impl Voter {
         &mut self,
         context: &mut Context,
         sender: PeerId,
-        (sender_epoch, epoch_hash): (u64, Digest),
+        (sender_epoch, epoch_hash): EpochId,
         message: ConsensusMessage,
     ) {
         if context.is_on_other_branch(sender_epoch, epoch_hash) {
