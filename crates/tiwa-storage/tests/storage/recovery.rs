@@ -110,6 +110,20 @@ fn zeroed_wal_frame_reverts_no_row() {
     }
 }
 
+#[test]
+#[should_panic(expected = "wrong value at index")]
+fn known_issue_zeroed_wal_block_reverts_no_row() {
+    let (source, _store) = create_sample_store(RECORD_COUNT);
+    let length = fs::read(source.path().join("store.sqlite-wal")).unwrap().len();
+    for offset in (0..length).step_by(PAGE_BYTES) {
+        let directory = copy_directory(source.path());
+        modify_file(&directory.path().join("store.sqlite-wal"), |content| {
+            content[offset..length.min(offset + PAGE_BYTES)].fill(0)
+        });
+        assert!(count_lost_rows(directory.path()) <= 2 * MAX_ROWS_PER_PAGE);
+    }
+}
+
 /// A block overlaps two frames, which can be the only two that list a row's latest version.
 #[test]
 fn store_with_a_zeroed_wal_block_never_opens_with_a_reverted_row() {

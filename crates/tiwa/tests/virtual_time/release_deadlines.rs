@@ -80,8 +80,9 @@ fn shortened_release_drops_the_extension_of_earlier_check_ins() {
         save_text(&vault, "story", "second").await;
         let remaining_time = get_remaining_time(vault.list_releases().await.unwrap());
         let elapsed = started_at.elapsed();
+        let min_time = expected_range.start.saturating_sub(elapsed).max(INTERVAL / 2);
         assert!(
-            (expected_range.start - elapsed..expected_range.end).contains(&remaining_time),
+            (min_time..expected_range.end).contains(&remaining_time),
             "remaining_time is {remaining_time:?} after {elapsed:?}"
         );
 

@@ -123,7 +123,7 @@ fn interrupt_removal(has_release: bool, outage_s: u64) {
             || state.load_index().unwrap().records[&record_index].value == CachedValue::Deleted;
         let attempts = async {
             while let Err(error) = Box::pin(vault.remove("notes")).await {
-                assert!(error.is_retryable(), "{error}");
+                assert!(outage_s > 0 && error.is_retryable(), "{error}");
             }
         };
         let mut attempts = poll_until(attempts, has_intent).await;

@@ -123,7 +123,7 @@ impl Cluster {
             }
         } else if status == PeerStatus::Silent {
             self.apply_statement(peer_id, StatementKind::Resume);
-        } else if is_full != self.directory.is_store_full(peer_id) {
+        } else if self.reports_full_stores && is_full != self.directory.is_store_full(peer_id) {
             self.apply_statement(peer_id, StatementKind::SetStoreFull(is_full));
         }
     }

@@ -9,6 +9,7 @@ use super::{byzantine_scripts::SHARD, cluster::Cluster};
 /// Three members leave, and their first `full_count` successors have full stores.
 fn is_repaired_with_full_successors(full_count: usize) -> bool {
     let mut cluster = Cluster::start(1, 1, 1);
+    cluster.reports_full_stores = true;
     cluster.save_records();
     let members = cluster.shuffle_members();
     let mut excluded = members[..3].to_vec();

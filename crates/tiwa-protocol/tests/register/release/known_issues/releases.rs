@@ -2,7 +2,10 @@
 
 use tiwa_protocol::{
     register::OperationError,
-    release::feed::{FeedCursor, FeedId},
+    release::{
+        ReleaseDraft, ReleaseMessage,
+        feed::{FeedCursor, FeedId},
+    },
 };
 
 use crate::release::{
@@ -92,4 +95,38 @@ fn envelope_is_delivered_after_other_releases_have_filled_its_feeds() {
     assert_eq!(network.collect(&draft).unwrap(), "notes");
     let (envelopes, _) = network.scan_feeds(&mut FeedCursor::default());
     assert!(envelopes.contains(&draft.envelope), "known issue: no feed has the envelope");
+}
+
+#[test]
+#[should_panic(expected = "known issue: no member sent the envelope again")]
+fn envelope_of_a_lost_feed_is_delivered_again_without_an_abandonment() {
+    let mut network = Network::start_with_size(1, 36, 16);
+    let record_members = network.list_members();
+    let list_feed_members = |network: &Network, draft: &ReleaseDraft| {
+        let feed = FeedId { period: 0, lane: (draft.policy.envelope_hash.0[0] % 16).into() };
+        feed.get_configuration(&network.directory).seats.map(|seat| seat.peer_id)
+    };
+    let mut candidates = (0..100).map(|_| {
+        let draft = network.draft_release(2);
+        (list_feed_members(&network, &draft), draft)
+    });
+    let (feed_members, draft) = candidates
+        .find(|(members, _)| members.iter().filter(|id| record_members.contains(id)).count() <= 2)
+        .expect("some feed shares at most 2 members with the record");
+    network.write_version(Some("notes"), Some(&draft)).unwrap();
+    network.run_seconds(30);
+    network.assert_released(&draft, Some("notes"));
+
+    for peer_id in feed_members {
+        network.peers[peer_id.0 as usize].store = Default::default();
+    }
+    network.sent_messages.clear();
+    network.restart_peers(&feed_members);
+    network.run_seconds(FIRING_TIMEOUT_S);
+    assert_eq!(network.collect(&draft).unwrap(), "notes");
+    let is_delivered = network
+        .sent_messages
+        .iter()
+        .any(|(_, message)| matches!(message, ReleaseMessage::Deliver(..)));
+    assert!(is_delivered, "known issue: no member sent the envelope again");
 }
