@@ -9,5 +9,5 @@ mod known_issues;
 mod liars;
 mod lost_feeds;
 mod network;
-mod split_votes;
 mod reclaiming;
+mod split_votes;
