@@ -14,4 +14,4 @@ Counting the link's progress as the operation's was rejected, since a cancellati
 
 **Test.** `large_records_are_listed_and_collected_over_a_slow_link_and_block_no_cancellation`.
 
-**Cost.** One connection, and for each such record one round trip and about 90 kB.
+**Cost.** One connection, and for each such record one round trip and about 90 kB. With 16 records of 150 kB and a latency of 0.5 s, a model tester measured 55 s for an `ls` that had taken 30 s.

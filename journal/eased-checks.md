@@ -60,3 +60,20 @@ The old rate made the lab's own CPU overload look like a lost record. The refusa
 
 `cluster down` used to send `SIGKILL` to every peer. The test now sends that signal itself, and no assertion changed. A peer without a process ID
 makes the step throw, so the crash cannot be skipped silently. This step does not cover the page after a clean stop.
+
+## Tests that changed with a fix
+
+Another model that wrote none of them read every test that changed between `ad07f8f` and `6722803`. It found six weaker, and each got its earlier form back.
+
+| Test | Weakness |
+|---|---|
+| `envelope_of_a_lost_feed_is_delivered_again` | It gained an abandonment. The original is an expected failure again |
+| `zeroed_wal_block_reverts_no_row` | Two easier tests replaced it. It is now an expected failure |
+| The `full-stores` scenario | Peers stated their full stores at once, so no handoff had to skip one |
+| `interrupted_removal_leaves_no_listed_name` | It repeated a failed `rm` without an outage |
+| The abandonment in the operators' test | It repeated any failed submission |
+| `shortened_release_drops_the_extension_of_earlier_check_ins` | Its lower bound fell with the time of its set-up |
+
+It confirmed the others, among them `Network::run_handoff`, the `late-dealer` scenario and the browser tests. It could not compare the first versions of
+`unavailable_releases_do_not_wait_for_each_other` and `waiting_spread_pauses_no_transfer`, which changed after they had failed.
+`owner_and_one_member_do_not_degrade_the_network_status` assumes a fifth report, and so does not reproduce the status itself.
