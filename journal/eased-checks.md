@@ -69,7 +69,7 @@ Another model that wrote none of them read every test that changed between `ad07
 |---|---|
 | `envelope_of_a_lost_feed_is_delivered_again` | It gained an abandonment. The original is an expected failure again |
 | `zeroed_wal_block_reverts_no_row` | Two easier tests replaced it. It is now an expected failure |
-| The `full-stores` scenario | Peers stated their full stores at once, so no handoff had to skip one |
+| The `FullStores` scenario | Peers stated their full stores at once, so no handoff had to skip one |
 | `interrupted_removal_leaves_no_listed_name` | It repeated a failed `rm` without an outage |
 | The abandonment in the operators' test | It repeated any failed submission |
 | `shortened_release_drops_the_extension_of_earlier_check_ins` | Its lower bound fell with the time of its set-up |
