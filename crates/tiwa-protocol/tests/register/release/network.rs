@@ -21,8 +21,9 @@ use tiwa_protocol::{
     handoff::{self, DEFAULT_REPAIR_BYTES_PER_S, HostAction, Message, ShardHost},
     placement::{Configuration, ConfigurationId, get_shard},
     register::{
-        Header, IncomingRequest, MemoryStore, Operation, OperationError, Precondition, ReadHint,
-        ReadOperation, ReadOutcome, ReadValue, Request, RequestEvent, Version, WriteOperation,
+        Header, IncomingRequest, MemoryStore, Operation, OperationError, OutgoingRequest,
+        Precondition, ReadHint, ReadOperation, ReadOutcome, ReadValue, Request, RequestEvent,
+        Version, WriteOperation,
     },
     release::{
         CheckInOperation, ReleaseBatch, ReleaseDraft, ReleaseMessage,
@@ -272,24 +273,31 @@ impl Network {
             if requests.is_empty() && operation.poll_timeout().is_some() {
                 self.run_tick();
             }
-            for outgoing in requests {
-                let (request_id, peer_id) = (outgoing.request_id, outgoing.peer_id);
-                let binding = CircuitBinding(Secret::generate(&mut self.rng));
-                let request = outgoing.into_request(&binding);
-                let mut event = RequestEvent::Failed;
-                if !self.paused_peers.contains(&peer_id) && (self.request_filter)(peer_id, &request)
-                {
-                    let Peer { host, store, .. } = &mut self.peers[peer_id.0 as usize];
-                    let incoming = IncomingRequest { message: encode(&request), binding };
-                    event = RequestEvent::Reply(encode(
-                        &host.handle_requests(store, &[incoming], self.now)[0],
-                    ));
-                }
-                operation.handle_event(request_id, event, self.now, &mut self.rng);
-            }
+            self.deliver_requests(&mut operation, requests);
         }
         assert_eq!(operation.faults(), &BTreeSet::new());
         result.or(operation.poll_result()).unwrap()
+    }
+
+    pub fn deliver_requests(
+        &mut self,
+        operation: &mut impl Operation,
+        requests: Vec<OutgoingRequest>,
+    ) {
+        for outgoing in requests {
+            let (request_id, peer_id) = (outgoing.request_id, outgoing.peer_id);
+            let binding = CircuitBinding(Secret::generate(&mut self.rng));
+            let request = outgoing.into_request(&binding);
+            let mut event = RequestEvent::Failed;
+            if !self.paused_peers.contains(&peer_id) && (self.request_filter)(peer_id, &request) {
+                let Peer { host, store, .. } = &mut self.peers[peer_id.0 as usize];
+                let incoming = IncomingRequest { message: encode(&request), binding };
+                event = RequestEvent::Reply(encode(
+                    &host.handle_requests(store, &[incoming], self.now)[0],
+                ));
+            }
+            operation.handle_event(request_id, event, self.now, &mut self.rng);
+        }
     }
 
     pub fn draft_release(&mut self, interval_s: u64) -> ReleaseDraft {
