@@ -60,3 +60,11 @@ record got more writes than the 1.7 a second that one client saves in order.
 
 On 2 cores, one test run stalled 274 of its 491 final reads, and failed P1 with a refused one. The lab had moved 16 peers to a 10 ms tick, which by the measured CPU cost needs more than 2 cores. It now keeps the tick, uses half the cell rate and fixes that rate.
 A model review found the checks as strict as before. This removes the probable trigger only: peers that lack CPU time still degrade badly.
+
+## What an unsettled cluster waits for
+
+The lab now lists it. One run of `release-storm-faults.json --peers 64 --users 1200 --seed 90417` used the development build of `d66d177`, on 32 saturated cores.
+It had no violation or lost record, and all 9,160 due releases fired, at most 376 s late. It refused 62% of reads, and the emulator's lag had a p99 of 839 ms.
+
+After 180 s, 12 shards still needed a handoff, and 2 peers lacked a link. Of 1,341 handoffs, half kept their shard sealed for over 16 s.
+The cause is not isolated. An earlier run refused 9.7% of reads, but the builds have not been compared under equal conditions, so a regression is possible.
