@@ -16,4 +16,4 @@ After two handoffs, "never carried" looks the same as "carried, deleted by anoth
 | Accept a generation for more configurations | Markers must then stay as long, and earlier builds have already dropped some |
 | Let each configuration serve for some seconds before a planned handoff | It narrows the window for every write, and delays joins and departures |
 
-**Test.** `new_record_is_saved_although_two_handoffs_precede_its_commit` is an expected failure. The end-to-end test is unchanged.
+**Test.** `new_record_is_saved_although_two_handoffs_precede_its_commit` is an expected failure. The end-to-end test keeps its load and its assertion.
