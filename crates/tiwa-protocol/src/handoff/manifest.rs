@@ -23,7 +23,7 @@ use crate::{
     directory::{PeerId, PeerStatus},
     placement::{Configuration, ConfigurationId, QUORUM, Seat},
     register::{
-        Body, CarriedVersion, Commit, MAX_RECORDS_PER_SHARD, ShardUncertainty, Uncertainty,
+        Body, CarriedVersion, Commit, MAX_RECORDS_PER_SHARD, ShardUncertainty, Uncertainty, Version,
     },
     release::{Ballot, CertificateEffect, CertifiedVersion, ReleaseManifest},
 };
@@ -223,6 +223,13 @@ impl Manifest {
         let markers = self.records.values().filter_map(ManifestEntry::find_reclaimable_marker);
         let number = self.configuration.id.number;
         markers.filter(|commit| commit.proposal.configuration.number + 1 == number).count()
+    }
+
+    pub(super) fn list_marker_versions(&self) -> BTreeMap<RecordId, Version> {
+        let markers = self.records.iter().filter_map(|(&record_id, entry)| {
+            Some((record_id, entry.find_reclaimable_marker()?.proposal.version()))
+        });
+        markers.collect()
     }
 
     pub(super) fn count_content_records(&self) -> usize {

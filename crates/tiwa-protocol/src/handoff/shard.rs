@@ -403,6 +403,10 @@ impl Shard {
         {
             self.install_manifest(context, &manifest, self.manifest_hash, shares)?;
         }
+        if !manifest.get_uncertainty().covers_absent_records {
+            let versions = manifest.list_marker_versions();
+            context.shared.member.record_markers(self.active.id, versions, context.now);
+        }
         let Some(member_index) = seat else {
             self.base = Some(Arc::new(manifest));
             return Ok(());

@@ -18,6 +18,7 @@ use super::{
     Commit, Part, Proposal, ReadKind, ReadRequest, Receipt, RecordKey, RecordStore, Refusal,
     RepairHints, Reply, ReplyBody, Request, SignedProposal, StoreError, StoreRequest, Uncertainty,
     Version,
+    marker_history::MarkerHistory,
     member_release::{ReleaseSchedule, build_fired_reply},
     record_state::RecordState,
 };
@@ -59,6 +60,7 @@ pub struct Member {
     rate_limits: BTreeMap<RecordId, TokenBucket>,
     /// Kept in memory only, because a stored time would date a write.
     cleanups: VecDeque<Cleanup>,
+    pub(super) marker_history: MarkerHistory,
     store_error: Option<StoreError>,
 }
 
@@ -105,6 +107,7 @@ impl Member {
             seats: BTreeMap::new(),
             rate_limits: BTreeMap::new(),
             cleanups: VecDeque::new(),
+            marker_history: MarkerHistory::default(),
             store_error: None,
         }
     }
@@ -157,6 +160,7 @@ impl Member {
     /// Drops expired superseded versions. The driver calls this about once a second.
     pub fn handle_timeout(&mut self, store: &mut impl RecordStore, now: MonotonicTime) {
         self.rate_limits.retain(|_, bucket| !bucket.is_full(now));
+        self.marker_history.remove_expired(now);
         let due_count = self
             .cleanups
             .partition_point(|cleanup| cleanup.due_at <= now)
@@ -324,7 +328,10 @@ impl Member {
             Some(commit) if Some(commit.proposal.version()) > proposal.header.replaces => {
                 return Ok(ReplyBody::Conflict(commit));
             }
-            None if is_from_reclaimed_generation(proposal) => return Ok(ReplyBody::Reclaimed),
+            None if is_from_reclaimed_generation(proposal) => {
+                let unreclaimed_since = self.marker_history.find_unreclaimed_since(proposal);
+                return Ok(ReplyBody::Reclaimed { unreclaimed_since });
+            }
             _ => {}
         }
         if let Some(competitor) = record.state.find_competing_proposal(proposal.version()) {

@@ -185,7 +185,10 @@ pub enum ReplyBody {
     /// The member's signature for [`Admission::Attestations`], if it holds the record.
     Attestation(Option<Signature>),
     /// The record is absent, and the proposal's generation is old enough to have been reclaimed.
-    Reclaimed,
+    Reclaimed {
+        /// No handoff after this configuration has dropped a marker with a higher version.
+        unreclaimed_since: u64,
+    },
 }
 
 /// Why a member did not act on a request.

@@ -5,8 +5,10 @@
 mod admission;
 mod admission_tracker;
 mod carried_tally;
+mod firing_query;
 mod header;
 mod hedge_budget;
+mod marker_history;
 mod member;
 mod member_release;
 mod message;

@@ -16,6 +16,7 @@ use super::{
     Body, Commit, EncodedVersion, FaultKind, MemberFault, Operation, OperationError,
     OutgoingRequest, Receipt, ReplyBody, Request, RequestEvent, RequestId, SaveProof,
     SignedProposal, StoreRequest, Version,
+    firing_query::FiringQuery,
     operation::RequestTemplate,
     request_tracker::{RequestTracker, Task, TaskKind, TaskStatus},
 };
@@ -75,7 +76,8 @@ pub struct WriteOutcome {
 /// The state machine of one write or delete.
 ///
 /// It tries new versions until 7 members stage one, and signs a commit for that one only. A second
-/// commit could make one write visible twice, with another writer's content in between.
+/// commit could make one write visible twice, with another writer's content in between. It starts
+/// again only if 5 members show that the first commit was not carried.
 pub struct WriteOperation {
     keys: RecordKeys,
     content: Content,
@@ -93,6 +95,7 @@ pub struct WriteOperation {
     receipts: BTreeMap<MemberIndex, Receipt>,
     /// The members to which the driver sends no request.
     substituted_members: Vec<PeerId>,
+    firing_query: FiringQuery,
     phase: Phase,
     result: Option<Result<WriteOutcome, OperationError>>,
 }
@@ -117,8 +120,8 @@ struct Attempt {
     carried_conflicts: BTreeMap<MemberIndex, Version>,
     /// Members that hold this version through a handoff.
     carrying_members: BTreeSet<MemberIndex>,
-    /// Members that answered with [`ReplyBody::Reclaimed`].
-    reclaiming_members: BTreeSet<MemberIndex>,
+    /// Members that answered with [`ReplyBody::Reclaimed`], each with its `unreclaimed_since`.
+    reclaiming_members: BTreeMap<MemberIndex, u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -174,7 +177,7 @@ impl Attempt {
             contention_deadline: None,
             carried_conflicts: BTreeMap::new(),
             carrying_members: BTreeSet::new(),
-            reclaiming_members: BTreeSet::new(),
+            reclaiming_members: BTreeMap::new(),
         })
     }
 
@@ -234,6 +237,7 @@ impl WriteOperation {
             is_commit_deferred: false,
             receipts: BTreeMap::new(),
             substituted_members: Vec::new(),
+            firing_query: FiringQuery::default(),
             phase: Phase::Saving,
             result: None,
         })
@@ -315,7 +319,12 @@ impl WriteOperation {
         }
     }
 
-    fn handle_reply(&mut self, task: Task, body: ReplyBody) -> Result<(), FaultKind> {
+    fn handle_reply(
+        &mut self,
+        task: Task,
+        body: ReplyBody,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), FaultKind> {
         let proposal = &self.attempt.signed.proposal;
         let replaces = proposal.header.replaces;
         match (task.kind, body) {
@@ -352,7 +361,10 @@ impl WriteOperation {
                     _ => self.end_with_error(OperationError::Conflict(newer)),
                 }
             }
-            (TaskKind::Store, ReplyBody::Reclaimed) => self.handle_reclaimed(task.member_index),
+            (TaskKind::Store, ReplyBody::Reclaimed { unreclaimed_since }) => {
+                self.attempt.reclaiming_members.insert(task.member_index, unreclaimed_since);
+                self.handle_reclaimed(rng);
+            }
             (TaskKind::Store, ReplyBody::Preempted(competitor)) => {
                 competitor
                     .verify(&self.tracker.record_id, proposal.configuration)
@@ -372,6 +384,7 @@ impl WriteOperation {
             }
             (_, ReplyBody::Incomplete | ReplyBody::Fired { .. })
             | (TaskKind::MissedWrite, _)
+            | (TaskKind::Read, ReplyBody::ReleaseStatus { .. })
             | (TaskKind::Commit, ReplyBody::Committed(None) | ReplyBody::Conflict(_)) => {}
             _ => return Err(FaultKind::MalformedReply),
         }
@@ -379,30 +392,45 @@ impl WriteOperation {
     }
 
     /// The reply has no signature, so it counts only once it leaves no quorum.
-    fn handle_reclaimed(&mut self, member_index: MemberIndex) {
-        self.attempt.reclaiming_members.insert(member_index);
-        if self.attempt.reclaiming_members.len() <= MemberIndex::ALL.len() - QUORUM {
+    fn handle_reclaimed(&mut self, rng: &mut impl CryptoRng) {
+        let replies = &self.attempt.reclaiming_members;
+        if replies.len() <= MemberIndex::ALL.len() - QUORUM || self.phase != Phase::Saving {
             return;
         }
-        let number = self.tracker.configuration.id.number;
         match self.first_commit_number {
-            _ if matches!(self.precondition, Precondition::Overwrite(_)) => {}
+            None if matches!(self.precondition, Precondition::Overwrite(_)) => {}
             None => return self.end_with_error(OperationError::Reclaimed),
-            // One handoff reclaims no marker that followed the commit. If an honest member has no
-            // version, the commit was therefore not carried, and no read has returned it.
-            Some(commit_number) if commit_number + 1 == number && self.commit.is_none() => {
-                if self.attempt.reclaiming_members.len() >= THRESHOLD && self.phase == Phase::Saving
-                {
-                    self.end_with_error(OperationError::Reclaimed);
+            Some(_) if self.commit.is_some() => {}
+            // The first handoff reclaims no marker that followed the commit. If an honest member has
+            // no version, and no later handoff reclaimed one, the commit was not carried.
+            Some(commit_number) => {
+                let proof_count =
+                    replies.values().filter(|&&since| since <= commit_number + 1).count();
+                if proof_count >= THRESHOLD {
+                    return self.restart_after_lost_commit(rng);
                 }
-                return;
+                if replies.len() - proof_count < THRESHOLD {
+                    return;
+                }
             }
-            Some(_) => {}
         }
-        let base = Version::start_generation(number);
-        for member_index in self.attempt.reclaiming_members.clone() {
+        let base = Version::start_generation(self.tracker.configuration.id.number);
+        for member_index in replies.clone().into_keys() {
             self.attempt.record_rejection(member_index, base);
         }
+    }
+
+    /// No read has returned the commit, and none can, so the write may sign another version.
+    fn restart_after_lost_commit(&mut self, rng: &mut impl CryptoRng) {
+        let base = Version::start_generation(self.tracker.configuration.id.number);
+        let replaces = match self.precondition {
+            Precondition::NotNewerThan(None) => None,
+            Precondition::Overwrite(_) => Some(base),
+            _ => return self.end_with_error(OperationError::Reclaimed),
+        };
+        self.first_commit_number = None;
+        self.receipts.clear();
+        self.start_attempt(base.counter + 1, replaces, rng);
     }
 
     fn start_attempt(&mut self, counter: u64, replaces: Option<Version>, rng: &mut impl CryptoRng) {
@@ -589,7 +617,7 @@ impl Operation for WriteOperation {
             && let Some((task, body)) = self.tracker.handle_event(request_id, event, now)
             && task.version == Some(self.version())
         {
-            let result = self.handle_reply(task, body);
+            let result = self.handle_reply(task, body, rng);
             self.tracker.record_fault(task.member_index, result);
             self.restart_if_rejected(now, rng);
         }
@@ -618,6 +646,7 @@ impl Operation for WriteOperation {
         attempt.carried_conflicts.clear();
         attempt.carrying_members.clear();
         attempt.reclaiming_members.clear();
+        self.firing_query = FiringQuery::default();
         self.commit = None;
         self.receipts.clear();
     }
@@ -639,6 +668,10 @@ impl Operation for WriteOperation {
         if matches!(self.phase, Phase::Reporting { .. }) {
             self.send_reports();
             return self.tracker.take_requests();
+        }
+        if self.phase == Phase::Saving {
+            let version = self.version();
+            self.firing_query.send_queries(&mut self.tracker, &self.keys, version, now);
         }
         for member_index in MemberIndex::ALL {
             if !self.attempt.staged_members.contains(&member_index) {

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use rand::RngExt;
 use tiwa_protocol::{
-    register::{OperationError, ReadHint, ReadOperation, Request},
+    register::{
+        Operation, OperationError, Precondition, ReadHint, ReadOperation, Request, WriteOperation,
+    },
     release::{ReleaseMessage, RoundMessage, StatusOperation},
 };
 
@@ -230,5 +232,27 @@ fn certificate_outranks_a_later_commit_that_two_members_hold() {
             assert!(network.read_record().unwrap().release.unwrap().is_fired);
             network.run_handoff();
         }
+    }
+}
+
+#[test]
+fn write_that_most_members_staged_before_the_firing_reports_it() {
+    for staged_count in 5..=6 {
+        let mut network = Network::start(1);
+        let draft = network.set_release("notes", 2);
+        let (keys, configuration) = (network.keys.clone(), network.get_configuration());
+        let version = network.saved_header.as_ref().unwrap().version;
+        let precondition = Precondition::NotNewerThan(Some(version));
+        let (now, rng) = (network.now, &mut network.rng);
+        let mut deletion =
+            WriteOperation::new(keys, configuration, None, precondition, now, rng).unwrap();
+        let members = network.list_members();
+        network.request_filter = Box::new(move |to, _| members[..staged_count].contains(&to));
+        let requests = deletion.poll_requests(network.now);
+        network.deliver_requests(&mut deletion, requests);
+        network.run_seconds(10);
+        network.request_filter = Box::new(move |to, _| members[..7].contains(&to));
+        assert_eq!(network.run_operation(deletion).map(drop), Err(OperationError::Fired(version)));
+        network.assert_released(&draft, Some("notes"));
     }
 }
