@@ -16,7 +16,7 @@ const CODE_PREFIX: &str = "tiwainvite";
 /// A bearer credential, so it is zeroized on drop and its `Debug` is redacted.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Invitation {
-    pub(super) group: GroupId,
+    group: GroupId,
     /// The number of vouchers that its holders may withdraw in total.
     pub quota: u32,
     serial: u64,

@@ -86,8 +86,7 @@ impl IssuerKeys {
         if !is_active {
             return Ok(Err(IssuerRefusal::Unavailable));
         }
-        let Some((account_key, quota)) = verify_payment(ledger, &request.payment, directory)?
-        else {
+        let Some((account_key, quota)) = verify_payment(&request.payment, directory) else {
             return Ok(Err(IssuerRefusal::InvalidPayment));
         };
         let key = match request.payment {
@@ -109,27 +108,18 @@ impl IssuerKeys {
 }
 
 /// Returns the ledger key and the quota of a valid `payment`.
-fn verify_payment(
-    ledger: &mut impl IssuerLedger,
-    payment: &Payment,
-    directory: &Directory,
-) -> Result<Option<(Digest, u32)>, StoreError> {
-    Ok(match payment {
-        Payment::Invitation(invitation) => {
-            let account_key = invitation.compute_id();
-            // A charged invitation was verified under the group's key of that time, and only its
-            // holders know the random serial.
-            let is_valid = invitation.verify(directory).is_ok()
-                || (directory.get_group(invitation.group).is_ok()
-                    && ledger.get_counter(&account_key)? > 0);
-            is_valid.then_some((account_key, invitation.quota))
-        }
+fn verify_payment(payment: &Payment, directory: &Directory) -> Option<(Digest, u32)> {
+    match payment {
+        Payment::Invitation(invitation) => invitation
+            .verify(directory)
+            .is_ok()
+            .then(|| (invitation.compute_id(), invitation.quota)),
         Payment::Voucher { serial, signature } => (directory.issuers().iter())
             .any(|issuer| {
                 issuer.voucher_key.verify_value(VOUCHER_DOMAIN, serial, signature).is_ok()
             })
             .then(|| (hash_value(VOUCHER_DOMAIN, serial), 1)),
-    })
+    }
 }
 
 /// Returns the number of messages to sign, and what then remains of `quota`.

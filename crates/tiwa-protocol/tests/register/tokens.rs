@@ -261,7 +261,7 @@ fn invitation_code_survives_wrapping_and_capitals_but_not_a_lost_character() {
 }
 
 #[test]
-fn invitation_in_use_survives_the_replacement_of_its_group_key() {
+fn replacement_of_a_group_key_voids_its_invitations_but_no_voucher() {
     let mut issuers = Issuers::new();
     let mut wallet = issuers.create_wallet(MAX_BATCH_SIZE as u32 + 1);
     assert_eq!(issuers.withdraw_batch(&mut wallet), (MAX_BATCH_SIZE, 1));
@@ -278,7 +278,8 @@ fn invitation_in_use_survives_the_replacement_of_its_group_key() {
 
     let pending = wallet.plan_withdrawal().unwrap().build_request(&issuers.get_info(0)).unwrap();
     let reply = issuers.send_request(0, &pending.request);
-    assert!(reply.is_ok(), "the invitation in use got {reply:?}");
+    assert_eq!(reply.err(), Some(IssuerRefusal::InvalidPayment), "a thief's invitation survives");
+    assert!(issuers.exchange_voucher(&mut wallet, build_record_id(1)).is_some());
     let unused_wallet = issuers.create_wallet(1);
     let withdrawal = unused_wallet.plan_withdrawal().unwrap();
     let request = withdrawal.build_request(&issuers.get_info(0)).unwrap().request;
