@@ -44,9 +44,11 @@ fn create_reply(context: &PeerContext, request: AccessMessage) -> Option<AccessM
         AccessMessage::Subscribe(request) => serve_tables(request, Scope::Client),
         AccessMessage::FetchPeerTables(request) => serve_tables(request, Scope::Peer),
         AccessMessage::GetHealth => {
-            let status = context.status.get_status();
+            let (status, view) = (context.status.get_status(), context.view.borrow().clone());
+            let incarnation = (view.get_incarnation().map(|(_, number)| number))
+                .or_else(|| Some(view.find_unannounced_guard()?.1.incarnation));
             AccessMessage::Health(PeerHealth {
-                incarnation: context.view.borrow().get_incarnation().map(|(_, number)| number),
+                incarnation,
                 is_connected: status.is_connected,
                 is_stalled: context.status.watchdog.is_stalled(),
                 issuer_fault: status.issuer_fault,

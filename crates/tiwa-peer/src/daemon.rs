@@ -155,7 +155,8 @@ pub(crate) async fn run_tasks(
         Connector::for_peer(genesis.network_id(), &identity_key, config.listen_address.ip())
             .with_dialer(host.as_ref().map(|host| host.dialer.clone()));
     let is_embedded = host.is_some();
-    let (view_sender, view) = watch::channel(PeerView::from_genesis(genesis));
+    let (view_sender, view) =
+        watch::channel(PeerView::from_genesis(genesis, identity_key.verifying_key()));
     let (directory_commands, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
     let (seal_demand_sender, seal_demands) = mpsc::channel(MAX_QUEUED_COMMANDS);
     let (request_sender, requests) = mpsc::channel(MAX_QUEUED_REQUESTS);

@@ -33,6 +33,9 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Ten times the interval between the epochs of an idle log.
 const STALL_THRESHOLD: Duration = Duration::from_secs(30);
 
+/// A running directory announces a peer sooner.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// Input from the peer's other threads.
 pub enum DirectoryCommand {
     /// When each overlay link last received bytes, and the relay's measurement if it has a new one.
@@ -143,6 +146,10 @@ pub async fn run_directory(mut channels: DirectoryChannels) -> Result<(), PeerEr
         if clock.now() >= progress.next_check_at {
             config.apply_voting_stop(&mut node)?;
             progress.publish_status(&node, &context);
+            let was_overdue = context.view.borrow().is_announcement_overdue;
+            if was_overdue != is_announcement_overdue(&node, clock.now()) {
+                channels.publish_directory(node.get_directory().clone(), &mut node, &mut keyring);
+            }
         }
         let mut actions: Vec<_> = std::iter::from_fn(|| node.poll_action()).collect();
         let is_idle = actions.is_empty();
@@ -222,7 +229,7 @@ impl DirectoryChannels {
             Membership::Refused(error) => tracing::warn!(%error, "the directory refuses this peer"),
             _ => tracing::info!(epoch = directory.epoch(), ?membership, "membership changed"),
         }
-        view.update_directory(directory.clone(), membership);
+        view.update_directory(directory.clone(), membership, is_announcement_overdue(node, now));
         node.set_watched_peers(view.links.iter().map(|link| link.remote_id), now);
         let listed_key =
             view.get_peer_id().and_then(|peer_id| directory.get_peer(peer_id)?.onion_key);
@@ -246,6 +253,13 @@ impl DirectoryChannels {
         });
         self.view.send_replace(view);
     }
+}
+
+/// `now` is the time since the start of the process.
+fn is_announcement_overdue(node: &DirectoryNode, now: MonotonicTime) -> bool {
+    node.get_membership() == Membership::Announcing
+        && now.0 >= ANNOUNCEMENT_TIMEOUT
+        && node.get_lost_period().is_none()
 }
 
 fn handle_command(

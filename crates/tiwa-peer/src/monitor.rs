@@ -218,7 +218,9 @@ mod tests {
         let link_rate = LinkRate::default();
         let addresses = ["192.0.2.1:7400".parse().unwrap(); 12];
         let network = generate_local_network(&addresses, link_rate, &mut rand::rng());
-        let mut view = PeerView::from_genesis(Arc::new(network.genesis.verify().unwrap()));
+        let identity_key = network.genesis.genesis.peers[5].identity_key;
+        let directory = Arc::new(network.genesis.verify().unwrap());
+        let mut view = PeerView::from_genesis(directory, identity_key);
         view.membership = Membership::Announced { peer_id: PeerId(5), incarnation: 1 };
         let ByteSize(cap) = compute_min_traffic_cap(&view.directory);
         let evaluate = |cap, used_bytes, disk_bytes| {

@@ -2,17 +2,20 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tiwa_crypto::onion::OnionSecretKey;
+use tiwa_crypto::{onion::OnionSecretKey, signature::VerifyingKey};
 use tiwa_protocol::{
-    directory::{Directory, Membership, PeerId, Role},
+    directory::{Directory, Membership, PeerId, PeerInfo, Role},
     overlay::{AssignedLink, compute_assigned_links},
 };
 
 /// The latest directory, and what follows from it for this peer.
 #[derive(Clone)]
 pub struct PeerView {
+    identity_key: VerifyingKey,
     pub directory: Arc<Directory>,
     pub membership: Membership,
+    /// Whether the process has long waited for an epoch that announces it, and has seen no fork.
+    pub is_announcement_overdue: bool,
     pub links: Arc<BTreeSet<AssignedLink>>,
     /// Newest last.
     pub onion_keys: Vec<OnionSecretKey>,
@@ -21,23 +24,33 @@ pub struct PeerView {
 }
 
 impl PeerView {
-    pub fn from_genesis(directory: Arc<Directory>) -> Self {
+    pub fn from_genesis(directory: Arc<Directory>, identity_key: VerifyingKey) -> Self {
         Self {
+            identity_key,
             directory,
             membership: Membership::Announcing,
+            is_announcement_overdue: false,
             links: Arc::default(),
             onion_keys: Vec::new(),
             has_rejoined: false,
         }
     }
 
-    pub fn update_directory(&mut self, directory: Arc<Directory>, membership: Membership) {
+    pub fn update_directory(
+        &mut self,
+        directory: Arc<Directory>,
+        membership: Membership,
+        is_announcement_overdue: bool,
+    ) {
         let has_changed = membership != self.membership
+            || is_announcement_overdue != self.is_announcement_overdue
             || directory.get_peers_hash() != self.directory.get_peers_hash();
         (self.directory, self.membership) = (directory, membership);
+        self.is_announcement_overdue = is_announcement_overdue;
         if has_changed {
-            let links =
-                self.get_peer_id().map(|peer_id| compute_assigned_links(&self.directory, peer_id));
+            let links = self
+                .get_serving_peer_id()
+                .map(|peer_id| compute_assigned_links(&self.directory, peer_id));
             self.links = Arc::new(links.unwrap_or_default());
         }
     }
@@ -54,7 +67,19 @@ impl PeerView {
         self.get_incarnation().map(|(peer_id, _)| peer_id)
     }
 
+    /// Returns the listing under which a guard serves while a stalled directory cannot announce it.
+    /// A guard holds no seat and opens no onion layer, so it needs no incarnation of its own.
+    pub fn find_unannounced_guard(&self) -> Option<(PeerId, &PeerInfo)> {
+        self.directory.find_peer(&self.identity_key).filter(|(_, peer)| {
+            self.is_announcement_overdue && peer.role == Role::Guard && peer.is_reachable()
+        })
+    }
+
     pub fn get_role(&self) -> Option<Role> {
-        Some(self.directory.get_peer(self.get_peer_id()?)?.role)
+        Some(self.directory.get_peer(self.get_serving_peer_id()?)?.role)
+    }
+
+    fn get_serving_peer_id(&self) -> Option<PeerId> {
+        self.get_peer_id().or_else(|| Some(self.find_unannounced_guard()?.0))
     }
 }

@@ -147,7 +147,9 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
         match views.has_changed() {
             Ok(true) => {
                 view = views.borrow_and_update().clone();
-                let incarnation = view.get_incarnation().map(|(_, incarnation)| incarnation);
+                // With incarnation 0, the host caches feeds, but takes no seat for its own.
+                let incarnation = (view.get_incarnation().map(|(_, incarnation)| incarnation))
+                    .or(view.find_unannounced_guard().map(|_| 0));
                 host.set_rejoined(view.has_rejoined);
                 host.handle_directory(
                     &mut store,
