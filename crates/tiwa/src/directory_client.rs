@@ -3,7 +3,7 @@
 //! The peers that are asked see the caller's address, so this is for operators, not for owners.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     future::ready,
     net::{Ipv4Addr, SocketAddr},
     sync::Arc,
@@ -21,7 +21,7 @@ use tiwa_crypto::{
 use tiwa_protocol::{
     directory::{
         Directory, Entry, Envelope, MAX_MESSAGE_BYTES, MAX_SYNC_RESPONSE_BYTES, Message, PeerId,
-        Scope, SignedGenesis,
+        Scope, SignedGenesis, SyncResponse,
     },
     link::{DirectChannel, LinkPurpose},
     overlay::{AccessMessage, PeerHealth},
@@ -80,7 +80,7 @@ impl DirectoryClient {
             match downloads.join_next().await.transpose()? {
                 Some(Ok(directory)) => {
                     downloads.abort_all();
-                    return Ok(self.poll_authorities(&directory).await.0);
+                    return Ok(self.poll_branches(&directory, Some(&genesis)).await);
                 }
                 Some(Err(error)) => last_error = error,
                 None => bail!(NetworkUnavailable(format!(
@@ -97,12 +97,14 @@ impl DirectoryClient {
         address: SocketAddr,
         identity_key: Option<VerifyingKey>,
     ) -> impl Future<Output = Result<Directory>> + use<> {
-        self.sync_tables(base, address, identity_key, Scope::Client)
+        self.sync_tables(base, None, address, identity_key, Scope::Client)
     }
 
+    /// With `genesis`, the result may be on a branch that has lost `base`.
     fn sync_tables(
         &self,
         base: &Directory,
+        genesis: Option<Directory>,
         address: SocketAddr,
         identity_key: Option<VerifyingKey>,
         scope: Scope,
@@ -116,7 +118,15 @@ impl DirectoryClient {
             let AccessMessage::DirectoryUpdate(response) = reply.await? else {
                 bail!("the peer at {address} sent no directory");
             };
-            Ok(base.apply_tables(&decode(&response)?, scope)?.unwrap_or(base))
+            let response: SyncResponse = decode(&response)?;
+            let result = base.apply_tables(&response, scope);
+            if !matches!(result, Ok(Some(_)))
+                && let Some(genesis) = genesis.filter(|_| response.starts_at_genesis())
+                && let Some(branch) = base.switch_branch(&genesis, &response)
+            {
+                return Ok(branch);
+            }
+            Ok(result?.unwrap_or(base))
         }
     }
 
@@ -132,10 +142,12 @@ impl DirectoryClient {
         latest: &Directory,
     ) -> Result<Directory> {
         let mut downloads: JoinSet<_> = (self.iter_authorities(latest))
-            .map(|(_, address, key)| self.sync_tables(genesis, address, Some(key), Scope::Peer))
+            .map(|(_, address, key)| {
+                self.sync_tables(genesis, None, address, Some(key), Scope::Peer)
+            })
             .collect();
         while let Some(result) = downloads.join_next().await {
-            if let Some(directory) = result?.ok().filter(|it| it.epoch() >= latest.epoch()) {
+            if let Some(directory) = result?.ok().filter(|it| !latest.is_later_than(it)) {
                 return Ok(directory);
             }
         }
@@ -175,16 +187,20 @@ impl DirectoryClient {
         async move { Ok(decode(&reply.await?)?) }
     }
 
-    /// Asks every authority of `base`. Returns the latest epoch, and the authorities that answered.
-    pub async fn poll_authorities(&self, base: &Directory) -> (Directory, BTreeSet<PeerId>) {
-        let mut requests = JoinSet::new();
-        for (peer_id, address, identity_key) in self.iter_authorities(base) {
-            let request = self.sync_directory(base, address, Some(identity_key));
-            requests.spawn(async move { Some((peer_id, request.await.ok()?)) });
-        }
-        let answers: BTreeMap<_, _> = requests.join_all().await.into_iter().flatten().collect();
-        let latest = answers.values().max_by_key(|directory| directory.epoch()).unwrap_or(base);
-        (latest.clone(), answers.into_keys().collect())
+    /// Asks every authority of `base`, and returns the latest epoch of its branch.
+    pub async fn poll_authorities(&self, base: &Directory) -> Directory {
+        self.poll_branches(base, None).await
+    }
+
+    /// Like [`Self::poll_authorities`]. With `genesis`, it also follows a branch that has lost `base`.
+    pub async fn poll_branches(&self, base: &Directory, genesis: Option<&Directory>) -> Directory {
+        let requests: JoinSet<_> = (self.iter_authorities(base))
+            .map(|(_, address, key)| {
+                self.sync_tables(base, genesis.cloned(), address, Some(key), Scope::Client)
+            })
+            .collect();
+        let answers = requests.join_all().await.into_iter().flatten();
+        answers.fold(base.clone(), |latest, it| if it.is_later_than(&latest) { it } else { latest })
     }
 
     /// Submits `entry` until it is no longer valid, and returns that epoch. The caller checks the
@@ -205,7 +221,7 @@ impl DirectoryClient {
     ) -> Result<Directory> {
         let message = (recovered.create_update_message(anchor_epoch))
             .context("the recovery epoch does not fit in one message")?;
-        let (latest, _) = self.poll_authorities(&recovered).await;
+        let latest = self.poll_authorities(&recovered).await;
         let known_epoch = latest.epoch();
         let is_done = |directory: &Directory| directory.epoch() > known_epoch;
         let result = self.repeat_message(latest, &message, is_done, "make a new epoch").await;
@@ -240,7 +256,7 @@ impl DirectoryClient {
                     })
                     .collect();
                 sleep(RETRY_INTERVAL).await;
-                (directory, _) = self.poll_authorities(&directory).await;
+                directory = self.poll_authorities(&directory).await;
             }
             directory
         };

@@ -67,6 +67,15 @@ impl Directory {
         self.iter_outages().find(|outage| outage.contains_epoch(&earlier.header))
     }
 
+    /// Whether this epoch follows `other`. A restored branch follows the epochs that it has lost,
+    /// although their numbers may be higher.
+    pub fn is_later_than(&self, other: &Self) -> bool {
+        let has_lost = |later: &Self, earlier: &Self| {
+            later.has_lost_epoch(&earlier.header) && !earlier.has_corrected_time_of(later)
+        };
+        has_lost(self, other) || (self.epoch() > other.epoch() && !has_lost(other, self))
+    }
+
     /// Returns a proof from `earlier` of a rollback that this log has yet to record.
     pub fn find_rollback_proof(&self, earlier: &Self) -> Option<AuthorityProof> {
         let first_epoch = self.find_lost_period(earlier)?.first_epoch;

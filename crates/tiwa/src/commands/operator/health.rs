@@ -12,6 +12,7 @@ use tiwa_crypto::{
     hash::Digest,
     vss::{SHARE_COUNT, THRESHOLD},
 };
+use tiwa_peer::read_network_file;
 use tiwa_protocol::{
     directory::{Directory, GroupId, LinkRate, MIN_SPARE_AUTHORITY_COUNT, PeerId, Role},
     overlay::PeerHealth,
@@ -269,7 +270,8 @@ impl NetworkHealth {
         let warnings = [
             (self.state == NetworkState::Stalled, "no epoch is made and nothing is repaired; if the missing authorities will not return, run `tiwa network recover`".to_owned()),
             (self.live_guard_count == 0, "no guard is live, so no user can connect".to_owned()),
-            (self.issuers.first() == Some(&None), "refills and new users wait for the first issuer; repair it, or decide `set-issuers`".to_owned()),
+            (self.issuers.first() == Some(&None), "refills and new users wait for the first issuer; unless a standby replaces it within a minute, repair it or decide `set-issuers`".to_owned()),
+            (!self.rollbacks.is_empty(), "a rollback undoes the decisions and revocations of its period; repeat them in order, and revoke any peer that a replaced key has admitted since".to_owned()),
             (!stalled.is_empty(), format!("peers {stalled:?} wait for their disks; if that lasts, other peers take their seats")),
             (!disconnected.is_empty(), format!("peers {disconnected:?} lack a link; if that lasts, a firewall blocks UDP at one end")),
             (!self.unconfirmed_shards.is_empty(), format!("{} shards have unconfirmed records; if their missing members will not return, decide `abandon-shards`", self.unconfirmed_shards.len())),
@@ -379,13 +381,12 @@ pub async fn list_blocked_shards(directory: &Directory) -> BTreeSet<ShardId> {
 }
 
 /// Advances `directory` by polling the authorities until they make an epoch, or a timeout.
-async fn measure_health(directory: &mut Directory) -> NetworkHealth {
-    let (first_epoch, deadline) = (directory.epoch(), compute_deadline(EPOCH_TIMEOUT_S));
+async fn measure_health(directory: &mut Directory, genesis: &Directory) -> NetworkHealth {
+    let (first, deadline) = (directory.clone(), compute_deadline(EPOCH_TIMEOUT_S));
     loop {
         sleep(POLL_INTERVAL).await;
-        let (latest, _) = DirectoryClient::default().poll_authorities(directory).await;
-        *directory = latest;
-        let is_advancing = directory.epoch() > first_epoch;
+        *directory = DirectoryClient::default().poll_branches(directory, Some(genesis)).await;
+        let is_advancing = directory.is_later_than(&first);
         if is_advancing || Instant::now() >= deadline {
             return NetworkHealth::new(directory, is_advancing, &poll_peers(directory).await);
         }
@@ -405,8 +406,9 @@ pub async fn report_status(arguments: StatusArguments) -> Result<Report> {
     };
     let group = group.map(|name| find_group(&directory, &name)).transpose()?;
     let group_id = group.map(|(group_id, _)| group_id);
+    let genesis = read_network_file(&network.network_path)?.verify()?;
     loop {
-        let health = measure_health(&mut directory).await;
+        let health = measure_health(&mut directory, &genesis).await;
         let text = health.format_text();
         if timeout_s.is_none() || health.has_recovered(group_id)? {
             return Ok(Report { text, json: serde_json::to_value(health)? });

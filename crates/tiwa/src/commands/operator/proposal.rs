@@ -64,7 +64,7 @@ enum ChangeCommand {
         #[arg(value_parser = clap::value_parser!(u32).range(1..))]
         quota: u32,
     },
-    /// Replace a group's lost or stolen key; its peers stay, and its unused credentials expire
+    /// Replace a group's lost or stolen key; its peers stay, and its invitations and unused credentials expire
     ReplaceKey {
         /// The group's name
         group: String,
@@ -119,6 +119,9 @@ pub struct SubmitArguments {
     /// The groups' files from `tiwa group sign`
     #[arg(value_name = "SIGNATURE", required = true)]
     signature_paths: Vec<PathBuf>,
+    /// Submit `abandon-shards` although a shard waits for no member
+    #[arg(long = "force")]
+    is_forced: bool,
     #[command(flatten)]
     network: NetworkLocation,
 }
@@ -280,20 +283,16 @@ pub fn sign_proposal(
     Ok(GroupSignature { subject_id, group_key: group.key.verifying_key(), signature })
 }
 
-/// Fails if a handoff since the proposal has returned one of the shards of `ids` to service. The log
-/// cannot know that, and every device would report a loss.
+/// Fails if one of the shards of `ids` serves confirmed records. The log cannot know that, and every
+/// device would report a loss.
 async fn verify_shards_are_blocked(ids: &[ConfigurationId], directory: &Directory) -> Result<()> {
-    let handed_off = ids.iter().filter(|&&id| !directory.is_active_configuration(id));
-    let mut shards: BTreeSet<_> = handed_off.map(|id| id.shard.0).collect();
-    if !shards.is_empty() {
-        for shard in health::list_blocked_shards(directory).await {
-            shards.remove(&shard.0);
-        }
-    }
+    let blocked_shards = health::list_blocked_shards(directory).await;
+    let serving_ids = ids.iter().filter(|id| !blocked_shards.contains(&id.shard));
+    let shards: BTreeSet<_> = serving_ids.map(|id| id.shard.0).collect();
     ensure!(
         shards.is_empty(),
         "shards {shards:?} no longer wait for missing members; if others do, run \
-         `tiwa network propose abandon-shards` again"
+         `tiwa network propose abandon-shards` again. To abandon these anyway, add --force"
     );
     Ok(())
 }
@@ -302,7 +301,7 @@ pub async fn submit_proposal(arguments: SubmitArguments) -> Result<Report> {
     if read_format(&arguments.proposal_path)?.as_deref()
         == Some(Encoded::<RecoveryProposal>::FORMAT)
     {
-        let SubmitArguments { proposal_path, signature_paths, network } = &arguments;
+        let SubmitArguments { proposal_path, signature_paths, network, .. } = &arguments;
         return recovery::submit_votes(proposal_path, signature_paths, network).await;
     }
     let proposal: Proposal = read_document(&arguments.proposal_path)?;
@@ -318,7 +317,9 @@ pub async fn submit_proposal(arguments: SubmitArguments) -> Result<Report> {
         }
         let entry = Entry::GroupDecision(decision);
         directory.validate_entry(&entry)?;
-        if let ParameterChange::AbandonShards(ids) = &proposal.change {
+        if let ParameterChange::AbandonShards(ids) = &proposal.change
+            && !arguments.is_forced
+        {
             verify_shards_are_blocked(ids, &directory).await?;
         }
         directory = DirectoryClient::default().submit_entry(directory, &entry).await?;

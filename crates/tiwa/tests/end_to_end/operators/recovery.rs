@@ -73,15 +73,9 @@ impl Partners {
         let build_submission = || self.coordinator.follow_guide("tiwa network submit");
         self.coordinator.follow_guide("tiwa network status --wait").expect_json(0);
         build_submission().expect_error(1, "no longer wait for missing members");
-        // A promotion may still hand off this healthy shard, which is refused in the same way.
-        wait_until(|| {
-            self.sign_change("abandon-shards 0");
-            let output = build_submission().output().unwrap();
-            let error_text = String::from_utf8_lossy(&output.stderr);
-            let is_refused = error_text.contains("no longer wait for missing members");
-            assert!(output.status.success() || is_refused, "{error_text}");
-            output.status.success()
-        });
+        self.sign_change("abandon-shards 0");
+        build_submission().expect_error(1, "no longer wait for missing members");
+        build_submission().arg("--force").expect_json(0);
         build_submission().expect_json(0);
         self.decide_change("checkpoint");
         let status = self.coordinator.follow_guide("tiwa network status --wait").expect_json(0);
