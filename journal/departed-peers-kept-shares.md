@@ -13,7 +13,7 @@ A removed peer without a seat erases its shares whether or not it is listed. A r
 
 ## Tests
 
-`authority_that_was_down_during_its_expulsion_erases_its_shares_and_exits` in virtual time, and `founder_that_is_no_longer_a_former_peer_learns_of_its_revocation`.
+`authority_that_was_down_during_its_expulsion_erases_its_shares_and_exits` in virtual time, and `founder_that_is_no_longer_a_former_peer_returns_unless_it_is_revoked`.
 
 ## Cost
 

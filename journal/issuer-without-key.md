@@ -12,5 +12,4 @@ because the peer's seats and vote still work, and it must learn of the decision 
 
 **Cost.** One new statement and one extension table, which earlier builds cannot decode. A log without them is unchanged.
 
-**Open.** A standby exchanges vouchers but issues none, because its key would mark their holders. A model tester showed that
-refills and new users therefore wait until the first issuer is repaired or replaced. `network status` says so.
+Refills needed [a further fix](first-issuer-never-replaced.md).

@@ -1,7 +1,7 @@
 //! The groups' decision that the missing members of some configurations will never return.
 
 use super::{
-    Directory,
+    ActivationProposal, Directory,
     extension::{ExtensionRow, TableId},
 };
 use crate::placement::{ConfigurationId, ShardId};
@@ -51,7 +51,25 @@ impl Directory {
             if let Some(ConfigurationId { shard, number }) = self.find_abandonment_target(id) {
                 let row = ExtensionRow::AbandonedShard { number, time_ms: self.time_ms() };
                 self.insert_extension_row(TableId::AbandonedShards, shard.0, row);
+                let row = ExtensionRow::AbandonmentEpoch { decision_epoch: self.epoch() };
+                self.insert_extension_row(TableId::AbandonmentEpochs, shard.0, row);
             }
+        }
+    }
+
+    /// Abandons the configuration that `proposal` has activated, if its manifest precedes the
+    /// decision and so still waits for the missing members.
+    pub(super) fn carry_abandonment(&mut self, proposal: &ActivationProposal) {
+        let ConfigurationId { shard: ShardId(key), number } = proposal.configuration;
+        if let Some(&ExtensionRow::AbandonmentEpoch { decision_epoch }) =
+            self.extensions.get_row(TableId::AbandonmentEpochs, key)
+            && proposal.epoch < decision_epoch
+            && let Some(&ExtensionRow::AbandonedShard { number: abandoned_number, time_ms }) =
+                self.extensions.get_row(TableId::AbandonedShards, key)
+            && abandoned_number + 1 == number
+        {
+            let row = ExtensionRow::AbandonedShard { number, time_ms };
+            self.insert_extension_row(TableId::AbandonedShards, key, row);
         }
     }
 }

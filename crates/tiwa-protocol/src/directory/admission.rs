@@ -70,7 +70,27 @@ pub(super) struct Admission {
 
 /// In these methods `self` is the epoch under construction.
 impl Directory {
-    pub(super) fn verify_credential(
+    /// Returns the group that has admitted `identity_key`, by `credential` or in the genesis epoch.
+    pub(super) fn find_admitting_group(
+        &self,
+        credential: Option<Credential>,
+        identity_key: VerifyingKey,
+        cache: &mut SignatureCache,
+    ) -> Result<GroupId, EntryError> {
+        let founding_group = self.find_founding_group(identity_key);
+        match credential {
+            Some(credential) if Some(credential.group) != founding_group => {
+                self.verify_credential(credential, identity_key, cache).map(|()| credential.group)
+            }
+            _ => founding_group.ok_or(EntryError::UnknownPeer),
+        }
+    }
+
+    fn find_founding_group(&self, identity_key: VerifyingKey) -> Option<GroupId> {
+        self.founders.iter().find_map(|&(key, group)| (key == identity_key).then_some(group))
+    }
+
+    fn verify_credential(
         &self,
         Credential { group, signature, is_designated }: Credential,
         identity_key: VerifyingKey,
@@ -95,10 +115,13 @@ impl Directory {
         let bucket_full_at_ms = is_new.then(|| self.charge_join(peer.group)).transpose()?;
         let designation = self.find_designation(peer.group, peer.identity_key);
         let adds_designation = designation.unwrap_or_else(|| {
-            credential.is_some_and(|credential| {
-                (credential.is_designated && credential.group == peer.group)
-                    && self.verify_credential(credential, peer.identity_key, cache).is_ok()
-            })
+            let is_returning_founder =
+                is_new && self.find_founding_group(peer.identity_key) == Some(peer.group);
+            is_returning_founder
+                || credential.is_some_and(|credential| {
+                    (credential.is_designated && credential.group == peer.group)
+                        && self.verify_credential(credential, peer.identity_key, cache).is_ok()
+                })
         });
         Ok(Admission { peer_id, peer, adds_designation, bucket_full_at_ms })
     }

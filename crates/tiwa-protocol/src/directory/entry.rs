@@ -69,6 +69,8 @@ pub enum StatementKind {
     SetIssuerFailed(bool),
     /// While this is true, the peer keeps its seats but gets no further one.
     SetStoreFull(bool),
+    /// Makes the active standby the first issuer of storage tokens, which also issues vouchers.
+    PromoteIssuer,
 }
 
 /// A peer's signed statement.

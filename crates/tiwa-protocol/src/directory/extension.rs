@@ -46,6 +46,8 @@ pub(super) enum TableId {
     FailedIssuers,
     /// Keyed by the ID of a listed peer.
     FullPeers,
+    /// Keyed by shard: the epoch of its latest abandonment.
+    AbandonmentEpochs,
 }
 
 /// One variant for each [`TableId`].
@@ -65,6 +67,7 @@ pub(super) enum ExtensionRow {
     RestoredShard { number: u64, verdict_epoch: u64 },
     FailedIssuer,
     FullPeer { stated_ms: u64 },
+    AbandonmentEpoch { decision_epoch: u64 },
 }
 
 /// The changed tables.

@@ -58,6 +58,20 @@ impl Directory {
             .find(|&(peer_id, _)| !self.is_issuer_failed(peer_id))
     }
 
+    /// Whether `peer_id` signs in place of the first issuer.
+    pub(super) fn is_active_standby(&self, peer_id: PeerId) -> bool {
+        self.find_active_issuer().is_some_and(|(active_id, issuer)| {
+            active_id == peer_id && Some(issuer) != self.issuers().first()
+        })
+    }
+
+    /// Moves the issuer with `identity_key` to the front. The others keep their order.
+    pub(super) fn promote_issuer(&mut self, identity_key: VerifyingKey) {
+        let mut parameters = self.get_parameters().clone();
+        parameters.issuers.sort_by_key(|issuer| issuer.identity_key != identity_key);
+        self.parameters.insert(0, parameters, self.header.number);
+    }
+
     /// Whether the peer has stated that it cannot sign storage tokens.
     pub fn is_issuer_failed(&self, peer_id: PeerId) -> bool {
         self.extensions.get_row(TableId::FailedIssuers, peer_id.0).is_some()

@@ -97,6 +97,10 @@ impl Directory {
                 self.set_peer(peer_id, peer);
                 self.set_issuer_failed(peer_id, is_failed);
             }
+            Change::IssuerPromotion(peer_id, peer) => {
+                self.promote_issuer(peer.identity_key);
+                self.set_peer(peer_id, peer);
+            }
             Change::Shard(shard, row, record) => {
                 self.set_shard(shard, row);
                 self.activations.insert(shard.0, record, epoch);
@@ -121,6 +125,9 @@ impl Directory {
                 self.set_store_full(peer_id, is_full);
                 self.set_peer(peer_id, peer);
             }
+        }
+        if let Entry::Activation(activation) = entry {
+            self.carry_abandonment(&activation.proposal);
         }
         if let Entry::GroupDecision(decision @ GroupDecision { change, .. }) = entry {
             match change {

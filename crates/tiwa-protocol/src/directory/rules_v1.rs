@@ -38,16 +38,16 @@ impl Directory {
         if self.get_rules_v2_epoch().is_none() {
             let row = ExtensionRow::RuleVersion { first_epoch: self.epoch() };
             self.insert_extension_row(TableId::RuleVersions, 2, row);
-            for peer_id in (0..self.founder_count).map(PeerId) {
+            for peer_id in (0..self.founders.len() as u32).map(PeerId) {
                 self.set_designated(peer_id, self.get_known_peer(peer_id).is_some());
             }
         }
     }
 
-    /// Returns the stored `checkpoint` of this network, with the founder count that it omits.
+    /// Returns the stored `checkpoint` of this network, with the founders that it omits.
     pub(super) fn restore_checkpoint(&self, checkpoint: &Self) -> Self {
         let mut restored = checkpoint.clone();
-        restored.founder_count = self.founder_count;
+        restored.founders = self.founders.clone();
         restored
     }
 

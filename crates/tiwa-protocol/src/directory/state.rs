@@ -94,9 +94,9 @@ pub struct Directory {
     seat_counts: Arc<BTreeMap<PeerId, u32>>,
     /// The last encoded field. Stored format 1 ends before it.
     pub(super) extensions: Extensions,
-    /// The number of peers in the genesis epoch.
+    /// The identity key and the group of each peer in the genesis epoch, in ID order.
     #[serde(skip)]
-    pub(super) founder_count: u32,
+    pub(super) founders: Arc<Vec<(VerifyingKey, GroupId)>>,
     #[serde(skip)]
     peer_ids: Arc<OnceLock<BTreeMap<VerifyingKey, PeerId>>>,
     #[serde(skip)]
@@ -306,7 +306,9 @@ impl Directory {
             former_peers: Table::default(),
             seat_counts: Arc::default(),
             extensions: Extensions::default(),
-            founder_count: genesis.peers.len() as u32,
+            founders: Arc::new(
+                genesis.peers.iter().map(|it| (it.identity_key, it.group)).collect(),
+            ),
             peer_ids: Arc::default(),
             candidates: Arc::default(),
             seal_demands_from_ms: Arc::default(),

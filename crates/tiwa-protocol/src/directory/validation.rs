@@ -94,6 +94,7 @@ pub enum EntryError {
 pub(super) enum Change {
     Peer(PeerId, PeerInfo),
     IssuerFailed(PeerId, PeerInfo, bool),
+    IssuerPromotion(PeerId, PeerInfo),
     Shard(ShardId, ShardRow, ActivationRecord),
     Parameters(Parameters),
     Revocation(GroupId, VerifyingKey),
@@ -228,6 +229,10 @@ impl Directory {
                 require(self.may_set_store_full(peer_id, is_full), EntryError::Obsolete)?;
                 return Ok(Change::StoreFull(peer_id, peer, is_full));
             }
+            StatementKind::PromoteIssuer => {
+                require(self.is_active_standby(peer_id), EntryError::Obsolete)?;
+                return Ok(Change::IssuerPromotion(peer_id, peer));
+            }
         }
         match kind {
             StatementKind::Announce { credential, .. } => {
@@ -245,16 +250,15 @@ impl Directory {
     ) -> Result<PeerInfo, EntryError> {
         let identity_key = statement.identity_key;
         let (address, credential, placement_seed) = match statement.kind {
-            StatementKind::Announce { address, credential: Some(credential), .. } => {
+            StatementKind::Announce { address, credential, .. } => {
                 (address, credential, Digest::default())
             }
             StatementKind::AnnounceV1(_, address, Some(credential)) => {
-                (address, credential.into(), self.derive_placement_seed(identity_key))
+                (address, Some(credential.into()), self.derive_placement_seed(identity_key))
             }
             _ => return Err(EntryError::UnknownPeer),
         };
-        self.verify_credential(credential, identity_key, cache)?;
-        let group = credential.group;
+        let group = self.find_admitting_group(credential, identity_key, cache)?;
         let peer =
             GenesisPeer { identity_key, group, role: Role::Storage, address, placement_seed };
         Ok(PeerInfo { status: PeerStatus::Removed, ..PeerInfo::from(&peer) })

@@ -20,3 +20,21 @@ fn accepted_decision_abandons_a_shard_that_had_a_handoff_meanwhile() {
     let directory = advance_epoch(&directory, &[decision]);
     assert!(directory.is_abandoned(target.id), "the accepted decision skipped the shard");
 }
+
+#[test]
+fn decision_applies_to_a_handoff_that_began_before_it_and_to_no_later_one() {
+    let (mut fixture, shard) = (Fixture::new(16, 1), ShardId(0));
+    let directory = fixture.announce_founders();
+    let target = compute_target_configuration(&directory, shard, &[]);
+    let activation = fixture.sign_activation(&directory, &target, &[]);
+    let change = ParameterChange::AbandonShards(vec![directory.get_configuration(shard).id]);
+    let decision = fixture.sign_decision(&directory, change, fixture.group_keys.len() as u16);
+    let directory = advance_epoch(&directory, &[decision]);
+
+    let directory = advance_epoch(&directory, &[Entry::Activation(activation)]);
+    assert!(directory.is_abandoned(target.id), "the earlier handoff escaped the decision");
+    let target = compute_target_configuration(&directory, shard, &[]);
+    let activation = fixture.sign_activation(&directory, &target, &[]);
+    let directory = advance_epoch(&directory, &[Entry::Activation(activation)]);
+    assert!(!directory.is_abandoned(target.id));
+}

@@ -32,7 +32,7 @@ fn evaluate_membership(
 }
 
 #[test]
-fn founder_that_is_no_longer_a_former_peer_learns_of_its_revocation() {
+fn founder_that_is_no_longer_a_former_peer_returns_unless_it_is_revoked() {
     let mut fixture = Fixture::with_shard_count(200, 1, 1);
     let mut directory = fixture.announce_founders();
     // The second batch finds the list of former peers at its limit.
@@ -46,11 +46,16 @@ fn founder_that_is_no_longer_a_former_peer_learns_of_its_revocation() {
     let PeerInfo { group, identity_key, .. } = *fixture.genesis.get_peer(peer_id).unwrap();
 
     let other_group = GroupId((group.0 + 1) % LOCAL_GROUP_COUNT as u16);
-    for (group, error) in [(other_group, EntryError::UnknownPeer), (group, EntryError::Revoked)] {
+    let refusal = Membership::Refused(EntryError::Revoked);
+    for (group, expected) in [(other_group, Membership::Announcing), (group, refusal)] {
         let group_key = &fixture.group_keys[usize::from(group.0)];
         let revocation = Revocation::sign(directory.network_id(), group, identity_key, group_key);
         let directory = advance_epoch(&directory, &[Entry::Revocation(revocation)]);
         let membership = evaluate_membership(&mut fixture, &directory, peer_id);
-        assert_eq!(membership, Membership::Refused(error));
+        assert_eq!(membership, expected);
     }
+    let announcement = fixture.sign_announcement(&directory, peer_id, None);
+    let directory = advance_epoch(&directory, &[announcement]);
+    let (new_id, peer) = directory.find_peer(&identity_key).unwrap();
+    assert_eq!((peer.group, directory.is_designated(new_id)), (group, true));
 }

@@ -29,14 +29,14 @@ async fn reclaim_deletion_markers(cluster: &mut Cluster) {
 }
 
 /// Makes the first `issuer_count` storage peers issuers. New records then need tokens.
-async fn set_issuers(cluster: &Cluster, issuer_count: usize) {
+pub async fn set_issuers(cluster: &Cluster, issuer_count: usize) {
     let indexes = cluster.list_peers_with_role(Role::Storage).into_iter().take(issuer_count);
     let issuers = indexes.map(|index| cluster.get_config(index).export_issuer().unwrap());
     cluster.decide_change(|_| ParameterChange::SetIssuers(issuers.collect())).await;
     cluster.wait_until_settled().await;
 }
 
-async fn add_tokens(cluster: &Cluster, vault: &Vault, token_count: u32) {
+pub async fn add_tokens(cluster: &Cluster, vault: &Vault, token_count: u32) {
     let (network_id, key) = (cluster.genesis.genesis.compute_network_id(), &cluster.group_keys[0]);
     let invitation = Invitation::sign(network_id, GroupId(0), token_count, rand::random(), key);
     vault.add_invitation(&invitation.to_code()).unwrap();
@@ -146,5 +146,23 @@ fn refill_continues_after_a_refused_invitation() {
             error,
             VaultError::Client(ClientError::Token(TokenError::InvalidInvitation))
         ));
+    });
+}
+
+#[test]
+fn standby_replaces_a_dead_first_issuer_and_stays_first() {
+    run_scenario(13, 1, async |cluster| {
+        set_issuers(cluster, 2).await;
+        let issuers = cluster.fetch_directory().await.issuers().to_vec();
+        let first = &cluster.list_peers_with_role(Role::Storage)[..1];
+        cluster.kill_peers(first).await;
+        sleep_s(45).await;
+        let (_, vault) = cluster.create_owner();
+        add_tokens(cluster, &vault, 2).await;
+
+        cluster.start_peers(first);
+        cluster.wait_until_settled().await;
+        assert!(cluster.fetch_directory().await.issuers().iter().eq(issuers.iter().rev()));
+        save_text(&vault, "notes", "content").await;
     });
 }

@@ -22,6 +22,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(700);
 const RELAYED_RETRY_STEP: Duration = Duration::from_secs(3);
 const MAX_RELAYED_RETRY_INTERVAL: Duration = Duration::from_secs(12);
 const MAX_TRACKED_ONION_KEYS: usize = 64;
+/// Longer than a restart of the first issuer. Each promotion divides the users by voucher key.
+const ISSUER_PROMOTION_DELAY_MS: u64 = 30_000;
 
 /// This process's standing in its latest directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +62,8 @@ pub(super) struct Submitter {
     pub is_store_full: Option<bool>,
     /// `None` until the driver has checked the issuer's files.
     pub is_issuer_failed: Option<bool>,
+    /// The log time since which this peer has signed in place of the first issuer.
+    active_standby_since_ms: Option<u64>,
     pub membership: Membership,
     was_announced: bool,
     statement: Option<Statement>,
@@ -78,6 +82,7 @@ impl Submitter {
             is_leaving: false,
             is_store_full: None,
             is_issuer_failed: None,
+            active_standby_since_ms: None,
             membership: Membership::Announcing,
             was_announced: false,
             statement: None,
@@ -159,15 +164,14 @@ impl Submitter {
     /// Sets the membership after `error`, and distinguishes the refusals that are permanent.
     fn handle_refusal(&mut self, context: &Context, error: EntryError) {
         let (directory, key) = (&context.directory, context.identity_key.verifying_key());
-        let own_group = (self.credential.map(|credential| credential.group))
-            .or_else(|| Some(context.genesis.find_peer(&key)?.1.group));
+        let own_group = self.credential.map(|credential| credential.group);
         self.membership = match (error, own_group) {
             // The group was expelled while this peer was down.
             (EntryError::UnknownGroup(_), _) if directory.find_known_peer(&key).is_some() => {
                 self.is_leaving = true;
                 Membership::Departed
             }
-            // A founder has no credential, and the replacement of a group's key voids one.
+            // The replacement of a group's key voids a credential.
             (EntryError::UnknownPeer, Some(group)) if directory.is_revoked(group, key) => {
                 Membership::Refused(EntryError::Revoked)
             }
@@ -183,6 +187,7 @@ impl Submitter {
         let onion_key = self.onion_keys[self.onion_keys.len() - 1];
         let listing = context.directory.find_peer(&context.identity_key.verifying_key());
         let listing = listing.filter(|(_, peer)| peer.status != PeerStatus::Removed);
+        let standby_since_ms = self.active_standby_since_ms.take();
         if let Some((peer_id, peer)) = listing
             && let Some(index) = self.onion_keys.iter().position(|&key| peer.onion_key == Some(key))
         {
@@ -194,6 +199,11 @@ impl Submitter {
             let changed_issuer_state = (self.is_issuer_failed)
                 .map(|is_failed| is_failed && context.directory.is_issuer(&peer.identity_key))
                 .filter(|&is_failed| is_failed != context.directory.is_issuer_failed(peer_id));
+            let log_time_ms = context.directory.log_time_ms();
+            self.active_standby_since_ms = (context.directory.is_active_standby(peer_id))
+                .then(|| standby_since_ms.unwrap_or(log_time_ms));
+            let is_promotion_due = (self.active_standby_since_ms)
+                .is_some_and(|since_ms| log_time_ms >= since_ms + ISSUER_PROMOTION_DELAY_MS);
             return if peer.status == PeerStatus::Silent {
                 Some(StatementKind::Resume)
             } else if self.is_leaving && peer.drain != Some(DrainReason::Departure) {
@@ -202,6 +212,8 @@ impl Submitter {
                 Some(StatementKind::SetIssuerFailed(is_failed))
             } else if peer.onion_key != Some(onion_key) {
                 Some(StatementKind::RotateOnionKey(onion_key))
+            } else if is_promotion_due {
+                Some(StatementKind::PromoteIssuer)
             } else {
                 (self.is_store_full)
                     .filter(|&is_full| context.next_epoch.may_set_store_full(peer_id, is_full))
