@@ -11,3 +11,5 @@ last commit exactly if no record is lost or reverted, also after an interrupted 
 
 **Test.** `three_lossless_recoveries_during_a_crash_of_all_peers_leave_the_shard_confirmed`, whose fourth member is reverted
 and must lose its tenure. No test covers the dealing for an earlier configuration.
+
+**Cost.** No format changes. A recovery that loses or reverts any record, or cannot read `last-commit`, still leaves that member's seals incomplete.

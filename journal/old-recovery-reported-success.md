@@ -6,4 +6,4 @@ Found by a model tester.
 
 `submit_recovery` now waits for an epoch that is later than any at the start of the call, and otherwise says that the recovery ended an earlier stall. `recovery_repairs_every_shard_and_old_authorities_join_the_new_log` submits the same recovery on a running and on a stalled log.
 
-A repeated submission takes up to 4 s longer, and the error takes 60 s.
+**Cost.** A repeated submission takes up to 4 s longer, and the error takes 60 s.

@@ -18,3 +18,4 @@ The rejected options below were reasoned about, not built.
 The rate limit is weak by construction. Room for 10% churn an hour is room for as many seed draws: three
 groups with quotas of 500 make 3,500 in about 17 hours (calculated). The next epoch's time gives a seed few
 unpredictable bits, and its proposer can bias it. Removing that needs a randomness beacon.
+The expected failure `three_groups_cannot_take_a_chosen_shard` shows the draws on 48 peers.

@@ -21,3 +21,6 @@ Every envelope has the hash of the sender's epoch. A node drops consensus messag
 ## Cost
 
 32 bytes in each directory message. Votes that an earlier build has already stored stay, so a log that has already stalled in this way is not healed.
+
+A precommit names only an epoch's number and hash, so its signer cannot tell it from a vote for a block that others have decided on its own branch. Ignoring it could fork the log.
+The expected failure is `log_resumes_although_authorities_have_stored_votes_of_another_branch`.

@@ -133,4 +133,13 @@ mod tests {
         assert_eq!([0.0, 1.0].map(|fraction| compute_delay_s(Rebalance(9), fraction)), [22, 34]);
         assert_eq!(backlog.compute_delay(Rebalance(9), 1.0, 27_000), MAX_DELAY);
     }
+
+    /// A release must fire within 10 minutes, of which the grace period takes 2.
+    #[test]
+    fn restart_of_4000_peers_is_paced_within_8_minutes() {
+        let (peer_count, shard_count, limit) = (4000, 65_536, Duration::from_secs(480));
+        let backlog = Backlog([(Repair(0), shard_count * SHARE_COUNT as u32 / peer_count)].into());
+        assert!(backlog.compute_delay(Repair(0), 1.0, peer_count as usize) < limit);
+        assert!(Duration::from_secs((shard_count / REPAIRS_PER_S).into()) < limit);
+    }
 }

@@ -3,5 +3,6 @@
 mod circuits;
 mod directory_updates;
 mod fairness;
+mod known_issues;
 mod network;
 mod robustness;

@@ -1,3 +1,5 @@
 //! Expected failures. Only the assertion of a broken promise has a `known issue` message.
 
+mod consensus;
+mod governance;
 mod network_time;

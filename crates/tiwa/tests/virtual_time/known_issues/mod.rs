@@ -1,4 +1,6 @@
 //! Expected failures. Only the assertion of a broken promise has a `known issue` message.
 
+mod devices;
 mod privacy;
 mod removals;
+mod rollbacks;
