@@ -10,4 +10,4 @@ Found by a model tester, as the rest of [removed names](removed-names.md).
 
 **Cost.** `rm` of a record without a release needs the entry's shard. It exited with code 4 in that case before, but had removed the content. `rm` cancels a release up to 3 s later; `release cancel` does not wait.
 
-**Open.** If the entry of a release takes over 3 s, and `rm` then ends after the deletion and is never repeated, the name stays listed. Waiting longer could let the release fire.
+A [later fix](removed-release-read-as-lost.md) lengthened that wait, and covers its timeout.

@@ -12,3 +12,5 @@ Unlimited retries were rejected: each one reads all releases together, which can
 While a guard answers but a committee does not, the limit of 5 remains, and a firing can be shown up to one poll later.
 
 **Tests.** "a firing is shown within a minute after a long outage", which was an expected failure. The browser steps "replacing a fired record is refused, without a dialog" and "a check-in by keyboard reports a firing, and works during an upload".
+
+**Cost.** While no guard is reachable, an open page tries to connect every 10 to 20 s. The first retry that succeeds reads all releases together.

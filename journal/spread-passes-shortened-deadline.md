@@ -11,4 +11,5 @@ takes 10 s, ends the delays.
 **Test.** `running_spread_does_not_wait_past_a_deadline_that_another_device_shortens`.
 
 **Cost.** The index's committee sees when the last delay ends, to within 8 s. A release that is shortened to under about
-15 s can still fire first.
+15 s can still fire first: `running_spread_precedes_a_deadline_that_another_device_shortens_to_5_s`. No poll can precede every
+interval, and a check-in just before the change would not have postponed the new deadline either.

@@ -8,4 +8,4 @@ Found by a model tester, who stopped a `put` while it held `index.lock`.
 
 **Test.** `check_in_ends_while_another_process_holds_the_index_lock`.
 
-**Cost.** Such a check-in takes 5 s longer. If one sync takes over 5 s, a concurrent `put` or `get` fails and must be repeated.
+**Cost.** Such a check-in takes 5 s longer. A sync of over 5 s failed concurrent commands, until a [later fix](slow-sync-failed-other-commands.md).

@@ -9,4 +9,4 @@ scans start.
 
 **Test.** `unavailable_releases_block_no_other_and_continue_in_the_background`.
 
-**Cost.** Three unavailable chunked releases still make further chunked ones wait, since only 3 transfers run at once.
+**Cost.** Three unavailable chunked releases made further chunked ones wait, until a [later fix](unavailable-releases-held-export-permits.md).

@@ -43,8 +43,6 @@ pub struct Client {
     pub(crate) clock: Clock,
     pub(crate) scan_clock: ScanClock,
     pub(crate) link_activity: LinkActivity,
-    /// See [`Self::to_urgent`].
-    pub(crate) is_urgent: bool,
     /// Selects the guards.
     pub(crate) seed: Secret,
     pub(crate) wallet_store: Arc<dyn WalletStore>,
@@ -127,7 +125,6 @@ impl Client {
             scan_clock: ScanClock::default(),
             wallet_store: Arc::new(MemoryWalletStore::default()),
             link_activity: LinkActivity::default(),
-            is_urgent: false,
             seed: seed.clone(),
             download_queue: Arc::default(),
             queues_downloads: false,
@@ -229,7 +226,7 @@ impl Client {
     }
 
     /// Stages the version, and signs no commit before `commit_barrier` has completed. Content without
-    /// a release first waits until the client avoids under 2 peers.
+    /// a release first waits for [`crate::avoidance::Avoidance::get_write_delay`].
     pub(crate) async fn run_write(
         &self,
         keys: &RecordKeys,

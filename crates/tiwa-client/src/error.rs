@@ -1,7 +1,7 @@
 //! Errors of reads and writes.
 
 use tiwa_crypto::record::SizeError;
-use tiwa_protocol::register::{FaultKind, MemberFault, OperationError, Refusal};
+use tiwa_protocol::register::{MemberFault, OperationError};
 
 use crate::TokenError;
 
@@ -25,17 +25,4 @@ pub enum ClientError {
         /// The members that refused or misbehaved.
         faults: Vec<MemberFault>,
     },
-}
-
-impl ClientError {
-    /// Returns `token_error` if that caused the members' refusal, and otherwise `error`.
-    pub(crate) fn for_operation(
-        error: OperationError,
-        faults: Vec<MemberFault>,
-        token_error: Option<TokenError>,
-    ) -> Self {
-        let lacks_token = error == OperationError::Refused
-            && faults.iter().any(|fault| fault.kind == FaultKind::Refused(Refusal::TokenRequired));
-        token_error.filter(|_| lacks_token).map_or(Self::Operation { error, faults }, Self::Token)
-    }
 }

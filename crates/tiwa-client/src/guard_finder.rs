@@ -1,7 +1,6 @@
 //! Finds a working guard, and brings the client's directory up to date on the way.
 
 use std::{
-    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -48,21 +47,24 @@ impl GuardFinder {
         &self,
         failed_guard: Option<PeerId>,
     ) -> Result<(PeerId, GuardLink), ClientError> {
-        let mut silent_addresses = Vec::new();
-        let mut result = self.try_guards(failed_guard, &mut silent_addresses).await;
-        if result.is_err() && self.discover_directory(&silent_addresses).await {
-            result = self.try_guards(failed_guard, &mut silent_addresses).await;
+        let mut search = self.create_guard_search(failed_guard);
+        let mut result = self.try_guards(&mut search).await;
+        if result.is_err() {
+            let discovery = self.discover_directory(&search.silent_addresses).await;
+            if discovery.may_reach_guard {
+                result = self.try_guards(&mut self.create_guard_search(failed_guard)).await;
+            }
+            let guard_id = result.as_ref().ok().map(|&(guard_id, _)| guard_id);
+            self.finish_discovery(discovery, &search.unaccepted_addresses, guard_id);
         }
         result.map_err(ClientError::GuardUnreachable)
     }
 
-    async fn try_guards(
-        &self,
-        failed_guard: Option<PeerId>,
-        silent_addresses: &mut Vec<SocketAddr>,
-    ) -> Result<(PeerId, GuardLink), String> {
-        let guards = self.list_guards(failed_guard);
-        let mut search = PeerSearch::new(&self.get_network(), guards, LinkPurpose::Client);
+    fn create_guard_search(&self, failed_guard: Option<PeerId>) -> PeerSearch {
+        PeerSearch::new(&self.get_network(), self.list_guards(failed_guard), LinkPurpose::Client)
+    }
+
+    async fn try_guards(&self, search: &mut PeerSearch) -> Result<(PeerId, GuardLink), String> {
         while let Some(((address, identity_key), mut link)) = search.connect_to_next().await {
             let prepare_link = async {
                 self.sync_directory(&mut link).await?;
@@ -76,7 +78,6 @@ impl GuardFinder {
                 Err(reason) => search.reasons.push(format!("{address}: {reason}")),
             }
         }
-        *silent_addresses = search.silent_addresses;
         let is_unlisted = search.reasons.is_empty();
         Err(if is_unlisted {
             "the directory lists none".to_owned()

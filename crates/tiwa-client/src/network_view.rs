@@ -50,6 +50,7 @@ pub struct NetworkView {
     bootstrap_peers: Arc<Mutex<Vec<BootstrapPeer>>>,
     dialer: Option<Arc<dyn Dialer>>,
     pub(crate) avoidance: Avoidance,
+    pub(crate) is_checkpoint_unreadable: bool,
     /// The period in which the log has lost an epoch that this client had verified.
     lost_period: Option<LogOutage>,
     /// That epoch, until the log has recorded the rollback.
@@ -99,6 +100,7 @@ impl NetworkView {
             bootstrap_peers: Arc::new(network.bootstrap_peers.clone().into()),
             dialer: None,
             avoidance: Avoidance::default(),
+            is_checkpoint_unreadable: false,
             lost_period: None,
             rollback_proof: None,
         }
@@ -135,6 +137,12 @@ impl NetworkView {
         Connector::for_client(self.directory.network_id())
             .with_proxy(self.proxy())
             .with_dialer(self.dialer.clone())
+    }
+
+    /// Whether the view started from the genesis because its device's checkpoint was unreadable. It
+    /// then cannot detect an earlier rollback, and may lack updated bootstrap peers.
+    pub fn is_checkpoint_unreadable(&self) -> bool {
+        self.is_checkpoint_unreadable
     }
 
     /// The membership and the committees.

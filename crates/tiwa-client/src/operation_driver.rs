@@ -5,8 +5,8 @@ use std::time::Duration;
 use tiwa_crypto::{encoding::decode, keys::RecordId, vss::SHARE_COUNT};
 use tiwa_protocol::{
     register::{
-        AdmissionTracker, MemberFault, Operation, Reply, RequestEvent, RequestId, SaveProof,
-        Substitution, WriteOperation,
+        AdmissionTracker, FaultKind, MemberFault, Operation, OperationError, Refusal, Reply,
+        RequestEvent, RequestId, SaveProof, Substitution, WriteOperation,
     },
     time::MonotonicTime,
 };
@@ -20,8 +20,6 @@ use crate::{
 /// An operation changes its configuration only at multiples of this from its start. A restart on the
 /// arrival of an epoch would show that its shard is one of the few that the epoch activated.
 const RESTART_INTERVAL: Duration = Duration::from_millis(500);
-/// An urgent operation that has not ended after this long avoids no member.
-const URGENT_AVOIDANCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct OperationDriver {
     client: Client,
@@ -31,7 +29,6 @@ pub(crate) struct OperationDriver {
     /// Reported only if members demand the token, because the record may exist.
     token_error: Option<TokenError>,
     substitution: Substitution,
-    started_at: MonotonicTime,
     next_restart_at: MonotonicTime,
     _permit: OwnedSemaphorePermit,
 }
@@ -41,7 +38,6 @@ impl OperationDriver {
         client.link_activity.record_operation_start();
         let (event_sender, events) = mpsc::unbounded_channel();
         Self {
-            started_at: client.clock.now(),
             next_restart_at: client.clock.now() + RESTART_INTERVAL,
             client,
             event_sender,
@@ -66,12 +62,19 @@ impl OperationDriver {
         self.send_requests(operation);
         loop {
             if let Some(result) = operation.poll_result() {
-                let faults = operation.faults().iter().copied().collect();
+                let mut faults: Vec<_> = operation.faults().iter().copied().collect();
+                let is_token_demand =
+                    |fault: &MemberFault| fault.kind == FaultKind::Refused(Refusal::TokenRequired);
+                if matches!(result, Err(OperationError::Refused))
+                    && faults.iter().any(is_token_demand)
+                    && let Some(error) = self.token_error.take()
+                {
+                    return Err(error.into());
+                }
+                faults.retain(|it| !(is_token_demand(it) && self.admission.has_failed_admission()));
                 return match result {
                     Ok(output) => Ok((output, faults)),
-                    Err(error) => {
-                        Err(ClientError::for_operation(error, faults, self.token_error.take()))
-                    }
+                    Err(error) => Err(ClientError::Operation { error, faults }),
                 };
             }
             let is_running = self.advance_operation(operation).await;
@@ -139,10 +142,7 @@ impl OperationDriver {
     fn send_requests(&mut self, operation: &mut impl Operation) {
         let (network, now, rng) =
             (self.client.network(), self.client.clock.now(), &mut rand::rng());
-        let (mut avoided_peers, _) = network.avoidance.get_peers();
-        if self.client.is_urgent && now >= self.started_at + URGENT_AVOIDANCE_TIMEOUT {
-            avoided_peers.clear();
-        }
+        let avoided_peers = network.avoidance.get_state().peer_ids;
         for request_id in self.substitution.update_members(
             operation,
             network.directory(),

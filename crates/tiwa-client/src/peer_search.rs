@@ -28,14 +28,17 @@ pub struct PeerSearch {
     candidates: vec::IntoIter<Candidate>,
     attempts: FuturesUnordered<Attempt>,
     deadline: Instant,
+    max_running_count: usize,
     /// Bounds the running attempts plus the ended ones whose connection was accepted.
-    pub max_connection_count: usize,
+    max_connection_count: usize,
     accepted_count: usize,
-    /// The addresses that were contacted and did not refuse, in order. Those that never accepted the
-    /// connection come first.
+    /// The addresses that were contacted and did not refuse, in order.
     pub contacted_addresses: Vec<SocketAddr>,
     /// Those of them that timed out.
     pub silent_addresses: Vec<SocketAddr>,
+    /// Those that timed out before they accepted the connection.
+    pub unaccepted_addresses: Vec<SocketAddr>,
+    has_refusal: bool,
     /// Why each candidate failed.
     pub reasons: Vec<String>,
 }
@@ -49,12 +52,27 @@ impl PeerSearch {
             candidates: candidates.into_iter(),
             attempts: FuturesUnordered::new(),
             deadline: Instant::now() + SEARCH_DURATION,
+            max_running_count: usize::MAX,
             max_connection_count: 128,
             accepted_count: 0,
             contacted_addresses: Vec::new(),
             silent_addresses: Vec::new(),
+            unaccepted_addresses: Vec::new(),
+            has_refusal: false,
             reasons: Vec::new(),
         }
+    }
+
+    /// Lets at most `max_connection_count` peers accept a connection. It contacts one at a time and for
+    /// twice as long, because every running attempt is accepted when an outage of the link ends.
+    pub fn limit_connections(&mut self, max_connection_count: usize) {
+        (self.max_running_count, self.max_connection_count) = (1, max_connection_count);
+        self.deadline += SEARCH_DURATION;
+    }
+
+    /// Whether an address has accepted or refused a connection, which shows that the link works.
+    pub fn has_response(&self) -> bool {
+        self.accepted_count > 0 || self.has_refusal
     }
 
     /// Returns `None` once every candidate has failed or was returned.
@@ -74,7 +92,7 @@ impl PeerSearch {
             match error {
                 TransportError::ConnectTimeout(_) => {
                     self.silent_addresses.push(address);
-                    self.contacted_addresses.sort_by_key(|&contacted| contacted != address);
+                    self.unaccepted_addresses.push(address);
                 }
                 TransportError::Timeout(_) => {
                     self.silent_addresses.push(address);
@@ -88,6 +106,7 @@ impl PeerSearch {
                             | ErrorKind::NetworkUnreachable
                     ) =>
                 {
+                    self.has_refusal |= error.kind() == ErrorKind::ConnectionRefused;
                     self.contacted_addresses.retain(|&contacted| contacted != address)
                 }
                 TransportError::Proxy(_) => {}
@@ -99,6 +118,7 @@ impl PeerSearch {
 
     fn start_attempt(&mut self) {
         if self.attempts.len() + self.accepted_count < self.max_connection_count
+            && self.attempts.len() < self.max_running_count
             && Instant::now() < self.deadline
             && let Some(candidate @ (address, identity_key)) = self.candidates.next()
         {

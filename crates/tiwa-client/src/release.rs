@@ -75,13 +75,6 @@ pub struct CollectedRelease {
 }
 
 impl Client {
-    /// Returns a handle whose operations use the avoided members if the others give no quorum.
-    pub(crate) fn to_urgent(&self) -> Self {
-        let mut client = self.clone();
-        client.is_urgent = true;
-        client
-    }
-
     /// Asks a record's committee for the time and the latest check-in. It changes nothing, and fails
     /// with [`OperationError::Fired`] once the release has fired. [`Self::read`] gives the policy.
     pub async fn get_release_status(
@@ -127,7 +120,7 @@ impl Client {
         interval_ms: u64,
         min_time_ms: u64,
     ) -> Result<CompletedCheckIn, ClientError> {
-        let mut driver = self.to_urgent().start_driver().await?;
+        let mut driver = self.start_driver().await?;
         let (network, now) = (self.network(), self.clock.now());
         let mut operation = CheckInOperation::new(
             keys.clone(),

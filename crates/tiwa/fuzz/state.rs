@@ -126,7 +126,8 @@ fn build_vault_cases() -> Vec<Case> {
             state.load_settings().is_ok()
         }),
         build_cache_case("checkpoint", encode(&checkpoint), |state| {
-            state.load_network(FIXTURE.network_file.clone()).is_ok()
+            let result = state.load_network(FIXTURE.network_file.clone());
+            result.is_ok_and(|network| !network.is_checkpoint_unreadable())
         }),
     ];
     let directory = tempfile::tempdir().unwrap();

@@ -16,7 +16,6 @@ use super::{
     MAX_WRITE_ATTEMPTS, Vault, VaultError,
     catalog_repair::MAX_LOST_RUN,
     index::{CachedRecord, CachedValue, Index},
-    outage::is_transient,
     remote::MAX_CONCURRENT_READS,
 };
 use crate::{Plaintext, Version, client::WriteOptions};
@@ -136,8 +135,6 @@ impl Vault {
 
     /// Raises the `base_version` of the entries of `name` to `version`, which is about to be deleted.
     /// If the removal is then interrupted, no device takes those entries as proof of the content.
-    ///
-    /// It fails only for an outage. A permanent fault of the catalog must not stop a removal.
     pub(super) async fn invalidate_catalog_entries(
         &self,
         name: &str,
@@ -146,16 +143,13 @@ impl Vault {
         let base_version = Some(version);
         let value = CachedValue::CatalogEntry { name: name.to_owned(), base_version };
         let is_outdated = |base| base < base_version;
-        let invalidation = async {
-            self.replace_entries(&self.state.load_index()?, name, &value, is_outdated).await?;
-            // Another device may have listed the name, or replaced its cached entry.
-            if self.state.load_index()?.iter_catalog().all(|(_, entry)| entry.value != value) {
-                let index = self.refresh_catalog().await?;
-                self.replace_entries(&index, name, &value, is_outdated).await?;
-            }
-            Ok(())
-        };
-        Box::pin(invalidation).await.or_else(|it| if is_transient(&it) { Err(it) } else { Ok(()) })
+        self.replace_entries(&self.state.load_index()?, name, &value, is_outdated).await?;
+        // Another device may have listed the name, or replaced its cached entry.
+        if self.state.load_index()?.iter_catalog().all(|(_, entry)| entry.value != value) {
+            let index = self.refresh_catalog().await?;
+            self.replace_entries(&index, name, &value, is_outdated).await?;
+        }
+        Ok(())
     }
 
     /// Deletes the entries of `name` that the saved `deletion` made obsolete. The entry of a later

@@ -203,9 +203,10 @@ impl Vault {
         options: CheckInOptions,
         on_progress: impl Fn(CheckInProgress) + Sync,
     ) -> Result<ReleaseReport, VaultError> {
-        let cache = self.state.load_releases([])?;
+        // Without the cache, the release index names every release, as on a new device.
+        let cache = self.state.load_releases([]).unwrap_or_default();
         let pass = Pass::new(cache, true, options.retry_timeout, &on_progress);
-        let vault = self.fork_connection().to_urgent();
+        let vault = self.fork_connection();
         let _activity = options.spread.is_zero().then(|| pass.start_activity());
         let mut report = tokio::select! {
             biased;

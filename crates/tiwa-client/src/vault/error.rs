@@ -128,6 +128,9 @@ pub enum VaultError {
     /// A quorum confirmed that a chunk is absent, or is not the one in its root.
     #[error("a chunk of the content is missing; the record may have been overwritten or removed")]
     MissingChunk,
+    /// The members that held a chunk are gone for good.
+    #[error("the network has lost a chunk of the content")]
+    LostChunk,
     /// Chunks of a directory are lost, or were unavailable for 10 minutes. The destination was not
     /// created. Repeating the call requests only those chunks.
     #[error(
@@ -180,7 +183,7 @@ pub enum VaultError {
     /// This identity or settings file is missing or does not decode.
     #[error("{0:?} is damaged, or a newer Tiwa wrote it")]
     UnreadableIdentity(PathBuf),
-    /// This index or checkpoint file does not decrypt or decode. Deleting it loses no record.
+    /// This cache file, such as the index, does not decrypt or decode. Deleting it loses no record.
     #[error("{0:?} is damaged, or a newer Tiwa wrote it")]
     UnreadableIndex(PathBuf),
     /// A wipe could not erase these state files, or directories with decrypted downloads.
@@ -236,6 +239,7 @@ impl VaultError {
             | Self::Contention
             | Self::IncompleteFeeds(_)
             | Self::MissingChunk
+            | Self::LostChunk
             | Self::IncompleteDirectory { .. }
             | Self::TransferInProgress
             | Self::Rollback
@@ -276,9 +280,16 @@ impl VaultError {
         )
     }
 
-    /// Whether the network has permanently lost, or may have lost, the record's latest version.
+    /// Whether the network has permanently lost, or may have lost, the record's latest version or a
+    /// chunk of it.
     pub fn is_data_loss(&self) -> bool {
-        matches!(self, Self::Lost { .. } | Self::Rollback)
+        matches!(self, Self::Lost { .. } | Self::Rollback | Self::LostChunk)
+    }
+
+    /// Whether a chunk's committee answered, and has no version of it.
+    pub(super) fn is_absent_chunk(&self) -> bool {
+        matches!(self, Self::MissingChunk | Self::LostChunk)
+            || matches!(self.as_operation_error(), Some(OperationError::Unconfirmed(..)))
     }
 
     pub(super) fn get_conflicting_version(&self) -> Option<Version> {

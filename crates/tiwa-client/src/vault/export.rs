@@ -8,12 +8,14 @@ use std::{
     sync::atomic::{AtomicU64, Ordering},
 };
 
+use futures_util::FutureExt;
 use nix::sys::statvfs::statvfs;
 use tiwa_crypto::{hash::Digest, size_class::MAX_CONTENT_BYTES};
 use tiwa_fs::{create_private_directory, rename_durably};
+use tokio::sync::watch;
 
 use super::{
-    Content, ProgressCallback, Vault, VaultError,
+    Content, Progress, ProgressCallback, TransferState, Vault, VaultError,
     destination::{
         check_destination, format_marker_name, is_irreplaceable_directory, move_entries,
     },
@@ -28,6 +30,8 @@ const MIN_FREE_BYTES_AFTER_SMALL_RELEASE: u128 = 256 << 20;
 /// A directory with a longer listing is not small, since each entry can take a block.
 const MAX_SMALL_LISTING_BYTES: u64 = 16 << 10;
 const MAX_COPY_COUNT: usize = 10_000;
+/// A longer extension counts as part of the stem, so that a numbered name fits.
+const MAX_EXTENSION_BYTES: usize = MAX_FILE_NAME_BYTES / 2;
 
 /// A finished download whose name Tiwa chose.
 pub struct SavedCopy {
@@ -68,7 +72,13 @@ impl Vault {
         let parent = path.parent().filter(|_| !is_irreplaceable_directory(&path));
         let move_content = |source: &Path, renames: Vec<Rename>| match parent {
             Some(_) => rename_durably(source, &path).map(|()| renames),
-            None => move_entries(source, &path, &format_marker_name(content)).map(|()| renames),
+            None => {
+                let marker_name = format_marker_name(content);
+                self.state.add_output_link(&path.join(&marker_name)).map_err(io::Error::other)?;
+                let result = move_entries(source, &path, &marker_name);
+                self.state.remove_unused_output_link(&path.join(&marker_name));
+                result.map(|()| renames)
+            }
         };
         let renames = self
             .write_content(content, &path, parent.unwrap_or(&path), on_progress, move_content)
@@ -126,15 +136,10 @@ impl Vault {
         on_progress: ProgressCallback<'_>,
     ) -> Result<(Content, SavedCopy), VaultError> {
         let content = self.open_release(envelope).await?;
-        let _permit = match content.body {
-            Body::Chunked(_) => Some(self.shared.export_permits.acquire().await),
-            Body::Inline(_) => None,
-        };
         let parent = create_output_directory(output_directory)?;
         let subdirectory = parent.join(envelope.get_id());
         let partial_path = self.get_partial_path(&subdirectory);
         let reserve_space = |counter| self.reserve_space(&content, &parent, &partial_path, counter);
-        let _reservation = reserved_bytes.map(reserve_space).transpose()?;
         let file_name = content.get_file_name();
         let move_content = |source: &Path, renames: Vec<Rename>| {
             rename_durably(source, &source.with_file_name(&file_name))?;
@@ -144,12 +149,42 @@ impl Vault {
                 (!renames.is_empty()).then(|| directory.join(RENAME_LIST_FILE_NAME));
             Ok(SavedCopy { path: directory.join(&file_name), renames, rename_list_path })
         };
-        let result =
-            self.write_content(&content, &subdirectory, &parent, on_progress, move_content).await;
+        let is_retrying = watch::Sender::new(false);
+        let on_progress = |progress: Progress| {
+            is_retrying.send_replace(progress.state == TransferState::Retrying);
+            on_progress(progress);
+        };
+        let download = Box::pin(async {
+            let _reservation = reserved_bytes.map(reserve_space).transpose()?;
+            self.write_content(&content, &subdirectory, &parent, &on_progress, move_content).await
+        });
+        let result = match content.body {
+            Body::Chunked(_) => self.run_with_permit(download, is_retrying.subscribe()).await,
+            Body::Inline(_) => download.await,
+        };
         if result.as_ref().is_err_and(VaultError::is_invalid_release) {
             let _ = fs::remove_file(&partial_path);
         }
         result.map(|copy| (content, copy))
+    }
+
+    /// Runs `download` with an export permit, except while it `is_retrying`.
+    async fn run_with_permit<T>(
+        &self,
+        mut download: impl Future<Output = T> + Unpin,
+        mut is_retrying: watch::Receiver<bool>,
+    ) -> T {
+        let mut needs_permit = true;
+        loop {
+            let _permit = match needs_permit {
+                true => Some(self.shared.export_permits.acquire().await),
+                false => None,
+            };
+            tokio::select! {
+                output = &mut download => return output,
+                _ = is_retrying.wait_for(move |&it| it == needs_permit).map(drop) => needs_permit = !needs_permit,
+            }
+        }
     }
 
     fn reserve_space<'a>(
@@ -226,7 +261,8 @@ fn create_output_directory(path: &Path) -> Result<PathBuf, VaultError> {
 
 /// Renames `source` to `file_name` in `directory`, with a number if that name exists.
 fn move_to_unused_path(source: &Path, directory: &Path, file_name: &str) -> io::Result<PathBuf> {
-    let extension_start = file_name.rfind('.').filter(|&index| index > 0 && source.is_file());
+    let is_extension = |&index: &usize| index > 0 && file_name.len() - index <= MAX_EXTENSION_BYTES;
+    let extension_start = file_name.rfind('.').filter(is_extension).filter(|_| source.is_file());
     let (stem, extension) = file_name.split_at(extension_start.unwrap_or(file_name.len()));
     let numbered_names = (2..=MAX_COPY_COUNT).map(|number| {
         let suffix = format!(" ({number}){extension}");
@@ -262,6 +298,17 @@ mod tests {
         let path = move_to_unused_path(source, directory, "a.b.txt").unwrap();
         assert!(path.is_dir() && path.ends_with("a.b.txt (2)"));
         assert_eq!(fs::read_to_string(directory.join("a.b.txt")).unwrap(), "a.b.txt");
+    }
+
+    #[test]
+    fn second_download_of_a_name_with_a_253_byte_extension_gets_a_number() {
+        let temporary = tempfile::tempdir().unwrap();
+        let (directory, source) = (temporary.path(), &temporary.path().join("content"));
+        for _ in 0..2 {
+            fs::write(source, "").unwrap();
+            move_to_unused_path(source, directory, &format!("a.{}", "x".repeat(253))).unwrap();
+        }
+        assert_eq!(directory.read_dir().unwrap().count(), 2);
     }
 
     #[test]

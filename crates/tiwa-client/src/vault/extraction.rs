@@ -95,9 +95,14 @@ impl Vault {
                 return Ok(output);
             }
             let lines: String = lost_paths.iter().map(|path| format!("{path:?}\n")).collect();
+            self.state.add_output_link(&incomplete_directory)?;
             write_private_file(&staging.path.join(LOST_LIST_FILE_NAME), lines.as_bytes())
                 .and_then(|()| rename_durably(&staging.path, &incomplete_directory))
+                .inspect_err(|_| self.state.remove_unused_output_link(&incomplete_directory))
                 .map_err(VaultError::for_path(&incomplete_directory))?;
+        } else {
+            // An earlier release created it without a link.
+            self.state.add_output_link(&incomplete_directory)?;
         }
         let path = incomplete_directory.join(file_name);
         Err(VaultError::IncompleteDirectory { path, lost_paths })

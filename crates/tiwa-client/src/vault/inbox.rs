@@ -1,16 +1,20 @@
 //! The envelopes that this user has found in the feeds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tiwa_protocol::release::feed::PERIOD_MS;
 
 use super::{Vault, VaultError};
-use crate::{CollectedRelease, FeedCursor, FeedScan, Identity, OpenedEnvelope, Recipient};
+use crate::{
+    CollectedRelease, DataLoss, FeedCursor, FeedScan, Identity, OpenedEnvelope, Recipient,
+};
 
 const INBOX_FILE_NAME: &str = "inbox";
 /// Holds the result of [`Vault::load_release_times_ms`].
 const TIMES_FILE_NAME: &str = "inbox-times";
+/// Holds, for each key of the inbox file, the times of the rollbacks that precede its cursor.
+const ROLLBACKS_FILE_NAME: &str = "inbox-rollbacks";
 
 /// Everything that was released to a user.
 #[derive(Clone, Debug)]
@@ -26,6 +30,7 @@ pub struct Inbox {
 
 /// The inbox file, a cache with one entry for each sorted set of addresses that was scanned for.
 pub type InboxFile = BTreeMap<Vec<Recipient>, Mailbox>;
+type RollbacksFile = BTreeMap<Vec<Recipient>, BTreeSet<u64>>;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Mailbox {
@@ -68,15 +73,23 @@ impl Vault {
         Identity::derive(&self.seed).to_recipient()
     }
 
-    /// Reads what the feeds have gained since this device's last scan, or since genesis. It opens
-    /// envelopes for this user's address and for `other_identities`, which are not stored.
+    /// Reads what the feeds have gained since this device's last scan. The first scan, and the
+    /// first after a rollback, start at genesis. It opens envelopes
+    /// for this user's address and for `other_identities`, which are not stored.
     pub async fn scan_inbox(&self, other_identities: &[Identity]) -> Result<Inbox, VaultError> {
         let identities = [&[Identity::derive(&self.seed)], other_identities].concat();
         let mut addresses: Vec<_> = identities.iter().map(Identity::to_recipient).collect();
         addresses.sort_unstable();
         addresses.dedup();
         let mut file: InboxFile = self.state.load_cache(INBOX_FILE_NAME)?;
-        let Mailbox { cursor, envelopes } = file.remove(&addresses).unwrap_or_default();
+        let Mailbox { mut cursor, envelopes } = file.remove(&addresses).unwrap_or_default();
+        self.client.connect().await?;
+        let rollback_times_ms = self.list_rollback_times_ms();
+        let stored: RollbacksFile = self.state.load_cache(ROLLBACKS_FILE_NAME).unwrap_or_default();
+        // A rollback reopens feeds that the cursor has closed.
+        if !rollback_times_ms.is_subset(stored.get(&addresses).unwrap_or(&BTreeSet::new())) {
+            cursor = FeedCursor::default();
+        }
         let scan = self.client.scan_feeds(cursor, &identities).await?;
         self.store_release_times(&scan);
         // A concurrent scan can set the cursor back, but envelopes are only added.
@@ -90,6 +103,12 @@ impl Vault {
                 }
             }
         })?;
+        // After a disk error, the next scan starts at genesis again.
+        let _ =
+            self.state.update_or_replace_cache(ROLLBACKS_FILE_NAME, |file: &mut RollbacksFile| {
+                file.insert(addresses.clone(), rollback_times_ms.clone());
+                file.retain(|_, times_ms| !times_ms.is_empty());
+            });
         Ok(Inbox {
             envelopes: file.remove(&addresses).unwrap_or_default().envelopes,
             unread_feed_count: scan.unread_feed_count,
@@ -103,6 +122,14 @@ impl Vault {
     /// It lacks the envelopes that an older version of Tiwa found, and is empty after a disk error.
     pub fn load_release_times_ms(&self) -> BTreeMap<String, u64> {
         self.state.load_cache(TIMES_FILE_NAME).unwrap_or_default()
+    }
+
+    fn list_rollback_times_ms(&self) -> BTreeSet<u64> {
+        let losses = self.network().list_data_losses().into_iter();
+        losses
+            .filter(|loss| matches!(loss, DataLoss::Rollback { .. }))
+            .map(DataLoss::time_ms)
+            .collect()
     }
 
     /// Ignores a disk error, which must not hide a release.

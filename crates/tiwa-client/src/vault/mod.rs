@@ -26,8 +26,10 @@ mod extraction;
 mod file_name;
 #[doc(hidden)]
 pub mod inbox;
+mod incomplete_output;
 #[doc(hidden)]
 pub mod index;
+mod index_lock;
 mod ledger_file;
 #[doc(hidden)]
 pub mod listing;
@@ -100,7 +102,7 @@ use crate::{Client, MemberFault, NetworkView, SaveProof, Secret, Version};
 
 /// Most writes that one call starts while concurrent writers cause conflicts.
 const MAX_WRITE_ATTEMPTS: usize = 16;
-/// Most chunked releases that download at once, which bounds memory.
+/// Most chunked releases that download at once, which bounds memory. One that is retrying does not count.
 const MAX_CONCURRENT_EXPORTS: usize = 3;
 
 /// One owner's records, with this device's encrypted state.

@@ -172,13 +172,10 @@ impl Vault {
                     return Ok(Some(error));
                 }
                 Err(error) => {
-                    let is_lost = matches!(error, VaultError::MissingChunk)
-                        || matches!(
-                            error.as_operation_error(),
-                            Some(OperationError::Unconfirmed(..))
-                        );
                     lost_count += 1;
-                    if !is_lost || lost_count > file.stored_indexes.len() + MAX_EXCESS_LOST_COUNT {
+                    if !error.is_absent_chunk()
+                        || lost_count > file.stored_indexes.len() + MAX_EXCESS_LOST_COUNT
+                    {
                         return Err(error);
                     }
                     chunk_error = Some(error);

@@ -44,11 +44,7 @@ impl Vault {
     /// token. See also [`Self::build_release_index`].
     ///
     /// The new version and this device drop the owner keys of any chunks, so nobody can delete those.
-    pub async fn set_release(&self, plan: ReleasePlan) -> Result<RecordInfo, VaultError> {
-        self.to_urgent().save_release(plan).await
-    }
-
-    async fn save_release(&self, mut plan: ReleasePlan) -> Result<RecordInfo, VaultError> {
+    pub async fn set_release(&self, mut plan: ReleasePlan) -> Result<RecordInfo, VaultError> {
         let record_index = derive_record_index(&self.seed, &plan.plaintext.name);
         if !plan.age.is_within(MAX_PLAN_AGE) {
             self.check_deadline(record_index, plan.deadline_ms).await?;
@@ -97,10 +93,6 @@ impl Vault {
     /// Saves the content of `name` again without a release, and returns whether it had one. It
     /// writes even if it sees none, so that an interrupted [`Self::set_release`] cannot surface.
     pub async fn cancel_release(&self, name: &str) -> Result<bool, VaultError> {
-        self.to_urgent().save_cancellation(name).await
-    }
-
-    async fn save_cancellation(&self, name: &str) -> Result<bool, VaultError> {
         let mut conflicting_version = None;
         for _ in 0..MAX_WRITE_ATTEMPTS {
             let UnfiredContent { record_index, record, plaintext, hazard } =
@@ -164,11 +156,6 @@ impl Vault {
             self.draft_release(&keys, note, policy.first_deadline_ms, policy.interval_ms)?;
         draft.policy.check_in_offset_ms = policy.check_in_offset_ms;
         Ok(draft)
-    }
-
-    /// Returns a handle for operations on which a deadline depends. See [`crate::Client::to_urgent`].
-    pub(super) fn to_urgent(&self) -> Self {
-        Self { client: self.client.to_urgent(), ..self.clone() }
     }
 
     async fn check_deadline(&self, record_index: u64, deadline_ms: u64) -> Result<(), VaultError> {

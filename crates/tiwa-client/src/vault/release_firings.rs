@@ -7,8 +7,11 @@ use super::{
     index::{Firing, Index, derive_record_index, normalize_name},
     release_visit::Visit,
 };
+use crate::Version;
 
 const FIRINGS_FILE_NAME: &str = "firings";
+/// Holds the version of each firing, by record index. After a rollback, a name can fire again.
+const VERSIONS_FILE_NAME: &str = "fired-versions";
 
 /// Whether each firing that a visit has found is acknowledged, by record index.
 type Firings = BTreeMap<u64, bool>;
@@ -69,11 +72,16 @@ impl Vault {
 
     /// Returns the indexes of the acknowledged firings, and whether a disk error prevented the update.
     pub(super) fn store_firings(&self, visits: &[&Visit]) -> (BTreeSet<u64>, bool) {
-        let result = self.state.update_cache(FIRINGS_FILE_NAME, |firings: &mut Firings| {
+        let stored_versions: BTreeMap<u64, Version> =
+            self.state.load_cache(VERSIONS_FILE_NAME).unwrap_or_default();
+        let update_firings = |firings: &mut Firings| {
             for visit in visits {
                 match visit.state {
                     Some(Err(VaultError::Fired)) => {
-                        _ = firings.entry(visit.record_index).or_default()
+                        let versions =
+                            stored_versions.get(&visit.record_index).zip(visit.reported_version);
+                        *firings.entry(visit.record_index).or_default() &=
+                            versions.is_none_or(|(&stored, reported)| stored == reported);
                     }
                     None | Some(Ok(ReleaseState::Pending { .. })) => {
                         _ = firings.remove(&visit.record_index)
@@ -81,10 +89,26 @@ impl Vault {
                     Some(_) => {}
                 }
             }
-        });
+        };
+        // An interruption between the two updates can only repeat a report.
+        let result =
+            self.state.update_cache(FIRINGS_FILE_NAME, update_firings).and_then(|firings| {
+                let update_versions = |versions: &mut BTreeMap<u64, Version>| {
+                    let reported = visits
+                        .iter()
+                        .filter_map(|it| Some((it.record_index, it.reported_version?)));
+                    versions.extend(reported);
+                    versions.retain(|record_index, _| firings.contains_key(record_index));
+                };
+                self.state.update_or_replace_cache(VERSIONS_FILE_NAME, update_versions)?;
+                Ok(firings)
+            });
         let has_disk_error = matches!(result, Err(VaultError::Io { .. }));
-        let firings =
-            result.or_else(|_| self.state.load_cache(FIRINGS_FILE_NAME)).unwrap_or_default();
+        let firings = result.unwrap_or_else(|_| {
+            let mut firings = self.state.load_cache(FIRINGS_FILE_NAME).unwrap_or_default();
+            update_firings(&mut firings);
+            firings
+        });
         let acknowledged = firings.into_iter().filter(|&(_, is_acknowledged)| is_acknowledged);
         (acknowledged.map(|(record_index, _)| record_index).collect(), has_disk_error)
     }

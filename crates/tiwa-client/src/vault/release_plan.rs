@@ -123,9 +123,8 @@ impl Vault {
         on_progress: ProgressCallback<'_>,
     ) -> Result<ReleasePlan, VaultError> {
         self.validate_release_change(name, &change)?;
-        let urgent_vault = self.to_urgent();
         let UnfiredContent { record_index, mut record, plaintext, hazard } =
-            urgent_vault.read_unfired_content(name).await?;
+            self.read_unfired_content(name).await?;
         // This device wrote the content if it is that of an interrupted write.
         let content_digest = record.as_content().map(|summary| summary.digest);
         if self.state.load_index()?.intents.contains(&Intent { record_index, content_digest }) {
@@ -150,7 +149,7 @@ impl Vault {
             change.recipients.as_ref().unwrap_or(&current_note.recipients),
             change.is_anonymous.unwrap_or(current_note.is_anonymous),
         )?;
-        let status = urgent_vault.query_status(record_index).await?;
+        let status = self.query_status(record_index).await?;
         let (first_deadline_ms, interval_ms) = match change.deadline {
             Some(deadline) => deadline.draw_schedule_ms(status.time_ms)?,
             None => {

@@ -32,6 +32,8 @@ pub struct Visit {
     pub record_index: u64,
     /// The latest version, if it was read.
     pub version: Option<Version>,
+    /// Like `version`, but never taken from the cache.
+    pub reported_version: Option<Version>,
     /// The policy of that version.
     pub policy: Option<Policy>,
     pub check_in_ms: Option<u64>,
@@ -172,6 +174,7 @@ impl Vault {
                 })
             }
         };
+        visit.reported_version = visit.version;
         // A loss of data can undo a firing, and another device can then renew the release. The cache
         // therefore counts only if the record is lost, or is unavailable in a network without a loss.
         if let Some(fired) = cached.filter(|record| record.is_fired())

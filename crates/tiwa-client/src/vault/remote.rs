@@ -209,8 +209,8 @@ impl Vault {
             .await
     }
 
-    /// Saves a deletion that no handoff reclaims, for the discarding of an upload. If the record became
-    /// absent again, a copy of this device could save the root while this one deletes its chunks.
+    /// Saves a deletion that no handoff reclaims. If the record of a discarded upload became absent
+    /// again, a copy of this device could save the root while this one deletes its chunks.
     pub(super) async fn write_permanent_marker(
         &self,
         record_index: u64,

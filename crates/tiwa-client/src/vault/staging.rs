@@ -69,7 +69,7 @@ fn get_lock_path(link_path: &Path) -> PathBuf {
 }
 
 /// Also accepts a symbolic link, which earlier releases created. FAT and exFAT have none.
-fn read_link_target(link_path: &Path) -> io::Result<PathBuf> {
+pub fn read_link_target(link_path: &Path) -> io::Result<PathBuf> {
     if link_path.is_symlink() {
         return link_path.read_link();
     }

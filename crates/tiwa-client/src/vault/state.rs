@@ -6,16 +6,12 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File, Permissions, TryLockError},
+    fs::{self, File, Permissions},
     io::{self, ErrorKind, Read},
     net::SocketAddr,
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
-    sync::{
-        Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::{Duration, Instant},
+    sync::{Mutex, MutexGuard, PoisonError, atomic::AtomicBool},
 };
 
 use argon2::{Algorithm, Argon2, Block, Params};
@@ -32,6 +28,7 @@ use zeroize::Zeroizing;
 use super::{
     VaultError,
     index::Index,
+    index_lock::IndexLock,
     settings::{SETTINGS_FILE_NAME, Settings},
     wipe::is_state_file,
 };
@@ -42,9 +39,6 @@ pub const INDEX_FILE_NAME: &str = "index";
 /// The associated data of the index's summary.
 const SUMMARY_LABEL: &str = "index/summary";
 pub const INDEX_LOCK_FILE_NAME: &str = "index.lock";
-/// A wait for that lock fails once the directory has been unchanged for this long.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// RFC 9106's second recommended option: 64 MiB, 3 passes, 4 lanes.
 const ARGON2_MEMORY_KIB: u32 = 64 << 10;
 const ARGON2_PASS_COUNT: u32 = 3;
@@ -317,6 +311,28 @@ impl StateDirectory {
         self.update_file(file_name, update, |value| self.encrypt_cache(file_name, value))
     }
 
+    /// Like [`Self::update_cache`], but starts from the default value if the file is damaged.
+    pub fn update_or_replace_cache<
+        T: Clone + Default + PartialEq + Serialize + DeserializeOwned,
+    >(
+        &self,
+        file_name: &str,
+        update: impl Fn(&mut T),
+    ) -> Result<T, VaultError> {
+        let is_damaged = |result: &_| matches!(result, Err(VaultError::UnreadableIndex(_)));
+        let result = self.update_cache(file_name, &update);
+        if !is_damaged(&result) {
+            return result;
+        }
+        let lock = self.memory.is_none().then(|| self.lock_index()).transpose()?;
+        // Another process may have replaced the file meanwhile.
+        if is_damaged(&self.load_cache(file_name)) {
+            self.remove_file(file_name)?;
+        }
+        drop(lock);
+        self.update_cache(file_name, update)
+    }
+
     fn update_file<T: Clone + Default + PartialEq + DeserializeOwned>(
         &self,
         file_name: &str,
@@ -335,6 +351,16 @@ impl StateDirectory {
         Ok(value)
     }
 
+    /// Creates or replaces the unencrypted file `file_name`.
+    pub fn write_plain_file(&self, file_name: &str, content: &[u8]) -> Result<(), VaultError> {
+        debug_assert!(is_state_file(file_name), "a wipe would not remove {file_name}");
+        if let Some(mut files) = self.lock_memory() {
+            files.insert(file_name.to_owned(), content.to_vec());
+            return Ok(());
+        }
+        self.create_file(file_name, |path| write_private_file(path, content))
+    }
+
     /// Opens an empty file for advisory locking, without locking it.
     pub fn open_lock_file(&self, file_name: &str) -> Result<File, VaultError> {
         let path = self.path.join(file_name);
@@ -347,29 +373,10 @@ impl StateDirectory {
         })
     }
 
-    /// Waits only while other writers make progress, so that a suspended one cannot block a check-in.
-    fn lock_index(&self) -> Result<File, VaultError> {
+    fn lock_index(&self) -> Result<IndexLock, VaultError> {
         let file = self.open_lock_file(INDEX_LOCK_FILE_NAME)?;
-        let (mut modified_at, mut progressed_at) = (None, Instant::now());
-        while let Err(error) = file.try_lock() {
-            if let TryLockError::Error(error) = error {
-                return Err(VaultError::for_path(&self.path)(error));
-            }
-            let latest = self.path.metadata().and_then(|metadata| metadata.modified()).ok();
-            if std::mem::replace(&mut modified_at, latest) != latest {
-                progressed_at = Instant::now();
-            }
-            let is_expired = progressed_at.elapsed() >= LOCK_TIMEOUT;
-            if self.has_lock_timed_out.fetch_or(is_expired, Ordering::Relaxed) || is_expired {
-                let message = "another Tiwa process holds index.lock and may be suspended; \
-                               resume or end that process";
-                let error = io::Error::new(ErrorKind::TimedOut, message);
-                return Err(VaultError::for_path(&self.path)(error));
-            }
-            std::thread::sleep(LOCK_POLL_INTERVAL);
-        }
-        self.has_lock_timed_out.store(false, Ordering::Relaxed);
-        Ok(file)
+        IndexLock::acquire(file, &self.path, &self.has_lock_timed_out)
+            .map_err(VaultError::for_path(&self.path))
     }
 
     fn lock_memory(&self) -> Option<MutexGuard<'_, BTreeMap<String, Vec<u8>>>> {
@@ -377,12 +384,7 @@ impl StateDirectory {
     }
 
     fn write_file(&self, file_name: &str, value: &impl Serialize) -> Result<(), VaultError> {
-        debug_assert!(is_state_file(file_name), "a wipe would not remove {file_name}");
-        if let Some(mut files) = self.lock_memory() {
-            files.insert(file_name.to_owned(), encode(value));
-            return Ok(());
-        }
-        self.create_file(file_name, |path| write_private_file(path, &encode(value)))
+        self.write_plain_file(file_name, &encode(value))
     }
 
     fn encrypt_cache(&self, file_name: &str, value: &impl Serialize) -> EncodedCache {
@@ -479,6 +481,20 @@ mod tests {
             StateDirectory::open(path, "corner cafe"),
             Err(VaultError::WrongPassphrase(_))
         ));
+    }
+
+    #[test]
+    fn update_waits_for_a_running_writer_whose_sync_is_slow() {
+        let directory = tempfile::tempdir().unwrap();
+        let state = &create_state(directory.path(), 1).unwrap();
+        let lock = state.lock_index().unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(move || {
+                std::thread::sleep(std::time::Duration::from_secs(7));
+                drop(lock);
+            });
+            state.update_index(|index| index.add_intent(Intent::for_release(1))).unwrap();
+        });
     }
 
     #[test]

@@ -25,8 +25,8 @@ use super::{
     root::{CHUNK_BYTES, ChunkReference, ChunkSecret},
 };
 use crate::{
-    ClientError, OperationError, Plaintext, Precondition, ReadHint, ReadValue, RecordKeys, Version,
-    client::WriteOptions,
+    ClientError, OperationError, Plaintext, Precondition, ReadHint, ReadValue, RecordKeys,
+    Uncertainty, Version, client::WriteOptions,
 };
 
 /// A check-in holds an exclusive lock on this file, and transfers poll it.
@@ -266,12 +266,7 @@ impl Vault {
                 Ok(Some((record_id, ..))) => {
                     missing_ids.remove(&record_id);
                 }
-                Err(VaultError::MissingChunk) => {}
-                Err(error)
-                    if matches!(
-                        error.as_operation_error(),
-                        Some(OperationError::Unconfirmed(..))
-                    ) => {}
+                Err(error) if error.is_absent_chunk() => {}
                 Err(error) => return Err(error),
             }
             transfer.add_completed_bytes(CHUNK_BYTES as u64);
@@ -350,9 +345,12 @@ impl Vault {
             let unauthorized = FaultKind::Refused(Refusal::Unauthorized);
             if faults.iter().filter(|fault| fault.kind == unauthorized).count() >= THRESHOLD {
                 return Err(missing_error);
-            } else if matches!(error, OperationError::Unconfirmed(..)) {
+            } else if let OperationError::Unconfirmed(_, uncertainty) = error {
                 // `accept_value` decides whether the surviving version is the chunk.
-                missing_error = client_error.clone().into();
+                missing_error = match uncertainty {
+                    Uncertainty::Permanent => VaultError::LostChunk,
+                    Uncertainty::Temporary => client_error.clone().into(),
+                };
                 result = self.client.read_unconfirmed(keys).await;
             }
         }

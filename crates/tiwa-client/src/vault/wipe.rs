@@ -16,9 +16,10 @@ use tiwa_fs::{TEMPORARY_PREFIX, sync_path};
 
 use super::{
     Vault, VaultError,
+    incomplete_output::{erase_incomplete_output, is_output_link},
     ledger_file::parse_ledger_file_name,
     partial_file::is_partial_file,
-    staging::{erase_staging_directory, find_staging_directory},
+    staging::{erase_staging_directory, find_staging_directory, read_link_target},
     state::{IDENTITY_FILE_NAME, INDEX_LOCK_FILE_NAME},
 };
 
@@ -35,6 +36,8 @@ const STATE_FILE_STEMS: &[&str] = &[
     "identity",
     "inbox",
     "inbox-times",
+    "inbox-rollbacks",
+    "fired-versions",
     "firings",
     "loss-history",
     "index",
@@ -52,6 +55,7 @@ pub fn is_state_file(file_name: &str) -> bool {
     STATE_FILE_STEMS.contains(&stem)
         || parse_ledger_file_name(stem).is_some()
         || is_partial_file(file_name)
+        || is_output_link(file_name)
         || file_name.starts_with(TEMPORARY_PREFIX)
 }
 
@@ -62,7 +66,8 @@ impl Vault {
     }
 
     /// Overwrites and removes the vault's files, and then `directory` unless it holds other files.
-    /// That includes unfinished downloads, but not finished ones. A failure stops no other erasure.
+    /// That includes unfinished and incomplete downloads, but not finished ones. A failure stops no other
+    /// erasure.
     ///
     /// It needs no passphrase and no network. Records stay saved, and releases stay set.
     pub fn wipe(directory: &Path) -> Result<(), VaultError> {
@@ -96,6 +101,11 @@ impl Vault {
                 erase_staging_directory(&path).or_else(|error| {
                     // The link is absent if a download has erased its own directory meanwhile.
                     fs::remove_file(&path).map(|()| failures.push((staging_path, error)))
+                })
+            } else if is_output_link(&file_name) {
+                read_link_target(&path).and_then(|target| {
+                    erase_incomplete_output(&path, &target)
+                        .or_else(|error| erase_file(&path).map(|()| failures.push((target, error))))
                 })
             } else {
                 erase_file(&path)

@@ -12,12 +12,15 @@ use super::{
         normalize_name,
     },
     ledger_file::LedgerFile,
+    outage::is_transient,
     root::Root,
 };
 use crate::{ClientError, Plaintext, ReadHint, TokenError};
 
-/// The removal of a record with a release waits at most this long for the write of its catalog entry.
-const MAX_CANCELLATION_DELAY: Duration = Duration::from_secs(3);
+/// The removal of a record with a release waits for the write of its catalog entry for 1% of the time
+/// until its deadline, within these limits.
+const MIN_CANCELLATION_DELAY: Duration = Duration::from_secs(3);
+const MAX_CANCELLATION_DELAY: Duration = Duration::from_secs(60);
 
 /// The next version of a named record.
 #[derive(Clone, Copy)]
@@ -86,11 +89,15 @@ impl Vault {
             // Only a record that has no version needs a token, so the upload has saved no root.
             // Without a marker a copy of this device still can, so the chunks only lose their keys.
             (
-                Err(VaultError::Client(ClientError::Token(TokenError::Exhausted(_)))),
+                Err(error @ VaultError::Client(ClientError::Token(TokenError::Exhausted(_)))),
                 Some(mut file),
             ) => {
                 file.ledger = ChunkLedger::default();
                 file.store_ledger()?;
+                // That copy also relies on the entry. The intent remains, and permits a repeat.
+                if self.state.load_index()?.list_catalog_names().contains(&name) {
+                    return Err(VaultError::NameNotErased(Box::new(error)));
+                }
             }
             (result, ledger_file) => {
                 let deletion = result?;
@@ -163,16 +170,11 @@ impl Vault {
                 }
             }
             self.update_index(|index| index.add_intent(intent))?;
-            if !has_content
-                && is_confirmed
-                && let Some(version) = existing.and(base_version)
-            {
-                let invalidation = self.invalidate_catalog_entries(name, version);
-                match latest.and_then(CachedRecord::as_release) {
-                    // An unavailable entry must not stop the cancellation of a release.
-                    Some(_) => drop(timeout(MAX_CANCELLATION_DELAY, invalidation).await),
-                    None => invalidation.await?,
-                }
+            // Without the marker, other devices would take a remaining entry as proof of a rollback.
+            let mut keeps_marker = discards_upload;
+            if let Some(latest) = latest.filter(|_| !has_content) {
+                keeps_marker |=
+                    !is_confirmed || !self.announce_removal(name, latest, &index).await?;
             }
             // If the record is still unconfirmed after a conflict, that version is unreadable.
             let replaced_version = base_version.max(conflicting_version.filter(|_| !is_confirmed));
@@ -183,7 +185,7 @@ impl Vault {
                 Some((plaintext, None)) if existing.is_none() => {
                     self.create_record(plaintext, base_version, replaced_version).await
                 }
-                None if discards_upload => {
+                None if keeps_marker => {
                     self.write_permanent_marker(record_index, replaced_version).await
                 }
                 content => self.write_version(record_index, content, replaced_version, true).await,
@@ -213,6 +215,29 @@ impl Vault {
             return Ok(record);
         }
         Err(VaultError::Contention)
+    }
+
+    /// Invalidates the catalog entries of `name` before the deletion of `latest`, its version in
+    /// `index`. Returns whether that is saved.
+    async fn announce_removal(
+        &self,
+        name: &str,
+        latest: &CachedRecord,
+        index: &Index,
+    ) -> Result<bool, VaultError> {
+        let invalidation = Box::pin(self.invalidate_catalog_entries(name, latest.version));
+        if latest.as_release().is_some() {
+            // An unavailable entry must not stop the cancellation of a release.
+            let deadline = self.list_cached_deadlines(index).into_iter().find(|it| it.name == name);
+            let delay = Duration::from_millis(deadline.map_or(0, |it| it.remaining_ms) / 100);
+            let delay = delay.clamp(MIN_CANCELLATION_DELAY, MAX_CANCELLATION_DELAY);
+            return Ok(matches!(timeout(delay, invalidation).await, Ok(Ok(()))));
+        }
+        match invalidation.await {
+            // A permanent fault of the catalog must not stop a removal.
+            Err(error) if is_transient(&error) && latest.as_content().is_some() => Err(error),
+            result => Ok(result.is_ok()),
+        }
     }
 
     /// Fails before the first chunk is sent if the root could not be saved.

@@ -34,6 +34,7 @@ pub struct AdmissionTracker {
     token: Option<StorageToken>,
     has_requested_token: bool,
     has_sent_store: bool,
+    has_failed_admission: bool,
     /// The unanswered writes that were sent without an admission.
     unadmitted_requests: BTreeMap<RequestId, RecordId>,
     /// Those that were refused for that reason.
@@ -63,6 +64,12 @@ impl AdmissionTracker {
         let round = self.round.as_ref().filter(|round| round.has_failed())?;
         let is_new = round.count_denials() > SHARE_COUNT - QUORUM;
         (is_new && self.has_sent_store && !self.has_requested_token).then_some(round.record_id)
+    }
+
+    /// Whether the operation got [`Refusal::TokenRequired`] because the client had no admission. The
+    /// members that sent it are not at fault.
+    pub fn has_failed_admission(&self) -> bool {
+        self.has_failed_admission
     }
 
     /// Replaces [`Operation::handle_event`].
@@ -110,6 +117,7 @@ impl AdmissionTracker {
         if admission.is_some() || has_failed {
             for request_id in self.deferred_requests.drain(..) {
                 let is_retried = admission.is_some() || is_inconclusive;
+                self.has_failed_admission |= !is_retried;
                 let event = if is_retried { RequestEvent::Failed } else { build_refusal_event() };
                 operation.handle_event(request_id, event, now, rng);
             }

@@ -74,6 +74,24 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             "read the surviving version with `tiwa get --accept-unconfirmed NAME`; then save it with \
              `tiwa put --overwrite FILE`, or renew its release with `tiwa release set NAME`",
         ),
+        Some(VaultError::LostChunk) => (
+            EXIT_RETRYABLE,
+            "lost",
+            "as its owner, save it again with `tiwa put --overwrite FILE`; as a recipient, ask the \
+             sender or another recipient for the content",
+        ),
+        Some(VaultError::NameNotErased(cause))
+            if matches!(
+                **cause,
+                VaultError::Client(ClientError::Token(TokenError::Exhausted(_)))
+            ) =>
+        {
+            (
+                EXIT_ERROR,
+                "no_tokens",
+                "run `tiwa tokens refill` or `tiwa tokens add CODE`, and then this command again",
+            )
+        }
         Some(VaultError::NoSurvivingVersion) => (
             EXIT_RETRYABLE,
             "unconfirmed",

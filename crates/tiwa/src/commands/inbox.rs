@@ -310,8 +310,12 @@ fn select_error(mut errors: Vec<anyhow::Error>) -> Option<anyhow::Error> {
 fn is_persistent_failure(error: &anyhow::Error) -> bool {
     let cause = error.downcast_ref::<VaultError>();
     cause.is_none_or(|cause| {
-        matches!(cause, VaultError::MissingChunk | VaultError::IncompleteDirectory { .. })
-            || !cause.is_retryable()
+        matches!(
+            cause,
+            VaultError::MissingChunk
+                | VaultError::LostChunk
+                | VaultError::IncompleteDirectory { .. }
+        ) || !cause.is_retryable()
     })
 }
 

@@ -65,6 +65,12 @@ impl Session {
     /// Applies `--proxy` and `--yes`, and keeps `vault`, so that it is closed and its faults are
     /// reported however the command ends.
     pub fn set_vault(&mut self, vault: Vault) -> &Vault {
+        if vault.network().is_checkpoint_unreadable() {
+            print_progress(
+                "warning: the state file `checkpoint` is unreadable, so this device starts from the \
+                 genesis; repeat any `tiwa init --network FILE --update`",
+            );
+        }
         let vault = match self.proxy {
             Some(proxy) => vault.with_proxy(proxy),
             None => vault,

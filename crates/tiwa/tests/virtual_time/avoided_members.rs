@@ -1,4 +1,4 @@
-//! Writes and check-ins of a device that has just shown its address to 2 members.
+//! Writes and check-ins of a device that has just shown its address to a member.
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -14,8 +14,10 @@ use crate::{
     owner::{Owner, check_in, count_received_releases, read_text, save_text, set_release},
 };
 
-/// The 3 guards time out after 9 s, and the second storage peer is contacted 2 s later.
+/// The 3 guards time out after 9 s, and the second storage peer is contacted 5 s later.
 const OUTAGE_DURATION: Duration = Duration::from_secs(17);
+/// The avoidance lasts 60 s.
+const TIMEOUT_DURING_AVOIDANCE: Duration = Duration::from_secs(50);
 
 #[derive(Debug)]
 struct InterruptedDialer {
@@ -56,27 +58,51 @@ fn write_after_a_link_outage_reaches_9_members_and_a_cancellation_does_not_wait(
     });
 }
 
+/// Returns a device with a release, after a link outage and the failure of `failure_count` members
+/// that it did not reach.
+pub async fn fail_members_after_outage(cluster: &mut Cluster, failure_count: usize) -> Vault {
+    let (owner, vault) = cluster.create_owner();
+    save_text(&vault, "notes", "content").await;
+    set_release(&vault, "notes", Duration::from_secs(3600)).await;
+    let dialer = Arc::new(InterruptedDialer {
+        dialer: cluster.create_user_dialer(),
+        restored_at: Instant::now() + OUTAGE_DURATION,
+    });
+    let vault = cluster.reopen_device(&owner, vault).await.with_dialer(dialer.clone());
+    assert_eq!(read_text(&vault, "notes").await, "content");
+    let mut members = cluster.list_peers_with_role(Role::Storage);
+    let reached_addresses = dialer.dialer.reached_addresses.lock().unwrap().clone();
+    members.retain(|&index| !reached_addresses.contains(&cluster.peers[index].listing.address));
+    assert!(members.len() < 9, "no member saw the address");
+    cluster.kill_peers(&members[..failure_count]).await;
+    vault
+}
+
+pub async fn is_check_in_saved(vault: &Vault) -> bool {
+    let result = timeout(TIMEOUT_DURING_AVOIDANCE / 2, vault.check_in()).await;
+    result.is_ok_and(|report| report.unwrap().releases[0].state.is_ok())
+}
+
 #[test]
-fn check_in_and_cancellation_use_the_avoided_members_if_another_is_down() {
+fn every_command_succeeds_after_a_link_outage_with_one_member_down() {
     run_scenario(12, 1, async |cluster| {
-        let (owner, vault) = cluster.create_owner();
-        save_text(&vault, "notes", "content").await;
-        set_release(&vault, "notes", Duration::from_secs(3600)).await;
-        let dialer = Arc::new(InterruptedDialer {
-            dialer: cluster.create_user_dialer(),
-            restored_at: Instant::now() + OUTAGE_DURATION,
-        });
-        let vault = cluster.reopen_device(&owner, vault).await.with_dialer(dialer.clone());
-        assert_eq!(read_text(&vault, "notes").await, "content");
-        let mut members = cluster.list_peers_with_role(Role::Storage);
-        let reached_addresses = dialer.dialer.reached_addresses.lock().unwrap().clone();
-        members.retain(|&index| !reached_addresses.contains(&cluster.peers[index].listing.address));
-        cluster.kill_peers(&members[..1]).await;
-        let operations = async { (check_in(&vault).await, vault.cancel_release("notes").await) };
-        // The avoidance lasts 60 s.
-        let (names, result) = timeout(Duration::from_secs(50), operations)
+        let vault = fail_members_after_outage(cluster, 1).await;
+        let operations = async {
+            assert_eq!(read_text(&vault, "notes").await, "content");
+            (check_in(&vault).await, vault.cancel_release("notes").await)
+        };
+        let (names, result) = timeout(TIMEOUT_DURING_AVOIDANCE, operations)
             .await
             .expect("the avoidance blocked the owner");
         assert_eq!((names.len(), result.unwrap()), (1, true));
+    });
+}
+
+#[test]
+fn check_in_uses_no_member_that_saw_the_address_although_two_others_are_down() {
+    run_scenario(12, 1, async |cluster| {
+        let vault = fail_members_after_outage(cluster, 2).await;
+        // A check-in needs all 7 running members.
+        assert!(!is_check_in_saved(&vault).await, "a member got both the address and the request");
     });
 }

@@ -1,13 +1,35 @@
-//! A download writes plaintext only to its destination, and none after a wipe.
+//! A download writes plaintext only to its destination and none after a wipe, and reports a lost chunk.
 
-use std::{fs, os::unix::fs::symlink};
+use std::{
+    fs, io,
+    net::SocketAddr,
+    os::unix::fs::symlink,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
-use tiwa_client::{Secret, Vault, vault::VaultError};
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
+use tiwa_client::{
+    Client, Precondition, ReadHint, ReadValue, RecordKeys, Secret, Vault,
+    vault::{
+        PutMode, VaultError,
+        index::derive_record_index,
+        root::{CHUNK_BYTES, ChunkSecret, Root, STRUCTURED_PREFIX},
+    },
+};
+use tiwa_protocol::directory::Role;
+use tiwa_transport::{ByteStream, Dialer};
+use tokio::time::timeout;
 
 use crate::{
-    cluster::run_scenario,
+    cluster::{run_scenario, sleep_s},
     interruption::{StoredDevice, poll_until, save_directory},
-    owner::save_text,
+    lost_shards::{abandon_all_shards, erase_stores},
+    network::VirtualDialer,
+    owner::{save_text, set_release},
 };
 
 #[test]
@@ -64,5 +86,87 @@ fn directory_is_decrypted_inside_a_destination_that_cannot_be_replaced() {
         let (_, file) = vault.open_record("notes").await.unwrap();
         vault.save_content(&file, &destination, &|_| {}).await.unwrap_err();
         assert!(destination.is_symlink());
+    });
+}
+
+#[test]
+fn wipe_erases_the_intact_files_of_an_incomplete_directory() {
+    run_scenario(12, 1, async |cluster| {
+        let seed = Secret::from_bytes([1; 32]);
+        let StoredDevice { vault, state_path } = StoredDevice::create(cluster, &seed);
+        // The file fills chunk 0, so the listing survives its deletion.
+        save_directory(&vault, &vec![7; CHUNK_BYTES], &|_| {}).await.unwrap();
+        let client = Client::new(vault.network(), &seed);
+        let network_id = vault.network().directory().network_id();
+        let keys = RecordKeys::derive(&seed, &network_id, derive_record_index(&seed, "story"));
+        let ReadValue::Found(root) = client.read(&keys, ReadHint::None).await.unwrap().value else {
+            panic!("the root is missing");
+        };
+        let Root { chunks, upload_secret, .. } =
+            Root::from_content(&root.content).unwrap().unwrap();
+        let keys = ChunkSecret::derive(&upload_secret.unwrap(), 0, chunks[0].digest).derive_keys();
+        let version = client.read(&keys, ReadHint::HeaderOnly).await.unwrap().version;
+        client.write(&keys, None, Precondition::Overwrite(version)).await.unwrap();
+
+        let (_, content) = vault.open_record("story").await.unwrap();
+        let output_directory = tempfile::tempdir().unwrap();
+        let result = vault.save_new_copy(&content, output_directory.path(), &|_| {}).await;
+        assert!(matches!(result, Err(VaultError::IncompleteDirectory { .. })));
+        Vault::wipe(&state_path).unwrap();
+        assert_eq!(fs::read_dir(&output_directory).unwrap().count(), 0);
+    });
+}
+
+/// The page repeats a download after any retryable [`VaultError::Client`].
+#[test]
+fn lost_chunk_of_a_file_is_reported_as_a_loss_of_data() {
+    run_scenario(12, 1, async |cluster| {
+        let (_, vault) = cluster.create_owner();
+        vault.put("notes", STRUCTURED_PREFIX.to_vec(), PutMode::Create).await.unwrap();
+        let (_, content) = vault.open_record("notes").await.unwrap();
+        erase_stores(cluster, &cluster.list_peers_with_role(Role::Storage)[..5]).await;
+        abandon_all_shards(cluster).await;
+        let result = vault.save_new_copy(&content, cluster.root.path(), &|_| {}).await;
+        let error = result.err().expect("the chunk is lost");
+        assert!(error.is_data_loss() && !matches!(error, VaultError::Client(_)), "{error:?}");
+    });
+}
+
+/// Refuses every connection after the first.
+#[derive(Debug)]
+struct SingleUseDialer(Mutex<Option<VirtualDialer>>);
+
+impl Dialer for SingleUseDialer {
+    fn open_stream(&self, address: SocketAddr) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
+        let dialer = self.0.lock().unwrap().take();
+        async move { dialer.ok_or(io::ErrorKind::ConnectionRefused)?.open_stream(address).await }
+            .boxed()
+    }
+}
+
+#[test]
+fn three_unavailable_chunked_releases_delay_no_other() {
+    run_scenario(12, 1, async |cluster| {
+        let (_, vault) = cluster.create_owner();
+        save_directory(&vault, b"content", &|_| {}).await.unwrap();
+        set_release(&vault, "story", Duration::from_secs(10)).await;
+        sleep_s(30).await;
+        let envelope = &vault.scan_inbox(&[]).await.unwrap().envelopes[0];
+        // This handle keeps its open connection, but its transfers can open none.
+        let dialer = Arc::new(SingleUseDialer(Mutex::new(Some(cluster.create_user_dialer()))));
+        let blocked_vault = vault.clone().with_dialer(dialer);
+        let directories = [(); 4].map(|()| tempfile::tempdir().unwrap());
+        let exports = (directories[..3].iter())
+            .map(|it| blocked_vault.export_release(envelope, it.path(), None, &|_| {}));
+        let export = async {
+            sleep_s(10).await;
+            vault.export_release(envelope, directories[3].path(), None, &|_| {}).await
+        };
+        tokio::select! {
+            _ = Box::pin(join_all(exports)) => panic!("the unavailable downloads ended"),
+            result = timeout(Duration::from_secs(40), Box::pin(export)) => {
+                result.expect("the available release waited for the others").unwrap();
+            }
+        }
     });
 }

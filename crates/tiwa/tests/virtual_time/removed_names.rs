@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::{
     cluster::{Cluster, run_scenario},
     interruption::{PASSPHRASE, StoredDevice, force_handoffs, poll_until},
-    owner::{read_text, save_text, set_release},
+    owner::{check_in, read_text, save_text, set_release},
 };
 
 /// Content of this size is not sent before its catalog entry is saved.
@@ -151,4 +151,43 @@ fn interrupted_removal_of_a_release_leaves_no_listed_name() {
 #[test]
 fn interrupted_removal_after_a_link_outage_leaves_no_listed_name() {
     interrupt_removal(false, 12);
+}
+
+/// Ends the removal of a release with `interval` after its deletion. The link is so slow that the write
+/// of the catalog entry takes over 3 s. Returns another device, which has cached the record.
+pub async fn interrupt_slow_removal(cluster: &Cluster, interval: Duration) -> Vault {
+    let [laptop, desktop] = create_devices(cluster);
+    save_text(&laptop.vault, "notes", "").await;
+    desktop.vault.list().await.unwrap();
+    set_release(&laptop.vault, "notes", interval).await;
+    let mut dialer = cluster.create_user_dialer();
+    dialer.delay = Duration::from_secs(2);
+    let vault = laptop.vault.with_dialer(Arc::new(dialer));
+    let (state, identity) = StateDirectory::open(&laptop.state_path, PASSPHRASE).unwrap();
+    let record_index = derive_record_index(&identity.seed, "notes");
+    let is_deleted =
+        || state.load_index().unwrap().records[&record_index].value == CachedValue::Deleted;
+    drop(poll_until(vault.remove("notes"), is_deleted).await);
+    desktop.vault
+}
+
+#[test]
+fn interrupted_removal_of_a_release_over_a_slow_link_leaves_no_listed_name() {
+    run_scenario(12, 1, async |cluster| {
+        let vault = interrupt_slow_removal(cluster, Duration::from_secs(3600)).await;
+        let names = vault.list_names().await.unwrap();
+        assert!(names.is_empty(), "the removed name is listed");
+    });
+}
+
+#[test]
+fn removed_release_whose_entry_is_unchanged_is_not_lost_after_two_handoffs() {
+    run_scenario(12, 1, async |cluster| {
+        let vault = interrupt_slow_removal(cluster, Duration::from_secs(200)).await;
+        force_handoffs(cluster, 2).await;
+        let result = vault.get("notes").await;
+        assert!(matches!(result, Err(VaultError::NotFound)), "{result:?}");
+        assert_eq!(check_in(&vault).await, [""; 0]);
+        assert_eq!(vault.list_names().await.unwrap(), [""; 0]);
+    });
 }

@@ -6,12 +6,18 @@ import { runActiveTask } from "./store.js";
 /** @import { Failure, Status } from "./types.js" */
 
 const TOKEN_KEY = "token";
-/**
- * A browser opens 6 connections to one server. The status stream takes one, and this limit keeps
- * another free for `URGENT_METHODS`.
- */
+/** A browser opens 6 connections to one server, and the status stream of each tab takes one. */
 const MAX_ORDINARY_REQUESTS = 4;
-const URGENT_METHODS = ["check_in", "set_release", "cancel_release", "remove_record"];
+/**
+ * These use `LOCAL_POOL`, where no status stream or transfer can delay them. Their limits leave one of
+ * its connections for `LOCAL_METHODS`.
+ */
+const URGENT_METHOD_LIMITERS = new Map([
+  ["check_in", createLimiter(2)],
+  ["set_release", createLimiter(1)],
+  ["cancel_release", createLimiter(1)],
+  ["remove_record", createLimiter(1)],
+]);
 /** These do not use the network, and must not queue behind requests that do. */
 const LOCAL_METHODS = [
   "acknowledge_firing",
@@ -125,8 +131,9 @@ export function callVault(method, parameters) {
   const sendCall = async (options = {}) =>
     (await sendRequest("vault", { method, ...parameters }, options)).json();
   if (LOCAL_METHODS.includes(method)) return sendCall(LOCAL_POOL);
-  return URGENT_METHODS.includes(method)
-    ? runActiveTask(sendCall)
+  const limitUrgentRequests = URGENT_METHOD_LIMITERS.get(method);
+  return limitUrgentRequests
+    ? runActiveTask(() => limitUrgentRequests(() => sendCall(LOCAL_POOL)))
     : limitOrdinaryRequests(sendCall);
 }
 
