@@ -15,17 +15,27 @@ const MOUNT_EXTENSION: &str = "mount";
 
 /// Fails if the store is missing and its path now leads to another file system. The peer would
 /// otherwise put shares there, and never erase those on the unmounted disk.
-pub fn verify_store_location(config_path: &Path, store_path: &Path) -> Result<(), PeerError> {
+pub fn verify_store_is_mounted(config_path: &Path, store_path: &Path) -> Result<(), PeerError> {
     let record_path = config_path.with_extension(MOUNT_EXTENSION);
-    let mount_point = find_mount_point(store_path).map_err(PeerError::for_file(store_path))?;
-    let (current, recorded) = (format!("{mount_point:?}"), read_text_file(&record_path).ok());
-    if let Some(recorded) = recorded.as_ref().filter(|_| !DiskStore::exists(store_path)) {
-        if *recorded != current {
-            return Err(PeerError::for_file(store_path)(format!(
+    let current = describe_mount_point(store_path)?;
+    match read_text_file(&record_path) {
+        Ok(recorded) if recorded != current && !DiskStore::exists(store_path) => {
+            Err(PeerError::for_file(store_path)(format!(
                 "the store was on the file system at {recorded}, and is missing from that at \
                  {current}; mount its disk, or delete {record_path:?} to start with an empty store"
-            )));
+            )))
         }
+        _ => Ok(()),
+    }
+}
+
+/// Applies [`verify_store_is_mounted`] at a start, and records the mount point for the next.
+pub fn verify_store_location(config_path: &Path, store_path: &Path) -> Result<(), PeerError> {
+    verify_store_is_mounted(config_path, store_path)?;
+    let record_path = config_path.with_extension(MOUNT_EXTENSION);
+    let (current, recorded) =
+        (describe_mount_point(store_path)?, read_text_file(&record_path).ok());
+    if recorded.is_some() && !DiskStore::exists(store_path) {
         tracing::warn!(
             ?store_path,
             "the store of the last start is missing; creating an empty one"
@@ -37,6 +47,10 @@ pub fn verify_store_location(config_path: &Path, store_path: &Path) -> Result<()
         tracing::warn!(%error, "cannot record the mount point of the store");
     }
     Ok(())
+}
+
+fn describe_mount_point(path: &Path) -> Result<String, PeerError> {
+    Ok(format!("{:?}", find_mount_point(path).map_err(PeerError::for_file(path))?))
 }
 
 /// Device numbers can change between boots, so a file system is named by its topmost directory.

@@ -95,6 +95,7 @@ pub(super) enum Change {
     Peer(PeerId, PeerInfo),
     IssuerFailed(PeerId, PeerInfo, bool),
     IssuerPromotion(PeerId, PeerInfo),
+    RulesV3(PeerId, PeerInfo),
     Shard(ShardId, ShardRow, ActivationRecord),
     Parameters(Parameters),
     Revocation(GroupId, VerifyingKey),
@@ -196,16 +197,21 @@ impl Directory {
             StatementKind::Announce { onion_key, address, .. }
             | StatementKind::AnnounceV1(onion_key, address, _) => {
                 if peer.status == PeerStatus::Removed {
-                    // A revoked peer may return only to hand off the shares that it still holds.
+                    // A revoked or expelled peer may return only to hand off the shares that it holds.
                     let is_revoked = self.is_revoked(peer.group, identity_key);
-                    require(!is_revoked || self.get_seat_count(peer_id) > 0, EntryError::Revoked)?;
+                    let is_draining = (is_revoked || self.get_group(peer.group).is_err())
+                        && self.get_seat_count(peer_id) > 0;
+                    require(!is_revoked || is_draining, EntryError::Revoked)?;
                     require(log_time_ms >= peer.suspended_until_ms, EntryError::Suspended)?;
-                    let peers = self.iter_unremoved_peers();
-                    let peer_count = peers.filter(|(_, other)| other.group == peer.group).count();
-                    let quota = self.get_group(peer.group)?.quota as usize;
-                    require(peer_count < quota, EntryError::QuotaExceeded(peer.group))?;
+                    if !is_draining {
+                        let peers = self.iter_unremoved_peers();
+                        let peer_count =
+                            peers.filter(|(_, other)| other.group == peer.group).count();
+                        let quota = self.get_group(peer.group)?.quota as usize;
+                        require(peer_count < quota, EntryError::QuotaExceeded(peer.group))?;
+                    }
                     peer.admitted_ms = log_time_ms;
-                    peer.drain = is_revoked.then_some(DrainReason::Departure);
+                    peer.drain = is_draining.then_some(DrainReason::Departure);
                 }
                 peer.incarnation = peer.incarnation.checked_add(1).ok_or(EntryError::Obsolete)?;
                 peer.onion_key = Some(onion_key);
@@ -228,6 +234,10 @@ impl Directory {
             StatementKind::SetStoreFull(is_full) => {
                 require(self.may_set_store_full(peer_id, is_full), EntryError::Obsolete)?;
                 return Ok(Change::StoreFull(peer_id, peer, is_full));
+            }
+            StatementKind::StartRulesV3 => {
+                require(!self.has_rules_v3(), EntryError::Obsolete)?;
+                return Ok(Change::RulesV3(peer_id, peer));
             }
             StatementKind::PromoteIssuer => {
                 require(self.is_active_standby(peer_id), EntryError::Obsolete)?;

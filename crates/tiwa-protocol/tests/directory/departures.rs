@@ -59,3 +59,25 @@ fn founder_that_is_no_longer_a_former_peer_returns_unless_it_is_revoked() {
     let (new_id, peer) = directory.find_peer(&identity_key).unwrap();
     assert_eq!((peer.group, directory.is_designated(new_id)), (group, true));
 }
+
+#[test]
+fn removed_member_of_an_expelled_group_returns_only_to_hand_off_its_seats() {
+    let mut fixture = Fixture::new(16, 1);
+    let (directory, peer_id) = (fixture.announce_founders(), PeerId(15));
+    let verdict = fixture.sign_verdict(&directory, Finding::Silent(peer_id), 9);
+    let mut directory = advance_epoch(&directory, &[verdict]);
+    directory.skip_log_time(60_000);
+    let directory = advance_epoch(&directory, &[]);
+    let PeerInfo { group: group_id, status, .. } = *directory.get_peer(peer_id).unwrap();
+    assert!(status == PeerStatus::Removed && directory.get_seat_count(peer_id) > 0);
+    let group = Group { quota: 0, ..directory.groups()[usize::from(group_id.0)].clone() };
+    let decision = fixture.sign_decision(&directory, ParameterChange::SetGroup(group_id, group), 8);
+    let directory = advance_epoch(&directory, &[decision]);
+
+    let announcement = fixture.sign_announcement(&directory, peer_id, None);
+    assert_eq!(directory.validate_entry(&announcement), Ok(()));
+    let directory = fixture.apply_until_settled(&directory, &[announcement]);
+    assert_eq!(directory.get_seat_count(peer_id), 0);
+    let announcement = fixture.sign_announcement(&directory, peer_id, None);
+    assert_eq!(directory.validate_entry(&announcement), Err(EntryError::UnknownGroup(group_id)));
+}

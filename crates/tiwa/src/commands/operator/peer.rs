@@ -14,7 +14,7 @@ use nix::{
 use serde_json::json;
 use tiwa_peer::{
     MISSING_LINK_REASON, PeerConfig, PeerStatus, ResourceUsage, count_stored_configurations,
-    is_peer_running, read_network_file, read_status,
+    is_peer_running, read_network_file, read_status, verify_store_is_mounted,
 };
 use tiwa_protocol::{
     directory::{self, Directory, PeerId},
@@ -261,6 +261,7 @@ pub(super) async fn fetch_directory(config: &PeerConfig) -> Result<Directory> {
 
 async fn leave_network(config_path: &Path, session: &Session) -> Result<Report> {
     let config = PeerConfig::load(config_path)?;
+    verify_store_is_mounted(config_path, &config.get_store_path())?;
     let identity_key = config.read_identity_key()?.verifying_key();
     let find_peer_id = |directory: &Directory| {
         // The shards of a removed peer may still need its shares until they are repaired.

@@ -64,6 +64,17 @@ fn peer_reports_that_its_data_directory_has_become_empty() {
 }
 
 #[test]
+fn leave_refuses_while_the_disk_of_the_store_is_not_mounted() {
+    let network = TestNetwork::create();
+    let config_path = get_config_path(&network);
+    fs::write(config_path.with_extension("mount"), r#""/mnt/unmounted""#).unwrap();
+    let mut command = Command::new(EXECUTABLE);
+    let output = command.args(["--yes", "peer", "leave", "--config"]).arg(config_path).output();
+    let error_text = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(error_text.contains("mount its disk"), "{error_text}");
+}
+
+#[test]
 fn peer_with_a_duplicate_identity_exits_with_a_code_that_is_not_restarted() {
     let exit_code = classify_error(&PeerError::Superseded.into()).exit_code;
     assert!(matches!(exit_code, 0 | 6), "the systemd unit restarts exit code {exit_code}");
