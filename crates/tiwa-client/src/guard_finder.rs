@@ -41,18 +41,19 @@ impl GuardFinder {
         self.network.borrow().clone()
     }
 
-    /// Connects to the first working one of the user's guards, with `failed_guard` last. If none
-    /// works, they may have left the network, so other peers are asked for the current directory.
+    /// Connects to the first working one of the user's guards, with `failed_guards` last and in
+    /// their order. If none works, they may have left the network, so other peers are asked for the
+    /// current directory.
     pub async fn connect_to_guard(
         &self,
-        failed_guard: Option<PeerId>,
+        failed_guards: &[PeerId],
     ) -> Result<(PeerId, GuardLink), ClientError> {
-        let mut search = self.create_guard_search(failed_guard);
+        let mut search = self.create_guard_search(failed_guards);
         let mut result = self.try_guards(&mut search).await;
         if result.is_err() {
             let discovery = self.discover_directory(&search.silent_addresses).await;
             if discovery.may_reach_guard {
-                result = self.try_guards(&mut self.create_guard_search(failed_guard)).await;
+                result = self.try_guards(&mut self.create_guard_search(failed_guards)).await;
             }
             let guard_id = result.as_ref().ok().map(|&(guard_id, _)| guard_id);
             self.finish_discovery(discovery, &search.unaccepted_addresses, guard_id);
@@ -60,8 +61,8 @@ impl GuardFinder {
         result.map_err(ClientError::GuardUnreachable)
     }
 
-    fn create_guard_search(&self, failed_guard: Option<PeerId>) -> PeerSearch {
-        PeerSearch::new(&self.get_network(), self.list_guards(failed_guard), LinkPurpose::Client)
+    fn create_guard_search(&self, failed_guards: &[PeerId]) -> PeerSearch {
+        PeerSearch::new(&self.get_network(), self.list_guards(failed_guards), LinkPurpose::Client)
     }
 
     async fn try_guards(&self, search: &mut PeerSearch) -> Result<(PeerId, GuardLink), String> {
@@ -86,14 +87,15 @@ impl GuardFinder {
         })
     }
 
-    fn list_guards(&self, failed_guard: Option<PeerId>) -> Vec<Candidate> {
+    fn list_guards(&self, failed_guards: &[PeerId]) -> Vec<Candidate> {
         let network = self.get_network();
         let guard_ids = select_guards(network.directory(), &self.seed).into_iter();
         let mut guards: Vec<_> = guard_ids
             .filter_map(|guard_id| Some((guard_id, network.directory().get_peer(guard_id)?)))
             .collect();
         guards.sort_by_key(|&(guard_id, guard)| {
-            (guard.status != PeerStatus::Active, Some(guard_id) == failed_guard)
+            let failure_index = failed_guards.iter().position(|&id| id == guard_id);
+            (guard.status != PeerStatus::Active, failure_index)
         });
         guards.into_iter().map(|(_, guard)| (guard.address, Some(guard.identity_key))).collect()
     }

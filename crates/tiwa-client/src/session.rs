@@ -101,10 +101,11 @@ impl Connection {
 impl Session {
     /// Connects when a command needs it. Ends when the client and its operations are dropped.
     pub async fn run(mut self) {
-        let mut failed_guard = None;
+        // Since the last connection that did not fail, the latest last.
+        let mut failed_guards = Vec::new();
         while let Some(command) = self.commands.recv().await {
             let proxy = self.finder.get_network().proxy();
-            match self.finder.connect_to_guard(failed_guard).await {
+            match self.finder.connect_to_guard(&failed_guards).await {
                 Ok((guard_id, link)) => {
                     let entry_relays = list_entry_relays(&self.finder.get_network(), guard_id);
                     let mut connection = Connection {
@@ -131,7 +132,12 @@ impl Session {
                     let events = connection.originator.close();
                     let has_failed =
                         is_blocking || !events.is_empty() || self.clock.now() < stable_at;
-                    failed_guard = (has_failed && !has_new_proxy).then_some(guard_id);
+                    if has_failed && !has_new_proxy {
+                        failed_guards.retain(|&id| id != guard_id);
+                        failed_guards.push(guard_id);
+                    } else {
+                        failed_guards.clear();
+                    }
                     deliver_events(events);
                 }
                 Err(error) => {

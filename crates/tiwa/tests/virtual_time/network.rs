@@ -60,8 +60,13 @@ impl VirtualNetwork {
 
     /// Closes the listener and the streams of a host, which opens none until it listens again.
     pub fn isolate_host(&self, address: SocketAddr) {
+        self.0.lock().unwrap().listeners.remove(&address);
+        self.block_outgoing_streams(address);
+    }
+
+    /// Like [`Self::isolate_host`], but the host still accepts new streams.
+    pub fn block_outgoing_streams(&self, address: SocketAddr) {
         let mut state = self.0.lock().unwrap();
-        state.listeners.remove(&address);
         state.isolated_hosts.insert(address.ip());
         let streams = state.streams.extract_if(.., |(hosts, _)| hosts.contains(&address.ip()));
         streams.for_each(|(_, task)| task.abort());
