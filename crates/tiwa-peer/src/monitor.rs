@@ -159,7 +159,7 @@ fn evaluate_cap(
     if usage.monthly_traffic_bytes > Some(cap.as_u64().saturating_sub(CHARGE_UNIT_BYTES)) {
         Err(PeerError::Departed(DepartureCause::TrafficCapReached))
     } else if view.get_peer_id().is_none() {
-        // The directory may be out of date, and the peer has no links.
+        // The directory may be out of date, and no departure can start before the announcement.
         Ok(None)
     } else if cap < min_cap {
         Ok(Some(DepartureCause::TrafficCapTooLow(min_cap.as_u64())))

@@ -77,17 +77,14 @@ impl Directory {
         identity_key: VerifyingKey,
         cache: &mut SignatureCache,
     ) -> Result<GroupId, EntryError> {
-        let founding_group = self.find_founding_group(identity_key);
+        let founding_group =
+            self.founders.iter().find_map(|&(key, group)| (key == identity_key).then_some(group));
         match credential {
             Some(credential) if Some(credential.group) != founding_group => {
                 self.verify_credential(credential, identity_key, cache).map(|()| credential.group)
             }
             _ => founding_group.ok_or(EntryError::UnknownPeer),
         }
-    }
-
-    fn find_founding_group(&self, identity_key: VerifyingKey) -> Option<GroupId> {
-        self.founders.iter().find_map(|&(key, group)| (key == identity_key).then_some(group))
     }
 
     fn verify_credential(
@@ -115,13 +112,12 @@ impl Directory {
         let bucket_full_at_ms = is_new.then(|| self.charge_join(peer.group)).transpose()?;
         let designation = self.find_designation(peer.group, peer.identity_key);
         let adds_designation = designation.unwrap_or_else(|| {
-            let is_returning_founder =
-                is_new && self.find_founding_group(peer.identity_key) == Some(peer.group);
-            is_returning_founder
-                || credential.is_some_and(|credential| {
-                    (credential.is_designated && credential.group == peer.group)
-                        && self.verify_credential(credential, peer.identity_key, cache).is_ok()
-                })
+            let may_designate =
+                |it: &Credential| it.group == peer.group && (is_new || it.is_designated);
+            let valid_credential = (credential.filter(may_designate))
+                .filter(|&it| self.verify_credential(it, peer.identity_key, cache).is_ok());
+            // Only a founder is admitted without a valid credential.
+            valid_credential.map_or(is_new, |credential| credential.is_designated)
         });
         Ok(Admission { peer_id, peer, adds_designation, bucket_full_at_ms })
     }
