@@ -2,7 +2,7 @@
 
 Found by a model tester, who flipped one bit of `checkpoint`. `check-in` exited with code 1, so an unattended release would have fired.
 
-**Cause.** `Vault::open` failed on that file. Likewise, a check-in failed if both parts of `index` were damaged, and a damaged `avoided-peers` kept the checkpoint from being saved.
+**Cause.** `Vault::open` failed on that file. Likewise, a check-in failed with a truncated `index`, which another model tester found, and a damaged `avoided-peers` kept the checkpoint from being saved.
 
 **Fix.** An unreadable checkpoint counts as absent, the command line warns of it, and the next save replaces it. A check-in without a readable index finds its releases in the release index, as a new device does.
 

@@ -1,6 +1,6 @@
 # `wipe` kept the plaintext of incomplete downloads
 
-Found by a model tester's reading, and reproduced in virtual time.
+Found by a model tester, who killed a download into the working directory. The `incomplete-*/` case was reproduced in virtual time.
 
 **Cause.** An `incomplete-*/` directory left the staging directory, and nothing in the state pointed to it. The same held for the entries that an interrupted download had moved into a mount point.
 

@@ -18,13 +18,13 @@ pub struct ChunkLedger {
     pub chunks: BTreeMap<RecordId, (ChunkSecret, ChunkState)>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Upload {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Upload {
     secret: Secret,
     /// The record's version when the upload began, or before the latest write of its root. If that
     /// write found no version, it is the start of the generation at that time.
     base_version: Option<Version>,
-    /// Whether such a write was started.
+    /// Whether such a write was started, and may have taken effect.
     is_published: bool,
 }
 
@@ -103,6 +103,15 @@ impl ChunkLedger {
         let version = latest.version.unwrap_or(Version::start_generation(latest.generation));
         (upload.base_version, upload.is_published) = (Some(version), true);
         true
+    }
+
+    pub fn get_upload(&self) -> Option<Upload> {
+        self.upload.clone()
+    }
+
+    /// Reverts [`Self::publish_upload`] to the `previous` upload, after a write that took no effect.
+    pub fn withdraw_root(&mut self, previous: Option<Upload>) {
+        self.upload = previous;
     }
 
     /// Applies a saved write, whose content is `root` if it is chunked.

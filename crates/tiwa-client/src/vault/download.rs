@@ -12,6 +12,7 @@ use super::{
     },
     index::{CachedRecord, derive_record_index, normalize_name},
     root::{Root, StructuredContent},
+    staging::erase_abandoned_directories,
     transfer::{ChunkJob, Transfer},
 };
 use crate::{OpenedEnvelope, Plaintext, ReadHint};
@@ -158,6 +159,9 @@ impl Vault {
         output: mpsc::Sender<Vec<u8>>,
         on_progress: ProgressCallback<'_>,
     ) -> Result<(), VaultError> {
+        if !self.state.is_in_memory() {
+            erase_abandoned_directories(&self.state.path);
+        }
         match &content.body {
             _ if content.is_directory => Err(VaultError::IsDirectory),
             Body::Inline(bytes) => send_bytes(&output, bytes.clone()).await,

@@ -280,6 +280,16 @@ impl VaultError {
         )
     }
 
+    /// Whether a write that failed with this error cannot take effect.
+    pub(super) fn has_changed_nothing(&self) -> bool {
+        self.is_conflict()
+            || matches!(
+                self,
+                Self::Client(ClientError::GuardUnreachable(_) | ClientError::Token(_))
+            )
+            || self.as_operation_error() == Some(&OperationError::Refused)
+    }
+
     /// Whether the network has permanently lost, or may have lost, the record's latest version or a
     /// chunk of it.
     pub fn is_data_loss(&self) -> bool {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures_util::FutureExt;
-use nix::sys::statvfs::statvfs;
+use nix::sys::statvfs::{Statvfs, statvfs};
 use tiwa_crypto::{hash::Digest, size_class::MAX_CONTENT_BYTES};
 use tiwa_fs::{create_private_directory, rename_durably};
 use tokio::sync::watch;
@@ -81,7 +81,14 @@ impl Vault {
             }
         };
         let renames = self
-            .write_content(content, &path, parent.unwrap_or(&path), on_progress, move_content)
+            .write_content(
+                content,
+                &path,
+                parent.unwrap_or(&path),
+                on_progress,
+                |_| Ok(()),
+                move_content,
+            )
             .await?;
         // `path` replaces the content's own name.
         let remove_record_name = |rename: Rename| {
@@ -116,6 +123,7 @@ impl Vault {
                 &directory.join(&file_name),
                 &directory,
                 on_progress,
+                |_| Ok(()),
                 move_content,
             )
             .await?;
@@ -155,8 +163,24 @@ impl Vault {
             on_progress(progress);
         };
         let download = Box::pin(async {
-            let _reservation = reserved_bytes.map(reserve_space).transpose()?;
-            self.write_content(&content, &subdirectory, &parent, &on_progress, move_content).await
+            let mut reservation = reserved_bytes.map(reserve_space).transpose()?;
+            // Each entry can take a block beyond its bytes.
+            let reserve_entries = |entry_count| {
+                let Some(reservation) = &mut reservation else { return Ok(()) };
+                let block_bytes = read_volume_statistics(&parent)?.fragment_size() as usize;
+                let byte_count = entry_count as u64 * block_bytes as u64;
+                let is_reserved = byte_count == 0 || reservation.add_bytes(byte_count);
+                is_reserved.then_some(()).ok_or(VaultError::DiskSpaceLimit(content.size_bytes))
+            };
+            self.write_content(
+                &content,
+                &subdirectory,
+                &parent,
+                &on_progress,
+                reserve_entries,
+                move_content,
+            )
+            .await
         });
         let result = match content.body {
             Body::Chunked(_) => self.run_with_permit(download, is_retrying.subscribe()).await,
@@ -216,14 +240,21 @@ impl Vault {
 struct DiskReservation<'a> {
     reserved_bytes: &'a AtomicU64,
     byte_count: u64,
+    max_bytes: u128,
 }
 
 impl<'a> DiskReservation<'a> {
     /// Returns `None` if all reservations together exceed `max_bytes`.
     fn new(reserved_bytes: &'a AtomicU64, byte_count: u64, max_bytes: u128) -> Option<Self> {
-        let total_bytes = reserved_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
-        let reservation = Self { reserved_bytes, byte_count };
-        (u128::from(total_bytes) <= max_bytes).then_some(reservation)
+        let mut reservation = Self { reserved_bytes, byte_count: 0, max_bytes };
+        reservation.add_bytes(byte_count).then_some(reservation)
+    }
+
+    /// Returns false if all reservations together then exceed `max_bytes`.
+    fn add_bytes(&mut self, byte_count: u64) -> bool {
+        self.byte_count += byte_count;
+        let total_bytes = self.reserved_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
+        u128::from(total_bytes) <= self.max_bytes
     }
 }
 
@@ -245,9 +276,12 @@ fn compute_usable_bytes(free_bytes: u128, volume_bytes: u128, is_small: bool) ->
     }
 }
 
+fn read_volume_statistics(directory: &Path) -> Result<Statvfs, VaultError> {
+    statvfs(directory).map_err(|errno| VaultError::for_path(directory)(errno.into()))
+}
+
 fn measure_usable_bytes(directory: &Path, is_small: bool) -> Result<u128, VaultError> {
-    let statistics =
-        statvfs(directory).map_err(|errno| VaultError::for_path(directory)(errno.into()))?;
+    let statistics = read_volume_statistics(directory)?;
     let [free_bytes, volume_bytes] = [statistics.blocks_available(), statistics.blocks()]
         .map(|block_count| u128::from(block_count) * u128::from(statistics.fragment_size()));
     Ok(compute_usable_bytes(free_bytes, volume_bytes, is_small))

@@ -28,13 +28,15 @@ pub const INCOMPLETE_PREFIX: &str = "incomplete-";
 impl Vault {
     /// Writes `content` to a staging directory in `staging_parent`, under the file name of the
     /// absolute path `destination`. Only if it is complete, `move_content` then gets its path and the
-    /// changed names. If there are any, their list is beside that path.
+    /// changed names. If there are any, their list is beside that path. `reserve_entries` gets the
+    /// number of a directory's entries before any is created.
     pub(super) async fn write_content<T>(
         &self,
         content: &Content,
         destination: &Path,
         staging_parent: &Path,
         on_progress: ProgressCallback<'_>,
+        reserve_entries: impl FnOnce(usize) -> Result<(), VaultError>,
         move_content: impl FnOnce(&Path, Vec<Rename>) -> io::Result<T>,
     ) -> Result<T, VaultError> {
         let convert_error = |error| VaultError::for_path(destination)(error);
@@ -62,6 +64,7 @@ impl Vault {
         let mut file = self.open_partial_file(root, &parent.join(file_name)).await?;
         let listing = self.download_content(content, source, root, &mut file, on_progress).await?;
         let (entries, renames) = listing.map(|listing| (listing.entries, listing.renames)).unzip();
+        reserve_entries(entries.as_ref().map_or(0, Vec::len))?;
         let renames = content.list_renames(&renames.unwrap_or_default(), source);
         let lost_paths: Vec<_> = locate_entries(entries.as_deref().unwrap_or_default())
             .filter(|(_, range)| !file.has_range(range))

@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     io::{self, Read, Seek},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::SystemTime,
 };
@@ -15,12 +16,14 @@ use super::{DirectoryEntry, VaultError, listing::MAX_ENTRY_COUNT, root::CHUNK_BY
 const CHANGED_FILE_MESSAGE: &str = "the file changed during the upload, so nothing was saved; \
                                     stop the program that writes it, or save a copy";
 
-/// Reads a regular file, and fails at its end unless the bytes were one version of it.
+/// Reads a regular file, and fails at its end unless the bytes were one version of it, and no other
+/// file has replaced it.
 ///
 /// It reads the file a second time, because the modification time misses writes through a memory
 /// map, and writes within the file system's time resolution.
 pub struct ConsistentReader {
     file: File,
+    path: PathBuf,
     modified_at: SystemTime,
     /// Of the bytes that were returned. `None` once they are verified.
     hasher: Option<blake3::Hasher>,
@@ -92,9 +95,10 @@ pub fn list_directory(directory: &Path) -> Result<Vec<DirectoryEntry>, VaultErro
 }
 
 impl ConsistentReader {
-    pub fn new(file: File) -> io::Result<Self> {
-        let modified_at = file.metadata()?.modified()?;
-        Ok(Self { file, modified_at, hasher: Some(blake3::Hasher::new()) })
+    /// `file` was opened at `path`.
+    pub fn new(file: File, path: &Path) -> io::Result<Self> {
+        let (modified_at, path) = (file.metadata()?.modified()?, path.to_owned());
+        Ok(Self { file, path, modified_at, hasher: Some(blake3::Hasher::new()) })
     }
 }
 
@@ -108,7 +112,12 @@ impl Read for ConsistentReader {
         if byte_count == 0 {
             self.file.rewind()?;
             let second_pass = (&self.file).take(hasher.count() + 1);
-            if blake3::Hasher::new().update_reader(second_pass)?.finalize() != hasher.finalize()
+            let metadata = self.file.metadata()?;
+            // Many editors save by a rename. A file that is only deleted or moved has not changed.
+            let is_replaced = (self.path.metadata())
+                .is_ok_and(|it| (it.dev(), it.ino()) != (metadata.dev(), metadata.ino()));
+            if is_replaced
+                || blake3::Hasher::new().update_reader(second_pass)?.finalize() != hasher.finalize()
                 || self.file.metadata()?.modified()? != self.modified_at
             {
                 return Err(io::Error::other(CHANGED_FILE_MESSAGE));
@@ -148,7 +157,7 @@ impl Read for DirectoryReader {
             }
             let Some((path, size_bytes)) = self.files.next() else { break };
             let file = File::open(&path)
-                .and_then(ConsistentReader::new)
+                .and_then(|file| ConsistentReader::new(file, &path))
                 .map_err(|error| add_path(&path, error))?;
             self.current = Some((path, file, size_bytes));
         }
@@ -196,6 +205,19 @@ mod tests {
     }
 
     #[test]
+    fn file_that_is_replaced_by_a_rename_between_reads_is_an_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, temporary_path] = ["ledger", "temporary"].map(|it| directory.path().join(it));
+        fs::write(&path, "AAAA").unwrap();
+        let entries = list_directory(directory.path()).unwrap();
+        let mut reader = DirectoryReader::new(directory.path(), &entries);
+        reader.read_exact(&mut [0; 2]).unwrap();
+        fs::write(&temporary_path, "BBBB").unwrap();
+        fs::rename(temporary_path, path).unwrap();
+        assert!(io::read_to_string(reader).unwrap_err().to_string().contains("file changed"));
+    }
+
+    #[test]
     fn file_that_is_rewritten_between_reads_is_an_error_despite_its_size_and_time() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("ledger");
@@ -203,7 +225,7 @@ mod tests {
         let modified_at = path.metadata().unwrap().modified().unwrap();
         let entries = list_directory(directory.path()).unwrap();
         let mut readers: [Box<dyn Read>; 2] = [
-            Box::new(ConsistentReader::new(File::open(&path).unwrap()).unwrap()),
+            Box::new(ConsistentReader::new(File::open(&path).unwrap(), &path).unwrap()),
             Box::new(DirectoryReader::new(directory.path(), &entries)),
         ];
         readers.iter_mut().for_each(|reader| reader.read_exact(&mut [0; 2]).unwrap());

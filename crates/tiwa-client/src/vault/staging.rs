@@ -34,14 +34,7 @@ pub struct StagingDirectory {
 impl StagingDirectory {
     /// Creates it in the absolute path `parent`, and erases those of processes that have ended.
     pub fn create(state_directory: &Path, parent: &Path) -> io::Result<Self> {
-        for link_path in fs::read_dir(state_directory)?.flatten().map(|entry| entry.path()) {
-            if find_staging_directory(&link_path).is_some()
-                && File::open(get_lock_path(&link_path)).ok().is_none_or(|it| it.try_lock().is_ok())
-            {
-                // A failure must not block downloads to other destinations.
-                let _ = erase_staging_directory(&link_path);
-            }
-        }
+        erase_abandoned_directories(state_directory);
         let mut builder = tempfile::Builder::new();
         builder.prefix(TEMPORARY_PREFIX).permissions(Permissions::from_mode(0o700));
         let directory = builder.tempdir_in(parent)?;
@@ -61,6 +54,20 @@ impl StagingDirectory {
 impl Drop for StagingDirectory {
     fn drop(&mut self) {
         let _ = erase_staging_directory(&self.link_path);
+    }
+}
+
+/// Erases the staging directories of processes that have ended. It ignores failures, which must not
+/// block downloads to other destinations.
+pub fn erase_abandoned_directories(state_directory: &Path) {
+    for link_path in
+        fs::read_dir(state_directory).into_iter().flatten().flatten().map(|it| it.path())
+    {
+        if find_staging_directory(&link_path).is_some()
+            && File::open(get_lock_path(&link_path)).ok().is_none_or(|it| it.try_lock().is_ok())
+        {
+            let _ = erase_staging_directory(&link_path);
+        }
     }
 }
 

@@ -121,7 +121,7 @@ impl Vault {
             let files = stream_reader(DirectoryReader::new(path, &entries));
             Chunker::new(files.boxed(), Some(&entries))?
         } else if metadata.is_file() {
-            let reader = ConsistentReader::new(file).map_err(VaultError::for_path(path))?;
+            let reader = ConsistentReader::new(file, path).map_err(VaultError::for_path(path))?;
             let expected_bytes = Some(metadata.len());
             Chunker { expected_bytes, ..Chunker::new(stream_reader(reader).boxed(), None)? }
         } else {

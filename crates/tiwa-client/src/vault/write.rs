@@ -15,7 +15,7 @@ use super::{
     outage::is_transient,
     root::Root,
 };
-use crate::{ClientError, Plaintext, ReadHint, TokenError};
+use crate::{ClientError, OperationError, Plaintext, ReadHint, TokenError};
 
 /// The removal of a record with a release waits for the write of its catalog entry for 1% of the time
 /// until its deadline, within these limits.
@@ -154,7 +154,7 @@ impl Vault {
             {
                 *ledger_file = Some(self.state.lock_ledger(record_index)?);
             }
-            let mut discards_upload = false;
+            let (mut discards_upload, mut previous_upload) = (false, None);
             if let Some(file) = ledger_file {
                 let latest = match self.read_root(record_index, latest, is_confirmed).await {
                     Err(VaultError::Contention) => continue,
@@ -162,6 +162,7 @@ impl Vault {
                 };
                 file.ledger.prepare_write(&latest);
                 discards_upload = file.ledger.has_chunks_outside(latest.root.as_ref());
+                previous_upload = file.ledger.get_upload();
                 let is_outdated =
                     change.as_root().is_some() && !file.ledger.publish_upload(&latest);
                 file.store_ledger()?;
@@ -190,6 +191,17 @@ impl Vault {
                 }
                 content => self.write_version(record_index, content, replaced_version, true).await,
             };
+            if let (Some(file), Some(_), Err(error)) =
+                (&mut *ledger_file, change.as_root(), &result)
+                && error.has_changed_nothing()
+            {
+                file.ledger.withdraw_root(previous_upload);
+                file.store_ledger()?;
+                // The caller checks the chunks again, since a copy of this device may have deleted them.
+                if error.as_operation_error() == Some(&OperationError::Reclaimed) {
+                    return result;
+                }
+            }
             let record = match result {
                 Ok(record) => record,
                 Err(error) if error.is_conflict() => {

@@ -4,18 +4,22 @@ use std::{
     fs, io,
     net::SocketAddr,
     os::unix::fs::symlink,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
 use futures_util::{
     FutureExt,
     future::{BoxFuture, join_all},
+    stream,
 };
 use tiwa_client::{
     Client, Precondition, ReadHint, ReadValue, RecordKeys, Secret, Vault,
     vault::{
-        PutMode, VaultError,
+        DirectoryEntry, PutMode, VaultError,
         index::derive_record_index,
         root::{CHUNK_BYTES, ChunkSecret, Root, STRUCTURED_PREFIX},
     },
@@ -168,5 +172,44 @@ fn three_unavailable_chunked_releases_delay_no_other() {
                 result.expect("the available release waited for the others").unwrap();
             }
         }
+    });
+}
+
+#[test]
+fn release_reserves_a_block_for_each_entry_of_its_directory() {
+    const ENTRY_COUNT: u64 = 1000;
+    run_scenario(12, 1, async |cluster| {
+        let (_, vault) = cluster.create_owner();
+        let create_entry = |index| DirectoryEntry { path: format!("{index:04}"), size_bytes: None };
+        let entries = Vec::from_iter((0..ENTRY_COUNT).map(create_entry));
+        let upload =
+            vault.put_stream("story", Some(&entries), stream::empty(), PutMode::Create, &|_| {});
+        Box::pin(upload).await.unwrap();
+        set_release(&vault, "story", Duration::from_secs(10)).await;
+        sleep_s(30).await;
+        let envelope = &vault.scan_inbox(&[]).await.unwrap().envelopes[0];
+        let reserved_bytes = AtomicU64::new(0);
+        let export =
+            vault.export_release(envelope, cluster.root.path(), Some(&reserved_bytes), &|_| {});
+        // No file system has smaller blocks.
+        let has_blocks = || reserved_bytes.load(Ordering::Relaxed) >= ENTRY_COUNT * 512;
+        poll_until(export, has_blocks).await.await.unwrap();
+        assert_eq!(reserved_bytes.load(Ordering::Relaxed), 0);
+    });
+}
+
+#[test]
+fn download_into_memory_erases_the_plaintext_of_a_killed_download() {
+    run_scenario(12, 1, async |cluster| {
+        let StoredDevice { vault, state_path } =
+            StoredDevice::create(cluster, &Secret::from_bytes([1; 32]));
+        save_text(&vault, "notes", "content").await;
+        let [link_path, staging_path] =
+            [&state_path, cluster.root.path()].map(|it| it.join(".tiwa-temporary-killed"));
+        fs::create_dir(&staging_path).unwrap();
+        fs::write(staging_path.join("notes"), "plaintext").unwrap();
+        fs::write(link_path, staging_path.to_str().unwrap()).unwrap();
+        vault.get("notes").await.unwrap();
+        assert!(!staging_path.exists());
     });
 }

@@ -1,4 +1,4 @@
-//! What an owner without storage tokens can remove, and whom it reports as faulty.
+//! Uploads that are suspended or removed, and the requests of an owner without storage tokens.
 
 use tiwa_client::{
     Client, ClientError, RecordKeys, Secret,
@@ -7,9 +7,22 @@ use tiwa_client::{
 
 use crate::{
     cluster::run_scenario,
-    interruption::{PASSPHRASE, StoredDevice, poll_until, save_directory},
+    interruption::{PASSPHRASE, StoredDevice, force_handoffs, poll_until, save_directory},
     tokens::{add_tokens, set_issuers},
 };
+
+#[test]
+fn upload_that_is_suspended_for_two_handoffs_before_the_commit_of_its_root_is_saved() {
+    run_scenario(12, 1, async |cluster| {
+        let StoredDevice { vault, state_path } =
+            StoredDevice::create(cluster, &Secret::from_bytes([1; 32]));
+        let (state, _) = StateDirectory::open(&state_path, PASSPHRASE).unwrap();
+        let has_intent = || !state.load_index().unwrap().intents.is_empty();
+        let upload = poll_until(save_directory(&vault, b"content", &|_| {}), has_intent).await;
+        force_handoffs(cluster, 2).await;
+        upload.await.unwrap();
+    });
+}
 
 #[test]
 fn removal_without_a_token_reports_a_remaining_catalog_entry_and_its_repeat_erases_it() {

@@ -1,6 +1,6 @@
 //! A release that fires after a rollback is reported to its owner and to its recipient.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tiwa_client::{
     FeedCursor, Secret, Vault,
@@ -49,14 +49,15 @@ fn second_firing_of_a_name_is_new_and_reaches_a_recipient_whose_feeds_were_close
     run_scenario(12, 1, async |cluster| {
         let seed = Secret::from_bytes([1; 32]);
         let StoredDevice { vault, state_path } = StoredDevice::create(cluster, &seed);
+        save_text(&vault, "notes", "first").await;
+        cluster.take_snapshot();
+        // A new connection then gets an epoch that proves the rollback.
+        sleep_s(30).await;
+        let vault = vault.with_dialer(Arc::new(cluster.create_user_dialer()));
         let is_firing_new = async || match vault.check_in().await.unwrap().releases[0].state {
             Ok(ReleaseState::Fired { is_new }) => is_new,
             ref state => panic!("expected a firing: {state:?}"),
         };
-        save_text(&vault, "notes", "first").await;
-        cluster.take_snapshot();
-        // The device then has an epoch that proves the rollback.
-        sleep_s(30).await;
         set_release(&vault, "notes", SHORT_INTERVAL).await;
         wait_for_firing(&vault).await;
         assert!(is_firing_new().await);
