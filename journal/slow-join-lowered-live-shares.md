@@ -26,5 +26,5 @@ One new message. A skipped newcomer starts its copy again after 10 minutes.
 
 ## Limits
 
-A newcomer still finishes its copy after the activation if the shard is sealed, if it replaces a departing member, or if the next
-candidate is a newcomer too and the handoff cannot wait. It fetches what was written during its copy when it gets the proposal.
+A newcomer still finishes its copy after the activation if the shard is sealed, or if it replaces a departing member.
+[Several newcomers](slow-joins-blocked-repair.md) are skipped together. It fetches what was written during its copy when it gets the proposal.

@@ -16,6 +16,9 @@ pub const QUORUM: usize = 7;
 pub const MAX_SEATS_PER_GROUP: usize = 2;
 /// Most peers that an activation may exclude from the target committee.
 pub const MAX_SKIPPED_PEERS: usize = 2;
+/// In a list of skipped peers, stands for every peer that would displace an eligible member. No
+/// peer has this ID, and it does not count against [`MAX_SKIPPED_PEERS`].
+pub const ALL_NEWCOMERS: PeerId = PeerId(u32::MAX);
 /// With up to this many storage peers, repair waits for a silent peer's removal, because each pause
 /// would cost every other peer 6 or more handoffs.
 const MAX_PEERS_FOR_LATE_REPAIR: usize = 256;
@@ -76,13 +79,19 @@ pub fn compute_shard(shard_count: u32, record_id: &RecordId) -> ShardId {
     ShardId((hash % u64::from(shard_count)) as u32)
 }
 
+/// Returns the greatest length that the list `skipped` may have.
+pub fn compute_skip_limit(skipped: &[PeerId]) -> usize {
+    MAX_SKIPPED_PEERS + usize::from(skipped.contains(&ALL_NEWCOMERS))
+}
+
 /// Computes the configuration that the next handoff of `shard` must activate: the top 9 storage
 /// peers by rendezvous hash, at most 2 from one group, without the peers in `skipped`. A handoff
 /// is due when its seats differ from those of [`Directory::get_configuration`].
 ///
 /// Members that stay keep their index. In a mass silence or a small network, a silent member stays
-/// while the other 8 are active. A peer with a full store is eligible only if it is a member. If too
-/// few peers are eligible, current members keep the remaining seats, whatever their status.
+/// while the other 8 are active. A peer with a full store is eligible only if it is a member, and
+/// one with a link outage is not. If too few peers are eligible, current members keep the remaining
+/// seats, whatever their status.
 ///
 /// # Panics
 ///
@@ -105,9 +114,13 @@ pub fn compute_target_configuration(
     let candidates = directory.get_candidates().iter().copied().chain(deferred_member);
     let is_eligible = |peer: &Candidate| {
         !skipped.contains(&peer.peer_id)
+            && !peer.has_link_outage
             && (!peer.is_store_full || active.find_member_index(peer.peer_id).is_some())
     };
-    let mut committee = select_committee(shard, candidates.filter(is_eligible));
+    let mut committee = match skipped.contains(&ALL_NEWCOMERS) {
+        true => fill_vacant_seats(&active, candidates.filter(is_eligible)),
+        false => select_committee(shard, candidates.filter(is_eligible)),
+    };
 
     // The current members satisfy the group limit, so they can always complete the committee.
     let mut fallback_members = members;
@@ -153,6 +166,7 @@ pub(crate) struct Candidate {
     pub group: GroupId,
     pub seed: u64,
     pub is_store_full: bool,
+    pub has_link_outage: bool,
 }
 
 impl Candidate {
@@ -162,6 +176,7 @@ impl Candidate {
             group: peer.group,
             seed: peer.placement_seed.to_u64(),
             is_store_full: false,
+            has_link_outage: false,
         }
     }
 }
@@ -190,6 +205,26 @@ pub(crate) fn select_committee(
         if let Some(last) = committee.get(SHARE_COUNT - 1) {
             max_score = compute_score(key, last.seed);
         }
+    }
+    committee
+}
+
+/// Selects the members of `active` among `candidates`, and then others in rank order, up to 9.
+fn fill_vacant_seats(
+    active: &Configuration,
+    candidates: impl Iterator<Item = Candidate>,
+) -> Vec<Candidate> {
+    let (mut committee, mut others): (Vec<_>, Vec<_>) =
+        candidates.partition(|peer| active.find_member_index(peer.peer_id).is_some());
+    while committee.len() < SHARE_COUNT {
+        others.retain(|peer| {
+            committee.iter().all(|member| member.peer_id != peer.peer_id)
+                && committee.iter().filter(|member| member.group == peer.group).count()
+                    < MAX_SEATS_PER_GROUP
+        });
+        let ranking = select_committee(active.id.shard, others.iter().copied());
+        let Some(&successor) = ranking.first() else { break };
+        committee.push(successor);
     }
     committee
 }

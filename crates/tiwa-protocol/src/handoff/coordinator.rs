@@ -16,7 +16,10 @@ use super::{
 };
 use crate::{
     directory::{PeerId, PeerStatus},
-    placement::{Configuration, MAX_SKIPPED_PEERS, QUORUM, Seat, compute_target_configuration},
+    placement::{
+        ALL_NEWCOMERS, Configuration, MAX_SKIPPED_PEERS, QUORUM, Seat, compute_skip_limit,
+        compute_target_configuration,
+    },
     time::MonotonicTime,
 };
 
@@ -29,7 +32,9 @@ const PREPARE_RETRY_STEP: Duration = Duration::from_millis(200);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a copy may delay a repair, or make no progress. A newcomer that would displace an active
 /// member is then skipped. Any other member finishes its copy after the activation.
-pub(super) const COPY_TIMEOUT: Duration = Duration::from_secs(120);
+const COPY_TIMEOUT: Duration = Duration::from_secs(120);
+/// A newcomer that has copied for this long ignores probes, so that it can be skipped.
+pub(super) const COPY_PROBE_TIMEOUT: Duration = Duration::from_secs(60);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 /// About the CPU time that the handoff of a full shard costs one member.
 const SEAL_JITTER_PER_SHARD: Duration = Duration::from_millis(100);
@@ -99,7 +104,7 @@ impl Shard {
         if coordinator.attempt.is_none() {
             let accused = self.accusations.list_accused_members(&coordinator.target);
             if !accused.is_empty() {
-                coordinator.skip_members(context, &accused);
+                coordinator.skip_non_signers(context, base, &accused);
             }
             coordinator.is_shard_sealed = self.sealed_at.is_some();
             coordinator.is_join_only = is_join_only;
@@ -137,7 +142,13 @@ impl Shard {
             self.non_signers.extend(attempt.list_overdue_signers(context));
             if now >= attempt.started_at + ATTEMPT_TIMEOUT {
                 let non_signers = attempt.list_non_signers();
-                if !coordinator.skip_members(context, &non_signers)
+                // An answered probe would prevent the deferral until the next activation.
+                if now < attempt.started_at + COPY_PROBE_TIMEOUT
+                    && coordinator.count_newcomers(base, &non_signers) > MAX_SKIPPED_PEERS
+                {
+                    return;
+                }
+                if !coordinator.skip_non_signers(context, base, &non_signers)
                     && !coordinator.toggle_skipping(&self.target, &self.skipped, now)
                 {
                     self.coordinator = None;
@@ -313,10 +324,46 @@ impl Coordinator {
         let is_waiting = !awaited_members.is_empty()
             && (context.now < self.started_at + OFFER_TIMEOUT
                 || self.is_waiting_for_copies(context)
-                || ((self.copying_members.iter().all(|index| !awaited_members.contains(index))
-                    || self.can_keep_displaced_members(context, base, &awaited_members))
-                    && self.skip_members(context, &awaited_members)));
+                || self.skip_awaited_members(context, base, &awaited_members));
         !is_waiting && self.offers.len() >= QUORUM
+    }
+
+    /// Starts again without `members`, which have made no offer, unless that would only replace one
+    /// copy with another. Returns whether it restarted.
+    fn skip_awaited_members(
+        &mut self,
+        context: &Context,
+        base: &Manifest,
+        members: &[MemberIndex],
+    ) -> bool {
+        let mut copying = members.to_vec();
+        copying.retain(|index| self.copying_members.contains(index));
+        let may_skip_each =
+            copying.is_empty() || self.can_keep_displaced_members(context, base, members);
+        let can_skip_all = may_skip_each
+            && self.skipped.len() + members.len() <= compute_skip_limit(&self.skipped);
+        let must_defer =
+            !can_skip_all && !self.is_shard_sealed && self.count_newcomers(base, &copying) > 0;
+        (must_defer && self.defer_joins(context))
+            || (may_skip_each && self.skip_members(context, members))
+    }
+
+    /// Starts again without `members`, which have not signed. Returns whether it restarted.
+    fn skip_non_signers(
+        &mut self,
+        context: &Context,
+        base: &Manifest,
+        members: &[MemberIndex],
+    ) -> bool {
+        // Skipping 2 of more newcomers would seat the others without their fragments.
+        let must_defer = self.count_newcomers(base, members) > MAX_SKIPPED_PEERS
+            && self.compute_deferring_target(context).0 != self.target;
+        if must_defer { self.defer_joins(context) } else { self.skip_members(context, members) }
+    }
+
+    fn count_newcomers(&self, base: &Manifest, members: &[MemberIndex]) -> usize {
+        let peer_ids = members.iter().map(|&index| self.target.get_seat(index).peer_id);
+        peer_ids.filter(|&id| base.configuration.find_member_index(id).is_none()).count()
     }
 
     /// Whether `members` are newcomers, and skipping them seats only old members that can stay.
@@ -365,13 +412,35 @@ impl Coordinator {
         let peer_ids = members.iter().map(|&index| self.target.get_seat(index).peer_id);
         let mut skipped = self.skipped.clone();
         skipped.extend(peer_ids.filter(|id| *id != context.peer_id && !self.skipped.contains(id)));
-        skipped.truncate(MAX_SKIPPED_PEERS);
+        skipped.truncate(compute_skip_limit(&skipped));
         (compute_target_configuration(context.directory, self.target.id.shard, &skipped), skipped)
     }
 
     /// Starts again without as many of `members` as placement allows, if that changes the seats.
     fn skip_members(&mut self, context: &Context, members: &[MemberIndex]) -> bool {
         let (target, skipped) = self.compute_skipping_target(context, members);
+        self.change_target(context, target, skipped)
+    }
+
+    /// Returns the target and the skipped peers with which every old member stays that can.
+    fn compute_deferring_target(&self, context: &Context) -> (Configuration, Vec<PeerId>) {
+        let skipped = [&self.skipped[..], &[ALL_NEWCOMERS]].concat();
+        (compute_target_configuration(context.directory, self.target.id.shard, &skipped), skipped)
+    }
+
+    /// Starts again with all joins deferred, if that changes the seats and keeps this peer's.
+    fn defer_joins(&mut self, context: &Context) -> bool {
+        let (target, skipped) = self.compute_deferring_target(context);
+        target.find_member_index(context.peer_id).is_some()
+            && self.change_target(context, target, skipped)
+    }
+
+    fn change_target(
+        &mut self,
+        context: &Context,
+        target: Configuration,
+        skipped: Vec<PeerId>,
+    ) -> bool {
         let is_changed = self.may_skip
             && target != self.target
             && target.seats.iter().all(|seat| context.is_active(seat.peer_id));

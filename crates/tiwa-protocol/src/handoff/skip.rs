@@ -4,6 +4,9 @@
 //! seats. They can also stall a handoff past any delay. Every dealer and signer therefore probes a
 //! skipped peer itself. A peer that answers probes is skipped once 5 members, so at least one honest
 //! coordinator, state that it did not sign their proposals.
+//!
+//! [`ALL_NEWCOMERS`] moves no seat from a member to another peer, so the same evidence against one
+//! newcomer is enough for it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,7 +20,11 @@ use super::{
     context::{Context, RetryTimer, StepResult, ignore_unless},
     shard::Shard,
 };
-use crate::{directory::PeerId, placement::Configuration, time::MonotonicTime};
+use crate::{
+    directory::PeerId,
+    placement::{ALL_NEWCOMERS, Configuration, compute_target_configuration},
+    time::MonotonicTime,
+};
 
 /// Half of a coordinator's timeout for offers, which wait for the probe.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -62,16 +69,21 @@ impl Shard {
     ) -> StepResult {
         let mut is_verified = true;
         for &peer_id in skipped {
-            if context.is_active(peer_id)
-                && !self.skipped.contains(&peer_id)
-                && !self.accusations.is_accused(peer_id)
-            {
-                let probe = self.probes.entry(peer_id).or_insert(Probe::Unanswered {
-                    timeout_at: context.now + PROBE_TIMEOUT,
-                    timer: RetryTimer::default(),
-                });
-                is_verified &= matches!(probe, Probe::Unanswered { timeout_at, .. } if context.now >= *timeout_at);
+            if context.is_active(peer_id) && !self.skipped.contains(&peer_id) {
+                is_verified &= self.probe_skipped_peer(peer_id, context.now);
             }
+        }
+        if skipped.contains(&ALL_NEWCOMERS) && !self.skipped.contains(&ALL_NEWCOMERS) {
+            let others: Vec<_> =
+                skipped.iter().copied().filter(|&id| id != ALL_NEWCOMERS).collect();
+            let shard = self.active.id.shard;
+            let mut has_evidence = false;
+            for seat in compute_target_configuration(context.directory, shard, &others).seats {
+                if self.active.find_member_index(seat.peer_id).is_none() {
+                    has_evidence |= self.probe_skipped_peer(seat.peer_id, context.now);
+                }
+            }
+            is_verified &= has_evidence;
         }
         if !is_verified
             && self.accusations.request_timer.start_attempt(PROBE_RETRY_STEP, context.now)
@@ -81,6 +93,18 @@ impl Shard {
             }
         }
         ignore_unless(is_verified)
+    }
+
+    /// Returns whether `peer_id` is accused or its probe has timed out. Starts a missing probe.
+    fn probe_skipped_peer(&mut self, peer_id: PeerId, now: MonotonicTime) -> bool {
+        if self.accusations.is_accused(peer_id) {
+            return true;
+        }
+        let probe = self.probes.entry(peer_id).or_insert(Probe::Unanswered {
+            timeout_at: now + PROBE_TIMEOUT,
+            timer: RetryTimer::default(),
+        });
+        matches!(probe, Probe::Unanswered { timeout_at, .. } if now >= *timeout_at)
     }
 
     pub fn send_non_signers(&self, context: &mut Context, to: PeerId) {

@@ -24,6 +24,8 @@ mod redundancy_tests;
 mod release;
 mod resource_scripts;
 mod scenarios;
+#[cfg(test)]
+mod slow_join_tests;
 
 use std::time::Duration;
 
