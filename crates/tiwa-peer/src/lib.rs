@@ -20,6 +20,7 @@ mod error;
 mod feed_server;
 mod files;
 mod issuer_driver;
+mod link_outage;
 mod listener;
 mod logging;
 mod metrics;

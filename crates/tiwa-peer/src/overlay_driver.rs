@@ -15,6 +15,7 @@ use crate::{
     daemon::PeerContext,
     directory_driver::DirectoryCommand,
     issuer_driver::IssuerQueue,
+    link_outage::{LinkOutageDetector, LinkState},
     overlay_links::{LinkEvent, OverlayLinks, Remote},
     ticker::Ticker,
 };
@@ -35,6 +36,8 @@ pub async fn run_overlay(
     relay.set_observer(context.circuit_observer);
     let mut ticker = Ticker::start(link_rate);
     let mut maintenance_at = clock.now();
+    let (mut outage_detector, mut stated_outage) = (LinkOutageDetector::default(), None);
+    let mut outage_check_at = clock.now();
     loop {
         tokio::select! {
             biased;
@@ -77,6 +80,26 @@ pub async fn run_overlay(
                 .unwrap_or_else(|| requests.try_send((handle, request)).is_ok());
             if !is_queued {
                 relay.fail_circuit(handle, FailureReason::Overloaded);
+            }
+        }
+        // Each epoch advances `maintenance_at`, which would shorten the detector's periods.
+        if clock.now() >= outage_check_at {
+            outage_check_at = clock.now() + MAINTENANCE_INTERVAL;
+            let view = view.borrow();
+            let state = match context.status.watchdog.is_withdrawn() {
+                true => LinkState::Unassigned,
+                false => LinkState::from_view(&view, links.iter_peer_links().next().is_some()),
+            };
+            if let Some(has_outage) = outage_detector.check_links(state, view.directory.epoch())
+                && stated_outage != Some(has_outage)
+                && (context.directory_commands)
+                    .try_send(DirectoryCommand::SetLinkOutage(has_outage))
+                    .is_ok()
+            {
+                stated_outage = Some(has_outage);
+                if has_outage {
+                    tracing::warn!("no overlay link opens; asking other peers to take the seats");
+                }
             }
         }
         if clock.now() >= maintenance_at {

@@ -48,6 +48,8 @@ pub(super) enum TableId {
     FullPeers,
     /// Keyed by shard: the epoch of its latest abandonment.
     AbandonmentEpochs,
+    /// Keyed by the ID of a listed peer.
+    LinkOutages,
 }
 
 /// One variant for each [`TableId`].
@@ -68,6 +70,7 @@ pub(super) enum ExtensionRow {
     FailedIssuer,
     FullPeer { stated_ms: u64 },
     AbandonmentEpoch { decision_epoch: u64 },
+    LinkOutage { stated_ms: u64 },
 }
 
 /// The changed tables.

@@ -260,13 +260,13 @@ impl Directory {
     /// Returns the peers that placement may seat.
     pub(crate) fn get_candidates(&self) -> &[Candidate] {
         self.candidates.get_or_init(|| {
-            self.iter_peers_with_role(Role::Storage)
+            let candidates = (self.iter_peers_with_role(Role::Storage))
                 .filter(|(_, peer)| peer.status == PeerStatus::Active && peer.drain.is_none())
                 .map(|(peer_id, peer)| Candidate {
                     is_store_full: self.is_store_full(peer_id),
                     ..Candidate::new(peer_id, peer)
-                })
-                .collect()
+                });
+            self.mark_link_outages(candidates.collect())
         })
     }
 

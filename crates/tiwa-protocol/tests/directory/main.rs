@@ -14,6 +14,7 @@ mod governance;
 mod hidden_lock;
 mod known_issues;
 mod liar;
+mod link_outages;
 mod long_churn;
 mod measurements;
 mod network;
