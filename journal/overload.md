@@ -67,4 +67,31 @@ The lab now lists it. One run of `release-storm-faults.json --peers 64 --users 1
 It had no violation or lost record, and all 9,160 due releases fired, at most 376 s late. It refused 62% of reads, and the emulator's lag had a p99 of 839 ms.
 
 After 180 s, 12 shards still needed a handoff, and 2 peers lacked a link. Of 1,341 handoffs, half kept their shard sealed for over 16 s.
-The cause is not isolated. An earlier run refused 9.7% of reads, but the builds have not been compared under equal conditions, so a regression is possible.
+The missing links were probably [a fault of the status](handoffs-reported-missing-links.md). An earlier run, of a release build, refused 9.7% of reads.
+
+Release builds then ran alternately on one 32-core virtual machine, with that seed and size. The workload was shortened to 75 s, with the same storm and faults, but a partition of 40 s that ended 3 s before the load. The wait was shortened to 60 s.
+
+| Build | Reads refused, in 3 runs | Every seat complete, after the load (s, sampled every 15 s) | Settled within 60 s |
+|---|---|---|---|
+| `2af9775` | 20.5, 12.2, 14.4% | About 60, 45 and over 45 | 0 of 3 |
+| `4db1000` | 18.0, 16.5, 15.9% | About 60, 45 and 45 | 1 of 3 |
+
+The ranges overlap, so the 62% more probably came from the development build than from a regression. The partition alone accounts for most of these refusals:
+with a fifth of the peers cut off, a computed 26% of the shards lack a quorum, for 40 of the 75 s.
+
+In the two unsettled runs of `4db1000`, 1 and 2 shards were still due. In the first, no handoff completed for 15 s on a machine that was 60% idle. Which timeout that shard waited for was not isolated.
+
+## Collapse in virtual time
+
+Twelve peers had a fixed rate of 60 cells a second, and clients of one guard read one record at once. Each row is one run.
+
+| Reads | Size (KiB) | Time until the last ended (s) | Refused | One read alone (s) |
+|---|---|---|---|---|
+| 30 | 128 | 6.8 | 0 | 2.4 |
+| 16 | 1,000 | 20 | 0 | 3.7 |
+| 32 | 2,000 | 25 | **32** | 4.0 |
+
+The last row is a collapse: no read completes. The probable cause is that nothing limits how many operations share the links, so each gets too little to avoid a refusal.
+It is not fixed, and [the one attempt](#beyond-the-highest-link-rate) made other loads worse. The first and last rows are the expected failures `reads_of_a_surge_end_within_3_s` and `overload_answers_some_reads_and_refuses_the_others_within_20_s`.
+
+Two further leads come only from reading. The overlay's event loop always prefers its tick, so a peer whose ticks overrun handles little input. A coordinator's timeouts, and the age at which its attempt frees a slot, ignore the peer's own backlog.

@@ -45,6 +45,7 @@ pub enum DirectoryCommand {
     /// The seals that the shard host lacks, and the time of that observation.
     SetMissingSeals(Vec<(PeerId, ConfigurationId)>, MonotonicTime),
     SetIssuerFailed(bool),
+    SetLinkOutage(bool),
     SetStoreFull(bool),
     Leave,
 }
@@ -238,10 +239,14 @@ impl DirectoryChannels {
         }
         view.onion_keys = keyring.list_keys();
         view.has_rejoined = node.has_rejoined();
+        view.has_outdated_disk = node.has_outdated_disk();
+        // Only a change of the peers or the membership replaces `links`. An activation does not.
+        let has_same_links = Arc::ptr_eq(&view.links, &self.view.borrow().links);
         self.context.status.update_status(|status| {
             // The other threads set these again once they have applied the change.
             if status.directory_hash != directory.get_public_hash() {
-                (status.is_connected, status.is_serving) = (false, false);
+                status.is_connected &= has_same_links;
+                status.is_serving = false;
             }
             status.peer_id = view.get_peer_id();
             status.role = view.get_role();
@@ -292,6 +297,7 @@ fn handle_command(
         }
         DirectoryCommand::ExpireOnionKey(key) => keyring.expire_key(key),
         DirectoryCommand::SetIssuerFailed(is_failed) => node.set_issuer_failed(is_failed, now),
+        DirectoryCommand::SetLinkOutage(has_outage) => node.set_link_outage(has_outage, now),
         DirectoryCommand::SetStoreFull(is_full) => node.set_store_full(is_full, now),
         DirectoryCommand::Leave => node.request_departure(now),
     }

@@ -248,7 +248,11 @@ impl Cluster {
     }
 
     pub fn get_status(&self, index: usize) -> PeerStatus {
-        self.peers[index].process.as_ref().expect("the peer runs").status.get_status()
+        self.get_shared_status(index).get_status()
+    }
+
+    pub fn get_shared_status(&self, index: usize) -> SharedStatus {
+        self.peers[index].process.as_ref().expect("the peer runs").status.clone()
     }
 
     pub fn list_running_peers(&self) -> Vec<usize> {
