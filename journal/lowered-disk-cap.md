@@ -8,4 +8,7 @@
 
 **Test.** `store_above_a_lowered_cap_is_critical_and_takes_the_writes_of_a_handoff`.
 
-**Cost.** Such a store can grow by 9% at each start.
+**A second bug,** found in a review: each start granted another 8%. The store now keeps that limit in `size-limit` until it is below its cap.
+`store_above_a_lowered_cap_gets_no_further_space_at_a_restart` shows it.
+
+**Cost.** Such a store can grow by 9%, once. One that has used up that space fails its writes, like any store at its cap. The store has a new file.

@@ -16,3 +16,4 @@ frame at a time. Batches shrink with the available space.
 
 **Cost.** Only on such a disk: 2 syncs for each of up to about 4,000 frames, and older versions of a damaged page are lost.
 A disk with no free block, no reserve and no superseded frames still needs some space from its operator.
+Recovery must write a row before it frees the row's only copy, so it cannot start without one block. It loses nothing meanwhile. `store_recovers_on_a_disk_without_a_free_block` is expected to fail.

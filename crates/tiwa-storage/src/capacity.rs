@@ -1,6 +1,9 @@
 //! Decides when a store is full, and keeps disk space for the writes that it must still take.
 
-use std::io::{Seek, SeekFrom, Write};
+use std::{
+    fs,
+    io::{Seek, SeekFrom, Write},
+};
 
 use nix::sys::statvfs::statvfs;
 use rusqlite::Connection;
@@ -13,6 +16,8 @@ pub const MIN_DISK_CAP_BYTES: u64 = 150_000_000;
 
 /// Holds space that other programs cannot take. It shrinks when a write needs that space.
 pub const RESERVE_FILE_NAME: &str = "reserve";
+/// Exists while the database exceeds its cap, and holds its limit in bytes, as decimal text.
+pub const SIZE_LIMIT_FILE_NAME: &str = "size-limit";
 const RESERVE_STEP_BYTES: u64 = 256 << 10;
 /// A checkpoint can grow a database by the 16 MiB of its WAL, so the reserve grows with the database.
 const MAX_RESERVE_GROWTH_BYTES: u64 = 20 << 20;
@@ -47,13 +52,28 @@ impl FillLevel {
 }
 
 /// Makes SQLite keep the database within its part of `cap_bytes`, and returns that part. A database
-/// that already exceeds it is critical, and keeps that level's share of space for its handoffs.
-pub fn limit_database_size(connection: &Connection, cap_bytes: u64) -> Result<u64, StoreError> {
+/// that already exceeds it is critical, and keeps that level's share of space for its handoffs, once.
+pub fn limit_database_size(
+    directory: &LockedDirectory,
+    connection: &Connection,
+    cap_bytes: u64,
+) -> Result<u64, StoreError> {
     let max_bytes = cap_bytes.max(MIN_DISK_CAP_BYTES) - AUXILIARY_BYTES;
     let used_bytes = measure_used_bytes(connection);
-    let limit_bytes = match used_bytes > max_bytes {
-        true => used_bytes * 100 / CRITICAL_PERCENT,
-        false => max_bytes,
+    let path = directory.path().join(SIZE_LIMIT_FILE_NAME);
+    let stored_limit = fs::read_to_string(&path).ok().and_then(|text| text.parse::<u64>().ok());
+    // If a file operation fails, the next start only computes the limit again.
+    let limit_bytes = if used_bytes <= max_bytes {
+        let _ = fs::remove_file(&path);
+        max_bytes
+    } else {
+        let new_limit = used_bytes * 100 / CRITICAL_PERCENT;
+        stored_limit.filter(|limit| (used_bytes..=new_limit).contains(limit)).unwrap_or_else(|| {
+            if let Ok(mut file) = directory.open_file(SIZE_LIMIT_FILE_NAME) {
+                let _ = file.set_len(0).and_then(|()| write!(file, "{new_limit}"));
+            }
+            new_limit
+        })
     };
     let page_count = u32::try_from(limit_bytes / PAGE_BYTES).unwrap_or(u32::MAX);
     connection.pragma_update(None, "max_page_count", page_count).map_err(convert_database_error)?;

@@ -133,7 +133,7 @@ impl DiskStore {
 
     /// Limits the database, so that all of a peer's files stay within `cap_bytes`.
     pub fn set_max_bytes(&mut self, cap_bytes: u64) -> Result<(), StoreError> {
-        self.max_bytes = limit_database_size(&self.connection, cap_bytes)?;
+        self.max_bytes = limit_database_size(&self.directory, &self.connection, cap_bytes)?;
         Ok(())
     }
 

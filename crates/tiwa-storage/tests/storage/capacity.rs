@@ -1,7 +1,7 @@
 //! The cap on a store's files.
 
 use tiwa_protocol::register::{PieceKey, RecordStore, StoreError, Version};
-use tiwa_storage::MIN_DISK_CAP_BYTES;
+use tiwa_storage::{DiskStore, MIN_DISK_CAP_BYTES};
 
 use crate::sample::{create_piece_key, create_record_key, create_sample_store};
 
@@ -47,5 +47,26 @@ fn store_above_a_lowered_cap_is_critical_and_takes_the_writes_of_a_handoff() {
     store.update_capacity();
     assert!(!store.has_piece_space());
     store.put_record(&create_record_key(1), &vec![0; 500_000]);
+    assert_eq!(store.sync(), Ok(()));
+}
+
+#[test]
+fn store_above_a_lowered_cap_gets_no_further_space_at_a_restart() {
+    let (directory, mut store) = create_sample_store(1);
+    store.put_piece(&create_piece_key(1), &vec![0; 30_000_000]);
+    store.sync().unwrap();
+    let results = [2, 3].map(|index| {
+        store.set_max_bytes(MIN_DISK_CAP_BYTES).unwrap();
+        store.put_piece(&create_piece_key(index), &vec![0; 2_000_000]);
+        store.sync().is_ok()
+    });
+    assert_eq!(results, [true, false]);
+    drop(store);
+    let mut store = DiskStore::open(directory.path()).unwrap();
+    store.set_max_bytes(MIN_DISK_CAP_BYTES).unwrap();
+    store.put_piece(&create_piece_key(3), &vec![0; 2_000_000]);
+    assert!(store.sync().is_err());
+    store.set_max_bytes(2 * MIN_DISK_CAP_BYTES).unwrap();
+    store.put_piece(&create_piece_key(3), &vec![0; 2_000_000]);
     assert_eq!(store.sync(), Ok(()));
 }

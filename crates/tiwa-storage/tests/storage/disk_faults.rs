@@ -111,9 +111,10 @@ fn transient_read_error_does_not_empty_the_directory_log() {
     });
 }
 
-/// Recovers 64 MiB of pieces on a file system of `size_mib`.
-fn assert_recovery_at_mount_point(size_mib: u32) {
-    let Some(directory) = env::var_os(MOUNT_POINT_VARIABLE).map(PathBuf::from) else {
+/// Runs the current test in a child process, in which it returns a file system of `size_mib`.
+fn enter_mount_point(size_mib: u32) -> Option<PathBuf> {
+    let directory = env::var_os(MOUNT_POINT_VARIABLE).map(PathBuf::from);
+    if directory.is_none() {
         let mount_point = tempfile::tempdir().unwrap();
         let create_command = || {
             let mut command = Command::new("unshare");
@@ -123,10 +124,17 @@ fn assert_recovery_at_mount_point(size_mib: u32) {
             command
         };
         if !create_command().arg("true").status().is_ok_and(|status| status.success()) {
-            return println!("skipped: user namespaces are unavailable");
+            println!("skipped: user namespaces are unavailable");
+            return None;
         }
-        return run_current_test(create_command().arg(env::current_exe().unwrap()));
-    };
+        run_current_test(create_command().arg(env::current_exe().unwrap()));
+    }
+    directory
+}
+
+/// Recovers 64 MiB of pieces on a file system of `size_mib`.
+fn assert_recovery_at_mount_point(size_mib: u32) {
+    let Some(directory) = enter_mount_point(size_mib) else { return };
     let create_value = |index| vec![index; 256 << 10];
     let mut store = DiskStore::open(&directory).unwrap();
     for index in 0..=u8::MAX {
@@ -151,4 +159,22 @@ fn store_on_a_full_disk_recovers_without_space_for_a_copy() {
 #[test]
 fn store_at_a_mount_point_recovers_without_space_for_a_copy() {
     assert_recovery_at_mount_point(88);
+}
+
+#[test]
+#[should_panic(expected = "known issue: recovery needs free space")]
+fn store_recovers_on_a_disk_without_a_free_block() {
+    // The child process passes only if it panics as expected.
+    let directory = enter_mount_point(8).expect("known issue: recovery needs free space");
+    let mut store = DiskStore::open(&directory).unwrap();
+    store.put_piece(&create_piece_key(0), &vec![7; 256 << 10]);
+    store.sync().unwrap();
+    drop(store);
+    fs::write(directory.join("needs-recovery"), []).unwrap();
+    assert!(fs::write(directory.join("filler"), vec![1; 8 << 20]).is_err());
+    let is_recovered = DiskStore::open_or_recover(&directory).is_ok();
+    fs::remove_file(directory.join("filler")).unwrap();
+    let (mut store, _) = DiskStore::open_or_recover(&directory).unwrap();
+    assert!(store.get_piece(&create_piece_key(0)) == Ok(Some(vec![7; 256 << 10])));
+    assert!(is_recovered, "known issue: recovery needs free space");
 }
