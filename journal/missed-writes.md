@@ -21,7 +21,7 @@ Avoidance made that case common. A path that fails for one write has the same ef
 | **A write waits while 2 peers are avoided** | Chosen. It waits whatever its committee, so the wait tells a guard nothing about that |
 
 A write that sets, keeps or cancels a release does not wait, because a delayed cancellation could let the release fire.
-Those writes, a write with one avoided member, and a writer that stops early keep the audit's window.
+Those writes, and a write with one avoided member, keep the audit's window.
 
 ## Tests
 
@@ -32,8 +32,15 @@ Those writes, a write with one avoided member, and a writer that stops early kee
 A save can take 60 s longer after the device has lost all its guards. A write that misses a member sends 3 more requests, and its
 command ends up to 3 s later. The handoff follows that write more closely, which helps an observer who links users to shards through handoffs.
 
+## A writer that stops
+
+The report followed the save by 3 s, so a writer that stopped in between left the repair to an audit. It now reports at the save, provisionally, and again when the remaining members have
+answered or 3 s have passed. A signer acts on a provisional report only if no final one follows within 5 s, so a slow member causes no message that an observer could see.
+A final report takes effect at once, so a faulty member, which knows the commit, can withdraw only a provisional one.
+
+`missed_write_is_repaired_within_35_s_although_its_writer_stops` shows it. A write that is saved before all 9 members have staged it costs 6 more requests, and its command ends one round trip later.
+
 ## Still open
 
-A holder cannot tell a write that reached 9 members from one that reached 7, unless the writer or another member tells it. If the writer
-stops, only a message between members can, and one that follows each write shows an observer its shard and time. One at a fixed rate is the audit.
-`missed_write_is_repaired_within_35_s_although_its_writer_stops` is expected to fail.
+Members that the device avoids are not reported, and a writer can stop before its first report leaves. A holder cannot tell either write from one that reached 9 members. Only a message between
+members could, and one that follows each write shows an observer its shard and time. `missed_write_is_repaired_within_35_s_although_no_report_arrives` is expected to fail.

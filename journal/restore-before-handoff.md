@@ -26,4 +26,4 @@ Two new messages. Members also store the manifest of configuration 0.
 
 ## Still open
 
-The snapshot is not used if under 5 of the active members held its configuration, or if an unrestored member has the active manifest. Nor is a configuration 0 that an earlier build installed.
+[Salvage](rejoin-erased-records.md) covers other holders, and an unrestored member with the active manifest. A configuration 0 that an earlier build installed has no stored manifest, and is not used.

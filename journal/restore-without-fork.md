@@ -35,6 +35,6 @@ The directory has a new finding and two new tables, which are empty until a rest
 ## Still open
 
 - [A later entry](second-restart-hid-restore.md) has the reasons for the undetected cases.
-- A restore of 5 or more of a shard's members, but of under 9 authorities, is not recorded. Nor is one that loses under 2 epochs. `restore_of_members_alone_causes_no_stale_read` is expected to fail.
+- A restore of 5 or more of a shard's members, but of under 9 authorities, is not recorded, but [its members usually notice it](restored-members.md). One that loses under 2 epochs goes undetected.
 - A handoff can complete before the verdict, for example if the ninth restored authority starts late. The shard confirms old versions until the verdict closes it.
 - The reported period is the outage, not the time since the snapshot.

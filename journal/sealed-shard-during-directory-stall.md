@@ -19,3 +19,12 @@ All were rejected by reasoning. None was implemented.
 | Let the new members serve before the activation | Competing coordinators can each have 7 signatures, and the directory picks one. The members would need their own consensus, which clients must verify |
 
 The last is the only complete fix, and is a new protocol.
+
+## Why the old members cannot serve
+
+Take the old members that answer a client during the stall. In a second run they are cut off from a directory that continues, and receive the same messages. The activation exists, so the other side can go on:
+
+- If `k` seats change, a write there needs only `5 - k` of the 7 that answer. If those lie, the read is stale.
+- With no changed seat, the other side removes the unreachable members, and hands off again with 5 seals. That needs only 3 of the 7, and the next committee can then save a write.
+
+A rule that answers in the first run answers in the second, so it gives a stale read with under 4 faulty members. Writes and check-ins would be lost outright. Refusing keeps the promises on answers and durability, and costs only availability.

@@ -40,6 +40,4 @@ A manifest is about twice as large. A handoff that starts before the previous er
 
 ## Limits
 
-The fallback ends with the erasure: after 10 minutes, or once the 2 members are removed. If they crashed instead of pausing, they give no
-complete seal, so the 3 further faults leave 4. The shard then needs one of the 3 back, or an abandonment:
-`shard_serves_after_3_failures_although_2_crashed_members_missed_its_handoff` is expected to fail. Merging 4 seals would let 2 liars cause a stale read.
+The fallback ends with the erasure: after 10 minutes, or once the 2 members are removed. [A later entry](crashed-members-missed-handoff.md) covers members that crashed instead of pausing.

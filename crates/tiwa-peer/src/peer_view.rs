@@ -21,6 +21,8 @@ pub struct PeerView {
     pub onion_keys: Vec<OnionSecretKey>,
     /// Whether the peer has ever left another branch of the log.
     pub has_rejoined: bool,
+    /// Whether the peer has started from an old copy of its files.
+    pub has_outdated_disk: bool,
 }
 
 impl PeerView {
@@ -33,6 +35,7 @@ impl PeerView {
             links: Arc::default(),
             onion_keys: Vec::new(),
             has_rejoined: false,
+            has_outdated_disk: false,
         }
     }
 

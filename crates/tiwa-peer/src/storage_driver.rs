@@ -151,6 +151,7 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
                 let incarnation = (view.get_incarnation().map(|(_, incarnation)| incarnation))
                     .or(view.find_unannounced_guard().map(|_| 0));
                 host.set_rejoined(view.has_rejoined);
+                host.set_outdated(view.has_outdated_disk);
                 host.handle_directory(
                     &mut store,
                     view.directory.clone(),

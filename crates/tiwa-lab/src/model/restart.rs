@@ -3,7 +3,7 @@
 //! The update stands for anything that 7 members must store: a commit, a check-in or the
 //! acknowledgement of a certificate. The other models rely on every trusted merge showing it.
 
-use stateright::{Model, Property};
+use stateright::{Checker, Model, Property};
 use tiwa_crypto::vss::{SHARE_COUNT, THRESHOLD};
 use tiwa_protocol::placement::QUORUM;
 
@@ -14,9 +14,12 @@ use super::{
 
 const NO_HIDDEN_UPDATE: &str = "every trusted merge shows a saved update";
 const CLEAN_STOP_IS_TRUSTED: &str = "any 5 intact members that did not crash are trusted";
+const RUNNING_HOLDER_IS_MERGED: &str = "any number of restores hides no update of a running member";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum RestartDefect {
+    /// A merge with under 3 continuous seals does not wait for every running member.
+    NoWaitForRunningMembers,
     NoSealAtStop,
     NoSealBeforeInstallation,
     ServeAfterSeal,
@@ -88,17 +91,31 @@ impl RestartModel {
         transitions
     }
 
-    /// Whether `predicate` holds for the honest members of each possible merge, and its trust.
-    fn check_merges(&self, members: &[Member], predicate: fn(&[Member], bool) -> bool) -> bool {
+    /// Whether `predicate` holds for the honest members of each possible merge, and its trust. No
+    /// merge waits for a running member that is silent, so only one property assumes that wait.
+    fn check_merges(
+        &self,
+        members: &[Member],
+        waits_for_running_members: bool,
+        predicate: fn(&[Member], bool) -> bool,
+    ) -> bool {
         let check_merge = |seals: SealSet| {
             let sealed = seals.select_members(members);
             let continuous =
                 sealed.iter().filter(|it| it.has_stored_seal || it.lifecycle <= Lifecycle::Serving);
+            let continuous_count = continuous.count();
+            let has_continuous_seals = continuous_count + seals.lying_count > SHARE_COUNT - QUORUM;
             let is_trusted = match self.is_restore_recorded {
-                true => continuous.count() + seals.lying_count > SHARE_COUNT - QUORUM,
-                false => seals.is_trusted(continuous.count()),
+                true => has_continuous_seals,
+                false => seals.is_trusted(continuous_count),
             };
-            predicate(&sealed, is_trusted)
+            let count_running = |members: &[Member]| {
+                members.iter().filter(|it| it.lifecycle <= Lifecycle::Serving).count()
+            };
+            let must_wait = waits_for_running_members
+                && !has_continuous_seals
+                && count_running(&sealed) < count_running(members);
+            must_wait || predicate(&sealed, is_trusted)
         };
         list_seal_sets(members, self.liar_count, self.min_seal_count).into_iter().all(check_merge)
     }
@@ -137,12 +154,23 @@ impl Model for RestartModel {
             Property::<Self>::always(NO_HIDDEN_UPDATE, |model, members| {
                 let receipt_count = members.iter().filter(|it| it.has_signed_receipt).count();
                 receipt_count + model.liar_count < QUORUM
-                    || model.check_merges(members, |sealed, is_trusted| {
+                    || model.check_merges(members, false, |sealed, is_trusted| {
+                        !is_trusted || sealed.iter().any(|member| member.has_stored_update)
+                    })
+            }),
+            Property::<Self>::always(RUNNING_HOLDER_IS_MERGED, |model, members| {
+                let receipt_count = members.iter().filter(|it| it.has_signed_receipt).count();
+                let waits = model.defect != Some(RestartDefect::NoWaitForRunningMembers);
+                receipt_count + model.liar_count < QUORUM
+                    || !members
+                        .iter()
+                        .any(|it| it.lifecycle == Lifecycle::Serving && it.has_stored_update)
+                    || model.check_merges(members, waits, |sealed, is_trusted| {
                         !is_trusted || sealed.iter().any(|member| member.has_stored_update)
                     })
             }),
             Property::<Self>::always(CLEAN_STOP_IS_TRUSTED, |model, members| {
-                model.check_merges(members, |sealed, is_trusted| {
+                model.check_merges(members, false, |sealed, is_trusted| {
                     let intact = sealed.iter().filter(|it| it.lifecycle <= Lifecycle::Stopped);
                     is_trusted || intact.count() < THRESHOLD
                 })
@@ -194,4 +222,12 @@ fn each_planted_restart_defect_breaks_a_property() {
 fn restores_beyond_the_budget_hide_an_update() {
     assert_violation(RestartModel { restore_count: 5, ..FOUR_RESTORES }, NO_HIDDEN_UPDATE);
     assert_violation(RestartModel { liar_count: 1, ..RECORDED_RESTORE }, NO_HIDDEN_UPDATE);
+}
+
+#[test]
+fn unrecorded_restore_hides_no_update_that_a_running_member_holds() {
+    let model = RestartModel { restore_count: SHARE_COUNT, ..FOUR_RESTORES };
+    model.checker().spawn_bfs().join().assert_no_discovery(RUNNING_HOLDER_IS_MERGED);
+    let defect = Some(RestartDefect::NoWaitForRunningMembers);
+    assert_violation(RestartModel { defect, ..model }, RUNNING_HOLDER_IS_MERGED);
 }

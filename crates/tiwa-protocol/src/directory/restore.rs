@@ -4,8 +4,10 @@
 //! voted on the last epoch before the outage, and each voter had first stored its predecessor. If
 //! a quorum has also skipped that predecessor, an honest authority has lost it.
 
+use tiwa_crypto::signature::VerifyingKey;
+
 use super::{
-    AuthoritySet, Directory, Finding, LogOutage,
+    AuthoritySet, Directory, Finding, LogOutage, PeerStatus,
     extension::{ExtensionRow, TableId},
     validation::Change,
 };
@@ -18,8 +20,26 @@ const ATTESTATION_PERIOD_MS: u64 = 600_000;
 const VERDICT_DELAY_MS: u64 = 2_000;
 /// Fewer restored members cannot hide a saved version from a handoff.
 const MIN_RESTARTED_MEMBERS: usize = 5;
+/// Well above the time in which the log finds a stopped peer silent, and removes it.
+const MAX_UNDETECTED_STOP_MS: u64 = 300_000;
 
 impl Directory {
+    /// Whether the process that stored `stored` as its last epoch kept running long after it, so
+    /// that the disk of the peer with `identity_key` is an old copy.
+    pub(super) fn has_outdated_disk(&self, stored: &Self, identity_key: &VerifyingKey) -> bool {
+        let peers = stored.find_peer(identity_key).zip(self.find_known_peer(identity_key));
+        let Some(((stored_id, stored_peer), (peer_id, peer))) = peers else { return false };
+        let active_until_ms = match peer.status {
+            PeerStatus::Active => self.log_time_ms(),
+            _ => peer.status_changed_ms,
+        };
+        // After an outage, a stopped peer may have no running neighbour that could report it.
+        let outage = self.iter_outages().find(|outage| outage.first_epoch > stored.epoch());
+        (stored_id, stored_peer.incarnation) == (peer_id, peer.incarnation)
+            && active_until_ms > stored.log_time_ms() + MAX_UNDETECTED_STOP_MS
+            && outage.is_none_or(|it| it.start_ms > stored.time_ms() + MAX_UNDETECTED_STOP_MS)
+    }
+
     /// Whether a restarted member of the active configuration of `shard` may have an old store.
     pub fn is_restored(&self, shard: ShardId) -> bool {
         self.get_restore_epoch(shard).is_some()

@@ -13,6 +13,7 @@ use super::{
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     contribution::CommitTable,
     message_size::compute_max_proposal_bytes,
+    salvage::SALVAGE_NUMBER,
 };
 use crate::{
     directory::{Activation, ActivationProposal, PeerId},
@@ -292,9 +293,11 @@ impl Attempt {
             return;
         }
         let configuration = base.configuration.id;
-        let sources: Vec<_> = match self.fallback_timeout_at {
-            Some(_) => base.iter_sources().collect(),
-            None => base.iter_required_sources().collect(),
+        let needs_fallbacks = self.fallback_timeout_at.is_some()
+            || self.contributions.iter().any(|(_, dealt)| dealt.signed.seal.is_uninstalled);
+        let sources: Vec<_> = match needs_fallbacks {
+            true => base.iter_sources().collect(),
+            false => base.iter_required_sources().chain(base.get_salvage_source()).collect(),
         };
         let dealers: BTreeSet<_> = sources
             .into_iter()
@@ -321,7 +324,7 @@ impl Attempt {
     /// Drops the seals of earlier configurations, oldest first, until a proposal fits in a message.
     /// Those configurations stay unresolved, so their holders keep their shares.
     fn drop_excess_seals(&mut self, base: &Manifest) {
-        for &number in base.unresolved.keys() {
+        for &number in base.unresolved.keys().chain([&SALVAGE_NUMBER]) {
             if self.compute_size_bound() <= MAX_PEER_MESSAGE_BYTES {
                 break;
             }

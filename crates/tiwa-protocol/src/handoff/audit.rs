@@ -6,7 +6,11 @@ use std::{
 };
 
 use rand::RngExt;
-use tiwa_crypto::{hash::Digest, keys::RecordId, vss::SHARE_COUNT};
+use tiwa_crypto::{
+    hash::Digest,
+    keys::RecordId,
+    vss::{MemberIndex, SHARE_COUNT},
+};
 
 use super::{
     CommitSummary, FragmentId, Message,
@@ -26,6 +30,8 @@ use crate::{
 const AUDIT_INTERVAL: Duration = Duration::from_secs(120);
 /// A commit that another member has must arrive within this time. A write stalls for at most 20 s.
 const GAP_CONFIRMATION_DELAY: Duration = Duration::from_secs(25);
+/// A writer that still runs replaces its provisional report of missed members after 3 s.
+const FINAL_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Fragment bytes that one audit reads and verifies.
 const SCRUB_BYTES: usize = 256 << 10;
 /// More than a member holds, so a full set of reports includes a gap.
@@ -42,6 +48,8 @@ pub(super) struct Audit {
     scrub_cursor: RecordId,
     /// The records of which a read has met a damaged piece.
     damaged_records: BTreeSet<RecordId>,
+    /// When each writer's provisional report becomes final, its commit and the missed members.
+    provisional_reports: BTreeMap<RecordId, (MonotonicTime, Commit, Vec<MemberIndex>)>,
     /// Versions that other members have committed.
     reported: BTreeMap<RecordId, Version>,
     reported_at: MonotonicTime,
@@ -58,6 +66,7 @@ impl Audit {
             due_at: context.now + AUDIT_INTERVAL.mul_f64(context.rng.random()),
             scrub_cursor: RecordId::from_bytes(context.rng.random()),
             damaged_records: BTreeSet::new(),
+            provisional_reports: BTreeMap::new(),
             reported: BTreeMap::new(),
             reported_at: context.now,
             request_count: context.rng.random_range(0..SHARE_COUNT),
@@ -106,7 +115,19 @@ impl RecordScan {
 
 impl Shard {
     /// Acts on what requests of clients have shown about the active configuration.
-    pub fn handle_repair_hints(&mut self, context: &mut Context, hints: RepairHints) {
+    pub fn handle_repair_hints(&mut self, context: &mut Context, mut hints: RepairHints) {
+        let reports = &mut self.audit.provisional_reports;
+        for (record_id, report) in std::mem::take(&mut hints.provisional_reports) {
+            let earlier = reports.remove(&record_id);
+            let due_at = earlier.map_or(context.now + FINAL_REPORT_TIMEOUT, |(due_at, ..)| due_at);
+            reports.extend(report.map(|(commit, members)| (record_id, (due_at, commit, members))));
+        }
+        reports.retain(|_, (due_at, commit, members)| {
+            if context.now >= *due_at {
+                hints.add_missed_commit(commit, members);
+            }
+            context.now < *due_at
+        });
         if !hints.damaged_records.is_empty() {
             self.audit.damaged_records.extend(hints.damaged_records);
             self.audit.due_at = self.audit.due_at.min(context.now + DAMAGE_AUDIT_DELAY);

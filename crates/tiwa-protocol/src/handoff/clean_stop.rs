@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{context::Context, durable::Row, shard::Shard};
+use super::{context::Context, durable::Row, salvage::SALVAGE_NUMBER, shard::Shard};
 use crate::{
     directory::PeerId,
     placement::{Configuration, Seat},
@@ -17,7 +17,7 @@ type CleanStops = BTreeMap<(PeerId, u32), u64>;
 impl Shard {
     /// The caller must sync, and the process must then serve no further configuration.
     pub fn record_clean_stop(&self, context: &mut Context) {
-        let Some(&number) = self.held.last() else { return };
+        let Some(&number) = self.held.range(..SALVAGE_NUMBER).next_back() else { return };
         let mut stops = self.load_clean_stops(context, number);
         stops.insert(
             (context.peer_id, context.incarnation),
@@ -33,7 +33,7 @@ impl Shard {
         };
         let &Seat { peer_id, incarnation, .. } = configuration.get_seat(member_index);
         (peer_id, incarnation) != (context.peer_id, context.incarnation)
-            && self.held.iter().any(|&number| {
+            && self.held.range(..SALVAGE_NUMBER).any(|&number| {
                 let stops = self.load_clean_stops(context, number);
                 stops
                     .get(&(peer_id, incarnation))

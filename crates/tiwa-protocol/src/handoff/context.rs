@@ -50,6 +50,8 @@ pub(super) struct SharedState {
     pub is_backlogged: bool,
     /// Whether an operator has moved this peer from another branch of the log.
     pub has_rejoined: bool,
+    /// Whether the directory has shown that this process started from an old copy of the store.
+    pub is_outdated: bool,
     /// The seals that all shards lacked at the latest tick.
     pub missing_seals: Vec<(PeerId, ConfigurationId)>,
     /// How many more shards this peer may seal now, as a coordinator.

@@ -18,6 +18,7 @@ use super::{
     Manifest,
     context::{StepError, StepResult, ignore_unless},
     message_size::MAX_CONTENT_RECORDS,
+    salvage::SALVAGE_NUMBER,
 };
 use crate::{
     directory::{Directory, PeerId},
@@ -46,6 +47,11 @@ pub struct Seal {
     pub is_complete: bool,
     /// Whether one process served `source` until the seal, so that no rollback was possible.
     pub is_continuous: bool,
+    /// Whether the store has installed an earlier configuration, but never `source`. The member has
+    /// then acknowledged nothing in `source`, unless its store was rolled back.
+    pub is_uninstalled: bool,
+    /// Whether the seal is incomplete only because the store is an old copy.
+    pub is_outdated: bool,
     /// The hash of each record's highest commit that names `source`.
     pub commit_hashes: Vec<Digest>,
     /// The hashes of the member's release evidence, in ascending order.
@@ -165,9 +171,10 @@ impl CommitTable {
 
     pub fn contains_commits(&self, seal: &Seal) -> bool {
         self.1.contains_seal(&seal.evidence_hashes)
-            && seal.commit_hashes.iter().all(|hash| {
-                self.0.get(hash).is_some_and(|commit| commit.proposal.configuration == seal.source)
-            })
+            && seal
+                .commit_hashes
+                .iter()
+                .all(|hash| self.0.get(hash).is_some_and(|commit| seal.may_name_commit(commit)))
     }
 }
 
@@ -186,6 +193,11 @@ impl Seal {
     /// Returns the source's number and the dealer's index, which are unique in a proposal.
     pub(super) fn get_id(&self) -> (u64, MemberIndex) {
         (self.source.number, self.dealer)
+    }
+
+    fn may_name_commit(&self, commit: &Commit) -> bool {
+        let ConfigurationId { shard, number } = commit.proposal.configuration;
+        self.source.shard == shard && [number, SALVAGE_NUMBER].contains(&self.source.number)
     }
 
     /// False for a demanded seal, whose member had no offers to deal to.

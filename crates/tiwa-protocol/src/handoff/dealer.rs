@@ -15,11 +15,12 @@ use super::{
     context::{Context, RetryTimer, StepResult, ignore_unless},
     contribution::{CommitTable, MAX_DEALT_SHARINGS, SharingId},
     durable::{RecordScan, Row, Tenure, load_member_index, load_seated_id},
+    salvage::SALVAGE_NUMBER,
     shard::Shard,
 };
 use crate::{
     directory::PeerId,
-    placement::{Configuration, QUORUM},
+    placement::{Configuration, ConfigurationId, QUORUM},
     release::{Evidence, list_evidence},
     time::MonotonicTime,
 };
@@ -100,8 +101,16 @@ impl Shard {
                 sources.push(self.active.id.number);
             }
             let build = |number| self.build_contribution(context, number, offers);
-            self.dealer.cache =
-                Some((offers_hash, sources.into_iter().filter_map(build).collect()));
+            let mut contributions: Vec<_> = sources.into_iter().filter_map(build).collect();
+            if let Some((number, _)) = self.load_salvageable_manifest(context) {
+                contributions.extend(self.deal_configuration(
+                    context,
+                    number,
+                    SALVAGE_NUMBER,
+                    offers,
+                ));
+            }
+            self.dealer.cache = Some((offers_hash, contributions));
             self.dealer.resend_times.clear();
         }
         let resend_at = self.dealer.resend_times.entry(coordinator).or_default();
@@ -121,6 +130,17 @@ impl Shard {
         number: u64,
         offers: &BTreeMap<MemberIndex, Offer>,
     ) -> Option<Contribution> {
+        self.deal_configuration(context, number, number, offers)
+    }
+
+    /// Deals the rows of configuration `number`, in a seal that names `seal_number`.
+    fn deal_configuration(
+        &self,
+        context: &mut Context,
+        number: u64,
+        seal_number: u64,
+        offers: &BTreeMap<MemberIndex, Offer>,
+    ) -> Option<Contribution> {
         let source = self.get_configuration_id(number);
         let tenure: Option<Tenure> = Row::Tenure.load(context.store, source).ok().flatten();
         let seat = self.active.find_member_index(context.peer_id);
@@ -138,7 +158,7 @@ impl Shard {
             subshares.push(parts);
         }
         let (mut recipients, mut ciphertexts) = (BTreeMap::new(), BTreeMap::new());
-        let seated_id = if source == self.active.id {
+        let seated_id = if source == self.active.id || seal_number == SALVAGE_NUMBER {
             context.peer_id
         } else {
             load_seated_id(context, source)
@@ -158,11 +178,19 @@ impl Shard {
         }
         let commits = scan.list_new_commits();
         let (evidence, evidence_completeness) = list_evidence(context.store, source, &scan.states);
+        let is_intact = tenure.is_some() && scan.error.is_none() && evidence_completeness.is_ok();
+        let is_continuous = tenure.is_some_and(|tenure| tenure.is_sealed_continuously);
+        let is_outdated =
+            !is_continuous && Row::Outdated.load::<bool>(context.store, source) != Ok(None);
         let seal = Seal {
-            source,
+            source: self.get_configuration_id(seal_number),
             dealer,
-            is_complete: tenure.is_some() && scan.error.is_none() && evidence_completeness.is_ok(),
-            is_continuous: tenure.is_some_and(|tenure| tenure.is_sealed_continuously),
+            is_complete: is_intact && !is_outdated,
+            is_continuous,
+            is_uninstalled: scan.error.is_none()
+                && scan.states.is_empty()
+                && self.is_uninstalled(context, source),
+            is_outdated: is_intact && is_outdated,
             commit_hashes: commits.iter().map(Seal::hash_item).collect(),
             evidence_hashes: evidence.iter().map(Evidence::compute_hash).collect(),
             sharing_hashes,
@@ -171,6 +199,18 @@ impl Shard {
         };
         let signed = seal.sign(context.directory.network_id(), &context.shared.identity_key);
         Some(Contribution { signed, commits, evidence, commitments, ciphertexts })
+    }
+
+    /// The tenure of an earlier configuration shows that the store was neither wiped nor recovered.
+    fn is_uninstalled(&self, context: &mut Context, source: ConfigurationId) -> bool {
+        let mut has_tenure = |number| {
+            let tenure =
+                Row::Tenure.load::<Tenure>(context.store, self.get_configuration_id(number));
+            tenure.ok().map(|tenure| tenure.is_some())
+        };
+        has_tenure(source.number) == Some(false)
+            && self.held.range(..source.number).any(|&number| has_tenure(number) == Some(true))
+            && load_member_index(context.store, source).is_none()
     }
 }
 

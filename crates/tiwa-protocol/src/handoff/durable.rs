@@ -41,6 +41,8 @@ pub(super) enum Row {
     /// The [`PeerId`] that was seated, if 5 members have stated that it differs from the present one.
     /// A false ID would select another dealer's key, which a complaint can reveal.
     SeatedId,
+    /// Always `true`. The configuration's other rows come from an old copy of the store.
+    Outdated,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -113,6 +115,16 @@ pub fn mark_recovered_configuration(store: &mut dyn RecordStore, configuration: 
     if has_manifest {
         Row::Recovered.save(store, configuration, &true);
     }
+}
+
+/// Keeps every stored configuration from yielding a complete seal, unless the copy has its seal.
+pub(super) fn mark_outdated_configurations(store: &mut dyn RecordStore) -> Result<(), StoreError> {
+    for configuration in store.list_configurations() {
+        if Row::Outdated.load(store, configuration) != Ok(Some(true)) {
+            Row::Outdated.save(store, configuration, &true);
+        }
+    }
+    store.sync()
 }
 
 /// Returns this peer's index in an installed configuration.

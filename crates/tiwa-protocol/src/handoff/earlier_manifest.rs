@@ -31,7 +31,7 @@ pub(super) struct EarlierManifestSearch {
 }
 
 /// Returns the manifest that this peer has installed for `configuration`.
-fn load_installed_manifest(
+pub(super) fn load_installed_manifest(
     store: &mut dyn RecordStore,
     configuration: ConfigurationId,
 ) -> Option<Manifest> {

@@ -12,6 +12,7 @@ use tiwa_crypto::{encoding::decode, keys::RecordId, signature::SigningKey};
 use super::{
     Envelope, LossReport, MAX_PEER_MESSAGE_BYTES, Message,
     context::{Context, SharedState, StepResult, UNANNOUNCED_INCARNATION, ignore_unless},
+    durable::mark_outdated_configurations,
     pacing::schedule_handoffs,
     shard::Shard,
 };
@@ -101,6 +102,7 @@ impl ShardHost {
             faulty_dealers: BTreeSet::new(),
             is_backlogged: false,
             has_rejoined: false,
+            is_outdated: false,
             missing_seals: Vec::new(),
             free_coordinator_slots: MAX_CONCURRENT_COORDINATORS,
             free_seal_slots: MAX_CONCURRENT_SEALS,
@@ -190,6 +192,12 @@ impl ShardHost {
             }
             let has_rollback = context.shared.has_rejoined
                 || context.directory.iter_outages().any(|outage| outage.is_rollback);
+            if context.shared.is_outdated
+                && previous.is_none_or(|(_, incarnation)| incarnation == UNANNOUNCED_INCARNATION)
+            {
+                let result = mark_outdated_configurations(context.store).map_err(Into::into);
+                context.record_error(result);
+            }
             for shard in shards.values_mut() {
                 if has_rollback && incarnation != UNANNOUNCED_INCARNATION && previous != identity {
                     let result = shard.erase_foreign_configurations(context);
@@ -282,6 +290,12 @@ impl ShardHost {
     /// of another branch of the log.
     pub fn set_rejoined(&mut self, has_rejoined: bool) {
         self.shared.has_rejoined = has_rejoined;
+    }
+
+    /// States, before the first epoch with an incarnation, whether the store is an old copy, which
+    /// may lack what the peer has acknowledged.
+    pub fn set_outdated(&mut self, is_outdated: bool) {
+        self.shared.is_outdated = is_outdated;
     }
 
     /// States whether messages from peers have been queued for over a second. While they are, the

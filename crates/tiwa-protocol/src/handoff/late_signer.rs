@@ -118,8 +118,9 @@ fn load_uninstalled_proposals(
     let (mut keys, completeness) = store.list_configuration(configuration);
     completeness?;
     // `Shard::install_manifest` gives a recovered configuration no tenure.
-    let neutral_keys = [Row::CopiedFragments, Row::Recovered, Row::CleanStops, Row::SeatedId]
-        .map(|row| row.get_key(configuration));
+    let neutral_keys =
+        [Row::CopiedFragments, Row::Recovered, Row::CleanStops, Row::SeatedId, Row::Outdated]
+            .map(|row| row.get_key(configuration));
     keys.retain(|key| !neutral_keys.contains(key));
     let mut proposals = Vec::new();
     for key in keys.iter().filter(|key| key.is_metadata()) {

@@ -5,13 +5,17 @@ use std::{sync::Arc, time::Duration};
 use super::{
     Manifest,
     context::{Context, StepResult},
+    dealer::DealerState,
     earlier_manifest::EarlierManifestSearch,
+    salvage::SalvageSearch,
     shard::Shard,
 };
 use crate::time::MonotonicTime;
 
 /// Every remaining member is asked for an abandoned configuration's manifest within this time.
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// The holders of another configuration send its manifest 4 times within this time.
+const SALVAGE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// What a member reports about the records that its configuration cannot serve.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,11 +32,14 @@ pub struct LossReport {
 pub(super) struct LossState {
     /// When the directory first showed the active configuration as abandoned or rolled back.
     noticed_at: Option<MonotonicTime>,
+    /// When it first showed the configuration as abandoned, which can follow a rollback.
+    abandoned_at: Option<MonotonicTime>,
     /// Whether the directory has shown a restore during the active configuration.
     is_restored: bool,
     /// Whether the shard's base is a substitute for a manifest that no member supplied.
     pub has_substitute_base: bool,
     pub earlier_manifest_search: EarlierManifestSearch,
+    pub salvage_search: SalvageSearch,
     pub report: LossReport,
 }
 
@@ -43,6 +50,11 @@ impl Shard {
             // The directory refuses earlier proposals.
             (self.loss.is_restored, self.coordinator) = (true, None);
             self.is_handoff_requested = true;
+        }
+        if context.directory.is_abandoned(self.active.id) && self.loss.abandoned_at.is_none() {
+            (self.loss.abandoned_at, self.coordinator) = (Some(context.now), None);
+            // The contributions for the same offers now include a salvaged configuration.
+            self.dealer = DealerState::default();
         }
         let is_rolled_back = context.directory.is_rolled_back(self.active.id.shard);
         if self.loss.noticed_at.is_some()
@@ -57,6 +69,12 @@ impl Shard {
             return self.seal_configuration(context).and(loaded);
         }
         Ok(())
+    }
+
+    /// Whether the active configuration is abandoned, and holders of another may not yet be known.
+    pub fn is_awaiting_salvage(&self, context: &Context) -> bool {
+        context.directory.is_abandoned(self.active.id)
+            && self.loss.abandoned_at.is_none_or(|time| context.now < time + SALVAGE_TIMEOUT)
     }
 
     /// Continues without the manifest of an abandoned configuration. Returns whether it does.

@@ -17,7 +17,10 @@ use super::{
     Complaint, Dependency, Seal,
     context::Context,
     contribution::{CommitTable, SharingId},
-    sharing_selection::{DealtSharing, Selection, index_holders, select_sharings},
+    salvage::{SALVAGE_NUMBER, Salvage},
+    sharing_selection::{
+        DealtSharing, Selection, add_salvaged_sharing, index_holders, select_sharings,
+    },
 };
 use crate::{
     directory::{PeerId, PeerStatus},
@@ -40,6 +43,9 @@ pub struct Manifest {
     /// sharings, and the latest closed one, by number.
     pub(super) unresolved: BTreeMap<u64, SealedConfiguration>,
     pub(super) releases: ReleaseManifest,
+    /// A further source for the merge of an abandoned configuration. It is neither stored nor hashed.
+    #[serde(skip)]
+    pub(super) salvage: Option<Salvage>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -75,7 +81,8 @@ pub(super) struct MergePlan {
     /// In record ID order.
     pub reshares: Vec<Reshare>,
     pub weights: BTreeMap<[MemberIndex; THRESHOLD], DealerWeights>,
-    /// Whether a carried version has under 5 dealers, and so has its fallback.
+    /// Whether a carried version has under 5 dealers, and so has its fallback, or an active member
+    /// of a salvaged configuration has not dealt.
     pub lacks_fallback_dealers: bool,
 }
 
@@ -89,6 +96,12 @@ pub(super) struct Reshare {
 }
 
 impl Sharing {
+    /// Orders the versions of one record.
+    pub fn get_rank(&self) -> (u64, Version) {
+        let proposal = &self.version.commit.proposal;
+        (proposal.configuration.number, proposal.version())
+    }
+
     pub fn has_proposal_of(&self, version: &CarriedVersion) -> bool {
         self.version.commit.proposal == version.commit.proposal
     }
@@ -155,6 +168,7 @@ impl Manifest {
             records: BTreeMap::new(),
             unresolved: BTreeMap::new(),
             releases: ReleaseManifest::default(),
+            salvage: None,
         }
     }
 
@@ -176,7 +190,7 @@ impl Manifest {
             Some((record_id, ManifestEntry { surviving: None, earlier_sharing }))
         });
         let unresolved = [(source, sealed)].into();
-        Self { configuration, records: records.collect(), unresolved, releases: self.releases }
+        Self { configuration, records: records.collect(), unresolved, ..self }
     }
 
     pub(super) fn compute_hash(&self) -> Digest {
@@ -186,10 +200,15 @@ impl Manifest {
     /// Iterates over the configurations whose members seal and deal in the next handoff.
     pub(super) fn iter_sources(&self) -> impl Iterator<Item = &Configuration> {
         let earlier = self.unresolved.values().filter(|sealed| sealed.is_source());
-        earlier.map(|sealed| &sealed.configuration).chain([&self.configuration])
+        let sources = earlier.map(|sealed| &sealed.configuration).chain([&self.configuration]);
+        sources.chain(self.get_salvage_source())
     }
 
-    /// As [`Self::iter_sources`], without those that only have fallbacks.
+    pub(super) fn get_salvage_source(&self) -> Option<&Configuration> {
+        self.salvage.as_ref().map(|salvage| &salvage.configuration)
+    }
+
+    /// As [`Self::iter_sources`], without a salvaged one and those that only have fallbacks.
     pub(super) fn iter_required_sources(&self) -> impl Iterator<Item = &Configuration> {
         let earlier = self.iter_earlier_sources().map(|(_, sealed)| &sealed.configuration);
         earlier.chain([&self.configuration])
@@ -284,9 +303,14 @@ impl Manifest {
         self.unresolved.get(&number).is_some_and(SealedConfiguration::is_decided)
     }
 
-    /// Whether `seals` has 7 complete seals of this configuration, or 5 and a seal of every
+    /// Whether `seals` has 7 complete seals of this configuration, or 5 that count and a seal of every
     /// unremoved member. An abandoned configuration does not need the 5.
-    fn has_enough_seals(&self, context: &Context, seals: &[&Seal]) -> bool {
+    fn has_enough_seals(
+        &self,
+        context: &Context,
+        seals: &[&Seal],
+        counts_uninstalled: bool,
+    ) -> bool {
         let seals = seals.iter().filter(|seal| seal.source == self.configuration.id);
         let is_accounted_for = |index| {
             context.get_peer_status(self.configuration.get_seat(index).peer_id)
@@ -295,11 +319,18 @@ impl Manifest {
         };
         let complete_count = seals.clone().filter(|seal| seal.is_complete).count();
         let continuous = seals.clone().filter(|seal| seal.is_complete && seal.is_continuous);
-        // A further seal could keep a restored configuration from being closed.
-        if context.directory.is_restored(self.configuration.id.shard)
-            && continuous.count() < MIN_CONTINUOUS_SEALS
-            && !MemberIndex::ALL.into_iter().all(is_accounted_for)
-        {
+        let has_continuous_seals = continuous.count() >= MIN_CONTINUOUS_SEALS;
+        let is_restored = context.directory.is_restored(self.configuration.id.shard);
+        // The restarted members may have old stores, which a running member's seal would show. After
+        // a recorded restore, any further seal could keep the configuration from being closed.
+        let is_awaited = |index| {
+            let seat = self.configuration.get_seat(index);
+            let is_running = context.directory.get_peer(seat.peer_id).is_some_and(|peer| {
+                peer.status == PeerStatus::Active && peer.incarnation == seat.incarnation
+            });
+            (is_running || is_restored) && !is_accounted_for(index)
+        };
+        if !has_continuous_seals && MemberIndex::ALL.into_iter().any(is_awaited) {
             return false;
         }
         if context.directory.is_abandoned(self.configuration.id) {
@@ -310,8 +341,17 @@ impl Manifest {
                 || MemberIndex::ALL.into_iter().all(is_accounted_for))
                 && (!needs_manifest || self.is_activated(context));
         }
+        // Old stores never make a merge trusted. One from before the activation looks uninstalled.
+        let is_closing =
+            is_restored || context.directory.is_rolled_back(self.configuration.id.shard);
+        let is_counted = |seal: &Seal| {
+            seal.is_complete
+                || (seal.is_uninstalled && counts_uninstalled && has_continuous_seals)
+                || (seal.is_outdated && (has_continuous_seals || is_closing))
+        };
+        let count = seals.clone().filter(|seal| is_counted(seal)).count();
         complete_count >= QUORUM
-            || (complete_count >= THRESHOLD && MemberIndex::ALL.into_iter().all(is_accounted_for))
+            || (count >= THRESHOLD && MemberIndex::ALL.into_iter().all(is_accounted_for))
     }
 
     fn is_activated(&self, context: &Context) -> bool {
@@ -331,7 +371,8 @@ impl Manifest {
     ) -> Option<MergePlan> {
         let seal_ids: BTreeSet<_> = seals.iter().map(|seal| seal.get_id()).collect();
         if seal_ids.len() < seals.len()
-            || !self.has_enough_seals(context, seals)
+            || !self.has_enough_seals(context, seals, true)
+            || self.salvage.as_ref().is_some_and(|salvage| !salvage.has_enough_seals(seals))
             || !seals.iter().all(|seal| commits.contains_commits(seal))
         {
             return None;
@@ -341,7 +382,7 @@ impl Manifest {
         let mut manifest = Self::new(target.clone());
         manifest.unresolved = self.tally_seals(seals, &accused);
         manifest.close_sources(context, self.configuration.id);
-        let candidates = self.list_candidates(seals, commits, &mut manifest.unresolved);
+        let mut candidates = self.list_candidates(seals, commits, &mut manifest.unresolved);
         let get_effect = |ballot: &Ballot| {
             let newest = candidates.get(&ballot.record_id).and_then(|sharings| sharings.first());
             let is_overwritten = newest.is_some_and(|newest| {
@@ -380,6 +421,16 @@ impl Manifest {
         });
         let (mut reshares, mut weights) = (Vec::new(), BTreeMap::new());
         let (mut awaited_sources, mut lacks_fallback_dealers) = (BTreeSet::new(), false);
+        if let Some(salvage) = &self.salvage {
+            lacks_fallback_dealers = salvage.lacks_dealer(context, seals);
+            let number = self.configuration.id.number;
+            let is_closed = manifest.unresolved[&number].is_closed();
+            for (record_id, salvaged) in salvage.list_candidates(seals, commits, number) {
+                let sharings = candidates.entry(record_id).or_default();
+                add_salvaged_sharing(sharings, salvaged, &holders, is_closed);
+            }
+            candidates.retain(|_, sharings| !sharings.is_empty());
+        }
         let fallback_sources: BTreeSet<_> = (self.unresolved.iter())
             .filter(|(_, sealed)| sealed.is_source() && !sealed.is_awaited())
             .map(|(&number, _)| number)
@@ -407,6 +458,15 @@ impl Manifest {
                 let source = sharing.source;
                 reshares.push(Reshare { record_id, source, sharing_id, dealers, positions });
             }
+        }
+        // Uninstalled stores may be restored ones, with the last shares of a record in a configuration
+        // that only an abandonment can salvage. An activation would erase those.
+        let is_dropped = |(record_id, entry): (&RecordId, &ManifestEntry)| {
+            entry.surviving.is_some()
+                && manifest.records.get(record_id).is_none_or(|it| it.surviving.is_none())
+        };
+        if !self.has_enough_seals(context, seals, false) && self.records.iter().any(is_dropped) {
+            return None;
         }
         let is_abandoned = context.directory.is_abandoned(self.configuration.id);
         manifest.resolve_sources(is_abandoned, awaited_sources);
@@ -509,7 +569,8 @@ impl Manifest {
             (source.id.number, sealed)
         };
         let mut unresolved = self.unresolved.clone();
-        unresolved.extend(self.iter_sources().map(tally_source));
+        let sources = self.iter_sources().filter(|source| source.id.number != SALVAGE_NUMBER);
+        unresolved.extend(sources.map(tally_source));
         unresolved
     }
 
@@ -551,7 +612,9 @@ impl Manifest {
         }
         let hashes: BTreeSet<_> = seals
             .iter()
-            .filter(|seal| !self.is_decided(seal.source.number))
+            .filter(|seal| {
+                seal.source.number != SALVAGE_NUMBER && !self.is_decided(seal.source.number)
+            })
             .flat_map(|seal| {
                 let source = sources.get_mut(&seal.source.number).expect("the seal is verified");
                 self.list_admissible_commits(seal, commits, source)
@@ -569,10 +632,7 @@ impl Manifest {
             });
         }
         for sharings in candidates.values_mut() {
-            sharings.sort_by_key(|sharing| {
-                let proposal = &sharing.version.commit.proposal;
-                Reverse((proposal.configuration.number, proposal.version()))
-            });
+            sharings.sort_by_key(|sharing| Reverse(sharing.get_rank()));
         }
         candidates
     }

@@ -136,6 +136,9 @@ pub enum Message {
     GetEarlierManifest,
     /// The latest manifest of an earlier configuration that the sender has installed.
     EarlierManifest(Box<Manifest>),
+    /// To the new members of an abandoned shard: the manifest of another configuration, which the
+    /// sender can deal.
+    SalvageManifest(Box<Manifest>),
 }
 
 /// A new member's ephemeral keys for one handoff.

@@ -28,6 +28,7 @@ mod repair_history;
 mod repair_task;
 mod restart_history;
 mod retirement;
+mod salvage;
 mod seal_demand;
 mod shard;
 mod sharing_selection;

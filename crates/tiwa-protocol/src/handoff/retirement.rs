@@ -16,6 +16,7 @@ use super::{
     context::{Context, RetryTimer, StepError, StepResult, UNANNOUNCED_INCARNATION},
     durable::{RecordScan, Row, load_ledger, load_member_index, load_seated_id},
     fragment_retention::{FragmentReports, FragmentSet},
+    salvage::SALVAGE_NUMBER,
     shard::Shard,
 };
 use crate::{
@@ -57,6 +58,16 @@ struct SupersededConfiguration {
     retained_fragments: FragmentSet,
 }
 
+impl MemberStatus {
+    /// An abandonment may need another branch's configuration while any earlier member is awaited.
+    fn get_dependency(&self, number: u64) -> Option<&Dependency> {
+        match number {
+            SALVAGE_NUMBER if !self.unresolved.is_empty() => Some(&Dependency::All),
+            _ => self.unresolved.get(&number),
+        }
+    }
+}
+
 impl Retirement {
     pub fn set_manifest(&mut self, manifest: &Manifest, has_carried_shares: bool) {
         self.unresolved = Some(manifest.list_dependencies());
@@ -83,8 +94,12 @@ impl Retirement {
 impl Shard {
     /// Erases the configurations that this peer installed on another branch of the log, whose
     /// numbers this branch uses for others. It must precede any other step of an announced process.
+    ///
+    /// The latest one may have the only shares of records that both branches held, so it stays as
+    /// [`SALVAGE_NUMBER`].
     pub fn erase_foreign_configurations(&mut self, context: &mut Context) -> StepResult {
-        for number in Vec::from_iter(self.held.range(self.active.id.number..).copied()) {
+        let mut foreign_numbers = Vec::new();
+        for &number in self.held.range(self.active.id.number..SALVAGE_NUMBER) {
             let id = self.get_configuration_id(number);
             let mut has_row =
                 |row: Row| context.store.get_record(&row.get_key(id)).map(|it| it.is_some());
@@ -95,10 +110,25 @@ impl Shard {
                     )
                 })?;
             if !is_active && has_row(Row::Tenure)? {
-                self.erase_records(context, number, &BTreeSet::new())?;
+                foreign_numbers.push(number);
             }
         }
+        if let Some(&latest_number) = foreign_numbers.last() {
+            if self.held.contains(&SALVAGE_NUMBER) {
+                self.erase_records(context, SALVAGE_NUMBER, &BTreeSet::new())?;
+            }
+            self.copy_foreign_configuration(context, latest_number)?;
+        }
+        for number in foreign_numbers {
+            self.erase_records(context, number, &BTreeSet::new())?;
+        }
         Ok(())
+    }
+
+    /// Lists the held configurations that the active members' reports release, in ascending order.
+    pub fn list_superseded_numbers(&self) -> Vec<u64> {
+        let earlier = self.held.range(..self.active.id.number);
+        earlier.chain(self.held.get(&SALVAGE_NUMBER)).copied().collect()
     }
 
     pub fn advance_retirement(&mut self, context: &mut Context) -> StepResult {
@@ -110,11 +140,12 @@ impl Shard {
                 .get_peer(context.peer_id)
                 .is_none_or(|peer| peer.role == Role::Guard)
         {
-            while let Some(&number) = self.held.range(self.active.id.number..).next() {
+            while let Some(&number) = self.held.range(self.active.id.number..SALVAGE_NUMBER).next()
+            {
                 self.erase_records(context, number, &BTreeSet::new())?;
             }
         }
-        for &number in self.held.range(..self.active.id.number) {
+        for number in self.list_superseded_numbers() {
             self.retirement.superseded.entry(number).or_insert(SupersededConfiguration {
                 superseded_at: self.created_at,
                 reports: BTreeMap::new(),
@@ -178,7 +209,7 @@ impl Shard {
         self.retirement.fragment_reports.insert(member_index, &status)?;
         let mut confirmed = Vec::new();
         for (&number, superseded) in &mut self.retirement.superseded {
-            let hash = hash_value("tiwa/1/dependency", &status.unresolved.get(&number));
+            let hash = hash_value("tiwa/1/dependency", &status.get_dependency(number));
             superseded.reports.insert(from, (hash, status.is_complete));
             let has_confirmed = |id: &PeerId| superseded.reports.get(id) == Some(&(hash, true));
             let is_unanimous = members
@@ -202,7 +233,7 @@ impl Shard {
             {
                 continue;
             }
-            match status.unresolved.get(&number) {
+            match status.get_dependency(number) {
                 None => self.erase_records(context, number, &BTreeSet::new())?,
                 Some(Dependency::Records(tags)) => self.erase_records(context, number, tags)?,
                 Some(Dependency::All) => {}

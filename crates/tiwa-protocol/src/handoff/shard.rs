@@ -34,7 +34,7 @@ use super::{
 use crate::{
     directory::PeerId,
     placement::{
-        Configuration, ConfigurationId, MAX_SKIPPED_PEERS, QUORUM, ShardId,
+        Configuration, ConfigurationId, QUORUM, Seat, ShardId, compute_skip_limit,
         compute_target_configuration,
     },
     register::{MAX_RECORDS_PER_SHARD, RecordKey, RecordState},
@@ -191,6 +191,7 @@ impl Shard {
 
     pub fn handle_timeout(&mut self, context: &mut Context) -> StepResult {
         self.handle_loss(context)?;
+        self.advance_salvage(context);
         self.update_due_time(context);
         self.advance_probes(context);
         self.advance_signer(context)?;
@@ -212,7 +213,7 @@ impl Shard {
         let is_probe = matches!(message, Message::Probe | Message::ProbeReply);
         ignore_unless(
             (is_repair || is_probe || active == self.active.id)
-                && skipped.len() <= MAX_SKIPPED_PEERS,
+                && skipped.len() <= compute_skip_limit(skipped),
         )?;
         let target = compute_target_configuration(context.directory, active.shard, skipped);
         let is_old_member = self.active.find_member_index(from).is_some();
@@ -252,6 +253,9 @@ impl Shard {
             }
             Message::EarlierManifest(manifest) if is_old_member => {
                 self.handle_earlier_manifest(from, manifest)
+            }
+            Message::SalvageManifest(manifest) => {
+                self.handle_salvage_manifest(context, from, *manifest)?
             }
             Message::Probe => self.handle_probe(context, from),
             Message::ProbeReply => self.handle_probe_reply(from, context.now),
@@ -336,7 +340,7 @@ impl Shard {
             loss,
             sealed_at: self.sealed_at,
             last_seal_duration: self.last_seal_duration,
-            unerased_count: self.held.range(..self.active.id.number).count(),
+            unerased_count: self.list_superseded_numbers().len(),
         }
     }
 
@@ -354,11 +358,20 @@ impl Shard {
     pub fn is_handoff_allowed(&self, now: MonotonicTime) -> bool {
         let restart_count =
             self.restart_history.count_repeated_restarts(&self.active, &self.target);
+        // A restarted member does not know the others' serving period, so it can seal early.
+        let is_idle = |(old, new): &(&Seat, &Seat)| {
+            old != new
+                || (self.requesters.contains(&old.peer_id)
+                    && (restart_count > Some(0)
+                        || self.restart_history.contains_member(old.peer_id)))
+        };
+        let idle_count = self.active.seats.iter().zip(&self.target.seats).filter(is_idle).count();
         // Only a sealed member makes an early request, and 3 of them leave no quorum for clients.
         // With under 8 serving members, a write would not survive 2 failures and a departure.
         self.sealed_at.is_some()
             || self.requesters.len() > SHARE_COUNT - QUORUM
-            || restart_count.is_none_or(|it| it > 0 && self.live_member_count <= QUORUM + it)
+            || restart_count.is_none()
+            || (idle_count > 0 && self.live_member_count <= QUORUM + idle_count)
             || now >= self.created_at + self.serving_period
     }
 

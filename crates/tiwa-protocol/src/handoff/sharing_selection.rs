@@ -1,6 +1,9 @@
 //! Selects the sharing of one record that a handoff reshares, and the one that its manifest keeps.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use tiwa_crypto::{
     hash::Digest,
@@ -94,6 +97,25 @@ pub(super) fn select_sharings<'a>(
         ),
     };
     Selection { surviving, earlier: Some(pending.sharing), is_awaited }
+}
+
+/// Adds the first recoverable one of `salvaged` to one record's `candidates`, if none of those is
+/// recoverable. Unless `is_closed`, the shard's own seals show the record's latest version, and no
+/// other may outrank it.
+pub(super) fn add_salvaged_sharing(
+    candidates: &mut Vec<Sharing>,
+    salvaged: Vec<Sharing>,
+    holders: &HolderIndex,
+    is_closed: bool,
+) {
+    let is_recoverable = |sharing: &Sharing| DealtSharing::new(sharing, holders).is_recoverable();
+    if candidates.iter().any(is_recoverable) {
+        return;
+    }
+    let max_rank = candidates.first().map(Sharing::get_rank);
+    let is_admissible = |sharing: &Sharing| is_closed || Some(sharing.get_rank()) <= max_rank;
+    candidates.extend(salvaged.into_iter().filter(is_admissible).find(is_recoverable));
+    candidates.sort_by_key(|sharing| Reverse(sharing.get_rank()));
 }
 
 pub(super) fn index_holders(

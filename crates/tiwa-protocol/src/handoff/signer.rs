@@ -18,7 +18,7 @@ use super::{
     confirmation::{AcceptedProposal, TAKEOVER_TIMEOUT},
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     contribution::CommitTable,
-    coordinator::COPY_TIMEOUT,
+    coordinator::COPY_PROBE_TIMEOUT,
     durable::{Row, StoredManifest},
     forwarding::Forwarding,
     manifest::MergePlan,
@@ -122,9 +122,10 @@ impl Shard {
                 return Ok(());
             }
         }
-        if !self.repair.is_idle() && !self.repair.is_urgent {
+        if (!self.repair.is_idle() && !self.repair.is_urgent) || self.is_awaiting_salvage(context) {
             return Ok(());
         }
+        self.select_salvage(context);
         let network_id = context.directory.network_id();
         if let Some(base) =
             self.base.as_ref().filter(|_| !self.signer.waiting_coordinators.is_empty())
@@ -438,7 +439,7 @@ impl Shard {
     pub fn is_copy_overdue(&self, context: &Context) -> bool {
         self.active.find_member_index(context.peer_id).is_none()
             && !self.repair.is_idle()
-            && self.signer.copy_started_at.is_some_and(|at| context.now >= at + COPY_TIMEOUT / 2)
+            && self.signer.copy_started_at.is_some_and(|at| context.now >= at + COPY_PROBE_TIMEOUT)
     }
 
     /// A member that has served the active configuration already has its fragments.

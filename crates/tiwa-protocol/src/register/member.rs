@@ -229,8 +229,8 @@ impl Member {
                 self.handle_status_query(&record, now)
             }
             Request::Attest(_) => Ok(self.attest_record(&record)),
-            Request::MissedWrite { commit, members } => {
-                Ok(self.handle_missed_write(&record, &commit, &members))
+            Request::MissedWrite { commit, members, is_provisional } => {
+                Ok(self.handle_missed_write(&record, commit, members, is_provisional))
             }
             Request::Admitted(..) | Request::Issue(_) => Err(Refusal::Malformed),
             Request::CheckIn { check_in, extension_ms } => {

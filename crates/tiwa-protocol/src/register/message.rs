@@ -112,6 +112,8 @@ pub enum Request {
         commit: Commit,
         /// At most 2 members.
         members: BTreeSet<MemberIndex>,
+        /// Whether the writer is still trying to reach them. The holder then waits for a final report.
+        is_provisional: bool,
     },
 }
 
@@ -189,6 +191,18 @@ pub enum ReplyBody {
         /// No handoff after this configuration has dropped a marker with a higher version.
         unreclaimed_since: u64,
     },
+}
+
+impl Reply {
+    /// Whether the reply says that its member does not serve the `expected` configuration.
+    pub fn indicates_handoff(&self, expected: ConfigurationId) -> bool {
+        match self {
+            Self::Served { configuration, .. } => {
+                configuration.shard == expected.shard && *configuration != expected
+            }
+            Self::Refused(refusal) => *refusal == Refusal::NotServing,
+        }
+    }
 }
 
 /// Why a member did not act on a request.

@@ -15,8 +15,20 @@ use crate::placement::{QUORUM, ShardId};
 pub(crate) struct RepairHints {
     /// The commits that each other member has not acknowledged to their writers.
     pub missed_commits: BTreeMap<MemberIndex, BTreeMap<RecordId, Commit>>,
+    /// For each record, a saved commit and the members that its writer has yet to reach. `None`
+    /// withdraws an earlier report.
+    pub provisional_reports: BTreeMap<RecordId, Option<(Commit, Vec<MemberIndex>)>>,
     /// The records of which this member could not read a piece.
     pub damaged_records: BTreeSet<RecordId>,
+}
+
+impl RepairHints {
+    pub fn add_missed_commit(&mut self, commit: &Commit, members: &[MemberIndex]) {
+        for &member_index in members {
+            let commits = self.missed_commits.entry(member_index).or_default();
+            commits.insert(commit.proposal.record_id(), commit.clone());
+        }
+    }
 }
 
 impl Member {
@@ -28,16 +40,20 @@ impl Member {
     pub(super) fn handle_missed_write(
         &mut self,
         record: &OpenRecord,
-        commit: &Commit,
-        members: &BTreeSet<MemberIndex>,
+        commit: Commit,
+        members: BTreeSet<MemberIndex>,
+        is_provisional: bool,
     ) -> ReplyBody {
-        if record.state.get_highest_commit().as_ref() == Some(commit)
+        if record.state.get_highest_commit().as_ref() == Some(&commit)
             && let Some(seat) = self.seats.get_mut(&record.key.configuration.shard)
         {
-            for &member_index in members.iter().take(SHARE_COUNT - QUORUM) {
-                let commits = seat.repair_hints.missed_commits.entry(member_index).or_default();
-                commits.insert(record.key.record_id, commit.clone());
+            let members = Vec::from_iter(members.into_iter().take(SHARE_COUNT - QUORUM));
+            let hints = &mut seat.repair_hints;
+            if !is_provisional {
+                hints.add_missed_commit(&commit, &members);
             }
+            let report = is_provisional.then_some((commit, members));
+            hints.provisional_reports.insert(record.key.record_id, report);
         }
         ReplyBody::Committed(None)
     }

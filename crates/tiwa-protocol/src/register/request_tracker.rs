@@ -54,7 +54,9 @@ pub(crate) enum TaskKind {
     Read,
     Store,
     Commit,
-    MissedWrite,
+    MissedWrite {
+        is_provisional: bool,
+    },
     /// The value is the index of the attempt.
     CheckIn(u8),
 }
@@ -272,14 +274,8 @@ impl RequestTracker {
             RequestEvent::Reply(message) => Some(decode::<Reply>(message)),
             RequestEvent::Overdue | RequestEvent::Failed | RequestEvent::Overloaded => None,
         };
-        let is_handing_off = match &reply {
-            Some(Ok(Reply::Refused(refusal))) => *refusal == Refusal::NotServing,
-            Some(Ok(Reply::Served { configuration, .. })) => {
-                configuration.shard == self.configuration.id.shard
-                    && *configuration != self.configuration.id
-            }
-            _ => false,
-        };
+        let is_handing_off =
+            matches!(&reply, Some(Ok(reply)) if reply.indicates_handoff(self.configuration.id));
         let result = match reply {
             _ if is_handing_off => {
                 state.in_flight.take_if(|latest| *latest == request_id)?;

@@ -95,6 +95,8 @@ pub struct WriteOperation {
     receipts: BTreeMap<MemberIndex, Receipt>,
     /// The members to which the driver sends no request.
     substituted_members: Vec<PeerId>,
+    /// The signers that get the reports of missed members. Empty while there is none.
+    report_recipients: Vec<MemberIndex>,
     firing_query: FiringQuery,
     phase: Phase,
     result: Option<Result<WriteOutcome, OperationError>>,
@@ -237,6 +239,7 @@ impl WriteOperation {
             is_commit_deferred: false,
             receipts: BTreeMap::new(),
             substituted_members: Vec::new(),
+            report_recipients: Vec::new(),
             firing_query: FiringQuery::default(),
             phase: Phase::Saving,
             result: None,
@@ -383,7 +386,7 @@ impl WriteOperation {
                 self.add_receipt(task.member_index, receipt)?
             }
             (_, ReplyBody::Incomplete | ReplyBody::Fired { .. })
-            | (TaskKind::MissedWrite, _)
+            | (TaskKind::MissedWrite { .. }, _)
             | (TaskKind::Read, ReplyBody::ReleaseStatus { .. })
             | (TaskKind::Commit, ReplyBody::Committed(None) | ReplyBody::Conflict(_)) => {}
             _ => return Err(FaultKind::MalformedReply),
@@ -559,16 +562,19 @@ impl WriteOperation {
                 });
             }
         }
+        if matches!(self.phase, Phase::Completing { .. })
+            && self.report_recipients.is_empty()
+            && !self.list_missed_members().is_empty()
+        {
+            self.report_recipients.extend(self.receipts.keys().take(REPORT_RECIPIENT_COUNT));
+        }
         if matches!(self.phase, Phase::Completing { until } if until <= now || undecided_count == 0)
         {
             self.phase = Phase::Reporting { until: now + REPORT_TIMEOUT };
         }
         if let Phase::Reporting { until } = self.phase {
             let is_completed = |task| self.tracker.get_status(task) == TaskStatus::Completed;
-            if until <= now
-                || self.list_missed_members().is_empty()
-                || self.list_report_tasks().iter().all(is_completed)
-            {
+            if until <= now || self.list_report_tasks(false).iter().all(is_completed) {
                 self.phase = Phase::Ended;
             }
         }
@@ -586,17 +592,17 @@ impl WriteOperation {
         MemberIndex::ALL.into_iter().filter(is_missed).collect()
     }
 
-    fn list_report_tasks(&self) -> Vec<Task> {
-        let signers = self.receipts.keys().take(REPORT_RECIPIENT_COUNT);
-        signers
-            .map(|&index| Task { kind: TaskKind::MissedWrite, ..self.get_commit_task(index) })
-            .collect()
+    fn list_report_tasks(&self, is_provisional: bool) -> Vec<Task> {
+        let (kind, signers) = (TaskKind::MissedWrite { is_provisional }, &self.report_recipients);
+        signers.iter().map(|&index| Task { kind, ..self.get_commit_task(index) }).collect()
     }
 
-    fn send_reports(&mut self) {
+    /// The provisional report is sent at the save, because the writer may stop at any time after it.
+    fn send_reports(&mut self, is_provisional: bool) {
         let Some(SaveProof { commit, .. }) = self.get_proof() else { return };
-        let request = Request::MissedWrite { commit, members: self.list_missed_members() };
-        for task in self.list_report_tasks() {
+        let members = self.list_missed_members();
+        let request = Request::MissedWrite { commit, members, is_provisional };
+        for task in self.list_report_tasks(is_provisional) {
             self.tracker
                 .send_if_ready(task, || RequestTemplate::Complete(Box::new(request.clone())));
         }
@@ -666,8 +672,11 @@ impl Operation for WriteOperation {
             return Vec::new();
         }
         if matches!(self.phase, Phase::Reporting { .. }) {
-            self.send_reports();
+            self.send_reports(false);
             return self.tracker.take_requests();
+        }
+        if !self.report_recipients.is_empty() {
+            self.send_reports(true);
         }
         if self.phase == Phase::Saving {
             let version = self.version();

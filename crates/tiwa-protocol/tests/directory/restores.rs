@@ -130,3 +130,22 @@ fn rejoining_authority_is_not_bound_by_its_vote_on_another_branch() {
     assert!(is_vote_returned(false));
     assert!(!is_vote_returned(true));
 }
+
+#[test]
+fn peer_tells_an_old_copy_of_its_disk_from_a_long_stop() {
+    let mut network = Network::start_peers(14, 1);
+    let [restored, stopped] = [12, 13];
+    let snapshot = network.hosts[restored].records.clone();
+    network.kill_host(stopped);
+    network.run_for_ms(310_000);
+    network.kill_host(restored);
+    network.hosts[restored].is_faulty = true;
+    network.hosts[restored].records = snapshot;
+    network.run_for_ms(20_000);
+    let epoch = network.get_latest_epoch().epoch();
+    for (index, is_outdated) in [(restored, true), (stopped, false)] {
+        network.start_host(index);
+        network.wait_until(30_000, |it| it.get_node(index).get_directory().epoch() >= epoch);
+        assert_eq!(network.get_node(index).has_outdated_disk(), is_outdated);
+    }
+}

@@ -130,6 +130,8 @@ fn build_handoff_messages(
         dealer: MemberIndex::ALL[7],
         is_complete: true,
         is_continuous: false,
+        is_uninstalled: false,
+        is_outdated: false,
         commit_hashes: vec![Seal::hash_item(&commit)],
         evidence_hashes: vec![evidence.compute_hash()],
         sharing_hashes: vec![Digest([8; 32])],

@@ -87,6 +87,15 @@ fn three_running_members_keep_a_restored_shard_open() {
 
 #[test]
 fn snapshot_from_before_handoffs_is_readable_after_an_abandonment() {
+    verify_snapshot_from_before_handoffs(0);
+}
+
+#[test]
+fn snapshot_from_before_handoffs_is_readable_although_a_member_has_the_active_manifest() {
+    verify_snapshot_from_before_handoffs(1);
+}
+
+fn verify_snapshot_from_before_handoffs(unrestored_member_count: usize) {
     run_scenario(13, 1, async |cluster| {
         let (owner, vault) = cluster.create_owner();
         let members = cluster.find_peers(|status| status.seat_count > 0);
@@ -106,6 +115,7 @@ fn snapshot_from_before_handoffs_is_readable_after_an_abandonment() {
         restart_member(cluster, 2).await;
         let mut indexes = cluster.list_running_peers();
         indexes.remove(cluster.list_peers_with_role(Role::Guard)[0]);
+        indexes.retain(|index| !members[..unrestored_member_count].contains(index));
         restore_peers(cluster, &indexes).await;
         sleep_s(10).await;
         abandon_all_shards(cluster).await;

@@ -17,7 +17,7 @@ pub(super) fn list_members(cluster: &Cluster) -> [PeerId; 9] {
 }
 
 /// Adds peers that copy at `bytes_per_s` until one is in the target committee.
-fn add_newcomer(bytes_per_s: u64) -> Cluster {
+pub(super) fn add_newcomer(bytes_per_s: u64) -> Cluster {
     let mut cluster = Cluster::start(1, 1, 40);
     cluster.clients.scenario.multi_stripe_probability = 0.0;
     cluster.save_records();
@@ -34,14 +34,14 @@ fn add_newcomer(bytes_per_s: u64) -> Cluster {
 }
 
 /// Returns `cluster` 10 s after its first activation.
-fn complete_handoff(mut cluster: Cluster) -> Cluster {
+pub(super) fn complete_handoff(mut cluster: Cluster) -> Cluster {
     assert!(cluster.run_until(Duration::from_secs(600), |it| it.metrics.handoff_count > 0));
     cluster.run_for(Duration::from_secs(10));
     assert_eq!(cluster.report.failures, []);
     cluster
 }
 
-fn measure_copy_bytes() -> u64 {
+pub(super) fn measure_copy_bytes() -> u64 {
     let pieces = complete_handoff(add_newcomer(DEFAULT_REPAIR_BYTES_PER_S)).repair_pieces;
     pieces.iter().map(|&(.., byte_count)| byte_count as u64).sum()
 }
@@ -79,7 +79,7 @@ fn newcomer_whose_copy_stalls_displaces_no_member() {
 
 /// Returns the cluster at the last of `missed_count` activations that its last `paused_count`
 /// members have missed. They have just resumed.
-pub(super) fn miss_handoffs(paused_count: usize, missed_count: usize) -> Cluster {
+fn miss_handoffs(paused_count: usize, missed_count: usize) -> Cluster {
     let mut cluster = Cluster::start(1, 1, 1);
     cluster.save_records();
     let members = list_members(&cluster);
@@ -107,7 +107,7 @@ pub(super) fn miss_handoffs(paused_count: usize, missed_count: usize) -> Cluster
 }
 
 /// One member stops, and 2 lose their stores. Returns the number of refused reads after the repair.
-pub(super) fn count_refusals_after_3_failures(mut cluster: Cluster) -> usize {
+fn count_refusals_after_3_failures(mut cluster: Cluster) -> usize {
     let (members, handoff_count) = (list_members(&cluster), cluster.metrics.handoff_count);
     cluster.get_peer(members[0]).host = None;
     for &member in &members[1..3] {
@@ -193,5 +193,81 @@ fn two_members_that_restart_repeatedly_are_seated_without_a_serving_period() {
         members[..2].iter().for_each(|&member| cluster.get_peer(member).restart_process());
         let is_repaired = cluster.run_until(Duration::from_secs(10), Cluster::is_repaired);
         assert!(is_repaired, "restart {index} left writes with 7 holders");
+    }
+}
+
+#[test]
+fn members_that_restart_in_turn_leave_8_serving() {
+    let mut cluster = Cluster::start(1, 1, 1);
+    cluster.save_records();
+    let members = cluster.shuffle_members();
+    let has_8_serving_members = |cluster: &Cluster| {
+        let hosts = cluster.peers.iter().flat_map(|peer| &peer.host);
+        hosts.flat_map(ShardHost::get_status).filter(|status| status.is_serving).count() >= 8
+    };
+    for index in 0..8 {
+        cluster.get_peer(members[index % 2]).restart_process();
+        while !cluster.run_until(Duration::from_secs(1), Cluster::is_repaired) {
+            let is_serving = cluster.run_until(Duration::from_secs(15), has_8_serving_members);
+            assert!(is_serving, "restart {index} left writes with 7 holders");
+        }
+    }
+}
+
+#[test]
+fn shard_serves_after_3_failures_although_2_crashed_members_missed_its_handoff() {
+    let mut cluster = miss_handoffs(2, 1);
+    for &member in &list_members(&cluster)[7..] {
+        cluster.get_peer(member).restart_process();
+    }
+    assert_eq!(count_refusals_after_3_failures(cluster), 0, "the shard refuses reads");
+}
+
+/// Two members miss a write, whose writer reaches no peer after `writer_lifetime`. Returns whether
+/// a handoff follows within 35 s.
+fn is_missed_write_repaired(seed: u64, writer_lifetime: Duration) -> bool {
+    let mut cluster = Cluster::start(seed, 1, 1);
+    cluster.clients.unreachable_peers = cluster.shuffle_members()[..2].to_vec();
+    cluster.start_operation(0, OperationKind::Overwrite);
+    cluster.run_for(writer_lifetime);
+    cluster.clients.unreachable_peers = cluster.list_peer_ids();
+    cluster.run_for(Duration::from_secs(35).saturating_sub(writer_lifetime));
+    assert_eq!((cluster.report.history.len(), cluster.count_failed_operations(0)), (1, 0));
+    cluster.metrics.handoff_count > 0
+}
+
+#[test]
+fn missed_write_is_repaired_within_35_s_although_its_writer_stops() {
+    // With any one seed, an audit may happen to be early enough.
+    let is_repaired = |lifetime_s| {
+        (1..=6).all(|seed| is_missed_write_repaired(seed, Duration::from_secs(lifetime_s)))
+    };
+    assert!(is_repaired(10));
+    assert!(is_repaired(2), "the repair waits for an audit");
+}
+
+#[test]
+fn six_members_that_are_restored_to_before_2_handoffs_keep_their_shares() {
+    let mut cluster = Cluster::start(1, 1, 1);
+    cluster.save_records();
+    let (configuration, members) =
+        (cluster.directory.get_configuration(SHARD).id, cluster.shuffle_members());
+    let snapshots: Vec<_> = members[..6]
+        .iter()
+        .map(|&member| (member, cluster.get_peer(member).store.clone()))
+        .collect();
+    for &member in &members[..2] {
+        cluster.get_peer(member).restart_process();
+        cluster.wait_for_handoff();
+        cluster.run_for(Duration::from_secs(10));
+    }
+    for (member, snapshot) in snapshots {
+        cluster.get_peer(member).store = snapshot;
+        cluster.get_peer(member).restart_process();
+    }
+    cluster.run_for(Duration::from_secs(60));
+    for &member in &members[..6] {
+        let held = cluster.get_peer(member).store.list_configurations();
+        assert!(held.contains(&configuration), "the last 5 shares of a record are erased");
     }
 }

@@ -170,6 +170,9 @@ impl DirectoryNode {
             .create_update(context.directory.epoch(), Scope::Peer)
             .expect("an installed directory is certified and later than its predecessor");
         let directory = Arc::new(directory);
+        let identity_key = context.identity_key.verifying_key();
+        context.record_log.is_outdated |=
+            directory.has_outdated_disk(&context.directory, &identity_key);
         let record = context.record_log.record_epoch(&context.directory, &directory, &update);
         context.next_epoch = directory.begin_epoch(0);
         context.directory = directory;

@@ -207,11 +207,23 @@ impl DirectoryNode {
         self.submitter.update_statement(&mut self.context);
     }
 
+    /// States whether all of the peer's overlay links are closed, so that placement replaces it.
+    pub fn set_link_outage(&mut self, has_outage: bool, now: MonotonicTime) {
+        self.context.now = now;
+        self.submitter.has_link_outage = Some(has_outage);
+        self.submitter.update_statement(&mut self.context);
+    }
+
     /// States whether the peer's store is full, so that placement gives it no further seat.
     pub fn set_store_full(&mut self, is_full: bool, now: MonotonicTime) {
         self.context.now = now;
         self.submitter.is_store_full = Some(is_full);
         self.submitter.update_statement(&mut self.context);
+    }
+
+    /// Whether the log shows that this peer ran for minutes after it had stored its last epoch.
+    pub fn has_outdated_disk(&self) -> bool {
+        self.context.record_log.is_outdated
     }
 
     /// Whether the records once started with [`encode_rejoin_record`].

@@ -39,6 +39,8 @@ pub(super) struct RecordLog {
     checkpoint_bytes: usize,
     appended_bytes: usize,
     pub skipped_epochs: SkippedEpochs,
+    /// Whether an update to this process has shown that the records were an old copy.
+    pub is_outdated: bool,
 }
 
 impl RecordLog {

@@ -2,16 +2,22 @@
 
 use std::time::Duration;
 
-use tiwa_crypto::vss::THRESHOLD;
-
-use crate::simulator::{
-    churn::{
-        cluster::{Cluster, Event},
-        redundancy_tests::{count_refusals_after_3_failures, list_members, miss_handoffs},
-        release::splicing::commit_withheld_records,
-    },
-    client::OperationKind,
+use tiwa_crypto::{encoding::encode, vss::THRESHOLD};
+use tiwa_protocol::{
+    directory::PeerStatus,
+    handoff::{Envelope, Message},
+    placement::compute_target_configuration,
+    register::RecordStore,
 };
+
+use crate::simulator::churn::{
+    adversary::Misbehavior,
+    byzantine_scripts::SHARD,
+    cluster::{Cluster, Event, Peer},
+    redundancy_tests::{add_newcomer, complete_handoff, list_members, measure_copy_bytes},
+    release::splicing::commit_withheld_records,
+};
+use crate::simulator::client::OperationKind;
 
 /// Drops the next `Event::Epoch`, which would schedule all later ones.
 fn stall_directory(cluster: &mut Cluster) {
@@ -44,30 +50,6 @@ fn shard_serves_reads_if_the_directory_stalls_during_its_handoff() {
     assert_eq!(refusal_count, 0, "known issue: the sealed shard refuses reads");
 }
 
-/// Two members miss a write, whose writer reaches no peer after `writer_lifetime`. Returns whether
-/// a handoff follows within 35 s.
-fn is_missed_write_repaired(seed: u64, writer_lifetime: Duration) -> bool {
-    let mut cluster = Cluster::start(seed, 1, 1);
-    cluster.clients.unreachable_peers = cluster.shuffle_members()[..2].to_vec();
-    cluster.start_operation(0, OperationKind::Overwrite);
-    cluster.run_for(writer_lifetime);
-    cluster.clients.unreachable_peers = cluster.list_peer_ids();
-    cluster.run_for(Duration::from_secs(35).saturating_sub(writer_lifetime));
-    assert_eq!((cluster.report.history.len(), cluster.count_failed_operations(0)), (1, 0));
-    cluster.metrics.handoff_count > 0
-}
-
-#[test]
-#[should_panic(expected = "known issue: the repair waits for an audit")]
-fn missed_write_is_repaired_within_35_s_although_its_writer_stops() {
-    // With any one seed, an audit may happen to be early enough.
-    let is_repaired = |lifetime_s| {
-        (1..=6).all(|seed| is_missed_write_repaired(seed, Duration::from_secs(lifetime_s)))
-    };
-    assert!(is_repaired(10));
-    assert!(is_repaired(2), "known issue: the repair waits for an audit");
-}
-
 /// Returns the cluster after a handoff of records whose fifth fragments a faulty member withholds.
 fn run_handoff_with_withheld_fragments() -> Cluster {
     let mut cluster = Cluster::start(1, 1, 1);
@@ -97,11 +79,96 @@ fn owner_and_one_member_do_not_degrade_the_network_status() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the shard refuses reads")]
-fn shard_serves_after_3_failures_although_2_crashed_members_missed_its_handoff() {
-    let mut cluster = miss_handoffs(2, 1);
-    for &member in &list_members(&cluster)[7..] {
-        cluster.get_peer(member).restart_process();
+#[should_panic(expected = "known issue: the newcomer is seated without its fragments")]
+fn seal_during_a_slow_join_keeps_9_complete_members() {
+    let mut cluster = add_newcomer(measure_copy_bytes() / 400);
+    let configuration = cluster.directory.get_configuration(SHARD).id;
+    for member in list_members(&cluster) {
+        cluster.call_host(member, |host, store, now, rng| {
+            host.handle_seal_demand(store, configuration, now, rng)
+        });
     }
-    assert_eq!(count_refusals_after_3_failures(cluster), 0, "known issue: the shard refuses reads");
+    let is_repaired = complete_handoff(cluster).is_repaired();
+    assert!(is_repaired, "known issue: the newcomer is seated without its fragments");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the false claims delay the join")]
+fn newcomer_that_falsely_claims_progress_delays_a_join_by_under_5_minutes() {
+    let is_joined = |claims_progress: bool| {
+        let mut cluster = add_newcomer(1);
+        let active = cluster.directory.get_configuration(SHARD).id;
+        let members = list_members(&cluster);
+        let target = compute_target_configuration(&cluster.directory, SHARD, &[]);
+        let mut new_members = target.seats.iter().map(|seat| seat.peer_id);
+        let newcomer = new_members.find(|id| !members.contains(id)).unwrap();
+        let claim =
+            encode(&Envelope::V1 { active, skipped: Vec::new(), message: Message::CopyAdvanced });
+        cluster.set_misbehavior(&[newcomer], Some(Misbehavior::Scripted));
+        (0..150).any(|_| {
+            for member in members.into_iter().filter(|_| claims_progress) {
+                cluster.send_message(newcomer, member, claim.clone());
+            }
+            cluster.run_until(Duration::from_secs(2), |it| it.metrics.handoff_count > 0)
+        })
+    };
+    assert!(is_joined(false));
+    assert!(is_joined(true), "known issue: the false claims delay the join");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the member has forced")]
+fn member_that_is_removed_and_returns_in_a_loop_forces_under_2_handoffs_a_cycle() {
+    const CYCLE_COUNT: usize = 4;
+    let mut cluster = Cluster::start(1, 1, 1);
+    cluster.save_records();
+    let [member, ..] = cluster.shuffle_members();
+    for _ in 0..CYCLE_COUNT {
+        cluster.get_peer(member).host = None;
+        assert!(cluster.run_until(Duration::from_secs(200), |cluster| {
+            cluster.directory.get_peer(member).is_none_or(|it| it.status == PeerStatus::Removed)
+        }));
+        cluster.run_for(Duration::from_secs(3));
+        cluster.get_peer(member).restart_process();
+        cluster.run_for(Duration::from_secs(5));
+    }
+    assert_eq!(cluster.report.failures, []);
+    let count = cluster.metrics.handoff_count;
+    assert!(count < 2 * CYCLE_COUNT, "known issue: the member has forced {count} handoffs");
+}
+
+#[test]
+#[should_panic(expected = "known issue: old shares remain")]
+fn unconfirmed_shard_erases_its_old_shares_within_10_minutes() {
+    let mut cluster = Cluster::start(1, 1, 1);
+    cluster.save_records();
+    let (configuration, members) =
+        (cluster.directory.get_configuration(SHARD).id, cluster.shuffle_members());
+    cluster.peers.iter_mut().for_each(Peer::restart_process);
+    members[..3].iter().for_each(|&member| cluster.get_peer(member).host = None);
+    cluster.wait_for_repair();
+    cluster.run_for(Duration::from_secs(660));
+    assert_eq!(cluster.report.failures, []);
+    let is_held = members[3..].iter().any(|&member| {
+        cluster.get_peer(member).store.list_configurations().contains(&configuration)
+    });
+    assert!(!is_held, "known issue: old shares remain");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the repair waits for an audit")]
+fn missed_write_is_repaired_within_35_s_although_no_report_arrives() {
+    // With any one seed, an audit may happen to be early enough.
+    let is_repaired = (1..=6).all(|seed| {
+        let mut cluster = Cluster::start(seed, 1, 1);
+        cluster.clients.unreachable_peers = cluster.shuffle_members()[..2].to_vec();
+        cluster.start_operation(0, OperationKind::Overwrite);
+        while cluster.report.history.is_empty() {
+            cluster.run_for(Duration::from_micros(1));
+        }
+        assert_eq!(cluster.count_failed_operations(0), 0);
+        cluster.clients.unreachable_peers = cluster.list_peer_ids();
+        cluster.run_until(Duration::from_secs(35), |it| it.metrics.handoff_count > 0)
+    });
+    assert!(is_repaired, "known issue: the repair waits for an audit");
 }

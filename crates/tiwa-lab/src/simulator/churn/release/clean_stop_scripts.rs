@@ -110,6 +110,49 @@ mod tests {
     }
 
     #[test]
+    fn restore_of_7_members_causes_no_stale_read_while_2_slow_members_run() {
+        let mut cluster = Cluster::start(1, 1, RECORD_COUNT);
+        cluster.save_records();
+        let members = cluster.shuffle_members();
+        let snapshots = copy_stores(&mut cluster, &members[2..]);
+        cluster.save_records();
+        for &member in &members[..2] {
+            cluster.get_peer(member).inbox_delay = Duration::from_secs(1);
+        }
+        restore_stores(&mut cluster, snapshots);
+        cluster.wait_for_handoff();
+        members[..2].iter().for_each(|&it| cluster.get_peer(it).inbox_delay = Duration::ZERO);
+        cluster.wait_for_repair();
+        assert_eq!(cluster.report.failures, []);
+        assert_eq!(cluster.read_records(), RECORD_COUNT, "an old version is confirmed");
+    }
+
+    /// Restores `count` members to before `write_count` writes, and tells each that its store is old.
+    fn count_refusals_after_a_detected_restore(count: usize, write_count: usize) -> usize {
+        let mut cluster = Cluster::start(1, 1, RECORD_COUNT);
+        cluster.save_records();
+        let members = cluster.shuffle_members();
+        let snapshots = copy_stores(&mut cluster, &members[..count]);
+        (0..write_count).for_each(|_| cluster.save_records());
+        restore_stores(&mut cluster, snapshots);
+        for &member in &members[..count] {
+            cluster.get_peer(member).host.as_mut().unwrap().set_outdated(true);
+        }
+        cluster.run_for(Duration::from_secs(5));
+        // A later process has an up-to-date log.
+        members[..count].iter().for_each(|&member| cluster.get_peer(member).restart_process());
+        cluster.run_for(Duration::from_secs(30));
+        assert_eq!(cluster.report.failures, []);
+        cluster.read_records()
+    }
+
+    #[test]
+    fn members_that_know_their_stores_are_old_confirm_no_record() {
+        assert_eq!(count_refusals_after_a_detected_restore(9, 1), RECORD_COUNT);
+        assert_eq!(count_refusals_after_a_detected_restore(6, 0), 0);
+    }
+
+    #[test]
     #[should_panic(expected = "known issue: a restore of members")]
     fn restore_of_members_alone_causes_no_stale_read() {
         let mut cluster = Cluster::start(1, 1, RECORD_COUNT);
