@@ -71,6 +71,10 @@ pub enum StatementKind {
     SetStoreFull(bool),
     /// Makes the active standby the first issuer of storage tokens, which also issues vouchers.
     PromoteIssuer,
+    /// Switches the log to version 3 of the rules that derive epochs.
+    StartRulesV3,
+    /// While this is true, the peer has no overlay link, and hands off its seats.
+    SetLinkOutage(bool),
 }
 
 /// A peer's signed statement.

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use tiwa_crypto::hash::hash_value;
+use tiwa_crypto::{hash::hash_value, vss::SHARE_COUNT};
 
 use super::{Directory, DrainReason, PeerId, PeerInfo, Role};
-use crate::placement::{can_seat_committee, compute_score};
+use crate::placement::{Candidate, MAX_SEATS_PER_GROUP, can_seat_committee, compute_score};
 
 const MIN_GUARD_COUNT: usize = 3;
+/// Stable addresses add guards only while this many storage peers remain: a committee and 2 spares.
+const MIN_STORAGE_COUNT: usize = SHARE_COUNT + 2;
 /// Each change starts the handoffs of one peer's seats.
 const MAX_ROLE_CHANGES_PER_EPOCH: usize = 8;
 
@@ -61,18 +63,26 @@ impl Directory {
 
     /// Promotes the top candidates, and demotes the guards that those have displaced.
     pub(super) fn balance_guards(&mut self) {
+        let peer_count = self.iter_unremoved_peers().count();
         if !can_seat_committee(self.get_candidates().iter().copied()) {
+            if self.has_rules_v3() {
+                self.demote_guard_for_seat(compute_guard_target(peer_count));
+            }
             return self.cancel_last_promotion();
         }
-        let peer_count = self.iter_unremoved_peers().count();
         let stable_addresses: BTreeSet<_> = (self.iter_unremoved_peers())
             .filter(|&(peer_id, peer)| self.has_stable_address(peer_id, peer))
             .map(|(_, peer)| peer.address)
             .collect();
-        let target_count = compute_guard_target(peer_count).max(stable_addresses.len());
+        let count_stable_guards = |storage_count| match self.has_rules_v3() {
+            true => stable_addresses.len().min(peer_count.saturating_sub(storage_count)),
+            false => stable_addresses.len(),
+        };
+        let target_count =
+            compute_guard_target(peer_count).max(count_stable_guards(MIN_STORAGE_COUNT));
         // Hysteresis: a departure and the join that follows it must not change two roles.
-        let retained_count =
-            compute_guard_target(peer_count + 7 + peer_count / 128).max(target_count);
+        let retained_count = compute_guard_target(peer_count + 7 + peer_count / 128)
+            .max(count_stable_guards(MIN_STORAGE_COUNT - 1));
         let (mut rank, mut change_count) = (0, 0);
         for peer_id in self.rank_guard_candidates() {
             let peer = self.get_listed_peer(peer_id);
@@ -116,6 +126,25 @@ impl Directory {
         let promoted = peers.filter(|(_, peer)| peer.drain == Some(DrainReason::Promotion));
         if let Some((peer_id, peer)) = promoted.last() {
             self.set_peer(peer_id, PeerInfo { drain: None, ..peer.clone() });
+        }
+    }
+
+    /// Demotes the last guard whose group lacks a storage peer for a seat. With at most `target_count`
+    /// guards, that must complete a committee, and leave a peer to promote in its place.
+    fn demote_guard_for_seat(&mut self, target_count: usize) {
+        let (candidates, has_extra_guard) =
+            (self.get_candidates(), self.count_serving_guards() > target_count);
+        let can_fill_seat = |&(peer_id, guard): &(PeerId, &PeerInfo)| {
+            let group_count = candidates.iter().filter(|peer| peer.group == guard.group).count();
+            let extended = candidates.iter().copied().chain([Candidate::new(peer_id, guard)]);
+            (guard.role == Role::Guard && guard.is_reachable() && group_count < MAX_SEATS_PER_GROUP)
+                && (has_extra_guard
+                    || (candidates.len() >= SHARE_COUNT && can_seat_committee(extended)))
+        };
+        let ranking = self.rank_guard_candidates().into_iter().rev();
+        let mut peers = ranking.map(|peer_id| (peer_id, self.get_listed_peer(peer_id)));
+        if let Some((peer_id, guard)) = peers.find(can_fill_seat) {
+            self.set_peer(peer_id, PeerInfo { role: Role::Storage, ..guard.clone() });
         }
     }
 

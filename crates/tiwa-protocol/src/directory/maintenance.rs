@@ -101,6 +101,10 @@ impl Directory {
                 self.promote_issuer(peer.identity_key);
                 self.set_peer(peer_id, peer);
             }
+            Change::RulesV3(peer_id, peer) => {
+                self.start_rules_v3();
+                self.set_peer(peer_id, peer);
+            }
             Change::Shard(shard, row, record) => {
                 self.set_shard(shard, row);
                 self.activations.insert(shard.0, record, epoch);
@@ -121,6 +125,10 @@ impl Directory {
             }
             Change::Rollback(key, outage) => self.insert_rollback(key, outage),
             Change::Restore(key, outage) => self.insert_restore(key, outage),
+            Change::LinkOutage(peer_id, peer, has_outage) => {
+                self.set_link_outage(peer_id, has_outage);
+                self.set_peer(peer_id, peer);
+            }
             Change::StoreFull(peer_id, peer, is_full) => {
                 self.set_store_full(peer_id, is_full);
                 self.set_peer(peer_id, peer);
@@ -211,6 +219,7 @@ impl Directory {
                 self.set_designated(PeerId(oldest_key), false);
             }
             self.set_store_full(peer_id, false);
+            self.set_link_outage(peer_id, false);
             self.peers.remove(peer_id.0, epoch);
             self.former_peers.insert(peer_id.0, peer, epoch);
             self.reset_peer_indexes();

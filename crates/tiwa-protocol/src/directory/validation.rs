@@ -19,7 +19,7 @@ use super::{
     state::ShardRow,
 };
 use crate::placement::{
-    ConfigurationId, MAX_SKIPPED_PEERS, QUORUM, ShardId, compute_target_configuration,
+    ConfigurationId, QUORUM, ShardId, compute_skip_limit, compute_target_configuration,
 };
 
 /// Most epochs between the one that an entry names and the one that includes it.
@@ -105,6 +105,7 @@ pub(super) enum Change {
     Rollback(u32, LogOutage),
     Restore(u32, LogOutage),
     StoreFull(PeerId, PeerInfo, bool),
+    LinkOutage(PeerId, PeerInfo, bool),
 }
 
 pub(super) fn require(condition: bool, error: EntryError) -> Result<(), EntryError> {
@@ -231,6 +232,10 @@ impl Directory {
                 require(!is_failed || self.is_issuer(&identity_key), EntryError::Obsolete)?;
                 return Ok(Change::IssuerFailed(peer_id, peer, is_failed));
             }
+            StatementKind::SetLinkOutage(has_outage) => {
+                require(self.may_set_link_outage(peer_id, has_outage), EntryError::Obsolete)?;
+                return Ok(Change::LinkOutage(peer_id, peer, has_outage));
+            }
             StatementKind::SetStoreFull(is_full) => {
                 require(self.may_set_store_full(peer_id, is_full), EntryError::Obsolete)?;
                 return Ok(Change::StoreFull(peer_id, peer, is_full));
@@ -287,7 +292,8 @@ impl Directory {
         let min_epoch = self.get_rollback_epoch(shard).max(self.get_restore_epoch(shard));
         require(Some(proposal.epoch) >= min_epoch, EntryError::Obsolete)?;
         require(number == active_number + 1, EntryError::WrongPlacement)?;
-        require(proposal.skipped.len() <= MAX_SKIPPED_PEERS, EntryError::WrongPlacement)?;
+        let skip_limit = compute_skip_limit(&proposal.skipped);
+        require(proposal.skipped.len() <= skip_limit, EntryError::WrongPlacement)?;
         require_signatures(signatures.len(), QUORUM)?;
         let target = compute_target_configuration(self, shard, &proposal.skipped);
         let seats = target.seats.map(|seat| (seat.peer_id, seat.incarnation));

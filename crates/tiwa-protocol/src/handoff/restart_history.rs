@@ -25,6 +25,10 @@ impl RestartHistory {
         self.0.truncate(MAX_MEMBER_COUNT);
     }
 
+    pub fn contains_member(&self, peer_id: PeerId) -> bool {
+        self.0.contains(&peer_id)
+    }
+
     /// Counts the seats that differ, or returns `None` unless each is a recorded member's restart.
     pub fn count_repeated_restarts(
         &self,

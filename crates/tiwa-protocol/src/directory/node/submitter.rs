@@ -60,6 +60,8 @@ pub(super) struct Submitter {
     pub is_leaving: bool,
     /// `None` until the driver has measured the store.
     pub is_store_full: Option<bool>,
+    /// `None` until the driver has opened an overlay link, or has failed to for long enough.
+    pub has_link_outage: Option<bool>,
     /// `None` until the driver has checked the issuer's files.
     pub is_issuer_failed: Option<bool>,
     /// The log time since which this peer has signed in place of the first issuer.
@@ -81,6 +83,7 @@ impl Submitter {
             onion_keys: vec![config.onion_key],
             is_leaving: false,
             is_store_full: None,
+            has_link_outage: None,
             is_issuer_failed: None,
             active_standby_since_ms: None,
             membership: Membership::Announcing,
@@ -204,6 +207,8 @@ impl Submitter {
                 .then(|| standby_since_ms.unwrap_or(log_time_ms));
             let is_promotion_due = (self.active_standby_since_ms)
                 .is_some_and(|since_ms| log_time_ms >= since_ms + ISSUER_PROMOTION_DELAY_MS);
+            let changed_link_state = (self.has_link_outage)
+                .filter(|&has_outage| context.next_epoch.may_set_link_outage(peer_id, has_outage));
             return if peer.status == PeerStatus::Silent {
                 Some(StatementKind::Resume)
             } else if self.is_leaving && peer.drain != Some(DrainReason::Departure) {
@@ -212,8 +217,14 @@ impl Submitter {
                 Some(StatementKind::SetIssuerFailed(is_failed))
             } else if peer.onion_key != Some(onion_key) {
                 Some(StatementKind::RotateOnionKey(onion_key))
+            } else if context.directory.needs_rules_v3()
+                && context.directory.get_authorities().contains(peer_id)
+            {
+                Some(StatementKind::StartRulesV3)
             } else if is_promotion_due {
                 Some(StatementKind::PromoteIssuer)
+            } else if let Some(has_outage) = changed_link_state {
+                Some(StatementKind::SetLinkOutage(has_outage))
             } else {
                 (self.is_store_full)
                     .filter(|&is_full| context.next_epoch.may_set_store_full(peer_id, is_full))
