@@ -20,6 +20,7 @@ mod proxy;
 mod record_activity;
 mod release;
 mod session;
+mod stale_guard;
 mod stopwatch;
 mod tokens;
 pub mod vault;

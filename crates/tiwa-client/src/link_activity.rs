@@ -23,6 +23,10 @@ impl LinkActivity {
         self.0.send_replace(Some(Instant::now()));
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.0.borrow().is_some_and(|time| time.elapsed() >= IDLE_THRESHOLD)
+    }
+
     /// A link that is still connecting for its first operation is not idle.
     pub async fn wait_until_idle(&self) {
         let mut receiver = self.0.subscribe();

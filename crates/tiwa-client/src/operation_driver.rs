@@ -15,6 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use crate::{
     Client, ClientError, TokenError,
     session::{Command, EventSender},
+    stale_guard::StaleGuardDetector,
 };
 
 /// An operation changes its configuration only at multiples of this from its start. A restart on the
@@ -30,6 +31,7 @@ pub(crate) struct OperationDriver {
     token_error: Option<TokenError>,
     substitution: Substitution,
     next_restart_at: MonotonicTime,
+    stale_guard: StaleGuardDetector,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -45,6 +47,7 @@ impl OperationDriver {
             admission: AdmissionTracker::default(),
             token_error: None,
             substitution: Substitution::default(),
+            stale_guard: StaleGuardDetector::default(),
             _permit: permit,
         }
     }
@@ -107,16 +110,27 @@ impl OperationDriver {
             Ok(()) = self.client.network.changed() => {}
             () = clock.sleep_until(Some(deadline)) => {}
         }
+        let epoch = self.client.network().directory().epoch();
         for (request_id, event) in events {
             let now = clock.now();
             if let RequestEvent::Reply(message) = &event
-                && matches!(decode(message), Ok(Reply::Served { .. }))
+                && let Ok(reply) = decode::<Reply>(message)
             {
-                self.client.link_activity.record_served_request();
+                if reply.indicates_handoff(operation.configuration().id) {
+                    self.stale_guard.record_handoff_reply(epoch, now);
+                } else if matches!(reply, Reply::Served { .. }) {
+                    self.client.link_activity.record_served_request();
+                }
             }
             if let Some(event) = self.substitution.filter_event(request_id, event, now) {
                 self.admission.handle_event(operation, request_id, event, now, &mut rand::rng());
             }
+        }
+        // On a busy link the epoch may be queued, and one lying member must not end the connection.
+        if self.client.link_activity.is_idle()
+            && let Some(connected_before) = self.stale_guard.take_expired_wait(epoch, clock.now())
+        {
+            let _ = self.client.commands.send(Command::ReplaceGuard { connected_before });
         }
         if let Some(record_id) = self.admission.poll_token_request() {
             self.fetch_token(record_id).await;
