@@ -10,6 +10,8 @@ each epoch demotes one guard of a group that could fill a seat.
 
 **Failed attempt.** The first fix demoted only guards above the usual number. A model tester saw that one group's 3 addresses
 take all 3 guards, so the loss of another group leaves 8 seats. Such a guard now changes roles with a spare peer of another group.
+That rule could demote the last serving guard, as the tester then read; `last_serving_guard_is_not_demoted_for_a_seat` covers it.
+If 2 seats are missing at once and there are only 3 guards, none is demoted.
 
 An upgraded authority may hold a lock on a block of the earlier build, so this is version 3 of the rules. An authority starts it with a new statement once a group has listed an address, which repairs existing networks too.
 

@@ -65,7 +65,7 @@ impl Directory {
     pub(super) fn balance_guards(&mut self) {
         let peer_count = self.iter_unremoved_peers().count();
         if !can_seat_committee(self.get_candidates().iter().copied()) {
-            if self.has_rules_v3() {
+            if self.has_rules_v3() && self.count_serving_guards() > 1 {
                 self.demote_guard_for_seat(compute_guard_target(peer_count));
             }
             return self.cancel_last_promotion();

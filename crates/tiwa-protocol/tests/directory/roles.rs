@@ -224,23 +224,40 @@ fn new_identities_are_rate_limited_for_each_group() {
     assert_eq!(log.directory.validate_entry(&second), error);
 }
 
-#[test]
-fn group_that_has_all_guards_gives_one_up_when_other_groups_leave() {
+fn list_group_peers(log: &Log, groups: std::ops::Range<u16>) -> BTreeSet<PeerId> {
+    let peers = log.directory.iter_peers().filter(|(_, peer)| groups.contains(&peer.group.0));
+    peers.map(|(peer_id, _)| peer_id).collect()
+}
+
+/// Without groups 2 to 4, the storage peers of this log fill only 8 seats.
+fn create_log_with_all_guards_in_one_group() -> Log {
     let mut log = Log::new(18);
     let switch = log.fixture.sign_statement(&log.directory, PeerId(0), StatementKind::StartRulesV3);
     log.apply_entry(switch);
     let (addresses, key) = ([crate::fixture::create_address()].into(), &log.fixture.group_keys[0]);
     let list = StableAddresses::sign(&log.directory, GroupId(0), addresses, key);
     log.apply_entry(Entry::StableAddresses(list));
-    let list_group = |log: &Log, group| -> BTreeSet<_> {
-        let peers = log.directory.iter_peers().filter(|(_, peer)| peer.group == GroupId(group));
-        peers.map(|(peer_id, _)| peer_id).collect()
-    };
-    assert_eq!(log.list_guards(), list_group(&log, 0));
-    // The 4 other groups then fill only 8 seats.
-    let departing: Vec<_> = (2..5).flat_map(|group| list_group(&log, group)).collect();
+    assert_eq!(log.list_guards(), list_group_peers(&log, 0..1));
+    log
+}
+
+#[test]
+fn group_that_has_all_guards_gives_one_up_when_other_groups_leave() {
+    let mut log = create_log_with_all_guards_in_one_group();
+    let departing = list_group_peers(&log, 2..5);
     departing.iter().for_each(|&peer_id| log.remove_peer(peer_id));
     let seat_count: u32 = departing.iter().map(|&id| log.directory.get_seat_count(id)).sum();
     assert_eq!(seat_count, 0, "the departing peers cannot hand off");
     assert_eq!(log.list_guards().len(), 3);
+}
+
+#[test]
+fn last_serving_guard_is_not_demoted_for_a_seat() {
+    let log = create_log_with_all_guards_in_one_group();
+    let mut guards = log.list_guards();
+    let last_guard = guards.pop_first().unwrap();
+    let silent_peers = guards.into_iter().chain(list_group_peers(&log, 2..5));
+    let sign_verdict = |id| log.fixture.sign_verdict(&log.directory, Finding::Silent(id), 9);
+    let directory = advance_epoch(&log.directory, &Vec::from_iter(silent_peers.map(sign_verdict)));
+    assert_eq!(directory.get_peer(last_guard).unwrap().role, Role::Guard);
 }
