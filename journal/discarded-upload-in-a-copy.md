@@ -12,4 +12,4 @@ Found by reading, after [an earlier fix](root-with-deleted-chunks.md), and then 
 
 **Cost.** Such a marker keeps its slot until the name is written again.
 
-**Open.** `suspended_deletion_keeps_the_chunks_that_a_copy_of_the_device_saves_again` shows the rest: the name gets content after the copy was made, an ordinary `rm` removes it, and the deletion of the upload's chunks is suspended for two handoffs, until the other copy has resumed that upload and checked its chunks.
+**Open.** `suspended_deletion_keeps_the_chunks_that_a_copy_of_the_device_saves_again` shows the rest: the name gets content after the copy was made, an ordinary `rm` removes it, and the deletion of the upload's chunks is suspended for two handoffs, until the other copy has resumed that upload and checked its chunks. Not yet tried: a permanent marker for each removal of a chunked record, which a reclaimable one replaces once the chunks are deleted.

@@ -65,7 +65,7 @@ impl Directory {
     pub(super) fn balance_guards(&mut self) {
         let peer_count = self.iter_unremoved_peers().count();
         if !can_seat_committee(self.get_candidates().iter().copied()) {
-            if self.has_rules_v3() && self.count_serving_guards() > 1 {
+            if self.has_rules_v3() {
                 self.demote_guard_for_seat(compute_guard_target(peer_count));
             }
             return self.cancel_last_promotion();
@@ -129,21 +129,25 @@ impl Directory {
         }
     }
 
-    /// Demotes the last guard whose group lacks a storage peer for a seat. With at most `target_count`
-    /// guards, that must complete a committee, and leave a peer to promote in its place.
+    /// Demotes the last guard whose group lacks a storage peer for a seat, unless no other serves. With
+    /// at most `target_count` guards, such demotions must complete a committee and leave a spare peer.
     fn demote_guard_for_seat(&mut self, target_count: usize) {
-        let (candidates, has_extra_guard) =
-            (self.get_candidates(), self.count_serving_guards() > target_count);
-        let can_fill_seat = |&(peer_id, guard): &(PeerId, &PeerInfo)| {
+        let (candidates, guard_count) = (self.get_candidates(), self.count_serving_guards());
+        let can_fill_seat = |guard: &PeerInfo| {
             let group_count = candidates.iter().filter(|peer| peer.group == guard.group).count();
-            let extended = candidates.iter().copied().chain([Candidate::new(peer_id, guard)]);
-            (guard.role == Role::Guard && guard.is_reachable() && group_count < MAX_SEATS_PER_GROUP)
-                && (has_extra_guard
-                    || (candidates.len() >= SHARE_COUNT && can_seat_committee(extended)))
+            guard.role == Role::Guard && guard.is_reachable() && group_count < MAX_SEATS_PER_GROUP
         };
         let ranking = self.rank_guard_candidates().into_iter().rev();
-        let mut peers = ranking.map(|peer_id| (peer_id, self.get_listed_peer(peer_id)));
-        if let Some((peer_id, guard)) = peers.find(can_fill_seat) {
+        let guards: Vec<_> = (ranking.map(|peer_id| (peer_id, self.get_listed_peer(peer_id))))
+            .filter(|(_, peer)| can_fill_seat(peer))
+            .take(guard_count.saturating_sub(1))
+            .collect();
+        let demoted = guards.iter().map(|&(peer_id, guard)| Candidate::new(peer_id, guard));
+        let extended = candidates.iter().copied().chain(demoted);
+        if let Some(&(peer_id, guard)) = guards.first()
+            && (guard_count > target_count
+                || (candidates.len() >= SHARE_COUNT && can_seat_committee(extended)))
+        {
             self.set_peer(peer_id, PeerInfo { role: Role::Storage, ..guard.clone() });
         }
     }

@@ -231,7 +231,7 @@ fn list_group_peers(log: &Log, groups: std::ops::Range<u16>) -> BTreeSet<PeerId>
 
 /// Without groups 2 to 4, the storage peers of this log fill only 8 seats.
 fn create_log_with_all_guards_in_one_group() -> Log {
-    let mut log = Log::new(18);
+    let mut log = Log::new(24);
     let switch = log.fixture.sign_statement(&log.directory, PeerId(0), StatementKind::StartRulesV3);
     log.apply_entry(switch);
     let (addresses, key) = ([crate::fixture::create_address()].into(), &log.fixture.group_keys[0]);
@@ -243,12 +243,17 @@ fn create_log_with_all_guards_in_one_group() -> Log {
 
 #[test]
 fn group_that_has_all_guards_gives_one_up_when_other_groups_leave() {
-    let mut log = create_log_with_all_guards_in_one_group();
-    let departing = list_group_peers(&log, 2..5);
-    departing.iter().for_each(|&peer_id| log.remove_peer(peer_id));
-    let seat_count: u32 = departing.iter().map(|&id| log.directory.get_seat_count(id)).sum();
-    assert_eq!(seat_count, 0, "the departing peers cannot hand off");
-    assert_eq!(log.list_guards().len(), 3);
+    for missing_seat_count in [1, 2] {
+        let mut log = create_log_with_all_guards_in_one_group();
+        let mut departing = list_group_peers(&log, 2..5);
+        departing.extend(list_group_peers(&log, 5..6).into_iter().take(missing_seat_count));
+        let sign_leave = |&id| log.fixture.sign_statement(&log.directory, id, StatementKind::Leave);
+        let entries = Vec::from_iter(departing.iter().map(sign_leave));
+        log.directory = log.fixture.apply_until_settled(&log.directory, &entries);
+        let seat_count: u32 = departing.iter().map(|&id| log.directory.get_seat_count(id)).sum();
+        assert_eq!(seat_count, 0, "no handoff with {missing_seat_count} missing seats");
+        assert_eq!(log.list_guards().len(), 3);
+    }
 }
 
 #[test]
