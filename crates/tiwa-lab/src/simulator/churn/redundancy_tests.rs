@@ -207,7 +207,11 @@ fn members_that_restart_in_turn_leave_8_serving() {
     };
     for index in 0..8 {
         cluster.get_peer(members[index % 2]).restart_process();
-        while !cluster.run_until(Duration::from_secs(1), Cluster::is_repaired) {
+        for wait_count in 0.. {
+            if cluster.run_until(Duration::from_secs(1), Cluster::is_repaired) {
+                break;
+            }
+            assert!(wait_count < 200, "restart {index} is not repaired");
             let is_serving = cluster.run_until(Duration::from_secs(15), has_8_serving_members);
             assert!(is_serving, "restart {index} left writes with 7 holders");
         }

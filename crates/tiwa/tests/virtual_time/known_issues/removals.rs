@@ -76,6 +76,8 @@ fn suspended_deletion_keeps_the_chunks_that_a_copy_of_the_device_saves_again() {
 
         let (_, content) = copy.open_record("story").await.unwrap();
         let result = copy.save_new_copy(&content, cluster.root.path(), &|_| {}).await;
-        assert!(result.is_ok(), "known issue: the saved record lacks its chunk");
+        let error = result.err().map(|error| error.to_string());
+        assert!(error.iter().all(|error| error.contains("chunk")), "{error:?}");
+        assert!(error.is_none(), "known issue: the saved record lacks its chunk");
     });
 }
