@@ -81,6 +81,15 @@ with a fifth of the peers cut off, a computed 26% of the shards lack a quorum, f
 
 In the two unsettled runs of `4db1000`, 1 and 2 shards were still due. In the first, no handoff completed for 15 s on a machine that was 60% idle. Which timeout that shard waited for was not isolated.
 
+The full workload then ran with the lab's 180 s limit, without final reads, 3 times alternately. No run settled.
+
+| Build | Reads refused | Shards that still needed a handoff |
+|---|---|---|
+| `2af9775` | 11.5, 6.6, 6.4% | Its lab does not list them |
+| `0460a30` | 7.4, 7.3, 8.3% | 10, 5, 5 |
+
+In each run of `0460a30`, every seat served and was complete over 100 s before the limit, apart from brief later handoffs. So those shards wait for a timer, not for CPU time. The serving period of up to 160 s is an untested guess.
+
 ## Collapse in virtual time
 
 Twelve peers had a fixed rate of 60 cells a second, and clients of one guard read one record at once. Each row is one run.

@@ -27,13 +27,14 @@ A marked store still deals all its shares.
 ## Cost
 
 Seals have a new field, and stores a new row. After 5 members restart, a handoff waits for an unreachable one until the log finds it silent.
-If the log took over 5 minutes to notice the crash of 5 members, their shard could need an abandonment although its disks are intact.
+If the log took over 5 minutes to notice the crash of 5 members, their shard could need an abandonment although its disks are intact. So does one whose members [received no epochs](intact-disks-taken-for-old-copies.md) for as long before a crash.
 
 ## Still open
 
 | Case | Why |
 |---|---|
 | The snapshot is under 5 minutes old, and no running member holds the update | A lower threshold would condemn intact disks after slow failure detection. No threshold is enough: let all 9 members crash at the time of the snapshot, and start later. Until failure detection could act, every peer has the same disk and receives the same messages as after the restore. That crash must confirm its records, so the restore does too. Only a witness of each write outside the committee would differ, and it would learn the shard and time of each write. The same holds for a restore of all peers that loses under 2 epochs |
+| The directory paused for 5 s or more within 5 minutes after the snapshot | The second rule ignores all time after an outage. A model tester paused 5 authorities for 8 s, and then read 9 and 7 of 24 records stale. Counting the active time that follows the outage is not yet tried |
 | Only the `store` directory is restored | The log is up to date, so the second rule sees nothing. A counter outside the store, written after each sync, would show it. That was not attempted, and would not help if both files are restored |
 | The peer stops between its catch-up and the mark, or has left the list of former peers | The evidence is gone |
 

@@ -9,3 +9,6 @@ Found by a model tester's reading, and reproduced in a unit test that models the
 **Test.** "a check-in and a wipe are sent despite six status streams and stalled removals".
 
 **Cost.** One tab runs at most 2 check-ins at once, and one call of each of the other methods. With six tabs, listings and transfers still wait until one is closed.
+
+**Open.** The limits are per tab, but all tabs share the pool. A model tester measured in Chromium that six tabs, each with a waiting check-in, block **Wipe this device**, which worked before this fix.
+The fix stays, because six idle tabs were enough to block a check-in.
