@@ -1,14 +1,11 @@
-# Six open tabs blocked **Check in**
+# Six open tabs blocked **Check in**, and then **Wipe this device**
 
-Found by a model tester's reading, and reproduced in a unit test that models the browser's connection pools.
+Model testers found the first by reading, and measured the second in Chromium after the first fix.
 
-**Cause.** A browser opens 6 connections to one server, and each tab's status stream takes one.
+**Cause.** A browser opens 6 connections to one server, and each tab's status stream takes one. The first fix moved check-ins, changes of a release and removals to the browser's other pool, that of requests without credentials, which **Lock** and **Wipe this device** use. It limited them for each tab, but all tabs share that pool, so six waiting check-ins filled it.
 
-**Fix.** Check-ins, changes of a release and removals use the browser's other pool, that of requests without credentials. Limits for each method keep one connection free for **Lock** and **Wipe this device**.
+**Fix.** Each of those calls also holds one of 5 Web Locks, which all tabs share. Check-ins have 2, and one is only for cancellations.
 
-**Test.** "a check-in and a wipe are sent despite six status streams and stalled removals".
+**Tests.** `tabs.test.js`, in Chromium, and the unit test "a check-in and a wipe are sent despite six status streams and stalled removals".
 
-**Cost.** One tab runs at most 2 check-ins at once, and one call of each of the other methods. With six tabs, listings and transfers still wait until one is closed.
-
-**Open.** The limits are per tab, but all tabs share the pool. A model tester measured in Chromium that six tabs, each with a waiting check-in, block **Wipe this device**, which worked before this fix.
-The fix stays, because six idle tabs were enough to block a check-in.
+**Cost.** A third check-in, a fourth cancellation or a third other change waits in its tab until an earlier one ends. With six tabs, listings and transfers wait until one is closed. A browser without Web Locks keeps the limits for each tab.

@@ -74,5 +74,6 @@ fn page_passes_its_browser_tests() {
     }
     network.cluster.start().unwrap();
     results.push(run_test_file(&network, &device, "unconfirmed"));
-    assert_eq!(results, [true; 3]);
+    results.push(run_test_file(&network, &device, "tabs"));
+    assert_eq!(results, [true; 4]);
 }

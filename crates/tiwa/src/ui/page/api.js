@@ -9,14 +9,14 @@ const TOKEN_KEY = "token";
 /** A browser opens 6 connections to one server, and the status stream of each tab takes one. */
 const MAX_ORDINARY_REQUESTS = 4;
 /**
- * These use `LOCAL_POOL`, where no status stream or transfer can delay them. Their limits leave one of
- * its connections for `LOCAL_METHODS`.
+ * These use `LOCAL_POOL`, where no status stream or transfer can delay them. All tabs together leave
+ * its connection 5 for `LOCAL_METHODS` and `callDevice`.
  */
 const URGENT_METHOD_LIMITERS = new Map([
-  ["check_in", createLimiter(2)],
-  ["set_release", createLimiter(1)],
-  ["cancel_release", createLimiter(1)],
-  ["remove_record", createLimiter(1)],
+  ["check_in", createSharedLimiter(2, [0, 1])],
+  ["set_release", createSharedLimiter(1, [4, 3])],
+  ["cancel_release", createSharedLimiter(1, [2, 3, 4])],
+  ["remove_record", createSharedLimiter(1, [3, 4])],
 ]);
 /** These do not use the network, and must not queue behind requests that do. */
 const LOCAL_METHODS = [
@@ -71,6 +71,34 @@ export function createLimiter(maxTaskCount) {
       waiters.shift()?.();
     }
   };
+}
+
+/**
+ * Like `createLimiter`, but each task also holds the Web Lock of one of `connectionIndexes`, which all
+ * tabs share. Where the browser refuses locks, only `maxTaskCount` applies.
+ * @param {number} maxTaskCount
+ * @param {number[]} connectionIndexes
+ * @returns {<T>(task: () => Promise<T>) => Promise<T>}
+ */
+function createSharedLimiter(maxTaskCount, connectionIndexes) {
+  const limitTasks = createLimiter(maxTaskCount);
+  return (task) =>
+    limitTasks(
+      () =>
+        new Promise((resolve, reject) => {
+          const controller = new AbortController();
+          const { signal } = controller;
+          // The first granted lock withdraws the requests for the others.
+          const runOnce = async () => {
+            if (signal.aborted) return;
+            controller.abort();
+            await task().then(resolve, reject);
+          };
+          const requestLock = async (/** @type {number} */ index) =>
+            navigator.locks.request(`connection-${index}`, { signal }, runOnce);
+          for (const index of connectionIndexes) requestLock(index).catch(runOnce);
+        }),
+    );
 }
 
 /**
