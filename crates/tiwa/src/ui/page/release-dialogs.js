@@ -1,6 +1,7 @@
 // The dialogs that set and rehearse a release.
 
 import { ApiError, callVault } from "./api.js";
+import { parseLocalTime } from "./clock.js";
 import { runWithConsent } from "./consent.js";
 import { createChoice, createField, showDialog, showMessage } from "./controls.js";
 import { createDefinitions, createElement, createNotice, createParagraph } from "./dom.js";
@@ -52,7 +53,7 @@ function createDeadlineFields(currentIntervalMs) {
     element: createElement("fieldset", {}, legend, modes, durationField, timeField),
     getDeadline() {
       // The server's time zone may differ from the browser's.
-      if (isAbsolute.checked) return { at: new Date(time.value).toISOString() };
+      if (isAbsolute.checked) return { at: parseLocalTime(time.value).toISOString() };
       return isRelative.checked ? { after: duration.value } : null;
     },
   };
@@ -86,10 +87,12 @@ function reviewPlan(plan) {
 /**
  * Reads the release from the network, since another device may have changed the cached one.
  * @param {string} name
+ * @param {"review_release" | "refresh_record"} method The first counts the terms as seen, so it is only
+ *   for a dialog that shows them.
  */
-async function readCurrentRelease(name) {
+async function readCurrentRelease(name, method) {
   /** @type {ReleaseReport} */
-  const report = await callVault("review_release", { name });
+  const report = await callVault(method, { name });
   const release = report.releases?.at(0);
   const isUnreadable = ["unavailable", "unconfirmed"].includes(report.failure?.kind ?? "");
   if (release ? !(release.is_confirmed && release.recipients) : isUnreadable) {
@@ -107,7 +110,7 @@ export async function editRelease(name) {
     return;
   }
   if (!(await confirmPhrase())) return;
-  const current = name === undefined ? undefined : await readCurrentRelease(name);
+  const current = name === undefined ? undefined : await readCurrentRelease(name, "review_release");
   const options = names.map((value) => createElement("option", { value }, formatName(value)));
   const recordSelect = createElement("select", {}, ...options);
   const recipients = createRecipientFields(current?.recipients ?? []);
@@ -146,7 +149,7 @@ export async function editRelease(name) {
 
 /** @param {string} name */
 export async function rehearseCurrentRelease(name) {
-  const release = await readCurrentRelease(name);
+  const release = await readCurrentRelease(name, "refresh_record");
   if (release?.recipients) await rehearseRelease(release.recipients, release.anonymous ?? false);
   else await showMessage("No release to rehearse", "Another device has cancelled this release.");
 }
