@@ -12,3 +12,6 @@ tenure, so it deals but vouches for nothing. Dropping the shares instead was rej
 
 `recovered_stores_confirm_no_version_from_before_their_damage` runs the case with and without the row.
 `recovered-store-dealt-nothing.md` has the faults that the row caused or left.
+
+**Cost.** A recovery that loses rows adds one row to each such configuration. A member that had really only signed the manifest then
+counts as incomplete too, so with 3 of them a shard can stay unconfirmed although no write was lost.

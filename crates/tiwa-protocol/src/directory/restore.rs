@@ -22,22 +22,51 @@ const VERDICT_DELAY_MS: u64 = 2_000;
 const MIN_RESTARTED_MEMBERS: usize = 5;
 /// Well above the time in which the log finds a stopped peer silent, and removes it.
 const MAX_UNDETECTED_STOP_MS: u64 = 300_000;
+/// A peer's clock runs slow by less than one part in this many.
+const CLOCK_ERROR_DIVISOR: u64 = 100;
 
 impl Directory {
-    /// Whether the process that stored `stored` as its last epoch kept running long after it, so
-    /// that the disk of the peer with `identity_key` is an old copy.
-    pub(super) fn has_outdated_disk(&self, stored: &Self, identity_key: &VerifyingKey) -> bool {
+    /// Whether the log counted a process as active long after the last time that its disk shows, so
+    /// that the disk is an old copy. The disk has the epoch `stored`, and the Unix time
+    /// `running_until_ms` if the process ran on without a later epoch.
+    pub(super) fn has_outdated_disk(
+        &self,
+        stored: &Self,
+        running_until_ms: u64,
+        identity_key: &VerifyingKey,
+    ) -> bool {
         let peers = stored.find_peer(identity_key).zip(self.find_known_peer(identity_key));
         let Some(((stored_id, stored_peer), (peer_id, peer))) = peers else { return false };
         let active_until_ms = match peer.status {
             PeerStatus::Active => self.log_time_ms(),
             _ => peer.status_changed_ms,
         };
-        // After an outage, a stopped peer may have no running neighbour that could report it.
-        let outage = self.iter_outages().find(|outage| outage.first_epoch > stored.epoch());
+        let running_ms = running_until_ms.saturating_sub(stored.time_ms());
+        let margin_ms =
+            running_ms.saturating_add(running_ms / CLOCK_ERROR_DIVISOR + MAX_UNDETECTED_STOP_MS);
+        // After a stop of all peers, this one may have had no running neighbour to report it.
+        let may_be_unreported = || {
+            let outage = self.iter_outages().find(|outage| outage.first_epoch > stored.epoch());
+            outage.is_some_and(|it| it.start_ms.saturating_sub(stored.time_ms()) <= margin_ms)
+                && !self.has_voter_running_since(stored)
+        };
         (stored_id, stored_peer.incarnation) == (peer_id, peer.incarnation)
-            && active_until_ms > stored.log_time_ms() + MAX_UNDETECTED_STOP_MS
-            && outage.is_none_or(|it| it.start_ms > stored.time_ms() + MAX_UNDETECTED_STOP_MS)
+            && active_until_ms.saturating_sub(stored.log_time_ms()) > margin_ms
+            && !may_be_unreported()
+    }
+
+    /// Whether every quorum of this epoch includes an authority with the incarnation that it had in
+    /// `earlier`. Fewer such authorities could all be stopped, but unreported.
+    fn has_voter_running_since(&self, earlier: &Self) -> bool {
+        let unchanged = self.signers.members.keys().filter(|&&peer_id| {
+            let peers = earlier.get_peer(peer_id).zip(self.get_peer(peer_id));
+            peers.is_some_and(|(earlier_peer, peer)| {
+                peer.is_reachable() && peer.incarnation == earlier_peer.incarnation
+            })
+        });
+        // A recovery epoch has no voters.
+        self.count_recoveries() == earlier.count_recoveries()
+            && unchanged.count() >= self.signers.get_honest_threshold()
     }
 
     /// Whether a restarted member of the active configuration of `shard` may have an old store.

@@ -149,3 +149,104 @@ fn peer_tells_an_old_copy_of_its_disk_from_a_long_stop() {
         assert_eq!(network.get_node(index).has_outdated_disk(), is_outdated);
     }
 }
+
+/// Starts the host at `index`, and returns its verdict once it is announced.
+fn is_disk_outdated(network: &mut Network, index: usize) -> bool {
+    network.start_host(index);
+    network.wait_until(30_000, |it| {
+        matches!(it.get_node(index).get_membership(), Membership::Announced { .. })
+    });
+    network.get_node(index).has_outdated_disk()
+}
+
+/// Runs for `duration_s`, in which the hosts at `indexes` have only their overlay links.
+pub fn run_without_direct_links(network: &mut Network, indexes: &[usize], duration_s: u64) {
+    indexes.iter().for_each(|&index| network.hosts[index].partition = index as u8 + 1);
+    let peer_ids: Vec<_> = indexes.iter().map(|&index| network.hosts[index].peer_id).collect();
+    for _ in 0..2 * duration_s {
+        for index in 0..network.hosts.len() {
+            network.call_node(index, |node, now| {
+                peer_ids.iter().for_each(|&peer_id| node.handle_bytes_received(peer_id, now));
+            });
+        }
+        network.run_for_ms(500);
+    }
+}
+
+#[test]
+fn disk_of_a_peer_that_ran_without_epochs_is_no_old_copy() {
+    let mut network = Network::start_peers(16, 1);
+    let [first, second, restored] = [13, 14, 15];
+    run_without_direct_links(&mut network, &[first, restored], 5);
+    run_without_direct_links(&mut network, &[first, second, restored], 40);
+    let snapshot = network.hosts[restored].records.clone();
+    run_without_direct_links(&mut network, &[first, second, restored], 330);
+    assert_eq!(network.get_status_history(first), [PeerStatus::Active]);
+    assert_eq!(network.hosts[restored].records.len(), snapshot.len(), "the log has grown");
+    network.hosts[restored].records = snapshot;
+    [first, second, restored].into_iter().for_each(|index| network.kill_host(index));
+
+    // The first peer stores an epoch that is nearly as old as its own, and restarts again.
+    network.hosts[first].partition = network.hosts[second].partition;
+    [second, first].into_iter().for_each(|index| network.start_host(index));
+    let epoch = network.get_node(second).get_directory().epoch();
+    assert!(network.get_node(first).get_directory().epoch() < epoch);
+    network.wait_until(10_000, |it| it.get_node(first).get_directory().epoch() == epoch);
+    [first, second].into_iter().for_each(|index| network.kill_host(index));
+    network.hosts.iter_mut().for_each(|host| host.partition = 0);
+    let verdicts = [first, second, restored].map(|index| is_disk_outdated(&mut network, index));
+    assert_eq!(verdicts, [false, false, true]);
+}
+
+#[test]
+fn pause_of_the_directory_does_not_hide_an_old_copy() {
+    let mut network = Network::start_peers(14, 1);
+    let restored = 5..14;
+    let snapshots: Vec<_> = network.hosts.iter().map(|host| host.records.clone()).collect();
+    network.run_for_ms(30_000);
+    (0..5).for_each(|index| network.pause_host(index));
+    network.run_for_ms(8_000);
+    (0..5).for_each(|index| network.resume_host(index));
+    network.run_for_ms(290_000);
+    assert_eq!(network.get_latest_epoch().iter_outages().count(), 2);
+    for index in restored.clone() {
+        network.kill_host(index);
+        network.hosts[index].is_faulty = true;
+        network.hosts[index].records = snapshots[index].clone();
+    }
+    // The last peer catches up after 8 authorities have announced new incarnations.
+    (5..13).for_each(|index| network.start_host(index));
+    network.wait_until(30_000, Network::is_healthy);
+    assert!(is_disk_outdated(&mut network, 13));
+    assert!(restored.into_iter().all(|index| network.get_node(index).has_outdated_disk()));
+}
+
+#[test]
+fn peer_that_nobody_reports_after_a_crash_of_all_peers_has_no_old_copy() {
+    let mut network = Network::start_peers(14, 1);
+    (0..14).for_each(|index| network.kill_host(index));
+    network.run_for_ms(10_000);
+    // As in a large network, the running peers are no neighbours of the stopped ones.
+    network.message_filter = |_, message| !matches!(message, Message::Report(_));
+    (0..9).for_each(|index| network.start_host(index));
+    network.run_for_ms(340_000);
+    assert!(network.get_latest_epoch().log_time_ms() > 310_000);
+    assert_eq!(network.get_status_history(13), [PeerStatus::Active]);
+    assert!((9..14).all(|index| !is_disk_outdated(&mut network, index)));
+}
+
+#[test]
+fn announcement_that_precedes_the_catch_up_does_not_hide_an_old_copy() {
+    let mut network = Network::start_peers(14, 1);
+    let snapshot = network.hosts[13].records.clone();
+    network.run_for_ms(310_000);
+    network.kill_host(13);
+    network.hosts[13].records = snapshot;
+    // The peers that it asks first are down.
+    network.message_filter = |_, message| !matches!(message, Message::Fetch { .. });
+    network.start_host(13);
+    network.run_for_ms(2_000);
+    network.message_filter = |_, _| true;
+    network.wait_until(30_000, Network::is_healthy);
+    assert!(network.get_node(13).has_outdated_disk());
+}

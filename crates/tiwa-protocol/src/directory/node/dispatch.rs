@@ -9,7 +9,7 @@ use super::{
     skipped_epochs::attest_restores, voter::Voter,
 };
 use crate::{
-    directory::{Directory, Entry, PeerId, sync::Scope},
+    directory::{Directory, Entry, PeerId, Statement, StatementKind, sync::Scope},
     rate_limit::{RateLimit, TokenBucket},
 };
 
@@ -24,12 +24,24 @@ const EPOCH_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 const SENDER_LIMIT: RateLimit = RateLimit { bytes_per_s: 1 << 20, burst: Duration::from_secs(16) };
 const MIN_MESSAGE_COST_BYTES: usize = 512;
 const UNLISTED_BUCKET_COUNT: u8 = 8;
+/// Fewer epochs than the log makes before `has_outdated_disk` can hold.
+const MAX_ANNOUNCEMENT_LAG_EPOCHS: u64 = 64;
 
 /// Unlisted senders share a fixed number of rate limits.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum BucketKey {
     Listed(PeerId),
     Unlisted(u8),
+}
+
+/// Whether a peer whose stored `epoch` is far behind `directory` submits an announcement. It must
+/// catch up first: a new incarnation replaces the row that shows whether its disk is an old copy.
+fn is_premature_announcement(directory: &Directory, epoch: u64, entries: &[Entry]) -> bool {
+    let is_announcement = |entry: &Entry| {
+        matches!(entry, Entry::Statement(Statement { kind: StatementKind::Announce { .. }, .. }))
+    };
+    (1..directory.epoch().saturating_sub(MAX_ANNOUNCEMENT_LAG_EPOCHS)).contains(&epoch)
+        && entries.iter().any(is_announcement)
 }
 
 impl DirectoryNode {
@@ -78,6 +90,11 @@ impl DirectoryNode {
                 // The sender repeats the proof, and needs no answer if it is invalid or included.
                 let _ = self.submitter.submit_entry(context, Entry::Rollback(proof));
             }
+            (_, Message::Submit(entries))
+                if is_premature_announcement(&context.directory, envelope.epoch, &entries) =>
+            {
+                context.send_message([sender], Message::Status)
+            }
             (Some(sender_id), Message::SealDemand(configuration)) => {
                 self.reporter.handle_seal_demand(context, sender_id, configuration);
             }
@@ -113,6 +130,7 @@ impl DirectoryNode {
             voter.handle_tick(&mut self.context);
         }
         attest_restores(&mut self.context);
+        self.record_running_time();
         self.forked_peers.retain(|&peer_id, _| self.context.directory.get_peer(peer_id).is_some());
         if !self.submitter.was_announced() || now >= self.next_epoch_request_at {
             self.next_epoch_request_at = now + EPOCH_REQUEST_INTERVAL;
@@ -171,8 +189,9 @@ impl DirectoryNode {
             .expect("an installed directory is certified and later than its predecessor");
         let directory = Arc::new(directory);
         let identity_key = context.identity_key.verifying_key();
+        let running_until_ms = context.record_log.running_until_ms;
         context.record_log.is_outdated |=
-            directory.has_outdated_disk(&context.directory, &identity_key);
+            directory.has_outdated_disk(&context.directory, running_until_ms, &identity_key);
         let record = context.record_log.record_epoch(&context.directory, &directory, &update);
         context.next_epoch = directory.begin_epoch(0);
         context.directory = directory;
@@ -184,7 +203,19 @@ impl DirectoryNode {
             let clock = self.epoch_clock.get_or_insert_default();
             clock.observe_time(context.directory.time_ms(), context.now);
         }
+        // A checkpoint has replaced that record, and the epoch may come from a peer that is behind.
+        self.record_running_time();
         self.update_voter(&[]);
+    }
+
+    /// Overlay links keep a peer active in the log while it receives no epoch, so its disk must show
+    /// that it still ran.
+    fn record_running_time(&mut self) {
+        let context = &mut self.context;
+        if let Some(clock) = &self.epoch_clock {
+            context.record_log.running_until_ms = clock.get_time_ms(context.now);
+        }
+        context.actions.extend(context.record_log.record_running_time(&context.directory));
     }
 
     fn get_sender_bucket(&mut self, sender: VerifyingKey) -> &mut TokenBucket {

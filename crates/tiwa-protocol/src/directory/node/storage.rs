@@ -12,6 +12,8 @@ use crate::directory::{
 
 const MAX_RECORDS_PER_CHECKPOINT: u32 = 2048;
 const MIN_BYTES_PER_CHECKPOINT: usize = 64 << 10;
+/// The records show that the process ran to within this time of its end.
+const RUNNING_TIME_INTERVAL_MS: u64 = 30_000;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Record {
@@ -24,6 +26,8 @@ pub(super) enum Record {
     AnnotatedCheckpoint(Arc<Directory>, SkippedEpochs),
     /// The first record after an operator has discarded the log.
     Rejoin,
+    /// An announced process still ran at this Unix time, although it had no epoch of that time.
+    RunningUntil(u64),
 }
 
 /// Returns the record that must replace all others for a node to change its branch of the log.
@@ -41,6 +45,11 @@ pub(super) struct RecordLog {
     pub skipped_epochs: SkippedEpochs,
     /// Whether an update to this process has shown that the records were an old copy.
     pub is_outdated: bool,
+    /// The latest known Unix time at which an announced process ran, or 0.
+    pub running_until_ms: u64,
+    /// The value of the last [`Record::RunningUntil`] after the checkpoint, or 0.
+    stored_running_until_ms: u64,
+    ends_with_running_time: bool,
 }
 
 impl RecordLog {
@@ -66,6 +75,7 @@ impl RecordLog {
                     directory = Arc::new(directory.restore_checkpoint(stored))
                 }
                 Record::Rejoin => log.skipped_epochs.has_rejoined = true,
+                &Record::RunningUntil(time_ms) => log.running_until_ms = time_ms,
                 Record::Update(update) if update.header.number > directory.epoch() => {
                     let Ok(next) = directory.apply_update(update, Scope::Peer) else { break };
                     log.skipped_epochs.record_update(&directory, &next);
@@ -99,6 +109,16 @@ impl RecordLog {
         }
     }
 
+    /// Stores `running_until_ms`, unless a record or the epoch of `directory` is nearly as late.
+    pub fn record_running_time(&mut self, directory: &Directory) -> Option<DirectoryAction> {
+        let stored_ms = self.stored_running_until_ms.max(directory.time_ms());
+        (self.running_until_ms.saturating_sub(stored_ms) >= RUNNING_TIME_INTERVAL_MS).then(|| {
+            // The record replaces its predecessor, so that a long stall does not extend the log.
+            self.record_count -= u32::from(self.ends_with_running_time);
+            self.append_record(&Record::RunningUntil(self.running_until_ms))
+        })
+    }
+
     fn is_checkpoint_due(&self) -> bool {
         self.record_count >= MAX_RECORDS_PER_CHECKPOINT
             || self.appended_bytes >= self.checkpoint_bytes.max(MIN_BYTES_PER_CHECKPOINT)
@@ -113,10 +133,14 @@ impl RecordLog {
     fn count_record(&mut self, record: &Record, byte_count: usize) {
         match record {
             Record::Checkpoint(_) | Record::AnnotatedCheckpoint(..) => {
-                (self.record_count, self.checkpoint_bytes, self.appended_bytes) = (0, byte_count, 0)
+                (self.record_count, self.checkpoint_bytes, self.appended_bytes) =
+                    (0, byte_count, 0);
+                self.stored_running_until_ms = 0;
             }
+            &Record::RunningUntil(time_ms) => self.stored_running_until_ms = time_ms,
             _ => self.appended_bytes += byte_count,
         }
+        self.ends_with_running_time = matches!(record, Record::RunningUntil(_));
         self.record_count += 1;
     }
 }
