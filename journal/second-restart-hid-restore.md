@@ -28,4 +28,4 @@ The directory log has a new kind of checkpoint, at which an earlier build would 
 |---|---|
 | The snapshot lacks under 2 epochs, so it is under 8 s old | No rule on the log can detect it. An intact voter of the last epoch may have crashed before storing it, and its log then equals the restored one. Only a write to the store shows the difference, and the writers hold that evidence: a device detects a version older than its cache |
 | Under 9 authorities are restored | Four intact non-voters may have skipped the epoch, and 4 may lie, so fewer attestations would let liars close every shard after a crash. A member would have to learn that its own disk is old. [It now does](restored-members.md) if the snapshot is over 5 minutes old |
-| Only stores are rolled back, on all members of a shard | The directory logs are intact, and each store equals that of a crash at the time of the snapshot. A candidate, not attempted: the store records the epoch every few seconds, and a member distrusts one that is far behind its log. A hung disk before a crash would then count as a rollback |
+| Only stores are rolled back, on all members of a shard | The directory logs are intact, so no authority attests. [The members notice it](stores-rolled-back-alone.md) |

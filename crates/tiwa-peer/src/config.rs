@@ -165,6 +165,11 @@ impl PeerConfig {
         self.data_dir.join("store")
     }
 
+    /// Returns the file that shows whether the store is an old copy.
+    pub fn get_commit_history_path(&self) -> PathBuf {
+        self.data_dir.join("commit-history")
+    }
+
     /// Returns the directory of the peer's copy of the log.
     pub fn get_directory_log_path(&self) -> PathBuf {
         self.data_dir.join("directory")

@@ -67,6 +67,13 @@ pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError>
     if let Some(error) = damage {
         tracing::warn!(%error, "kept the store's readable rows; handoffs restore the rest");
     }
+    let history_path = context.config.get_commit_history_path();
+    if store.mark_old_copy(&history_path).map_err(PeerError::for_file(&path))? {
+        tracing::warn!(?path, "the store is an old copy, so it confirms none of its records");
+    }
+    if let Err(error) = store.start_commit_history(&history_path) {
+        tracing::warn!(%error, ?history_path, "cannot record the commit count of the store");
+    }
     if let Some(cap) = context.config.max_disk {
         store.set_max_bytes(cap.as_u64()).map_err(PeerError::for_file(&path))?;
     }

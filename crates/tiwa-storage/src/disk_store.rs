@@ -15,6 +15,7 @@ use tiwa_crypto::{
     encoding::{decode, encode},
 };
 use tiwa_protocol::{
+    handoff::mark_outdated_configurations,
     placement::{ConfigurationId, compute_shard},
     register::{PieceKey, RecordKey, RecordStore, StoreError},
 };
@@ -25,6 +26,7 @@ use crate::{
         FillLevel, limit_database_size, measure_available_bytes, measure_used_bytes, reclaim_space,
         refill_reserve,
     },
+    commit_history::CommitHistory,
     database::{load_summary, open_database, set_checkpoint_on_close, write_summary},
     directory::{KEY_FILE_NAME, LockedDirectory, SUMMARY_FILE_NAME, WAL_FILE_NAME},
     error::{convert_database_error, convert_io_error},
@@ -51,6 +53,7 @@ pub struct DiskStore {
     record_index: RecordIndex,
     summary: Summary,
     summary_file: File,
+    commit_history: Option<CommitHistory>,
     batch: Batch,
     /// Synced deletions of pieces that are not yet committed.
     deferred_deletions: BTreeSet<PieceKey>,
@@ -121,6 +124,7 @@ impl DiskStore {
             record_index,
             summary,
             summary_file,
+            commit_history: None,
             batch: Batch::default(),
             deferred_deletions: BTreeSet::new(),
             rng,
@@ -129,6 +133,25 @@ impl DiskStore {
             piece_index_damage: None,
             directory,
         })
+    }
+
+    /// Returns whether the file at `history_path` shows commits that this store lacks. Its seals then
+    /// no longer state that it is complete. The call must precede any write.
+    pub fn mark_old_copy(&mut self, history_path: &Path) -> Result<bool, StoreError> {
+        let (path, commit_count) = (self.directory.path(), self.summary.commit_count);
+        let is_old = CommitHistory::has_later_commit(history_path, path, commit_count);
+        if is_old {
+            mark_outdated_configurations(self)?;
+        }
+        Ok(is_old)
+    }
+
+    /// Records each further commit at `history_path`, outside the store's directory. The call must
+    /// follow [`Self::mark_old_copy`], whose evidence it replaces.
+    pub fn start_commit_history(&mut self, history_path: &Path) -> std::io::Result<()> {
+        let (path, commit_count) = (self.directory.path(), self.summary.commit_count);
+        self.commit_history = Some(CommitHistory::start_run(history_path, path, commit_count)?);
+        Ok(())
     }
 
     /// Limits the database, so that all of a peer's files stay within `cap_bytes`.
@@ -141,6 +164,7 @@ impl DiskStore {
     /// that requests have left. A peer calls this on a timer.
     pub fn update_capacity(&mut self) {
         self.directory.touch_files();
+        self.commit_history.iter().for_each(CommitHistory::touch_file);
         let used_bytes = measure_used_bytes(&self.connection);
         refill_reserve(&self.directory, BASE_RESERVE_BYTES, used_bytes);
         let available_bytes = measure_available_bytes(&self.directory);
@@ -328,6 +352,9 @@ impl DiskStore {
         self.summary = summary;
         // The batch is already durable. Without this copy, only rollback detection is weaker.
         let _ = self.summary_file.write_all_at(&summary.to_bytes(), 0);
+        if let Some(history) = &self.commit_history {
+            history.record_commit(summary.commit_count);
+        }
         Ok(())
     }
 }

@@ -4,6 +4,7 @@
 //! every value that it returns, and every absence that it reports.
 
 mod capacity;
+mod commit_history;
 mod damaged_file;
 mod database;
 mod directory;

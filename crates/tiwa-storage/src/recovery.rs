@@ -19,6 +19,7 @@ use zeroize::Zeroizing;
 use crate::{
     DiskStore,
     capacity::{RESERVE_FILE_NAME, SIZE_LIMIT_FILE_NAME, measure_available_bytes},
+    commit_history::RUN_ID_FILE_NAME,
     damaged_file::confirm_damage,
     directory::{
         DATABASE_FILE_NAME, KEY_FILE_NAME, LockedDirectory, SUMMARY_FILE_NAME, WAL_FILE_NAME,
@@ -40,8 +41,13 @@ const SOURCE_FILE_NAMES: [&str; 2] = ["recovery-source.sqlite", "recovery-source
 /// The name of the damaged database's `last-commit` meanwhile.
 const SOURCE_SUMMARY_FILE_NAME: &str = "recovery-source.last-commit";
 /// These describe the damaged database, or hold space that the new one needs.
-const AUXILIARY_FILE_NAMES: [&str; 4] =
-    [SUMMARY_FILE_NAME, DAMAGE_MARKER_FILE_NAME, RESERVE_FILE_NAME, SIZE_LIMIT_FILE_NAME];
+const AUXILIARY_FILE_NAMES: [&str; 5] = [
+    SUMMARY_FILE_NAME,
+    RUN_ID_FILE_NAME,
+    DAMAGE_MARKER_FILE_NAME,
+    RESERVE_FILE_NAME,
+    SIZE_LIMIT_FILE_NAME,
+];
 const MAX_PAGES_PER_BATCH: u64 = 512;
 /// A batch takes its size in the WAL and again in the database, and can exceed its limit.
 const AVAILABLE_BYTES_PER_BATCH_PAGE: u64 = 4 * PAGE_BYTES as u64;

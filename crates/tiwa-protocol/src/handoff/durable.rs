@@ -118,7 +118,7 @@ pub fn mark_recovered_configuration(store: &mut dyn RecordStore, configuration: 
 }
 
 /// Keeps every stored configuration from yielding a complete seal, unless the copy has its seal.
-pub(super) fn mark_outdated_configurations(store: &mut dyn RecordStore) -> Result<(), StoreError> {
+pub fn mark_outdated_configurations(store: &mut dyn RecordStore) -> Result<(), StoreError> {
     for configuration in store.list_configurations() {
         if Row::Outdated.load(store, configuration) != Ok(Some(true)) {
             Row::Outdated.save(store, configuration, &true);

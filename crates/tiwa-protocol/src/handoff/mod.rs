@@ -37,7 +37,9 @@ mod skip;
 
 pub use commit_summary::CommitSummary;
 pub use contribution::{Complaint, Contribution, Seal, SealedPart, SignedSeal};
-pub use durable::{is_completeness_proof, mark_recovered_configuration};
+pub use durable::{
+    is_completeness_proof, mark_outdated_configurations, mark_recovered_configuration,
+};
 pub use host::{DEFAULT_REPAIR_BYTES_PER_S, HostAction, ShardHost, ShardStatus};
 pub use late_signer::AwaitedSource;
 pub use loss::LossReport;

@@ -7,6 +7,7 @@ mod damaged_page;
 mod disk_faults;
 mod format;
 mod lifecycle;
+mod old_copies;
 mod operations;
 mod recovery;
 mod sample;

@@ -131,3 +131,54 @@ fn verify_snapshot_from_before_handoffs(unrestored_member_count: usize) {
         }
     });
 }
+
+/// Restarts the peers at `indexes` with their stores from the snapshot, and their other files.
+pub async fn restore_stores(cluster: &mut Cluster, indexes: &[usize]) {
+    cluster.kill_peers(indexes).await;
+    for config in indexes.iter().map(|&index| cluster.get_config(index)) {
+        std::fs::remove_dir_all(config.get_store_path()).unwrap();
+        let snapshot_path = config.data_dir.with_file_name("snapshot").join("store");
+        std::fs::rename(snapshot_path, config.get_store_path()).unwrap();
+    }
+    cluster.start_peers(indexes);
+}
+
+#[test]
+fn rollback_of_only_the_stores_revives_no_release() {
+    run_scenario(12, 1, async |cluster| {
+        let (owner, vault) = cluster.create_owner();
+        save_text(&vault, "notes", "content").await;
+        set_release(&vault, "notes", Duration::from_secs(30)).await;
+        cluster.take_snapshot();
+        assert!(vault.cancel_release("notes").await.unwrap());
+        drop(vault);
+        restore_stores(cluster, &cluster.list_peers_with_role(Role::Storage)).await;
+        // Past the deadline and the grace period.
+        sleep_s(170).await;
+        abandon_all_shards(cluster).await;
+
+        let device = cluster.create_blank_device(&owner.seed);
+        let envelope_count = device.scan_inbox(&[]).await.unwrap().envelopes.len();
+        assert_eq!(envelope_count, 0, "the cancelled release has fired");
+        let result = device.get("notes").await;
+        let is_unconfirmed =
+            matches!(result, Err(VaultError::Lost { has_surviving_version: true }));
+        assert!(is_unconfirmed, "{result:?}");
+    });
+}
+
+#[test]
+fn rollback_of_2_stores_loses_no_version() {
+    run_scenario(12, 1, async |cluster| {
+        let (owner, vault) = cluster.create_owner();
+        save_text(&vault, "notes", "old").await;
+        cluster.take_snapshot();
+        save_text(&vault, "notes", "new").await;
+        let members = cluster.list_peers_with_role(Role::Storage);
+        cluster.kill_peers(&members[2..]).await;
+        restore_stores(cluster, &members[..2]).await;
+        cluster.start_peers(&members[2..]);
+        cluster.wait_until_settled().await;
+        assert_eq!(read_text(&cluster.create_blank_device(&owner.seed), "notes").await, "new");
+    });
+}

@@ -214,13 +214,11 @@ fn name_saved_after_a_rollback_without_an_outage_is_listed_on_other_devices() {
         cluster.take_snapshot();
         save_text(&vault, "lost", "content").await;
         let vault = cluster.reopen_device(&owner, vault).await;
-        cluster.kill_peers(&members).await;
-        for config in members.iter().map(|&index| cluster.get_config(index)) {
-            std::fs::remove_dir_all(config.get_store_path()).unwrap();
-            let snapshot_path = config.data_dir.with_file_name("snapshot").join("store");
-            std::fs::rename(snapshot_path, config.get_store_path()).unwrap();
+        // Without these files, no member notices that its store is old.
+        for &index in &members {
+            std::fs::remove_file(cluster.get_config(index).get_commit_history_path()).unwrap();
         }
-        cluster.start_peers(&members);
+        crate::restore::restore_stores(cluster, &members).await;
         cluster.wait_until_settled().await;
 
         save_text(&vault, "later", "content").await;

@@ -1,6 +1,7 @@
 //! Expected failures. Only the assertion of a broken promise has a `known issue` message.
 
 mod devices;
+mod guards;
 mod overload;
 mod privacy;
 mod removals;

@@ -1,10 +1,13 @@
-//! A rollback of all peers while an owner is absent.
+//! Detected rollbacks that stop service until somebody acts.
 
 use std::time::Duration;
+
+use tiwa_protocol::directory::Role;
 
 use crate::{
     cluster::{run_scenario, sleep_s},
     owner::{save_text, set_release},
+    restore::restore_stores,
 };
 
 #[test]
@@ -33,5 +36,19 @@ fn release_of_an_absent_owner_fires_after_a_detected_rollback() {
         sleep_s(150).await;
         let envelope_count = vault.scan_inbox(&[]).await.unwrap().envelopes.len();
         assert_eq!(envelope_count, 1, "known issue: the release is suspended");
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: the shard refuses")]
+fn shard_with_7_old_stores_serves_without_an_abandonment() {
+    run_scenario(12, 1, async |cluster| {
+        let (_, vault) = cluster.create_owner();
+        cluster.take_snapshot();
+        save_text(&vault, "notes", "content").await;
+        restore_stores(cluster, &cluster.list_peers_with_role(Role::Storage)[..7]).await;
+        sleep_s(30).await;
+        let serving_count = cluster.find_peers(|it| it.seat_count > 0 && it.is_ready()).len();
+        assert!(serving_count >= 7, "known issue: the shard refuses");
     });
 }

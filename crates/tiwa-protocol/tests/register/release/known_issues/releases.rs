@@ -16,7 +16,7 @@ use crate::release::{
 
 #[test]
 #[should_panic(expected = "known issue: the cancelled release has fired")]
-fn rollback_of_only_the_stores_revives_no_release() {
+fn rollback_that_nobody_can_prove_revives_no_release() {
     let mut network = Network::start(1);
     let draft = network.set_release("notes", 30);
     let snapshots: Vec<_> = network.peers.iter().map(|peer| peer.store.clone()).collect();
