@@ -6,7 +6,7 @@ Model-reviewed, by a model that wrote none of them. Each counterexample comes fr
 |---|---|---|
 | Erasure in `spliced-fields` (`2c52ec4`) | Yes | For honest records. It exempts too much else |
 | Reclaimed records (`a59aa30`, `d614e30`, `4574469`) | Yes | For returned values. Re-creation is now stricter, and one gap remains |
-| 16 shards in the promise check (`dca3645`) | Not shown | No: it is an easier workload |
+| 16 shards in the promise check (`dca3645`) | No | It has 208 shards again |
 | The link rate of the lab's final reads (`b6c304a`, `4abe70b`) | Its set-up was | The checker is unchanged. The load is lighter |
 | `SIGKILL` in the browser test (`ad07f8f`) | Its set-up had become wrong | Yes |
 
@@ -34,21 +34,22 @@ handoff therefore passes, unless an older version returns or the rule above appl
 
 ## The promise check
 
-The handoffs of 208 shards took over 3 minutes on a busy machine. That does not show that the check was wrong, and a fault that needs many
-simultaneous handoffs now passes. One run with 208 shards (`--planned-peers 13`, seed 1, 30 s of faults, a shared 32-core machine) had no violation and
-took 150 s, against 136 s with 16. The regular run still has 16. The same commit lowered the minimum of successes during faults from 5 to 2, and `877cf3d` restored it.
+The handoffs of 208 shards once took over 3 minutes on a busy machine, and the check moved to 16. That did not show that the check was wrong, so it has 208 again, with
+the same timeouts. Five runs with seed 1 and `--duration 30` were pinned to 2 cores of a machine whose load average was 95 to 315 on 32 cores. All passed, in 292 to 341 s,
+and refused no command. One such run with 16 shards took 237 s. On a single contended core most commands were refused and the network did not become healthy.
 
-The check accepted refusals from its first commit, as P2 does. That hid two breaches of P1, and each now has a rule and a planted history:
+The check accepted refusals from its first commit, as P2 does. That hid breaches of P1, and each now has a rule and a planted history:
 
 | Behaviour that passed | Rule |
 |---|---|
 | A record is reported as `lost`, and the workload overwrites it before the final reads | `reported_loss` |
-| Every read during a fault is refused, while 5 other commands succeed | At least one `get` must succeed during a fault |
+| The same with `unconfirmed`, while at most 2 peers are faulty | `unconfirmed_record` |
+| The same with `unavailable` | The client repeats a refused `get`, and 30 s of refusals are `unavailable_record` |
+| Every read is refused until the faulty peers return | A `get` must succeed within an `Outage`, which lasts until one has, or for 2 more minutes |
 
-The run above and two with 16 shards, which covered every kind of fault, pass these rules.
+Refusals during a restart of every peer still pass, as do single ones. Four of the five runs had these rules.
 
-**Still open.** A fault lasts until the network is healthy, so that `get` may follow the peers' return. A record that stays `unconfirmed` or
-`unavailable` until its next overwrite also passes.
+**Cost.** The regular run takes 1 to 2 minutes longer.
 
 ## The lab's final reads
 

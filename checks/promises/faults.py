@@ -8,7 +8,7 @@ from random import Random
 from tempfile import TemporaryDirectory
 
 from .cluster import Cluster
-from .history import Fault, Recorder, get_time
+from .history import Fault, Outage, Recorder, get_time
 from .polling import wait_until
 
 FAULTY_PEER_COUNT = 2
@@ -17,6 +17,7 @@ FAULT_KINDS = ("kill", "pause", "empty-disk", "old-disk", "replace", "restart-al
 FAULT_DURATION_RANGE_S = (3, 15)
 WRITES_PER_FAULT = 2
 WRITE_TIMEOUT_S = 60
+READ_TIMEOUT_S = 120
 
 
 @dataclass(frozen=True)
@@ -63,14 +64,26 @@ class FaultInjector:
 
         wait_until(is_complete, WRITE_TIMEOUT_S)
 
+    def hold_outage(self) -> None:
+        """Keeps the faulty peers down until clients have saved writes, and read a record."""
+        start_s = get_time()
+        self.wait_for_writes()
+
+        def has_read() -> bool:
+            reads = self.recorder.get_history().select_commands("get")
+            return any(read.is_successful and read.start_s > start_s for read in reads)
+
+        wait_until(has_read, READ_TIMEOUT_S)
+        self.recorder.record_event(Outage(start_s, get_time()))
+
     def inject_crash(self, peers: list[str]) -> None:
         self.cluster.kill_peers(peers)
-        self.wait_for_writes()
+        self.hold_outage()
         self.cluster.start_peers(peers)
 
     def inject_pause(self, peers: list[str]) -> None:
         with self.cluster.pause_peers(peers):
-            self.wait_for_writes()
+            self.hold_outage()
 
     def inject_empty_disk(self, peers: list[str]) -> None:
         self.cluster.kill_peers(peers)
@@ -93,7 +106,7 @@ class FaultInjector:
 
     def inject_replacement(self, peers: list[str]) -> None:
         self.cluster.kill_peers(peers)
-        self.wait_for_writes()
+        self.hold_outage()
         self.cluster.start_peers([self.cluster.operators.admit_successor(peer) for peer in peers])
 
     def inject_restart(self, peers: list[str]) -> None:

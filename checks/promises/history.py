@@ -81,6 +81,14 @@ class Fault:
 
 
 @dataclass(frozen=True)
+class Outage:
+    """The part of a fault during which its peers were killed or paused."""
+
+    start_s: float
+    end_s: float
+
+
+@dataclass(frozen=True)
 class DiskScan:
     """A search of peers' files. `matches` maps a path to the labels of the markers in it."""
 
@@ -95,9 +103,9 @@ class Abort:
     message: str
 
 
-Event = Command | Fault | DiskScan | Abort
+Event = Command | Fault | Outage | DiskScan | Abort
 EVENT_TYPES: dict[str, type[Event]] = {
-    event_type.__name__: event_type for event_type in (Command, Fault, DiskScan, Abort)
+    event_type.__name__: event_type for event_type in (Command, Fault, Outage, DiskScan, Abort)
 }
 
 

@@ -1,8 +1,4 @@
-"""Founds a network and admits peers, with the commands of partner groups and volunteers.
-
-`tiwa cluster up` would create 16 shards a peer. Every restart hands all of them off, which takes
-minutes on a busy machine, so this network has 16 in all.
-"""
+"""Founds a network and admits peers, with the commands of partner groups and volunteers."""
 
 import shutil
 import socket
@@ -69,7 +65,8 @@ class Operators:
             self.run_command(group, f"group init {group}")
             self.run_command(group, f"group export --quota 100 -o profile.toml {requests}")
         profiles = join_paths(GROUPS, "profile.toml")
-        self.run_command(COORDINATOR, f"network draft --planned-peers 1 -o draft.toml {profiles}")
+        options = f"--planned-peers {FOUNDER_COUNT} -o draft.toml"
+        self.run_command(COORDINATOR, f"network draft {options} {profiles}")
         signatures = self.sign_document("draft.toml")
         self.run_command(COORDINATOR, f"network found draft.toml {signatures}")
         for machine in GROUPS + peers:

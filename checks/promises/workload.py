@@ -1,13 +1,16 @@
 """The clients. Each runs in one thread until `stop_event` is set."""
 
+import time
 from dataclasses import dataclass
 from itertools import count
 from random import Random
 from threading import Event
 
+from .checkers.availability import MAX_REFUSAL_PERIOD_S
 from .driver import Device, User
-from .history import ExitCode, get_time
+from .history import Command, ExitCode, get_time
 from .markers import NAME_MARKER, generate_content
+from .polling import POLL_INTERVAL_S
 from .schedule import generate_permutations
 
 RECORD_NAMES = [f"{NAME_MARKER}-record-{index}" for index in range(5)]
@@ -36,18 +39,29 @@ def run_record_client(device: Device, random: Random, stop_event: Event) -> None
         data = generate_content(random, random.random() < CHUNKED_PROBABILITY)
         match action:
             case "get":
-                device.get_record(name)
+                repeat_refused_read(device, name)
             case "update":
-                is_absent = device.get_record(name).exit_code == ExitCode.NOT_FOUND
+                is_absent = repeat_refused_read(device, name).exit_code == ExitCode.NOT_FOUND
                 device.put_record(name, data, is_overwrite=not is_absent)
             case "put" | "overwrite":
                 device.put_record(name, data, is_overwrite=action == "overwrite")
             case "rm":
-                if device.get_record(name).exit_code == ExitCode.NOT_FOUND:
+                if repeat_refused_read(device, name).exit_code == ExitCode.NOT_FOUND:
                     device.put_record(name, data)
                 device.remove_record(name)
             case "ls":
                 device.list_records()
+
+
+def repeat_refused_read(device: Device, name: str) -> Command:
+    """Reads `name` until it is answered, or the refusals are a violation."""
+    first = last = device.get_record(name)
+    while (
+        last.exit_code == ExitCode.REFUSED and last.start_s - first.start_s < MAX_REFUSAL_PERIOD_S
+    ):
+        time.sleep(POLL_INTERVAL_S)
+        last = device.get_record(name)
+    return last
 
 
 def run_recipient(device: Device, stop_event: Event) -> None:

@@ -3,13 +3,13 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from ..history import Abort, DiskScan, History
+from ..history import Abort, DiskScan, History, Outage
 from .release_model import build_releases
 from .violation import Violation
 
 CHUNKING_THRESHOLD_BYTES = 2 << 20
 # The counts to reach before the faults stop, before the clients stop, and in the whole run.
-FAULT_MINIMUMS = {"success during a fault": 5, "get during a fault": 1}
+FAULT_MINIMUMS = {"success during a fault": 5, "get during a fault": 1, "get during an outage": 1}
 LOAD_MINIMUMS = FAULT_MINIMUMS | {
     "put": 5,
     "overwrite": 3,
@@ -30,6 +30,7 @@ RUN_MINIMUMS = LOAD_MINIMUMS | {
 def count_successes(history: History) -> Counter[str]:
     commands = [command for command in history.select_commands() if command.is_successful]
     faults = history.select_faults()
+    outages = [event for event in history.events if isinstance(event, Outage)]
     counts = Counter(command.action for command in commands if not command.is_final)
     for command in commands:
         if command.action in ("put", "overwrite"):
@@ -38,6 +39,9 @@ def count_successes(history: History) -> Counter[str]:
         if any(fault.start_s < command.start_s and command.end_s < fault.end_s for fault in faults):
             counts["success during a fault"] += command.action != "inbox"
             counts["get during a fault"] += command.action == "get"
+        counts["get during an outage"] += command.action == "get" and any(
+            outage.start_s < command.start_s and command.end_s < outage.end_s for outage in outages
+        )
     for release in build_releases(history):
         counts["postponed release"] += bool(release.select_reports("saved"))
         counts["delivered release"] += bool(release.collections)

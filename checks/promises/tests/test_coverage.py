@@ -2,7 +2,7 @@
 
 from ..checkers import check_history
 from ..checkers.coverage import FAULT_MINIMUMS, check_coverage, count_successes, meets_minimums
-from ..history import Abort, DiskScan, Event, Fault, History, decode_history, encode_event
+from ..history import Abort, DiskScan, Event, Fault, History, Outage, decode_history, encode_event
 from .builders import FIRST, CheckerTestCase, build_get, build_write, fail_command
 
 
@@ -22,11 +22,16 @@ class CoverageTest(CheckerTestCase):
         self.assertEqual(count_successes(History([fault, *map(fail_command, commands)])).total(), 0)
 
     def test_refusal_of_every_read_during_faults_fails(self) -> None:
-        events: list[Event] = [Fault("kill", ["peer-0"], 0, 10), build_get(11, FIRST)]
+        events: list[Event] = [Fault("kill", ["peer-0"], 0, 10), Outage(0, 9), build_get(11, FIRST)]
         events.extend(build_write(start_s, FIRST) for start_s in range(1, 6))
         read = build_get(7, FIRST)
         self.assertTrue(meets_minimums(History([*events, read]), FAULT_MINIMUMS))
         self.assertFalse(meets_minimums(History([*events, fail_command(read)]), FAULT_MINIMUMS))
+
+    def test_read_after_the_return_of_the_peers_is_not_enough(self) -> None:
+        events: list[Event] = [Fault("kill", ["peer-0"], 0, 10), Outage(0, 6), build_get(7, FIRST)]
+        events.extend(build_write(start_s, FIRST) for start_s in range(1, 6))
+        self.assertFalse(meets_minimums(History(events), FAULT_MINIMUMS))
 
     def test_aborted_run_fails(self) -> None:
         self.assert_kinds([Abort("planted")], "aborted", "too_few_operations")
@@ -35,6 +40,7 @@ class CoverageTest(CheckerTestCase):
         events: list[Event] = [
             build_write(0, FIRST),
             Fault("kill", ["peer-0"], 0, 10),
+            Outage(0, 5),
             DiskScan(1, {"peer.log": ["name"]}),
             Abort("planted"),
         ]
