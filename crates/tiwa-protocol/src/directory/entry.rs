@@ -75,6 +75,8 @@ pub enum StatementKind {
     StartRulesV3,
     /// While this is true, the peer has no overlay link, and hands off its seats.
     SetLinkOutage(bool),
+    /// Switches the log to version 4 of the rules that derive epochs.
+    StartRulesV4,
 }
 
 /// A peer's signed statement.

@@ -36,6 +36,9 @@ impl Directory {
         let mut candidates: Vec<_> = self
             .iter_unremoved_peers()
             .filter(|(_, peer)| peer.is_selected_as_guard() || self.is_promotable(peer))
+            .filter(|&(id, peer)| {
+                peer.is_selected_as_guard() || !(self.has_rules_v4() && self.has_link_outage(id))
+            })
             .map(|(id, peer)| (compute_score(key, peer.placement_seed.to_u64()), id, peer))
             .collect();
         // A designated guard keeps the role, because each new guard sees more clients' addresses.
@@ -64,7 +67,7 @@ impl Directory {
     /// Promotes the top candidates, and demotes the guards that those have displaced.
     pub(super) fn balance_guards(&mut self) {
         let peer_count = self.iter_unremoved_peers().count();
-        if !can_seat_committee(self.get_candidates().iter().copied()) {
+        if !can_seat_committee(self.iter_usable_candidates()) {
             if self.has_rules_v3() {
                 self.demote_guard_for_seat(compute_guard_target(peer_count));
             }
@@ -74,8 +77,10 @@ impl Directory {
             .filter(|&(peer_id, peer)| self.has_stable_address(peer_id, peer))
             .map(|(_, peer)| peer.address)
             .collect();
+        let outage_count = self.get_candidates().len() - self.iter_usable_candidates().count();
+        let usable_count = peer_count - outage_count;
         let count_stable_guards = |storage_count| match self.has_rules_v3() {
-            true => stable_addresses.len().min(peer_count.saturating_sub(storage_count)),
+            true => stable_addresses.len().min(usable_count.saturating_sub(storage_count)),
             false => stable_addresses.len(),
         };
         let target_count =
@@ -117,8 +122,14 @@ impl Directory {
     }
 
     pub(super) fn can_seat_committee_without(&self, peer_id: PeerId) -> bool {
+        can_seat_committee(self.iter_usable_candidates().filter(|other| other.peer_id != peer_id))
+    }
+
+    /// From version 4 of the rules, omits the candidates that placement rejects for a link outage.
+    fn iter_usable_candidates(&self) -> impl Iterator<Item = Candidate> {
+        let has_rules_v4 = self.has_rules_v4();
         let candidates = self.get_candidates().iter().copied();
-        can_seat_committee(candidates.filter(|other| other.peer_id != peer_id))
+        candidates.filter(move |peer| !(has_rules_v4 && peer.has_link_outage))
     }
 
     pub(super) fn cancel_last_promotion(&mut self) {
@@ -132,7 +143,8 @@ impl Directory {
     /// Demotes the last guard whose group lacks a storage peer for a seat, unless no other serves. With
     /// at most `target_count` guards, such demotions must complete a committee and leave a spare peer.
     fn demote_guard_for_seat(&mut self, target_count: usize) {
-        let (candidates, guard_count) = (self.get_candidates(), self.count_serving_guards());
+        let candidates = Vec::from_iter(self.iter_usable_candidates());
+        let guard_count = self.count_serving_guards();
         let can_fill_seat = |guard: &PeerInfo| {
             let group_count = candidates.iter().filter(|peer| peer.group == guard.group).count();
             guard.role == Role::Guard && guard.is_reachable() && group_count < MAX_SEATS_PER_GROUP

@@ -11,8 +11,16 @@ use crate::placement::Candidate;
 
 /// Each change costs handoffs, so unstable links must not cause more frequent ones.
 const MIN_OUTAGE_PERIOD_MS: u64 = 60_000;
+/// This version of the rules that derive an epoch selects guards as if these peers were absent.
+/// Like version 3, it starts with a statement that earlier builds cannot decode.
+const RULES_VERSION: u32 = 4;
 
 impl Directory {
+    /// Whether the listed peer `peer_id` has stated that all its overlay links are closed.
+    pub fn has_link_outage(&self, peer_id: PeerId) -> bool {
+        self.extensions.get_row(TableId::LinkOutages, peer_id.0).is_some()
+    }
+
     /// Whether a statement of `has_outage` by `peer_id` is a change that this epoch allows.
     pub(super) fn may_set_link_outage(&self, peer_id: PeerId, has_outage: bool) -> bool {
         match self.extensions.get_row(TableId::LinkOutages, peer_id.0) {
@@ -35,12 +43,27 @@ impl Directory {
     /// Marks the `candidates` that have stated an outage, unless half of them have. The fault is
     /// then the network's, and moving seats would only concentrate them on the peers that deny it.
     pub(super) fn mark_link_outages(&self, mut candidates: Vec<Candidate>) -> Vec<Candidate> {
-        let has_outage = |peer: &Candidate| {
-            self.extensions.get_row(TableId::LinkOutages, peer.peer_id.0).is_some()
-        };
+        let has_outage = |peer: &Candidate| self.has_link_outage(peer.peer_id);
         if 2 * candidates.iter().filter(|peer| has_outage(peer)).count() < candidates.len() {
             candidates.iter_mut().for_each(|peer| peer.has_link_outage = has_outage(peer));
         }
         candidates
+    }
+
+    pub(super) fn has_rules_v4(&self) -> bool {
+        self.extensions.get_row(TableId::RuleVersions, RULES_VERSION).is_some()
+    }
+
+    pub(super) fn needs_rules_v4(&self) -> bool {
+        !self.has_rules_v4() && self.extensions.iter_rows(TableId::LinkOutages).next().is_some()
+    }
+
+    /// Also starts version 3, whose demotions version 4 extends.
+    pub(super) fn start_rules_v4(&mut self) {
+        if !self.has_rules_v3() {
+            self.start_rules_v3();
+        }
+        let row = ExtensionRow::RuleVersion { first_epoch: self.epoch() };
+        self.insert_extension_row(TableId::RuleVersions, RULES_VERSION, row);
     }
 }

@@ -105,6 +105,10 @@ impl Directory {
                 self.start_rules_v3();
                 self.set_peer(peer_id, peer);
             }
+            Change::RulesV4(peer_id, peer) => {
+                self.start_rules_v4();
+                self.set_peer(peer_id, peer);
+            }
             Change::Shard(shard, row, record) => {
                 self.set_shard(shard, row);
                 self.activations.insert(shard.0, record, epoch);

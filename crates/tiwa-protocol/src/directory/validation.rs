@@ -96,6 +96,7 @@ pub(super) enum Change {
     IssuerFailed(PeerId, PeerInfo, bool),
     IssuerPromotion(PeerId, PeerInfo),
     RulesV3(PeerId, PeerInfo),
+    RulesV4(PeerId, PeerInfo),
     Shard(ShardId, ShardRow, ActivationRecord),
     Parameters(Parameters),
     Revocation(GroupId, VerifyingKey),
@@ -243,6 +244,10 @@ impl Directory {
             StatementKind::StartRulesV3 => {
                 require(!self.has_rules_v3(), EntryError::Obsolete)?;
                 return Ok(Change::RulesV3(peer_id, peer));
+            }
+            StatementKind::StartRulesV4 => {
+                require(!self.has_rules_v4(), EntryError::Obsolete)?;
+                return Ok(Change::RulesV4(peer_id, peer));
             }
             StatementKind::PromoteIssuer => {
                 require(self.is_active_standby(peer_id), EntryError::Obsolete)?;

@@ -162,6 +162,8 @@ impl ShardHost {
         let was_silent = self.membership.as_ref().is_some_and(|(directory, ..)| {
             directory.get_peer(peer_id).is_some_and(|peer| peer.status == PeerStatus::Silent)
         });
+        let configurations = self.shards.values().map(|shard| &shard.active);
+        self.releases.link_outages.observe_members(&directory, configurations, now);
         self.releases.handle_directory(&mut self.shared.member, &directory, peer_id, now);
         self.shared.member.set_directory(directory.clone());
         self.membership = Some((directory, peer_id, incarnation));

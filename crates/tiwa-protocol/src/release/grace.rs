@@ -62,7 +62,7 @@ pub(super) struct OutageTracker {
 #[derive(Clone, Copy, Default)]
 struct Downtime(Duration);
 
-/// Whether the directory lists 7 of the seated incarnations as active.
+/// Whether the directory lists 7 of the seated incarnations as active, and without a link outage.
 pub(super) fn has_live_quorum(directory: &Directory, configuration: &Configuration) -> bool {
     let live_seats = configuration.seats.iter().filter(|seat| {
         // Genesis seats incarnation 1 of peers that have not yet announced it.
@@ -70,7 +70,7 @@ pub(super) fn has_live_quorum(directory: &Directory, configuration: &Configurati
             peer.status == PeerStatus::Active && peer.incarnation <= seat.incarnation
         })
     });
-    live_seats.count() >= QUORUM
+    live_seats.filter(|seat| !directory.has_link_outage(seat.peer_id)).count() >= QUORUM
 }
 
 pub(super) fn has_live_guard(directory: &Directory) -> bool {

@@ -14,6 +14,7 @@ use super::{
         has_live_quorum,
     },
     guard_heartbeats::GuardHeartbeats,
+    link_outages::LinkOutageHistory,
     seat::ReleaseSeat,
     service_history::ServiceHistory,
 };
@@ -43,6 +44,7 @@ pub(crate) struct ReleaseHost {
     /// The histories of former seats and processes. `None` until the first tick loads them.
     inactive_histories: Option<BTreeMap<ShardId, ServiceHistory>>,
     guard_heartbeats: GuardHeartbeats,
+    pub link_outages: LinkOutageHistory,
     deliveries: Deliveries,
     feed_cache: FeedCache,
     outbox: Outbox,
@@ -228,6 +230,9 @@ impl ReleaseHost {
             }
             if let Some(end_ms) = find_joint_restart_ms(directory, &seat.position.configuration) {
                 outages.record_outage_end(end_ms);
+            }
+            if let Some(delay) = self.link_outages.get_delay(id.shard, now) {
+                outages.adopt_grace_period(time_ms + delay.as_millis() as u64, time_ms);
             }
             if let Some(silence) = self.guard_heartbeats.get_silence(now) {
                 outages.observe_guard_silence(silence, time_ms);

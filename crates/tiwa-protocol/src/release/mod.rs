@@ -14,6 +14,7 @@ mod grace;
 mod grace_exchange;
 mod guard_heartbeats;
 mod host;
+mod link_outages;
 mod message;
 mod overdue;
 mod policy;

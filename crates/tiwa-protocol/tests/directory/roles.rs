@@ -1,6 +1,6 @@
 //! Designation, the selection of authorities and guards, placement seeds and the join rate.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, net::SocketAddr};
 
 use tiwa_protocol::directory::*;
 
@@ -265,4 +265,58 @@ fn last_serving_guard_is_not_demoted_for_a_seat() {
     let sign_verdict = |id| log.fixture.sign_verdict(&log.directory, Finding::Silent(id), 9);
     let directory = advance_epoch(&log.directory, &Vec::from_iter(silent_peers.map(sign_verdict)));
     assert_eq!(directory.get_peer(last_guard).unwrap().role, Role::Guard);
+}
+
+/// Asserts that the `outage_peers` keep seats until version 4 of the rules starts, and then have none.
+fn replace_peers_with_link_outages(log: &mut Log, outage_peers: &BTreeSet<PeerId>) {
+    let count_seats = |log: &Log| -> u32 {
+        outage_peers.iter().map(|&peer_id| log.directory.get_seat_count(peer_id)).sum()
+    };
+    let guards = log.list_guards();
+    for &peer_id in outage_peers {
+        let kind = StatementKind::SetLinkOutage(true);
+        log.apply_entry(log.fixture.sign_statement(&log.directory, peer_id, kind));
+    }
+    assert_eq!(log.list_guards(), guards, "a stored log derives other roles");
+    assert!(count_seats(log) > 0);
+    let switch = log.fixture.sign_statement(&log.directory, PeerId(0), StatementKind::StartRulesV4);
+    log.apply_entry(switch);
+    assert_eq!(count_seats(log), 0);
+    assert!(log.list_guards().is_disjoint(outage_peers));
+}
+
+#[test]
+fn group_that_has_all_guards_gives_one_up_when_other_groups_lose_their_links() {
+    let mut log = create_log_with_all_guards_in_one_group();
+    let outage_peers = list_group_peers(&log, 2..5);
+    replace_peers_with_link_outages(&mut log, &outage_peers);
+    assert_eq!(log.list_guards().len(), 3);
+}
+
+#[test]
+fn guards_at_stable_addresses_replace_peers_with_link_outages() {
+    let mut log = Log::new(16);
+    let switch = log.fixture.sign_statement(&log.directory, PeerId(0), StatementKind::StartRulesV3);
+    log.apply_entry(switch);
+    let build_address = |id: PeerId| SocketAddr::from(([192, 0, 2, 1], 1 + id.0 as u16));
+    for peer_id in (0..16).map(PeerId) {
+        let onion_key = log.directory.get_peer(peer_id).unwrap().onion_key.unwrap();
+        let kind = StatementKind::Announce {
+            onion_key,
+            address: build_address(peer_id),
+            credential: None,
+        };
+        log.apply_entry(log.fixture.sign_statement(&log.directory, peer_id, kind));
+    }
+    for (group, key) in (0..).zip(&log.fixture.group_keys) {
+        let addresses = list_group_peers(&log, group..group + 1).into_iter().map(build_address);
+        let list = StableAddresses::sign(&log.directory, GroupId(group), addresses.collect(), key);
+        log.directory = advance_epoch(&log.directory, &[Entry::StableAddresses(list)]);
+    }
+    log.directory = log.fixture.apply_until_settled(&log.directory, &[]);
+    assert_eq!(log.list_guards().len(), 5);
+    let storage_peers = log.directory.iter_peers_with_role(Role::Storage);
+    let outage_peers = storage_peers.map(|(peer_id, _)| peer_id).take(3).collect();
+    replace_peers_with_link_outages(&mut log, &outage_peers);
+    assert_eq!(log.list_guards().len(), 3);
 }

@@ -199,7 +199,9 @@ impl Submitter {
             // A revocation, an expulsion or an earlier process may have started the departure.
             self.is_leaving |= peer.drain == Some(DrainReason::Departure);
             self.membership = Membership::Announced { peer_id, incarnation: peer.incarnation };
+            // No circuit ends at an issuer without links.
             let changed_issuer_state = (self.is_issuer_failed)
+                .map(|is_failed| is_failed || self.has_link_outage == Some(true))
                 .map(|is_failed| is_failed && context.directory.is_issuer(&peer.identity_key))
                 .filter(|&is_failed| is_failed != context.directory.is_issuer_failed(peer_id));
             let log_time_ms = context.directory.log_time_ms();
@@ -221,6 +223,10 @@ impl Submitter {
                 && context.directory.get_authorities().contains(peer_id)
             {
                 Some(StatementKind::StartRulesV3)
+            } else if context.directory.needs_rules_v4()
+                && context.directory.get_authorities().contains(peer_id)
+            {
+                Some(StatementKind::StartRulesV4)
             } else if is_promotion_due {
                 Some(StatementKind::PromoteIssuer)
             } else if let Some(has_outage) = changed_link_state {

@@ -186,3 +186,40 @@ fn members_that_hear_no_guard_vote_if_another_member_hears_one() {
     }
     network.assert_released(&draft, Some("notes"));
 }
+
+/// One member states a link outage 3 s before a deadline, and `other_count` more do so `interval_s`
+/// later. Returns the seconds from the deadline until the release fires.
+fn measure_delay_after_link_outages(other_count: usize, interval_s: u64) -> u64 {
+    let mut network = Network::start_with_size(8, 20, 1);
+    let draft = set_release(&mut network, 25);
+    let (members, deadline_ms) = (network.list_members(), draft.policy.first_deadline_ms);
+    network.run_until(deadline_ms - 3000);
+    network.state_link_outages(&members[..1], true);
+    network.run_seconds(interval_s);
+    network.state_link_outages(&members[1..1 + other_count], true);
+    while network.collect(&draft).is_err() {
+        assert!(network.get_time_ms() < deadline_ms + 200_000);
+        network.run_seconds(1);
+    }
+    assert!(members[..1 + other_count].iter().all(|id| !network.list_members().contains(id)));
+    (network.get_time_ms() - deadline_ms) / 1000
+}
+
+#[test]
+fn replacement_of_3_members_without_links_gives_a_grace_period_and_that_of_2_gives_none() {
+    for interval_s in [0, 6] {
+        let delay_s = measure_delay_after_link_outages(2, interval_s);
+        assert!((117..140).contains(&delay_s), "interval_s {interval_s}, delay_s {delay_s}");
+    }
+    assert!(measure_delay_after_link_outages(1, 0) < 15);
+}
+
+#[test]
+fn long_link_outage_of_3_members_without_replacements_ends_with_a_grace_period() {
+    assert_grace_period(|network| {
+        let members = network.list_members();
+        network.state_link_outages(&members[..3], true);
+        network.run_seconds(520);
+        network.state_link_outages(&members[..3], false);
+    });
+}

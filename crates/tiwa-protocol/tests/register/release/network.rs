@@ -150,6 +150,14 @@ impl Network {
         }
     }
 
+    pub fn state_link_outages(&mut self, peer_ids: &[PeerId], has_outage: bool) {
+        for &peer_id in peer_ids {
+            let (kind, peer) =
+                (StatementKind::SetLinkOutage(has_outage), &self.peers[peer_id.0 as usize]);
+            self.entries.push(Entry::Statement(Statement::sign(&self.directory, kind, &peer.key)));
+        }
+    }
+
     pub fn abandon_configuration(&mut self, id: ConfigurationId) {
         let change = ParameterChange::AbandonShards(vec![id]);
         let mut decision = GroupDecision::new(&self.directory, change);
