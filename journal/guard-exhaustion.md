@@ -32,8 +32,10 @@ The count includes the batch that a blocked writer holds, since a snapshot leave
 
 The review's third finding no longer applies. Handshakes from listed peers' addresses have their own pool, and a full pool displaces the address with the most slots (`one_address_may_fill_the_pool_but_yields_an_equal_share`).
 
-## Still open: snapshots
+## Snapshots
 
 Each new connection can make a guard encode a snapshot, on the thread that forwards circuits. A budget for all clients was rejected, because a smaller flood would then keep owners from
-connecting. One for each address would not stop many addresses. A cache needs the requested epochs rounded to a few, which was not tried.
-The expected failure `guard_limits_the_snapshots_that_it_encodes_for_one_address` counts the snapshots; no delay was measured.
+connecting. Each address now gets 8 MiB of first updates a second, and further ones wait. `guard_limits_the_snapshots_that_it_encodes_for_one_address` failed without that.
+The cost is that users who share an address with a flood wait behind it. With 4,000 peers an address gets 3 snapshots a second.
+
+Many addresses still have no limit: `guard_limits_the_snapshots_that_it_encodes_for_many_addresses` is expected to fail. A cache needs the requested epochs rounded to a few, which was not tried. No delay was measured.

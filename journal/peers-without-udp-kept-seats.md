@@ -21,4 +21,4 @@ the daemon's use of the detector.
 
 **Cost.** A new statement and a new table, which earlier builds cannot read. A peer gets no seat for at least a minute after its statement.
 
-**Limits.** Circuits still try such a peer as a relay. A peer with one open link keeps its seats.
+**Limits.** Circuits still try such a peer as a relay. A peer with one open link keeps its seats: `member_with_one_open_link_answers_most_requests` is expected to fail.

@@ -31,6 +31,12 @@ const CLIENT_RATE_LIMIT: RateLimit = RateLimit {
     burst: Duration::from_secs(2),
 };
 
+/// The first updates of the connections from one address. Further ones wait.
+const SUBSCRIPTION_RATE_LIMIT: RateLimit =
+    RateLimit { bytes_per_s: 8 << 20, burst: Duration::from_secs(1) };
+/// A shorter first update is charged as this many bytes, which allows 256 a second.
+const MIN_SUBSCRIPTION_BYTES: usize = 32 << 10;
+
 /// A request that has waited this long for the window is refused. Clients allow the guard 4 s.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 /// An unanswered circuit leaves the window after this long, or a paused relay would fill it. A shorter
@@ -46,6 +52,10 @@ pub struct Guard {
     /// The last epoch that changed a table that clients track.
     changed_epoch: u64,
     clients: BTreeMap<LinkId, Client>,
+    /// The first subscriptions that wait for [`SUBSCRIPTION_RATE_LIMIT`].
+    waiting_subscriptions: BTreeMap<LinkId, SyncRequest>,
+    /// Only the buckets that were not full at the latest tick.
+    subscription_buckets: BTreeMap<SourceId, TokenBucket>,
     entry_links: BTreeMap<PeerId, LinkId>,
     /// Keyed by the entry link and the circuit's ID on it.
     circuits: BTreeMap<(LinkId, CircuitId), Circuit>,
@@ -92,6 +102,8 @@ impl Guard {
             changed_epoch: directory.epoch(),
             directory,
             clients: BTreeMap::new(),
+            waiting_subscriptions: BTreeMap::new(),
+            subscription_buckets: BTreeMap::new(),
             entry_links: BTreeMap::new(),
             circuits: BTreeMap::new(),
             window: FairQueue::new(),
@@ -175,7 +187,9 @@ impl Guard {
         rng: &mut impl CryptoRng,
     ) {
         match decode(message) {
-            Ok(AccessMessage::Subscribe(request)) => self.handle_subscription(link_id, request),
+            Ok(AccessMessage::Subscribe(request)) => {
+                self.handle_subscription(link_id, request, now)
+            }
             Ok(AccessMessage::Request { circuit_id, entry_relay, bodies }) => {
                 self.handle_request(link_id, circuit_id, entry_relay, bodies, now)
             }
@@ -202,8 +216,13 @@ impl Guard {
         self.open_waiting_circuits(now, rng);
     }
 
-    /// Reports overdue and expired circuits. The driver calls this every tick.
+    /// Answers waiting subscriptions, and reports overdue and expired circuits. The driver calls
+    /// this every tick.
     pub fn handle_tick(&mut self, now: MonotonicTime, rng: &mut impl CryptoRng) {
+        self.subscription_buckets.retain(|_, bucket| !bucket.is_full(now));
+        for (link_id, request) in std::mem::take(&mut self.waiting_subscriptions) {
+            self.handle_subscription(link_id, request, now);
+        }
         let overdue_after = OVERDUE_AFTER
             + self.directory.link_rate().compute_transmission_time(MAX_CELLS_PER_MESSAGE);
         let mut events = Vec::new();
@@ -266,9 +285,19 @@ impl Guard {
     }
 
     /// A repeated subscription asks only for what changed since the last update.
-    fn handle_subscription(&mut self, link_id: LinkId, request: SyncRequest) {
+    fn handle_subscription(&mut self, link_id: LinkId, request: SyncRequest, now: MonotonicTime) {
         match self.clients.get(&link_id) {
-            Some(Client { epoch: None, .. }) => self.send_update(link_id, request),
+            Some(&Client { epoch: None, source_id, .. }) => {
+                let mut bucket = *self.subscription_buckets.entry(source_id).or_default();
+                if bucket.is_empty(SUBSCRIPTION_RATE_LIMIT, now) {
+                    self.waiting_subscriptions.insert(link_id, request);
+                    return;
+                }
+                self.waiting_subscriptions.remove(&link_id);
+                let byte_count = self.send_update(link_id, request).max(MIN_SUBSCRIPTION_BYTES);
+                bucket.consume_bytes(byte_count, SUBSCRIPTION_RATE_LIMIT, now);
+                self.subscription_buckets.insert(source_id, bucket);
+            }
             Some(_) => {
                 self.messages.push((link_id, encode(&AccessMessage::Acknowledgement)));
                 self.update_client(link_id);
@@ -284,11 +313,14 @@ impl Guard {
         }
     }
 
-    fn send_update(&mut self, link_id: LinkId, request: SyncRequest) {
+    /// Returns the length of the update.
+    fn send_update(&mut self, link_id: LinkId, request: SyncRequest) -> usize {
         let epoch = self.directory.epoch().max(self.directory.find_common_epoch(request));
         self.clients.entry(link_id).and_modify(|client| client.epoch = Some(epoch));
         let response = encode(&self.directory.serve_sync_request(request));
+        let byte_count = response.len();
         self.messages.push((link_id, encode(&AccessMessage::DirectoryUpdate(response))));
+        byte_count
     }
 
     fn handle_request(

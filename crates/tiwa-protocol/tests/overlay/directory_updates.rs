@@ -1,22 +1,69 @@
-//! What a guard tells an idle client about the directory.
+//! What a guard tells a new or an idle client about the directory.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tiwa_crypto::{
     encoding::{decode, encode},
     onion::OnionSecretKey,
+    signature::SigningKey,
 };
 use tiwa_protocol::{
     directory::{
         Entry, LinkRate, PeerKeys, Statement, StatementKind, SyncRequest, generate_local_network,
     },
-    link::LinkId,
+    link::{LinkId, SourceId},
     overlay::{AccessMessage, Guard},
+    time::MonotonicTime,
 };
 
 use crate::network::CLIENT_SOURCE;
+
+/// The handshakes that a peer accepts from clients in one second.
+pub const CONNECTION_COUNT: u64 = 512;
+
+/// Returns a guard from which [`CONNECTION_COUNT`] new connections have each requested a snapshot.
+pub fn request_snapshots(get_source_id: impl Fn(u64) -> SourceId) -> Guard {
+    let (address, rng) = (SocketAddr::from(([127, 0, 0, 1], 1)), &mut ChaCha8Rng::seed_from_u64(1));
+    let network = generate_local_network(&[address; 12], LinkRate::default(), rng);
+    let keys: Vec<SigningKey> =
+        network.peer_seeds.iter().map(|seed| PeerKeys::from_seed(seed).identity_key).collect();
+    let mut directory = network.genesis.verify().unwrap().apply_entries(&[], 1).unwrap();
+    directory.certify_epoch(|peer_id| &keys[peer_id.0 as usize]);
+    let mut guard = Guard::new(directory.into());
+    let request = encode(&AccessMessage::Subscribe(SyncRequest::default()));
+    for link_id in (0..CONNECTION_COUNT).map(LinkId) {
+        guard.add_client_link(link_id, get_source_id(link_id.0));
+        guard.handle_message(link_id, &request, Default::default(), rng);
+    }
+    guard
+}
+
+#[test]
+fn guard_limits_the_snapshots_that_it_encodes_for_one_address() {
+    let snapshot_count = request_snapshots(|_| CLIENT_SOURCE).poll_messages().len() as u64;
+    assert!(snapshot_count > 0);
+    assert!(
+        snapshot_count < CONNECTION_COUNT,
+        "one address made the guard encode {snapshot_count} snapshots at once"
+    );
+}
+
+#[test]
+fn snapshots_of_one_address_delay_no_other_address_and_are_all_sent() {
+    let last_index = CONNECTION_COUNT - 1;
+    let mut guard = request_snapshots(|index| SourceId(u64::from(index == last_index)));
+    let mut messages = guard.poll_messages();
+    assert_eq!(messages.last().unwrap().0, LinkId(last_index));
+    for time_s in 1..10 {
+        let now = MonotonicTime(Duration::from_secs(time_s));
+        guard.handle_tick(now, &mut ChaCha8Rng::seed_from_u64(1));
+        messages.extend(guard.poll_messages());
+    }
+    messages.sort();
+    assert!(messages.iter().map(|(link_id, _)| link_id.0).eq(0..CONNECTION_COUNT));
+}
 
 #[test]
 fn idle_client_gets_one_notice_each_time_that_it_falls_behind() {

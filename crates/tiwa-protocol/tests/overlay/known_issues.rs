@@ -1,41 +1,49 @@
 //! Expected failures. Only the assertion of a broken promise has a `known issue` message.
 
-use std::net::SocketAddr;
-
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
-use tiwa_crypto::{encoding::encode, signature::SigningKey};
 use tiwa_protocol::{
-    directory::{LinkRate, PeerKeys, SyncRequest, generate_local_network},
-    link::LinkId,
-    overlay::{AccessMessage, Guard},
+    link::{LinkId, SourceId},
+    register::RequestEvent,
 };
 
-use crate::network::CLIENT_SOURCE;
-
-/// The handshakes that a peer accepts from clients in one second.
-const CONNECTION_COUNT: u64 = 512;
+use crate::{
+    directory_updates::{CONNECTION_COUNT, request_snapshots},
+    network::TestNetwork,
+};
 
 /// The thread that encodes the snapshots also forwards every circuit.
 #[test]
-#[should_panic(expected = "known issue: one address made the guard encode")]
-fn guard_limits_the_snapshots_that_it_encodes_for_one_address() {
-    let (address, rng) = (SocketAddr::from(([127, 0, 0, 1], 1)), &mut ChaCha8Rng::seed_from_u64(1));
-    let network = generate_local_network(&[address; 12], LinkRate::default(), rng);
-    let keys: Vec<SigningKey> =
-        network.peer_seeds.iter().map(|seed| PeerKeys::from_seed(seed).identity_key).collect();
-    let mut directory = network.genesis.verify().unwrap().apply_entries(&[], 1).unwrap();
-    directory.certify_epoch(|peer_id| &keys[peer_id.0 as usize]);
-    let mut guard = Guard::new(directory.into());
-    let request = encode(&AccessMessage::Subscribe(SyncRequest::default()));
-    for link_id in (0..CONNECTION_COUNT).map(LinkId) {
-        guard.add_client_link(link_id, CLIENT_SOURCE);
-        guard.handle_message(link_id, &request, Default::default(), rng);
-    }
-    let snapshot_count = guard.poll_messages().len() as u64;
-    assert!(snapshot_count > 0);
+#[should_panic(expected = "known issue: many addresses made the guard encode")]
+fn guard_limits_the_snapshots_that_it_encodes_for_many_addresses() {
+    let snapshot_count = request_snapshots(SourceId).poll_messages().len() as u64;
     assert!(
         snapshot_count < CONNECTION_COUNT,
-        "known issue: one address made the guard encode {snapshot_count} snapshots at once"
+        "known issue: many addresses made the guard encode {snapshot_count} snapshots at once"
     );
+}
+
+/// Closes all ring links of one member but `open_count`. Returns how many of 20 requests it answers.
+fn count_replies_of_member(open_count: usize) -> usize {
+    let mut network = TestNetwork::new(16, 1);
+    let member = network.list_members()[0];
+    let ring_links = (0..).map(LinkId).zip(&network.links).filter(|(_, ends)| {
+        ends.contains(&member) && ends.iter().all(|end| network.relays.contains_key(end))
+    });
+    for link_id in Vec::from_iter(ring_links.map(|(link_id, _)| link_id).skip(open_count)) {
+        network.relays.values_mut().for_each(|relay| relay.remove_link(link_id));
+    }
+    for _ in 0..20 {
+        network.send_requests(&[member], b"request");
+        network.run_ticks(20, |_| {});
+    }
+    let events = network.events.iter().flatten();
+    events.filter(|event| matches!(event, RequestEvent::Reply(_))).count()
+}
+
+/// One open link prevents the statement of a link outage, so this member keeps its seats.
+#[test]
+#[should_panic(expected = "known issue: the member answered")]
+fn member_with_one_open_link_answers_most_requests() {
+    assert_eq!(count_replies_of_member(usize::MAX), 20);
+    let reply_count = count_replies_of_member(1);
+    assert!(reply_count > 10, "known issue: the member answered {reply_count} of 20 requests");
 }
