@@ -8,4 +8,4 @@ Found by a model tester, who killed a download into the working directory. The `
 
 **Tests.** `wipe_erases_the_intact_files_of_an_incomplete_directory` and `wipe_reports_the_marker_of_a_partly_filled_destination`.
 
-**Cost.** The state shows those paths unencrypted. Files to keep must be moved out of `incomplete-*/` before a wipe. If the user has deleted the directory, `wipe` names it and exits with code 1, because its disk may only be unmounted. A directory from an earlier build is known only once the download is repeated.
+**Cost.** The state shows those paths unencrypted. Files to keep must be moved out of `incomplete-*/` before a wipe. A directory from an earlier build is known only once the download is repeated.

@@ -75,13 +75,20 @@ fn get_lock_path(link_path: &Path) -> PathBuf {
     link_path.with_extension("lock")
 }
 
-/// Also accepts a symbolic link, which earlier releases created. FAT and exFAT have none.
+/// Returns the path that the directory `path` has during its erasure.
+pub fn get_erased_path(path: &Path) -> PathBuf {
+    path.with_extension("erased")
+}
+
+/// Reads the path up to any NUL byte. It also accepts a symbolic link, which earlier releases created.
+/// FAT and exFAT have none.
 pub fn read_link_target(link_path: &Path) -> io::Result<PathBuf> {
     if link_path.is_symlink() {
         return link_path.read_link();
     }
     let mut target = Vec::new();
     File::open(link_path)?.take(PATH_MAX as u64).read_to_end(&mut target)?;
+    target.truncate(target.iter().position(|&byte| byte == 0).unwrap_or(target.len()));
     Ok(OsString::from_vec(target).into())
 }
 
@@ -105,7 +112,7 @@ pub fn erase_staging_directory(link_path: &Path) -> io::Result<()> {
         Err(error) => Err(error),
     };
     // A running download then fails, instead of moving erased files to its destination.
-    let erased_path = path.with_extension("erased");
+    let erased_path = get_erased_path(&path);
     if is_own_directory(&path)? {
         // A full disk can refuse it.
         let _ = fs::rename(&path, &erased_path);

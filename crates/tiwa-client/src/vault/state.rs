@@ -110,6 +110,15 @@ fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>, VaultError> {
     }
 }
 
+/// Whether `path` is a regular file with an [`EncodedIdentity`].
+pub(super) fn is_identity_file(path: &Path) -> io::Result<bool> {
+    const MAX_IDENTITY_BYTES: u64 = 64 << 20;
+    let metadata = path.metadata()?;
+    Ok(metadata.is_file()
+        && metadata.len() <= MAX_IDENTITY_BYTES
+        && decode::<EncodedIdentity>(&fs::read(path)?).is_ok())
+}
+
 /// Reads only the `summary` of an [`EncodedCache::V2`].
 fn read_summary(mut reader: impl Read) -> Option<Vec<u8>> {
     let mut prefix = [0; 6];

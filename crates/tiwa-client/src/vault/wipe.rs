@@ -20,7 +20,7 @@ use super::{
     ledger_file::parse_ledger_file_name,
     partial_file::is_partial_file,
     staging::{erase_staging_directory, find_staging_directory, read_link_target},
-    state::{IDENTITY_FILE_NAME, INDEX_LOCK_FILE_NAME},
+    state::{IDENTITY_FILE_NAME, INDEX_LOCK_FILE_NAME, is_identity_file},
 };
 
 /// With or without `.lock`.
@@ -39,6 +39,7 @@ const STATE_FILE_STEMS: &[&str] = &[
     "inbox-rollbacks",
     "fired-versions",
     "firings",
+    "listed-releases",
     "loss-history",
     "index",
     "phrase-unconfirmed",
@@ -76,6 +77,10 @@ impl Vault {
         }
         // The identity holds the key of every other file, and without it no process creates one.
         let identity_path = directory.join(IDENTITY_FILE_NAME);
+        let target_failure = identity_path.read_link().ok().and_then(|target| {
+            let target = directory.join(target);
+            erase_linked_identity(&target).err().map(|error| (target, error))
+        });
         let mut failures =
             Vec::from_iter(erase_file(&identity_path).err().map(|error| (identity_path, error)));
         let entries = fs::read_dir(directory).and_then(Iterator::collect::<io::Result<Vec<_>>>);
@@ -84,9 +89,11 @@ impl Vault {
             .filter_map(|entry| entry.file_name().into_string().ok()))
         .filter(|file_name| is_state_file(file_name) && file_name != IDENTITY_FILE_NAME)
         .collect();
-        // The lock file marks an interrupted wipe.
-        file_names.sort_by_key(|name| name == INDEX_LOCK_FILE_NAME);
+        // The lock file marks an interrupted wipe. Until its staging directory is erased, a running
+        // download can still create the target of an output link.
+        file_names.sort_by_key(|name| (name == INDEX_LOCK_FILE_NAME, is_output_link(name)));
         let mut has_remaining_state = !failures.is_empty();
+        failures.extend(target_failure);
         for file_name in file_names {
             let path = directory.join(&file_name);
             let result = if file_name == INDEX_LOCK_FILE_NAME && has_remaining_state {
@@ -121,6 +128,15 @@ impl Vault {
     }
 }
 
+/// Erases the file to which a symbolic link `identity` points, unless it has other content.
+fn erase_linked_identity(target: &Path) -> io::Result<()> {
+    let path = target.canonicalize()?;
+    if !is_identity_file(&path)? {
+        return Err(io::Error::other("`identity` links to it, but it is not an identity file"));
+    }
+    erase_file(&path).and_then(|()| path.parent().map_or(Ok(()), sync_path))
+}
+
 /// Overwrites and removes `path`, unless it is a directory or absent. It also removes a file that it
 /// cannot overwrite.
 pub fn erase_file(path: &Path) -> io::Result<()> {
@@ -141,4 +157,42 @@ pub fn erase_file(path: &Path) -> io::Result<()> {
 
 pub fn ignore_errors(result: io::Result<()>, kinds: &[io::ErrorKind]) -> io::Result<()> {
     result.or_else(|error| if kinds.contains(&error.kind()) { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{
+        super::state::{Identity, StateDirectory},
+        *,
+    };
+    use crate::Secret;
+
+    /// Moves the identity of a new state to `target`, calls `change_target`, and wipes the state.
+    fn wipe_linked_identity(target: &Path, change_target: fn(&Path)) -> Result<(), VaultError> {
+        let directory = tempfile::tempdir().unwrap();
+        let identity = Identity { seed: Secret::from_bytes([1; 32]), network_toml: String::new() };
+        StateDirectory::create(directory.path(), "passphrase", &identity, None).unwrap();
+        let link_path = directory.path().join(IDENTITY_FILE_NAME);
+        fs::rename(&link_path, target).unwrap();
+        std::os::unix::fs::symlink(target, link_path).unwrap();
+        change_target(target);
+        let result = Vault::wipe(directory.path());
+        assert!(!directory.path().exists());
+        result
+    }
+
+    #[test]
+    fn wipe_erases_or_reports_the_target_of_a_linked_identity() {
+        let disk = tempfile::tempdir().unwrap();
+        let target = &disk.path().join("key");
+        wipe_linked_identity(target, |_| {}).unwrap();
+        assert!(!target.exists());
+
+        let unmounted = wipe_linked_identity(target, |path| fs::remove_file(path).unwrap());
+        let unrelated = wipe_linked_identity(target, |path| fs::write(path, "notes").unwrap());
+        for message in [unmounted, unrelated].map(|result| result.unwrap_err().to_string()) {
+            assert!(message.contains(target.to_str().unwrap()), "{message}");
+        }
+        assert_eq!(fs::read(target).unwrap(), b"notes");
+    }
 }
