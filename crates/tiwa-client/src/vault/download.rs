@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use tiwa_crypto::size_class::SizeClass;
+use tiwa_crypto::{hash::hash_value, size_class::SizeClass};
 use tokio::sync::mpsc;
 
 use super::{
@@ -93,6 +93,15 @@ impl Content {
             .into_iter()
             .chain(entry_renames)
             .collect()
+    }
+
+    /// Returns a name that tells chunked content from others with `file_name`, or `None` for the
+    /// owner's record of exactly that name.
+    pub(super) fn derive_distinct_name(&self, file_name: &str) -> Option<String> {
+        let Body::Chunked(root) = &self.body else { return None };
+        let digest = hash_value("tiwa/1/distinct-name", &root.chunks.first()?.record_id);
+        (self.own_record.is_none() || self.name != file_name)
+            .then(|| format!("{:016x}", digest.to_u64()))
     }
 
     fn get_name_source(&self) -> NameSource {

@@ -20,6 +20,7 @@ use super::{
         check_destination, format_marker_name, is_irreplaceable_directory, move_entries,
     },
     download::Body,
+    extraction::OutputPaths,
     file_name::{MAX_FILE_NAME_BYTES, RENAME_LIST_FILE_NAME, Rename},
 };
 use crate::OpenedEnvelope;
@@ -83,8 +84,11 @@ impl Vault {
         let renames = self
             .write_content(
                 content,
-                &path,
-                parent.unwrap_or(&path),
+                OutputPaths {
+                    destination: &path,
+                    staging_parent: parent.unwrap_or(&path),
+                    partial_key: None,
+                },
                 on_progress,
                 |_| Ok(()),
                 move_content,
@@ -117,11 +121,12 @@ impl Vault {
             let path = move_to_unused_path(source, &directory, &file_name)?;
             Ok(SavedCopy { path, renames, rename_list_path })
         };
+        let destination = &directory.join(&file_name);
+        let partial_key = content.derive_distinct_name(&file_name).map(|it| destination.join(it));
         let copy = self
             .write_content(
                 content,
-                &directory.join(&file_name),
-                &directory,
+                OutputPaths { destination, staging_parent: &directory, partial_key },
                 on_progress,
                 |_| Ok(()),
                 move_content,
@@ -174,8 +179,11 @@ impl Vault {
             };
             self.write_content(
                 &content,
-                &subdirectory,
-                &parent,
+                OutputPaths {
+                    destination: &subdirectory,
+                    staging_parent: &parent,
+                    partial_key: None,
+                },
                 &on_progress,
                 reserve_entries,
                 move_content,

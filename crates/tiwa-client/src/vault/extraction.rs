@@ -5,7 +5,7 @@ use std::{
     io::{self, ErrorKind},
     ops::Range,
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use tiwa_crypto::hash::hash_value;
@@ -25,16 +25,23 @@ use super::{
 /// Starts the name of a directory with the intact files of an incomplete download.
 pub const INCOMPLETE_PREFIX: &str = "incomplete-";
 
+/// The absolute paths of one download.
+pub struct OutputPaths<'a> {
+    pub destination: &'a Path,
+    pub staging_parent: &'a Path,
+    /// Selects the partial file instead of `destination`, if other contents can have that too.
+    pub partial_key: Option<PathBuf>,
+}
+
 impl Vault {
-    /// Writes `content` to a staging directory in `staging_parent`, under the file name of the
-    /// absolute path `destination`. Only if it is complete, `move_content` then gets its path and the
+    /// Writes `content` to a staging directory in `staging_parent`, under the file name of
+    /// `destination`. Only if it is complete, `move_content` then gets its path and the
     /// changed names. If there are any, their list is beside that path. `reserve_entries` gets the
     /// number of a directory's entries before any is created.
     pub(super) async fn write_content<T>(
         &self,
         content: &Content,
-        destination: &Path,
-        staging_parent: &Path,
+        OutputPaths { destination, staging_parent, partial_key }: OutputPaths<'_>,
         on_progress: ProgressCallback<'_>,
         reserve_entries: impl FnOnce(usize) -> Result<(), VaultError>,
         move_content: impl FnOnce(&Path, Vec<Rename>) -> io::Result<T>,
@@ -61,7 +68,8 @@ impl Vault {
             }
             Body::Chunked(root) => root,
         };
-        let mut file = self.open_partial_file(root, &parent.join(file_name)).await?;
+        let partial_key = partial_key.unwrap_or_else(|| parent.join(file_name));
+        let mut file = self.open_partial_file(root, &partial_key).await?;
         let listing = self.download_content(content, source, root, &mut file, on_progress).await?;
         let (entries, renames) = listing.map(|listing| (listing.entries, listing.renames)).unzip();
         reserve_entries(entries.as_ref().map_or(0, Vec::len))?;

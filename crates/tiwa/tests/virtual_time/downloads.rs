@@ -213,3 +213,23 @@ fn download_into_memory_erases_the_plaintext_of_a_killed_download() {
         assert!(!staging_path.exists());
     });
 }
+
+#[test]
+fn different_contents_with_one_file_name_download_at_once() {
+    run_scenario(12, 1, async |cluster| {
+        let (_, vault) = cluster.create_owner();
+        let (names, mut contents) = (["a/b", "a_b"], Vec::new());
+        let get_bytes = |name: &str| [STRUCTURED_PREFIX, name.as_bytes()].concat();
+        for name in names {
+            vault.put(name, get_bytes(name), PutMode::Create).await.unwrap();
+            contents.push(vault.open_record(name).await.unwrap().1);
+        }
+        assert_eq!(contents[0].get_file_name(), contents[1].get_file_name());
+        let output_directory = tempfile::tempdir().unwrap();
+        let downloads =
+            contents.iter().map(|it| vault.save_new_copy(it, output_directory.path(), &|_| {}));
+        for (name, result) in names.into_iter().zip(join_all(downloads).await) {
+            assert_eq!(fs::read(result.unwrap().path).unwrap(), get_bytes(name));
+        }
+    });
+}
