@@ -11,6 +11,7 @@ use super::{
 use crate::{Policy, ReleaseNote};
 
 pub const SEEN_RELEASES_FILE_NAME: &str = "releases";
+const LISTED_RELEASES_FILE_NAME: &str = "listed-releases";
 /// Each interrupted change leaves one more set of terms that may be the record's.
 const MAX_TERMS_PER_RECORD: usize = 8;
 
@@ -38,12 +39,14 @@ pub struct ExternalChange {
 struct SeenRelease {
     name: String,
     /// The last are the seen terms. Any before them are those of unresolved changes, oldest first.
-    /// It is empty if only a check-in has reported the release.
+    /// It is empty if only a check-in or [`Vault::mark_releases_listed`] has reported the release.
     terms: Vec<ReleaseTerms>,
 }
 
 /// By record index.
 type SeenReleases = BTreeMap<u64, SeenRelease>;
+/// The first terms that [`Vault::mark_releases_listed`] got, by record index.
+type ListedReleases = BTreeMap<u64, ReleaseTerms>;
 
 impl ReleaseTerms {
     pub(super) fn new(policy: &Policy, note: &ReleaseNote) -> Self {
@@ -90,6 +93,25 @@ impl Vault {
         self.mark_terms_seen(&report.list_terms());
     }
 
+    /// Records that the application lists the releases in `report`, where the owner may not look. A later
+    /// change is then an external change, but unlike [`Self::mark_releases_seen`] it gives no consent.
+    /// It ignores a disk error.
+    pub fn mark_releases_listed(&self, report: &ReleaseReport) {
+        self.store_reported_names(report);
+        let Ok(seen) = self.state.load_cache::<SeenReleases>(SEEN_RELEASES_FILE_NAME) else {
+            return;
+        };
+        let terms = report.list_terms();
+        let update = |listed: &mut ListedReleases| {
+            for (&record_index, entry) in seen.iter().filter(|(_, entry)| entry.terms.is_empty()) {
+                if let Some(terms) = terms.get(&entry.name) {
+                    listed.entry(record_index).or_insert_with(|| terms.clone());
+                }
+            }
+        };
+        let _ = self.state.update_or_replace_cache(LISTED_RELEASES_FILE_NAME, update);
+    }
+
     /// Like [`Self::mark_releases_seen`], for the result of [`ReleaseReport::list_terms`].
     pub fn mark_terms_seen(&self, terms: &BTreeMap<String, ReleaseTerms>) {
         self.store_seen_terms(terms.iter().map(|(name, terms)| (name.as_str(), terms.clone())));
@@ -110,10 +132,15 @@ impl Vault {
         report: &ReleaseReport,
     ) -> Result<Vec<ExternalChange>, VaultError> {
         let seen: SeenReleases = self.state.load_cache(SEEN_RELEASES_FILE_NAME)?;
+        let listed: ListedReleases =
+            self.state.load_cache(LISTED_RELEASES_FILE_NAME).unwrap_or_default();
         let index = self.state.load_releases(seen.keys().copied())?;
         let reported = BTreeMap::from_iter(report.releases.iter().map(|it| (&it.name, it)));
         let seen = seen.into_iter().filter(|&(key, _)| !report.is_outdated(&index, key));
-        let changes = seen.filter_map(|(record_index, seen)| {
+        let changes = seen.filter_map(|(record_index, mut seen)| {
+            if seen.terms.is_empty() {
+                seen.terms.extend(listed.get(&record_index).cloned());
+            }
             let (record, reported) = (index.records.get(&record_index), reported.get(&seen.name));
             let is_set_unresolved = index.intents.contains(&Intent::for_release(record_index));
             let cached_terms = record.and_then(|record| Some(record.as_release()?.to_terms()));
@@ -255,6 +282,10 @@ impl Vault {
 
     /// Ignores a disk error, after which the next check-in reports the cancellation.
     pub(super) fn remove_seen_terms(&self, record_index: u64) {
+        let _ =
+            self.state.update_cache(LISTED_RELEASES_FILE_NAME, |listed: &mut ListedReleases| {
+                listed.remove(&record_index);
+            });
         let _ = self.state.update_cache(SEEN_RELEASES_FILE_NAME, |seen: &mut SeenReleases| {
             seen.remove(&record_index);
         });

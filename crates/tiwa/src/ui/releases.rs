@@ -25,6 +25,7 @@ pub fn describe_cached_releases(vault: &Vault) -> Result<Value> {
 /// them. After a lock, the next report finds them again.
 pub fn publish_report(unlocked: &UnlockedVault, report: ReleaseReport, is_check_in: bool) -> Value {
     let changes = list_external_changes(&unlocked.vault, &report);
+    unlocked.vault.mark_releases_listed(&report);
     let uncancelled = report.releases.iter().filter(|release| release.state.is_ok());
     for release in uncancelled.filter(|release| is_shown_as_cancelled(unlocked, &release.name)) {
         remove_change(unlocked, &release.name);
