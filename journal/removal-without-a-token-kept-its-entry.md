@@ -12,4 +12,6 @@ Found by a model's review of an [earlier fix](removal-needed-a-token.md), and re
 
 **Cost.** That `rm` exits with code 1.
 
-**Open.** The chunks stay on the network, unreadable: `removal_without_a_token_deletes_the_chunks_of_an_interrupted_upload`.
+An upload now [starts with a marker](discarded-upload-in-a-copy.md), so its `rm` needs no token and deletes the chunks: `removal_without_a_token_deletes_the_chunks_of_an_interrupted_upload`. The case above remains for an upload of an earlier build, whose ledger the test builds.
+
+**Open.** The chunks of that upload, or of a wiped device, stay on the network, unreadable: `removal_after_a_wipe_deletes_the_chunks_of_an_interrupted_upload`.

@@ -23,6 +23,4 @@ The ledger keeps its format. Roots that already lack their chunks cannot be heal
 
 A chunked `put` opens one more connection, and reads each chunk's header. It starts again if the record gets a new version meanwhile, even from `release set`, or if one chunk is lost. An expiry costs one write, and a token if the name is new.
 
-## Open
-
-By reasoning: a copy's `rm` or expiry can still delete saved chunks if its process stalls between its last read of the record and its first deletion, for two handoffs and until the other copy has checked its chunks.
+Two further routes, and the rule that replaced the first fix above, are in [a later entry](discarded-upload-in-a-copy.md).

@@ -28,6 +28,8 @@ pub struct Avoidance {
     state: Arc<Mutex<(AvoidanceState, Instant)>>,
     /// Held by the one client that is contacting storage peers.
     pub search_lock: Arc<tokio::sync::Mutex<()>>,
+    /// When a guard last accepted a probe. It is held by the one write that is probing.
+    pub probed_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -43,7 +45,7 @@ pub struct AvoidanceState {
 impl Default for Avoidance {
     fn default() -> Self {
         let state = Arc::new(Mutex::new((AvoidanceState::default(), Instant::now())));
-        Self { state, search_lock: Arc::default() }
+        Self { state, search_lock: Arc::default(), probed_at: Arc::default() }
     }
 }
 

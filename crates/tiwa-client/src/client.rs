@@ -70,6 +70,8 @@ pub struct CompletedRead {
     pub value: ReadValue,
     /// Its release, if it has one.
     pub release: Option<StoredRelease>,
+    /// Whether it is a deletion that no handoff reclaims.
+    pub is_permanent_marker: bool,
     /// The members that refused or misbehaved.
     pub faults: Vec<MemberFault>,
 }
@@ -133,6 +135,11 @@ impl Client {
 
     pub(crate) fn queue_downloads(&self) -> Self {
         Self { queues_downloads: true, ..self.clone() }
+    }
+
+    /// Like [`Self::queue_downloads`], with a new queue in which no other download is ahead.
+    pub(crate) fn isolate_downloads(&self) -> Self {
+        Self { download_queue: Arc::default(), ..self.queue_downloads() }
     }
 
     /// The client's latest view of the network. Its directory is a checkpoint for the next run.
@@ -254,7 +261,11 @@ impl Client {
         let (mut driver, mut operation) = loop {
             let mut driver = self.start_driver().await?;
             if let Some(delay) = get_delay() {
+                let follows_link_outage = self.network().avoidance.get_state().follows_link_outage;
                 sleep(delay).await;
+                if follows_link_outage {
+                    Box::pin(self.wait_for_known_guard()).await;
+                }
                 continue;
             }
             if options.may_be_new || precondition.get_base_version().is_none() {
@@ -322,6 +333,7 @@ impl Client {
             version: outcome.version,
             value: outcome.value,
             release: outcome.release,
+            is_permanent_marker: outcome.is_permanent_marker,
             faults,
         })
     }

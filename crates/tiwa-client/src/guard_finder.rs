@@ -14,10 +14,13 @@ use tiwa_protocol::{
     link::LinkPurpose,
     overlay::{AccessMessage, select_guards},
 };
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{
-    ClientError, NetworkView,
+    Client, ClientError, NetworkView,
     guard_link::GuardLink,
     peer_search::{Candidate, PeerSearch},
 };
@@ -26,6 +29,9 @@ use crate::{
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(120);
 const ROLLBACK_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_ROLLBACK_POLL_COUNT: usize = 40;
+/// After this long without a guard, a write assumes that its guards have left the network.
+const MAX_PROBE_DURATION: Duration = Duration::from_secs(300);
+const PROBE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The client's directory, and its means of updating it.
 pub struct GuardFinder {
@@ -135,5 +141,28 @@ impl GuardFinder {
             self.network.send_replace(Arc::new(network));
         }
         Ok(())
+    }
+}
+
+impl Client {
+    /// Waits until one of the user's guards accepts a connection, and contacts no other peer. During
+    /// a further outage of the link, a search would start the next avoidance, and so delay a write again.
+    pub(crate) async fn wait_for_known_guard(&self) {
+        let (network, started_at) = (self.network(), Instant::now());
+        let finder = GuardFinder {
+            network: watch::Sender::new(network.clone()),
+            seed: self.seed.clone(),
+            has_rejected_update: false.into(),
+        };
+        let probe_guards = async {
+            let mut probed_at = network.avoidance.probed_at.lock().await;
+            while *probed_at < Some(started_at) {
+                match finder.create_guard_search(&[]).connect_to_next().await {
+                    Some(_) => *probed_at = Some(Instant::now()),
+                    None => sleep(PROBE_RETRY_DELAY).await,
+                }
+            }
+        };
+        let _ = timeout(MAX_PROBE_DURATION, probe_guards).await;
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! A chunk becomes unused only after a saved write whose content omits it. A read is not enough,
 //! since a root without receipts can surface later, and a copy of this device can still write one.
+//!
+//! Every copy of an upload ends with such a write, because an upload continues only over its base
+//! version. That base is never an absent record, since reclaiming makes an absence repeat.
 
 use std::collections::BTreeMap;
 
@@ -21,8 +24,7 @@ pub struct ChunkLedger {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Upload {
     secret: Secret,
-    /// The record's version when the upload began, or before the latest write of its root. If that
-    /// write found no version, it is the start of the generation at that time.
+    /// The record's version when the upload began, or before the latest write of its root.
     base_version: Option<Version>,
     /// Whether such a write was started, and may have taken effect.
     is_published: bool,
@@ -46,8 +48,8 @@ pub struct LatestVersion {
     /// Present if the version is chunked and confirmed.
     pub root: Option<Root>,
     pub is_confirmed: bool,
-    /// The generation in which the record would be created after the read.
-    pub generation: u64,
+    /// False for an absent record and for a deletion marker.
+    pub has_content: bool,
 }
 
 impl ChunkLedger {
@@ -97,12 +99,20 @@ impl ChunkLedger {
         }
     }
 
-    /// Prepares a write of the upload's root over `latest`. Returns false if the upload has ended.
-    pub fn publish_upload(&mut self, latest: &LatestVersion) -> bool {
+    /// Prepares a write of the upload's `root` over `latest`. Returns false if the upload has ended.
+    pub fn publish_upload(&mut self, latest: &LatestVersion, root: &Root) -> bool {
+        self.end_saved_upload(latest, |saved| saved.compute_digest() == root.compute_digest());
         let Some(upload) = &mut self.upload else { return false };
-        let version = latest.version.unwrap_or(Version::start_generation(latest.generation));
-        (upload.base_version, upload.is_published) = (Some(version), true);
+        (upload.base_version, upload.is_published) = (latest.version, true);
         true
+    }
+
+    /// Ends the upload if `latest` is a root of it, unless `is_repeat` accepts that root. Its writer
+    /// may be a copy of this device, which deletes the upload's other chunks.
+    pub fn end_saved_upload(&mut self, latest: &LatestVersion, is_repeat: impl Fn(&Root) -> bool) {
+        if latest.root.as_ref().is_some_and(|root| self.is_own_root(root) && !is_repeat(root)) {
+            self.end_upload(ChunkState::Replaced);
+        }
     }
 
     pub fn get_upload(&self) -> Option<Upload> {
@@ -142,13 +152,6 @@ impl ChunkLedger {
         self.upload.as_ref().is_some_and(|upload| !upload.is_published)
     }
 
-    /// Whether the ledger lists a chunk that `root` does not hold.
-    pub fn has_chunks_outside(&self, root: Option<&Root>) -> bool {
-        let chunks = root.into_iter().flat_map(|root| &root.chunks);
-        chunks.filter(|chunk| self.chunks.contains_key(&chunk.record_id)).count()
-            < self.chunks.len()
-    }
-
     pub fn list_unused_chunks(&self) -> Vec<(RecordId, ChunkSecret)> {
         let unused = self.chunks.iter().filter(|(_, (_, state))| *state == ChunkState::Unused);
         unused.map(|(&record_id, (secret, _))| (record_id, secret.clone())).collect()
@@ -157,11 +160,10 @@ impl ChunkLedger {
     /// Whether another write may have made the upload's chunks unused: one that replaced its root, or
     /// any write by a device with a copy of this ledger.
     fn is_upload_outdated(&self, latest: &LatestVersion) -> bool {
-        let Some(Upload { base_version, is_published, .. }) = self.upload else { return false };
-        if latest.version.is_none() {
-            // The record is also absent after a removal of the root, once that is reclaimed.
-            let base_version = base_version.unwrap_or(Version::start_generation(0));
-            return is_published && base_version.may_be_reclaimed_in(latest.generation);
+        let Some(Upload { base_version, .. }) = self.upload else { return false };
+        // The record is also absent after any number of writes, once their removal is reclaimed.
+        if latest.version.is_none() && latest.is_confirmed {
+            return true;
         }
         base_version != latest.version
             && !latest.root.as_ref().is_some_and(|root| self.is_own_root(root))
@@ -187,8 +189,9 @@ impl ChunkLedger {
 mod tests {
     use super::{super::root::tests::build_root, ChunkState::*, *};
 
-    const ABSENT: LatestVersion =
-        LatestVersion { version: None, root: None, is_confirmed: true, generation: 3 };
+    const BASE_VERSION: Option<Version> = Some(Version { counter: 1, random: 0 });
+    const MARKER: LatestVersion =
+        LatestVersion { version: BASE_VERSION, root: None, is_confirmed: true, has_content: false };
     const LATER_VERSION: Option<Version> = Some(Version { counter: 2, random: 0 });
 
     fn upload_chunks(
@@ -213,13 +216,13 @@ mod tests {
     fn only_a_saved_write_makes_the_chunks_that_it_omits_unused() {
         let mut ledger = ChunkLedger::default();
         let previous = build_root(&Secret::from_bytes([7; 32]), &[1]);
-        let first = upload_chunks(&mut ledger, &ABSENT, &[1, 2]);
-        ledger.prepare_write(&LatestVersion { root: Some(previous.clone()), ..ABSENT });
-        assert!(ledger.publish_upload(&ABSENT));
+        let first = upload_chunks(&mut ledger, &MARKER, &[1, 2]);
+        ledger.prepare_write(&LatestVersion { root: Some(previous.clone()), ..MARKER });
+        assert!(ledger.publish_upload(&MARKER, &first));
         ledger.abandon_upload();
         assert!(ledger.list_unused_chunks().is_empty());
 
-        let latest = LatestVersion { version: LATER_VERSION, root: Some(first.clone()), ..ABSENT };
+        let latest = LatestVersion { version: LATER_VERSION, root: Some(first.clone()), ..MARKER };
         let second = upload_chunks(&mut ledger, &latest, &[1, 3]);
         ledger.record_saved_write(Some(&second));
         assert_eq!(list_states(&ledger, &previous), [Some(Unused)]);
@@ -230,29 +233,55 @@ mod tests {
 
     #[test]
     fn upload_is_not_reused_once_another_device_may_have_deleted_it() {
-        for (is_published, version, is_confirmed, generation, expected) in [
-            (false, LATER_VERSION, true, 3, Replaced),
-            (false, None, false, 5, Saved),
-            (true, None, true, 4, Saved),
-            (true, None, true, 5, Replaced),
-            (true, None, false, 3, Replaced),
-            (true, LATER_VERSION, true, 3, Replaced),
+        for (is_published, version, is_confirmed, expected) in [
+            (false, BASE_VERSION, true, Saved),
+            (false, LATER_VERSION, true, Replaced),
+            (false, None, true, Replaced),
+            (false, None, false, Replaced),
+            (true, BASE_VERSION, true, Saved),
+            (true, BASE_VERSION, false, Replaced),
+            (true, None, true, Replaced),
+            (true, None, false, Replaced),
+            (true, LATER_VERSION, true, Replaced),
         ] {
             let mut ledger = ChunkLedger::default();
-            let root = upload_chunks(&mut ledger, &ABSENT, &[1]);
-            assert!(!is_published || ledger.publish_upload(&ABSENT));
-            let latest = LatestVersion { version, root: None, is_confirmed, generation };
+            let root = upload_chunks(&mut ledger, &MARKER, &[1]);
+            assert!(!is_published || ledger.publish_upload(&MARKER, &root));
+            let latest = LatestVersion { version, is_confirmed, ..MARKER };
             ledger.prepare_write(&latest);
             assert_eq!(list_states(&ledger, &root), [Some(expected)]);
-            assert_eq!(ledger.publish_upload(&latest), expected == Saved);
+            assert_eq!(ledger.publish_upload(&latest, &root), expected == Saved);
+        }
+    }
+
+    #[test]
+    fn upload_over_an_absent_record_continues_only_while_that_is_unconfirmed() {
+        for is_confirmed in [false, true] {
+            let mut ledger = ChunkLedger::default();
+            let absent = LatestVersion { version: None, is_confirmed, ..MARKER };
+            let root = upload_chunks(&mut ledger, &absent, &[1]);
+            ledger.prepare_write(&absent);
+            assert_eq!(ledger.publish_upload(&absent, &root), !is_confirmed);
+        }
+    }
+
+    #[test]
+    fn saved_root_of_an_upload_is_replaced_only_by_the_same_root() {
+        for (digest_bytes, expected) in [([1, 2], true), ([1, 3], false)] {
+            let mut ledger = ChunkLedger::default();
+            let root = Some(upload_chunks(&mut ledger, &MARKER, &[1, 2]));
+            let latest = LatestVersion { version: LATER_VERSION, root, ..MARKER };
+            let root = upload_chunks(&mut ledger, &latest, &digest_bytes);
+            ledger.prepare_write(&latest);
+            assert_eq!(ledger.publish_upload(&latest, &root), expected);
         }
     }
 
     #[test]
     fn upload_resumes_only_while_the_record_is_unchanged() {
         let mut ledger = ChunkLedger::default();
-        let changed = LatestVersion { version: LATER_VERSION, ..ABSENT };
-        let [first, resumed, restarted] = [&ABSENT, &ABSENT, &changed]
+        let changed = LatestVersion { version: LATER_VERSION, ..MARKER };
+        let [first, resumed, restarted] = [&MARKER, &MARKER, &changed]
             .map(|latest| upload_chunks(&mut ledger, latest, &[1]).chunks[0].record_id);
         assert!(first == resumed && first != restarted);
     }
@@ -260,7 +289,7 @@ mod tests {
     #[test]
     fn abandoned_upload_without_a_root_is_unused() {
         let mut ledger = ChunkLedger::default();
-        let root = upload_chunks(&mut ledger, &ABSENT, &[1]);
+        let root = upload_chunks(&mut ledger, &MARKER, &[1]);
         ledger.abandon_upload();
         assert_eq!(list_states(&ledger, &root), [Some(Unused)]);
     }

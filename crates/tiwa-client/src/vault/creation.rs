@@ -1,13 +1,13 @@
-//! Overlaps the steps that create a name, so that they take 4 round trips instead of 7.
+//! Overlaps the steps that create a name, so that they take 5 round trips, or 4 without tokens.
 //!
-//! 1. Read the name's record, and fetch the tokens of that record and of its catalog entry.
-//! 2. Stage both.
-//! 3. Commit the catalog entry.
-//! 4. Commit the record. A version that is only staged never becomes visible.
+//! 1. Read the name's record. With tokens, also fetch its token and read the end of the catalog.
+//! 2. Fetch the token of the catalog entry.
+//! 3. Stage both.
+//! 4. Commit the catalog entry.
+//! 5. Commit the record. A version that is only staged never becomes visible.
 
 use std::{convert::Infallible, pin::pin, time::Duration};
 
-use futures_util::future::join_all;
 use tiwa_protocol::register::CONTENTION_TIMEOUT;
 use tokio::{sync::Notify, time::timeout};
 
@@ -23,22 +23,34 @@ const MAX_OVERLAPPED_BYTES: usize = 64 << 10;
 /// The content is staged again if the catalog entry takes longer, because its commit must reach the
 /// members before a concurrent writer stops waiting for it.
 const MAX_COMMIT_DELAY: Duration = CONTENTION_TIMEOUT.saturating_sub(Duration::from_secs(3));
+/// An unavailable end of the catalog delays the refusal of a creation by at most this.
+const MAX_SCAN_DELAY: Duration = Duration::from_secs(10);
 
 impl Vault {
-    /// Fetches the tokens that `name` needs unless `index` knows it, and keeps them for the next
-    /// writes until the future is dropped.
-    pub(super) async fn prefetch_tokens(&self, name: &str, index: Index) -> Infallible {
-        if index.records.values().all(|record| record.get_name() != Some(name)) {
-            let entry_index = index.iter_free_entries().next().unwrap_or(index.find_catalog_end());
-            let record_indexes = [entry_index, derive_record_index(&self.seed, name)];
-            let new_indexes = (record_indexes.into_iter())
-                .filter(|record_index| !index.records.contains_key(record_index));
-            join_all(new_indexes.map(|record_index| {
-                self.client.prefetch_token(self.derive_keys(record_index).record_id())
-            }))
-            .await;
+    /// Fetches the token of `name` unless `index` knows it, and keeps it for the next write until the
+    /// future is dropped.
+    pub(super) async fn prefetch_token(&self, name: &str, index: &Index) -> Infallible {
+        let record_index = derive_record_index(&self.seed, name);
+        if is_new_name(name, index) && !index.records.contains_key(&record_index) {
+            return self.client.prefetch_token(self.derive_keys(record_index).record_id()).await;
         }
         std::future::pending().await
+    }
+
+    /// Reads the end of the catalog if the entry of `name` would take a token there, because a claim of
+    /// an index that another device has taken wastes it. The claim reports any lasting failure.
+    pub(super) async fn scan_catalog_before_claim(&self, name: &str, index: &Index) {
+        let scan = async {
+            self.client.connect().await?;
+            if self.network().directory().requires_tokens() {
+                self.verify_catalog_before_claim().await?;
+                self.scan_new_entries().await?;
+            }
+            Ok::<_, VaultError>(())
+        };
+        if is_new_name(name, index) && index.iter_free_entries().next().is_none() {
+            let _ = timeout(MAX_SCAN_DELAY, scan).await;
+        }
     }
 
     /// Saves a catalog entry, and then `plaintext` over `base_version`, which has no content.
@@ -85,4 +97,8 @@ impl Vault {
         entry_write.await?;
         self.write_record(record_index, Some(plaintext), replaced_version).await
     }
+}
+
+fn is_new_name(name: &str, index: &Index) -> bool {
+    index.records.values().all(|record| record.get_name() != Some(name))
 }

@@ -139,7 +139,8 @@ impl Vault {
         record_index: u64,
         version: Option<Version>,
     ) -> Result<(), VaultError> {
-        let (record, bytes) = self.read_record(record_index, None, ReadHint::None).await?.unzip();
+        let (record, bytes) =
+            self.isolate_downloads().read_record(record_index, None, ReadHint::None).await?.unzip();
         let record = record.as_ref();
         if record.map(|record| record.version) != version {
             return Err(VaultError::Contention);

@@ -200,10 +200,11 @@ impl Vault {
         let record_index = derive_record_index(&self.seed, &name);
         let mut index = self.state.load_index()?;
         let cached = index.records.get(&record_index);
+        let reader = self.isolate_downloads();
         let ((record, content), hazard) =
-            match self.read_record(record_index, cached, ReadHint::None).await {
+            match reader.read_record(record_index, cached, ReadHint::None).await {
                 Err(error) if error.is_data_loss() => {
-                    let surviving = self.read_surviving_record(record_index).await?;
+                    let surviving = reader.read_surviving_record(record_index).await?;
                     let surviving = surviving.filter(|(record, _)| record.as_content().is_some());
                     (surviving.ok_or(error)?, Some(Hazard::OutdatedContent))
                 }

@@ -34,6 +34,12 @@ pub async fn delay_read(read_count: usize) {
 }
 
 impl Vault {
+    /// Returns a clone for a read that a write follows. It downloads large content on a second
+    /// connection, because on a slow link the write would time out behind the spare pieces.
+    pub(super) fn isolate_downloads(&self) -> Self {
+        Self { client: self.client.isolate_downloads(), ..self.clone() }
+    }
+
     /// Reads a record with `hint`. Returns `None` if it was never written, and otherwise its
     /// version with its content, which is empty unless it was downloaded. `cached` is from an
     /// index that was loaded before this call.
@@ -155,7 +161,7 @@ impl Vault {
         let read_count = record_indexes.len();
         // Catalog entries are small, and one read may be part of a cancellation.
         let is_queued = read_count > 1 && record_indexes.iter().any(|&it| it >= NAMED_RECORD_BIT);
-        let vault = &if is_queued { self.queue_downloads() } else { self.clone() };
+        let vault = &if is_queued { self.queue_downloads() } else { self.isolate_downloads() };
         let mut reads = stream::iter(record_indexes)
             .map(|record_index| async move {
                 delay_read(read_count).await;
@@ -209,8 +215,7 @@ impl Vault {
             .await
     }
 
-    /// Saves a deletion that no handoff reclaims. If the record of a discarded upload became absent
-    /// again, a copy of this device could save the root while this one deletes its chunks.
+    /// Saves a deletion that no handoff reclaims.
     pub(super) async fn write_permanent_marker(
         &self,
         record_index: u64,

@@ -146,7 +146,13 @@ mod tests {
             ready(read_versions.next().ok_or(VaultError::Unconfirmed).map(|version| {
                 let value =
                     if version == DELETION { ReadValue::NotFound } else { ReadValue::Unchanged };
-                CompletedRead { version: Some(version), value, release: None, faults: Vec::new() }
+                CompletedRead {
+                    version: Some(version),
+                    value,
+                    release: None,
+                    is_permanent_marker: false,
+                    faults: Vec::new(),
+                }
             }))
         };
         let retries = retry_unknown_outcomes(Some(BASE), is_deletion, write_version, read_header);

@@ -4,6 +4,7 @@ use std::{
     collections::VecDeque,
     fs::File,
     io::{self, Read},
+    ops::Range,
     path::Path,
 };
 
@@ -11,7 +12,8 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
 use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
 
 use super::{
-    DirectoryEntry, Progress, ProgressCallback, PutMode, RecordInfo, Vault, VaultError,
+    DirectoryEntry, MAX_WRITE_ATTEMPTS, Progress, ProgressCallback, PutMode, RecordInfo, Vault,
+    VaultError,
     chunk_ledger::{ChunkState, LatestVersion},
     index::{CachedRecord, derive_record_index, hash_content, normalize_name},
     ledger_file::LedgerFile,
@@ -25,6 +27,7 @@ use super::{
     transfer::{ChunkJob, Transfer},
     write::{Change, ContentKind},
 };
+use crate::{ReadHint, Secret};
 
 /// One run of an upload is assumed to send a chunk at most this often. More cost one extra attempt.
 const ATTEMPTS_PER_RUN: u64 = 1024;
@@ -87,6 +90,24 @@ impl<'a> Chunker<'a> {
         let mut chunk = vec![0; self.buffer.len().min(CHUNK_BYTES)];
         self.buffer.read_exact(&mut chunk).expect("the buffer has that many bytes");
         Ok((!chunk.is_empty()).then_some(chunk))
+    }
+
+    /// Returns the expected range of the listing's copy, and the expected length of all chunks.
+    fn estimate_layout(&self) -> (Range<u64>, Option<u64>) {
+        let listing_bytes = self.listing.as_ref().map(|listing| listing.len() as u64);
+        let copy_range = locate_listing_copy(self.expected_bytes.unwrap_or(0), listing_bytes);
+        let metadata_bytes = listing_bytes.unwrap_or(0) + copy_range.end - copy_range.start;
+        (copy_range, self.expected_bytes.map(|bytes| bytes + metadata_bytes))
+    }
+
+    /// Whether `root` has the expected length and the buffered chunks. No chunk has been read yet.
+    fn may_equal_root(&self, root: &Root) -> bool {
+        let buffer = Vec::from(self.buffer.clone());
+        // The last chunk is partial while the stream continues.
+        let chunks =
+            buffer.chunks(CHUNK_BYTES).filter(|it| it.len() == CHUNK_BYTES || self.files.is_none());
+        self.expected_bytes.is_none_or(|bytes| bytes == root.size_bytes)
+            && chunks.zip(&root.chunks).all(|(bytes, chunk)| hash_content(bytes) == chunk.digest)
     }
 }
 
@@ -162,12 +183,10 @@ impl Vault {
             self.apply_change(&name, change, mode, &mut None).await?
         } else {
             let mut file = self.state.lock_ledger(derive_record_index(&self.seed, &name))?;
-            let kind = ContentKind {
-                is_empty: chunker.files.is_none() && chunker.file_bytes == 0,
-                is_directory: chunker.listing.is_some(),
-            };
-            let latest = self.check_upload(&name, mode, kind).await?;
-            let root = self.upload_chunks(chunker, &latest, &mut file, on_progress).await?;
+            let upload_secret =
+                Box::pin(self.prepare_upload(&name, mode, &mut chunker, &mut file, on_progress))
+                    .await?;
+            let root = self.upload_chunks(chunker, upload_secret, &mut file, on_progress).await?;
             self.save_root(&name, &root, mode, file, on_progress).await?
         };
         Ok(record.to_info().expect("the saved version has content"))
@@ -225,28 +244,73 @@ impl Vault {
         file.store_ledger()
     }
 
+    /// Resumes or begins the upload in `file`, and returns its secret. A record without content first
+    /// gets a permanent marker as the upload's base version.
+    async fn prepare_upload(
+        &self,
+        name: &str,
+        mode: PutMode,
+        chunker: &mut Chunker<'_>,
+        file: &mut LedgerFile<'_>,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<Secret, VaultError> {
+        let record_index = derive_record_index(&self.seed, name);
+        let kind = ContentKind {
+            is_empty: chunker.files.is_none() && chunker.file_bytes == 0,
+            is_directory: chunker.listing.is_some(),
+        };
+        let (copy_range, total_bytes) = chunker.estimate_layout();
+        let chunk_count = copy_range.end.div_ceil(CHUNK_BYTES as u64);
+        let report_state =
+            |progress| on_progress(Progress { completed_bytes: 0, total_bytes, ..progress });
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            let latest = self.check_upload(name, mode, kind).await?;
+            self.end_incomplete_upload(file, &report_state).await?;
+            file.ledger.end_saved_upload(&latest, |root| chunker.may_equal_root(root));
+            let upload_secret = file.ledger.begin_upload(&latest);
+            let started_chunks = (file.ledger.chunks.values())
+                .filter(|(_, state)| matches!(state, ChunkState::Started(_) | ChunkState::Saved));
+            self.check_token_balance(chunk_count.saturating_sub(started_chunks.count() as u64))?;
+            if !self.needs_base_marker(record_index, &latest).await? {
+                return Ok(upload_secret);
+            }
+            match self.write_permanent_marker(record_index, latest.version).await {
+                Err(error) if error.is_conflict() => {}
+                result => {
+                    let version = Some(result?.version);
+                    return Ok(file.ledger.begin_upload(&LatestVersion { version, ..latest }));
+                }
+            }
+        }
+        Err(VaultError::Contention)
+    }
+
+    /// Whether `latest` is an absence, or a marker that can become one. A marker must not replace an
+    /// unconfirmed record, whose loss it would hide, or the base of another device's upload.
+    async fn needs_base_marker(
+        &self,
+        record_index: u64,
+        latest: &LatestVersion,
+    ) -> Result<bool, VaultError> {
+        if latest.has_content || !latest.is_confirmed || latest.version.is_none() {
+            return Ok(latest.is_confirmed && !latest.has_content);
+        }
+        let read = self.read_checked(record_index, None, ReadHint::HeaderOnly).await?;
+        Ok(!read.is_permanent_marker || read.version != latest.version)
+    }
+
     /// Returns the root once every chunk is saved. The ledger lists a chunk before it is sent.
     async fn upload_chunks(
         &self,
         mut chunker: Chunker<'_>,
-        latest: &LatestVersion,
+        upload_secret: Secret,
         file: &mut LedgerFile<'_>,
         on_progress: ProgressCallback<'_>,
     ) -> Result<Root, VaultError> {
         let listing_bytes = chunker.listing.as_ref().map(|listing| listing.len() as u64);
-        let copy_range = locate_listing_copy(chunker.expected_bytes.unwrap_or(0), listing_bytes);
-        let metadata_bytes = listing_bytes.unwrap_or(0) + copy_range.end - copy_range.start;
-        let total_bytes = chunker.expected_bytes.map(|bytes| bytes + metadata_bytes);
-        let mut transfer = Transfer::new(self, total_bytes, on_progress);
+        let mut transfer = Transfer::new(self, chunker.estimate_layout().1, on_progress);
         transfer.add_completed_bytes(0);
-        let report_state =
-            |progress| on_progress(Progress { completed_bytes: 0, total_bytes, ..progress });
-        self.end_incomplete_upload(file, &report_state).await?;
-        let (upload_secret, mut chunks) = (file.ledger.begin_upload(latest), Vec::new());
-        let chunk_count = copy_range.end.div_ceil(CHUNK_BYTES as u64);
-        let started_chunks = (file.ledger.chunks.values())
-            .filter(|(_, state)| matches!(state, ChunkState::Started(_) | ChunkState::Saved));
-        self.check_token_balance(chunk_count.saturating_sub(started_chunks.count() as u64))?;
+        let mut chunks = Vec::new();
         loop {
             while transfer.has_capacity()
                 && let Some(content) = chunker.read_chunk().await?

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::{FutureExt, future::join};
 use tokio::time::timeout;
 
 use super::{
@@ -87,14 +88,14 @@ impl Vault {
             self.apply_change(&name, Change::Deletion, PutMode::Overwrite, &mut ledger_file).await;
         match (result, ledger_file) {
             // Only a record that has no version needs a token, so the upload has saved no root.
-            // Without a marker a copy of this device still can, so the chunks only lose their keys.
+            // One without receipts can still surface, so the chunks only lose their keys.
             (
                 Err(error @ VaultError::Client(ClientError::Token(TokenError::Exhausted(_)))),
                 Some(mut file),
             ) => {
                 file.ledger = ChunkLedger::default();
                 file.store_ledger()?;
-                // That copy also relies on the entry. The intent remains, and permits a repeat.
+                // That root also relies on the entry. The intent remains, and permits a repeat.
                 if self.state.load_index()?.list_catalog_names().contains(&name) {
                     return Err(VaultError::NameNotErased(Box::new(error)));
                 }
@@ -123,11 +124,13 @@ impl Vault {
         mode: PutMode,
         ledger_file: &mut Option<LedgerFile<'a>>,
     ) -> Result<CachedRecord, VaultError> {
-        let index = self.state.load_index()?;
+        let index = &self.state.load_index()?;
+        let catalog_scan = Box::pin(self.scan_catalog_before_claim(name, index)).shared();
+        let prefetch = join(self.prefetch_token(name, index), catalog_scan.clone());
         tokio::select! {
             biased;
-            never = self.prefetch_tokens(name, index), if !matches!(change, Change::Deletion) => match never {},
-            result = Box::pin(self.run_attempts(name, change, mode, ledger_file)) => result,
+            (never, ()) = prefetch, if !matches!(change, Change::Deletion) => match never {},
+            result = Box::pin(self.run_attempts(name, change, mode, ledger_file, catalog_scan)) => result,
         }
     }
 
@@ -138,6 +141,7 @@ impl Vault {
         change: Change<'_>,
         mode: PutMode,
         ledger_file: &mut Option<LedgerFile<'a>>,
+        catalog_scan: impl Future<Output = ()> + Clone,
     ) -> Result<CachedRecord, VaultError> {
         let record_index = derive_record_index(&self.seed, name);
         let intent = change.to_intent(record_index);
@@ -154,25 +158,25 @@ impl Vault {
             {
                 *ledger_file = Some(self.state.lock_ledger(record_index)?);
             }
-            let (mut discards_upload, mut previous_upload) = (false, None);
+            let mut previous_upload = None;
             if let Some(file) = ledger_file {
                 let latest = match self.read_root(record_index, latest, is_confirmed).await {
                     Err(VaultError::Contention) => continue,
                     result => result?,
                 };
                 file.ledger.prepare_write(&latest);
-                discards_upload = file.ledger.has_chunks_outside(latest.root.as_ref());
                 previous_upload = file.ledger.get_upload();
                 let is_outdated =
-                    change.as_root().is_some() && !file.ledger.publish_upload(&latest);
+                    change.as_root().is_some_and(|root| !file.ledger.publish_upload(&latest, root));
                 file.store_ledger()?;
                 if is_outdated {
                     return Err(VaultError::Contention);
                 }
             }
             self.update_index(|index| index.add_intent(intent))?;
+            // An upload over an unconfirmed record has no marker as its base.
+            let mut keeps_marker = !is_confirmed && ledger_file.is_some();
             // Without the marker, other devices would take a remaining entry as proof of a rollback.
-            let mut keeps_marker = discards_upload;
             if let Some(latest) = latest.filter(|_| !has_content) {
                 keeps_marker |=
                     !is_confirmed || !self.announce_removal(name, latest, &index).await?;
@@ -184,6 +188,7 @@ impl Vault {
             let content = change.to_plaintext(name, draft.is_some()).zip(Some(draft.transpose()?));
             let result = match content {
                 Some((plaintext, None)) if existing.is_none() => {
+                    catalog_scan.clone().await;
                     self.create_record(plaintext, base_version, replaced_version).await
                 }
                 None if keeps_marker => {
@@ -334,7 +339,8 @@ impl Vault {
                         && mode == PutMode::Overwrite
                         && has_content) =>
             {
-                let surviving = self.read_surviving_version(record_index).await?;
+                let surviving =
+                    self.isolate_downloads().read_surviving_version(record_index).await?;
                 // Without a version in the network, the write is a creation.
                 let update = |index: &mut Index| match &surviving {
                     Some((_, record)) => index.merge_record(record_index, record),
@@ -362,12 +368,13 @@ impl Vault {
     ) -> Result<LatestVersion, VaultError> {
         let (version, mut root) = (latest.map(|record| record.version), None);
         if is_confirmed && latest.is_some_and(CachedRecord::is_chunked) {
-            let read = self.read_record(record_index, latest, ReadHint::None).await?;
+            let read =
+                self.isolate_downloads().read_record(record_index, latest, ReadHint::None).await?;
             let read = read.filter(|(record, _)| Some(record.version) == version);
             root = Root::from_content(&read.ok_or(VaultError::Contention)?.1)?;
         }
-        let generation = self.get_generation(&self.derive_keys(record_index));
-        Ok(LatestVersion { version, root, is_confirmed, generation })
+        let has_content = latest.and_then(CachedRecord::as_content).is_some();
+        Ok(LatestVersion { version, root, is_confirmed, has_content })
     }
 }
 

@@ -13,7 +13,7 @@ use tiwa_crypto::{
 };
 
 use super::{
-    CarriedRecord, CarriedVersion, Commit, EncodedVersion, FaultKind, MemberFault, Operation,
+    Body, CarriedRecord, CarriedVersion, Commit, EncodedVersion, FaultKind, MemberFault, Operation,
     OperationError, OutgoingRequest, Part, ReplyBody, Request, RequestEvent, RequestId,
     StoreRequest, Version,
     carried_tally::CarriedTally,
@@ -65,6 +65,8 @@ pub struct ReadOutcome {
     pub value: ReadValue,
     /// Its release, if it has one.
     pub release: Option<StoredRelease>,
+    /// Whether it is a deletion that no handoff reclaims.
+    pub is_permanent_marker: bool,
 }
 
 /// The release of a version that was read.
@@ -425,6 +427,7 @@ impl ReadOperation {
                 version: None,
                 value: ReadValue::NotFound,
                 release: None,
+                is_permanent_marker: false,
             }));
         };
         if let Some(lower) = self.find_decided_version().filter(|&version| Some(version) > carried)
@@ -472,7 +475,8 @@ impl ReadOperation {
         let is_fired = self.tracker.get_fired_version() == Some(version);
         let policy = collector.commit.proposal.policy();
         let release = policy.map(|&policy| StoredRelease { policy, note, is_fired });
-        Ok(Some(ReadOutcome { version: Some(version), value, release }))
+        let is_permanent_marker = collector.commit.proposal.header.body == Body::Deleted;
+        Ok(Some(ReadOutcome { version: Some(version), value, release, is_permanent_marker }))
     }
 
     /// Asks every member for its highest commit, and for the pieces that the hint predicts.

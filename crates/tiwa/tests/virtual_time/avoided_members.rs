@@ -106,3 +106,25 @@ fn check_in_uses_no_member_that_saw_the_address_although_two_others_are_down() {
         assert!(!is_check_in_saved(&vault).await, "a member got both the address and the request");
     });
 }
+
+#[test]
+fn write_is_saved_on_a_link_whose_uptime_is_shorter_than_the_avoidance() {
+    run_scenario(12, 1, async |cluster| {
+        let address = SocketAddr::from(([198, 19, 2, 1], 1));
+        let dialer = Arc::new(cluster.network.create_dialer(address.ip()));
+        let vault = cluster.create_owner().1.with_dialer(dialer);
+        let repeat_outages = async {
+            for _ in 0..4 {
+                cluster.network.isolate_host(address);
+                sleep_s(30).await;
+                let _listener = cluster.network.bind_listener(address);
+                sleep_s(45).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = repeat_outages => panic!("the write waited through 4 uptimes of the link"),
+            () = Box::pin(save_text(&vault, "notes", "content")) => {}
+        }
+    });
+}

@@ -5,7 +5,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::{Duration, UNIX_EPOCH},
 };
@@ -14,7 +14,7 @@ use futures_util::{StreamExt, stream};
 use tiwa_client::{
     Secret, Vault,
     vault::{
-        Progress, PutMode, RecordInfo, VaultError,
+        Progress, PutMode, RecordInfo, TransferState, VaultError,
         index::derive_record_index,
         root::{CHUNK_BYTES, STRUCTURED_PREFIX},
         state::StateDirectory,
@@ -172,5 +172,78 @@ fn expiry_of_an_overwrite_keeps_the_content_and_its_release() {
         expire_upload(&device).await;
         assert_eq!(read_text(vault, "story").await, "saved");
         assert_eq!(check_in(vault).await, ["story"]);
+    });
+}
+
+/// Runs `action` while the deletion of the unused chunks of `device` is suspended before the first.
+async fn suspend_deletion(device: &StoredDevice, action: impl Future<Output = ()>) {
+    // A transfer pauses while a check-in holds this lock.
+    let lock_file = File::open(device.state_path.join("check-in.lock")).unwrap();
+    lock_file.lock().unwrap();
+    let is_paused = AtomicBool::new(false);
+    let on_progress = |it: Progress| {
+        is_paused.store(it.state == TransferState::PausedForCheckIn, Ordering::Relaxed)
+    };
+    let deletion = device.vault.delete_unused_chunks(&on_progress);
+    let deletion = poll_until(deletion, || is_paused.load(Ordering::Relaxed)).await;
+    Box::pin(action).await;
+    drop(lock_file);
+    deletion.await.unwrap();
+}
+
+#[test]
+fn suspended_deletion_keeps_the_chunks_that_a_copy_of_the_device_saves_over_their_root() {
+    run_scenario(12, 1, async |cluster| {
+        let original = StoredDevice::create(cluster, &Secret::from_bytes([1; 32]));
+        // Only their second chunks differ.
+        let [draft, edited] =
+            [1, 2].map(|byte| [STRUCTURED_PREFIX, &vec![7; CHUNK_BYTES], &[byte]].concat());
+        let completed_bytes = AtomicU64::new(0);
+        let on_progress =
+            |it: Progress| completed_bytes.store(it.completed_bytes, Ordering::Relaxed);
+        let content = stream::iter([Ok(draft.clone())]);
+        let upload =
+            original.vault.put_stream("story", None, content, PutMode::Create, &on_progress);
+        let has_all_chunks = || completed_bytes.load(Ordering::Relaxed) == draft.len() as u64;
+        drop(poll_until(upload, has_all_chunks).await);
+        let copy = original.copy_state(cluster).vault;
+        original.vault.put("story", edited, PutMode::Create).await.unwrap();
+
+        let restore_draft = async {
+            copy.get("story").await.unwrap();
+            if let Err(error) = copy.put("story", draft.clone(), PutMode::Overwrite).await {
+                assert!(error.is_retryable(), "{error}");
+                copy.put("story", draft.clone(), PutMode::Overwrite).await.unwrap();
+            }
+        };
+        suspend_deletion(&original, restore_draft).await;
+        assert!(copy.get("story").await.unwrap().1 == draft);
+    });
+}
+
+#[test]
+fn suspended_deletion_keeps_the_chunks_that_a_copy_of_the_device_saves_again() {
+    run_scenario(12, 1, async |cluster| {
+        let original = StoredDevice::create(cluster, &Secret::from_bytes([1; 32]));
+        let has_event = AtomicBool::new(false);
+        let take_event = || has_event.swap(false, Ordering::Relaxed);
+        let on_chunk = |it: Progress| has_event.store(it.completed_bytes > 0, Ordering::Relaxed);
+        let upload = save_directory(&original.vault, b"content", &on_chunk);
+        let upload = poll_until(upload, take_event).await;
+        let copy = original.copy_state(cluster).vault;
+        upload.await.unwrap();
+        original.vault.remove("story").await.unwrap();
+
+        let resume_upload = async {
+            force_handoffs(cluster, 2).await;
+            save_directory(&copy, b"content", &|_| {}).await.unwrap();
+        };
+        suspend_deletion(&original, resume_upload).await;
+
+        let (_, content) = copy.open_record("story").await.unwrap();
+        let result = copy.save_new_copy(&content, cluster.root.path(), &|_| {}).await;
+        let error = result.err().map(|error| error.to_string());
+        assert!(error.iter().all(|error| error.contains("chunk")), "{error:?}");
+        assert!(error.is_none(), "the saved record lacks its chunk");
     });
 }

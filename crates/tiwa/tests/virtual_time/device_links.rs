@@ -155,6 +155,18 @@ fn large_records_are_listed_and_collected_over_a_slow_link_and_block_no_cancella
 }
 
 #[test]
+fn release_of_a_large_record_is_changed_and_cancelled_over_a_slow_link() {
+    run_scenario(12, 1, async |cluster| {
+        let (_, vault) = cluster.create_owner();
+        vault.put("story", vec![7; 2 << 20], PutMode::Create).await.unwrap();
+        set_release(&vault, "story", Duration::from_secs(3600)).await;
+        let vault = vault.with_dialer(ThrottledDialer::create(cluster));
+        set_release(&vault, "story", Duration::from_secs(7200)).await;
+        assert!(vault.cancel_release("story").await.unwrap());
+    });
+}
+
+#[test]
 fn slow_connection_attempts_do_not_cause_a_connection_for_each_download() {
     const RECORD_COUNT: u64 = 6;
     run_scenario(12, 1, async |cluster| {

@@ -1,8 +1,13 @@
 //! Uploads that are suspended or removed, and the requests of an owner without storage tokens.
 
 use tiwa_client::{
-    Client, ClientError, RecordKeys, Secret,
-    vault::{PutMode, VaultError, state::StateDirectory},
+    Client, ClientError, ReadHint, ReadValue, RecordKeys, Secret,
+    vault::{
+        PutMode, RecordInfo, VaultError,
+        index::{derive_record_index, hash_content},
+        root::ChunkSecret,
+        state::StateDirectory,
+    },
 };
 
 use crate::{
@@ -29,14 +34,17 @@ fn removal_without_a_token_reports_a_remaining_catalog_entry_and_its_repeat_eras
     run_scenario(12, 1, async |cluster| {
         let StoredDevice { vault, state_path } =
             StoredDevice::create(cluster, &Secret::from_bytes([1; 32]));
-        let (state, _) = StateDirectory::open(&state_path, PASSPHRASE).unwrap();
+        let (state, identity) = StateDirectory::open(&state_path, PASSPHRASE).unwrap();
         let has_entry = || !state.load_index().unwrap().list_catalog_names().is_empty();
         // Content of this size is not sent before its catalog entry is saved.
         drop(poll_until(vault.put("story", vec![7; 65 << 10], PutMode::Create), has_entry).await);
         set_issuers(cluster, 1).await;
-        // The chunk takes the only token.
-        add_tokens(cluster, &vault, 1).await;
-        save_directory(&vault, b"content", &|_| {}).await.unwrap_err();
+        // An upload of an earlier release leaves a ledger, and no version of the record.
+        let mut file = state.lock_ledger(derive_record_index(&identity.seed, "story")).unwrap();
+        let secret = ChunkSecret::derive(&identity.seed, 0, hash_content(b"content"));
+        file.ledger.start_chunk(secret.derive_keys().record_id(), &secret);
+        file.store_ledger().unwrap();
+        drop(file);
 
         let result = vault.remove("story").await;
         assert!(matches!(result, Err(VaultError::NameNotErased(_))), "{result:?}");
@@ -58,4 +66,60 @@ fn check_in_on_an_absent_record_names_no_member_as_faulty() {
             "{result:?}"
         );
     });
+}
+
+#[test]
+fn removal_without_a_token_deletes_the_chunks_of_an_interrupted_upload() {
+    run_scenario(12, 1, async |cluster| {
+        set_issuers(cluster, 1).await;
+        let seed = Secret::from_bytes([1; 32]);
+        let StoredDevice { vault, state_path } = StoredDevice::create(cluster, &seed);
+        // The name and the chunk take both tokens, so the catalog entry gets none.
+        add_tokens(cluster, &vault, 2).await;
+        save_directory(&vault, b"content", &|_| {}).await.unwrap_err();
+        let (state, _) = StateDirectory::open(&state_path, PASSPHRASE).unwrap();
+        let ledger = state.load_ledger(derive_record_index(&seed, "story")).unwrap();
+        vault.remove("story").await.unwrap();
+        vault.delete_unused_chunks(&|_| {}).await.unwrap();
+        let client = Client::new(vault.network(), &seed);
+        let read = client.read(&ledger.list_saved_chunks()[0], ReadHint::HeaderOnly).await.unwrap();
+        assert!(read.value == ReadValue::NotFound, "the chunk is orphaned");
+    });
+}
+
+#[test]
+fn marker_of_a_removed_upload_is_reclaimed() {
+    run_scenario(12, 1, async |cluster| {
+        let seed = Secret::from_bytes([1; 32]);
+        let device = StoredDevice::create(cluster, &seed);
+        drop(suspend_upload(&device).await);
+        device.vault.remove("story").await.unwrap();
+        force_handoffs(cluster, 2).await;
+        let network = device.vault.network();
+        let record_index = derive_record_index(&seed, "story");
+        let keys = RecordKeys::derive(&seed, &network.directory().network_id(), record_index);
+        let read = Client::new(network, &seed).read(&keys, ReadHint::HeaderOnly).await.unwrap();
+        assert_eq!(read.version, None);
+    });
+}
+
+#[test]
+fn start_of_an_upload_does_not_end_that_of_another_device() {
+    run_scenario(12, 1, async |cluster| {
+        let [laptop, desktop] =
+            [(); 2].map(|()| StoredDevice::create(cluster, &Secret::from_bytes([1; 32])));
+        let upload = suspend_upload(&laptop).await;
+        drop(suspend_upload(&desktop).await);
+        upload.await.unwrap();
+    });
+}
+
+/// Returns an unfinished upload of `story` that has saved its chunk.
+async fn suspend_upload(
+    device: &StoredDevice,
+) -> impl Future<Output = Result<RecordInfo, VaultError>> {
+    let (state, identity) = StateDirectory::open(&device.state_path, PASSPHRASE).unwrap();
+    let record_index = derive_record_index(&identity.seed, "story");
+    let has_chunk = || !state.load_ledger(record_index).unwrap().list_saved_chunks().is_empty();
+    poll_until(save_directory(&device.vault, b"content", &|_| {}), has_chunk).await
 }

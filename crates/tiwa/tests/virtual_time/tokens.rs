@@ -103,6 +103,19 @@ fn upload_under_a_removed_name_resumes_after_two_handoffs() {
 }
 
 #[test]
+fn new_name_takes_2_tokens_after_another_device_has_added_one() {
+    run_scenario(12, 1, async |cluster| {
+        let (owner, laptop) = cluster.create_owner();
+        save_text(&laptop, "first", "content").await;
+        set_issuers(cluster, 1).await;
+        let desktop = cluster.add_device(&owner);
+        add_tokens(cluster, &desktop, 2).await;
+        save_text(&desktop, "second", "content").await;
+        assert_eq!(laptop.list_names().await.unwrap(), ["first", "second"]);
+    });
+}
+
+#[test]
 fn standby_takes_over_from_an_issuer_without_its_key() {
     run_scenario(12, 1, async |cluster| {
         set_issuers(cluster, 2).await;
