@@ -167,6 +167,7 @@ pub async fn run_directory(mut channels: DirectoryChannels) -> Result<(), PeerEr
                     channels.links.send_message(peer, DirectChannel::Directory, bytes)
                 }
                 DirectoryAction::DirectoryUpdated(directory) => {
+                    config.remove_ended_voting_stop(&directory);
                     channels.publish_directory(directory, &mut node, &mut keyring)
                 }
                 // The queue has room for every seat of a peer.

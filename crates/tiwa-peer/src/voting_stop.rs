@@ -1,11 +1,12 @@
 //! The files with which an operator stops an authority's voting, and gets its report.
 //!
-//! Both are beside the seed, so that an old copy of the data directory cannot undo the stop.
+//! Both are beside the seed, so that an old copy of the data directory cannot undo the stop before
+//! the peer has stored the recovery.
 
 use std::{fs, io::ErrorKind, path::PathBuf};
 
 use tiwa_crypto::encoding::{decode, encode};
-use tiwa_protocol::directory::{AuthorityReport, DirectoryNode};
+use tiwa_protocol::directory::{AuthorityReport, Directory, DirectoryNode};
 
 use crate::{PeerConfig, PeerError, files::replace_file, read_text_file};
 
@@ -31,11 +32,23 @@ impl PeerConfig {
         let path = self.get_report_path();
         if !path.exists()
             && let Some(report) = node.create_authority_report()
+            && let Err(error) = tiwa_fs::write_public_file(&path, &encode(&report))
         {
-            tiwa_fs::write_public_file(&path, &encode(&report))
-                .map_err(PeerError::for_file(&path))?;
+            // A peer that exits now serves no seat until the log resumes. The next call retries.
+            tracing::warn!(%error, ?path, "cannot write the authority report");
         }
         Ok(())
+    }
+
+    /// Removes a stop that `stored_directory` has ended. Otherwise the peer could never vote on a
+    /// log that a restore has returned to an epoch before the recovery.
+    pub(crate) fn remove_ended_voting_stop(&self, stored_directory: &Directory) {
+        let (path, ended_counts) = (self.get_stop_path(), 1..=stored_directory.count_recoveries());
+        if self.read_min_recovery_count().is_ok_and(|count| ended_counts.contains(&count))
+            && let Err(error) = fs::remove_file(&path)
+        {
+            tracing::warn!(%error, ?path, "cannot remove the ended voting stop");
+        }
     }
 
     fn read_min_recovery_count(&self) -> Result<u32, PeerError> {

@@ -15,7 +15,7 @@ use tiwa_crypto::{
 use tiwa_peer::read_text_file;
 use tiwa_protocol::directory::{
     AuthorityReport, BootstrapPeer, Credential, Directory, Genesis, GroupDecision, GroupProfile,
-    GroupVotes, IssuerInfo, ParameterChange, RecoveryProposal,
+    GroupVotes, GroupVotesV1, IssuerInfo, ParameterChange, RecoveryProposal,
 };
 
 /// A kind of file.
@@ -153,6 +153,11 @@ impl Document for Encoded<RecoveryProposal> {
 }
 
 impl Document for Encoded<GroupVotes> {
+    const FORMAT: &str = "tiwa-recovery-votes-2";
+    const SOURCE: &str = "tiwa group sign";
+}
+
+impl Document for Encoded<GroupVotesV1> {
     const FORMAT: &str = "tiwa-recovery-votes-1";
     const SOURCE: &str = "tiwa group sign";
 }
@@ -198,6 +203,17 @@ pub fn read_document<T: Document>(path: &Path) -> Result<T> {
     Ok(parse_file::<DocumentFile<T>>(path)?.content)
 }
 
+/// Reads a group's votes in either format. Without a file at `path`, the group has not voted.
+pub fn read_group_votes(path: &Path) -> Result<GroupVotes> {
+    if !path.try_exists()? {
+        Ok(GroupVotes::default())
+    } else if read_format(path)?.as_deref() == Some(Encoded::<GroupVotesV1>::FORMAT) {
+        Ok(read_document::<Encoded<GroupVotesV1>>(path)?.0.into())
+    } else {
+        read_document(path).map(|Encoded(votes)| votes)
+    }
+}
+
 /// Reads signatures, which must all be on the draft or proposal with `subject_id`.
 pub fn read_signatures(paths: &[PathBuf], subject_id: Digest) -> Result<Vec<GroupSignature>> {
     let read_signature = |path: &PathBuf| {
@@ -233,4 +249,22 @@ pub fn store_document<T: Document>(path: &Path, content: &T) -> Result<()> {
 fn format_document<T: Document>(content: &T) -> Result<String> {
     let text = toml::to_string(&DocumentFile { format: T::FORMAT.to_owned(), content })?;
     Ok(format!("# Written by `{}`. It holds no secret.\n{text}", T::SOURCE))
+}
+
+#[cfg(test)]
+mod tests {
+    use tiwa_crypto::encoding::encode;
+
+    use super::*;
+
+    #[test]
+    fn group_votes_of_format_1_are_kept_in_format_2() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("votes.toml");
+        // One recovery, a nil prevote on epoch 17 in round 2, and no precommit.
+        fs::write(&path, "format = 'tiwa-recovery-votes-1'\ncontent = '01011102000000'").unwrap();
+        store_document(&path, &Encoded(read_group_votes(&path).unwrap())).unwrap();
+        assert_eq!(read_format(&path).unwrap().unwrap(), "tiwa-recovery-votes-2");
+        assert_eq!(hex::encode(encode(&read_group_votes(&path).unwrap())), "0001011102000000");
+    }
 }

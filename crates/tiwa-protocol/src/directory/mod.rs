@@ -67,7 +67,7 @@ pub use node::{
 pub use parameters::{Group, GroupId, PROTOCOL_VERSION};
 pub use peer::{DrainReason, PeerId, PeerInfo, PeerStatus, Role};
 pub use recovery::{AuthorityReport, RecoveryError, RecoveryPlan};
-pub use recovery_vote::{GroupVotes, RecoveryProposal, VerifiedRecovery};
+pub use recovery_vote::{GroupVotes, GroupVotesV1, RecoveryProposal, VerifiedRecovery};
 pub use revocation::Revocation;
 pub use rollback::LogOutage;
 pub use rules_v1::CredentialV1;

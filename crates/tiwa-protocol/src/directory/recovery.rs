@@ -100,7 +100,11 @@ impl AuthorityReport {
 
     fn is_valid_for(&self, directory: &Directory) -> bool {
         let value = (directory.network_id, self.recovery_count, self.epoch, &self.lock);
+        // A rollback lowers the count and lets the signer vote again, so an old report proves no stop.
+        let may_be_from_lost_branch = self.epoch < directory.epoch().saturating_sub(1)
+            && directory.iter_outages().any(|outage| outage.is_rollback);
         self.recovery_count == directory.count_recoveries()
+            && !may_be_from_lost_branch
             && self.identity_key.verify_value(REPORT_DOMAIN, &value, &self.signature).is_ok()
     }
 }

@@ -2,6 +2,10 @@
 //!
 //! Votes travel as files, and a person starts each round. A single signature would not do: groups
 //! that sign only once can deadlock, and groups that simply sign again can certify two epochs.
+//!
+//! The rules apply among the proposals for one stall. The reporters' stop ends a log at a proposal's
+//! anchor or base, so any two proposals for it share one of those epochs. A proposal that shares
+//! neither follows a later stall, or a restore that has undone the earlier recovery.
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
@@ -39,11 +43,24 @@ pub struct VerifiedRecovery {
     pub plan: RecoveryPlan,
     /// The number of the last certified epoch.
     pub anchor_epoch: u64,
+    stall: Stall,
 }
+
+/// The hashes of the epochs at which a log may have ended: a proposal's anchor and its base.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Stall([Digest; 2]);
 
 /// What a group must store durably before it sends a vote.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GroupVotes {
+    /// Every vote, oldest first. A restore can return the log to any earlier stall.
+    votes: Vec<(Stall, Ballot)>,
+    votes_v1: GroupVotesV1,
+}
+
+/// Format 1 of [`GroupVotes`], which has only the votes on the latest recovery.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GroupVotesV1 {
     /// The number of recoveries, the one under vote included.
     recovery_count: u32,
     last_prevote: Option<Ballot>,
@@ -70,12 +87,14 @@ impl RecoveryProposal {
         let anchor = genesis.apply_update(&self.anchor, Scope::Peer);
         let anchor = anchor.map_err(|_| RecoveryError::Mismatch)?;
         let plan = anchor.plan_recovery(&self.reports)?;
+        let stall = Stall([anchor.compute_epoch_hash(), plan.base_hash]);
         let follows_latest = if latest.epoch() < anchor.epoch() {
             latest.apply_update(&self.anchor, Scope::Client).is_ok()
         } else {
-            [anchor.compute_epoch_hash(), plan.base_hash].contains(&latest.compute_epoch_hash())
+            stall.0.contains(&latest.compute_epoch_hash())
         };
-        let recovery = VerifiedRecovery { proposal: self, plan, anchor_epoch: anchor.epoch() };
+        let recovery =
+            VerifiedRecovery { proposal: self, plan, anchor_epoch: anchor.epoch(), stall };
         let is_valid_quorum = |prevotes: &Certificate| {
             prevotes.ballot.round <= recovery.proposal.round
                 && prevotes.ballot
@@ -153,33 +172,48 @@ impl GroupVotes {
         group_key: &SigningKey,
     ) -> Result<Signature, RecoveryError> {
         let (directory, ballot) = (&recovery.plan.directory, recovery.get_ballot());
-        let recovery_count = directory.count_recoveries();
-        if recovery_count < self.recovery_count {
-            return Err(RecoveryError::Mismatch);
-        } else if recovery_count > self.recovery_count {
-            *self = Self { recovery_count, ..Self::default() };
-        }
-        let votes = [self.last_prevote, self.last_precommit];
-        let last_round = votes.iter().flatten().map(|vote| vote.round).max().unwrap_or(0);
-        let is_second_vote = votes
-            .iter()
-            .flatten()
+        let votes = self.list_conflicting_votes(recovery)?;
+        let last_round = votes.iter().map(|vote| vote.round).max().unwrap_or(0);
+        let is_second_vote = (votes.iter())
             .any(|vote| (vote.round, vote.kind) == (ballot.round, ballot.kind) && *vote != ballot);
         if is_second_vote || !(last_round..=last_round + MAX_SKIPPED_ROUNDS).contains(&ballot.round)
         {
             return Err(RecoveryError::WrongRound(last_round));
         }
         let quorum_round = recovery.proposal.prevotes.as_ref().map(|votes| votes.ballot.round);
-        if let Some(lock) = self.last_precommit
+        if let Some(lock) = votes.iter().rfind(|vote| vote.kind == VoteKind::Precommit)
             && lock.epoch_hash != ballot.epoch_hash
             && quorum_round <= Some(lock.round)
         {
             return Err(RecoveryError::Locked(lock.round));
         }
-        match ballot.kind {
-            VoteKind::Prevote => self.last_prevote = Some(ballot),
-            VoteKind::Precommit => self.last_precommit = Some(ballot),
-        }
+        self.votes.push((recovery.stall, ballot));
         Ok(ballot.sign(directory.network_id, group_key))
+    }
+
+    /// Lists the votes on the stall of `recovery`, oldest first.
+    fn list_conflicting_votes(
+        &self,
+        recovery: &VerifiedRecovery,
+    ) -> Result<Vec<Ballot>, RecoveryError> {
+        let GroupVotesV1 { recovery_count, last_prevote, last_precommit } = self.votes_v1;
+        let directory = &recovery.plan.directory;
+        if directory.count_recoveries() < recovery_count {
+            return Err(RecoveryError::Mismatch);
+        }
+        // Format 1 has no hashes, but the recovery epochs of one stall are at most one apart.
+        let votes_v1 = [last_prevote, last_precommit].into_iter().flatten().filter(|vote| {
+            directory.count_recoveries() == recovery_count
+                && vote.epoch.abs_diff(directory.epoch()) <= 1
+        });
+        let votes = (self.votes.iter())
+            .filter(|(stall, _)| stall.0.iter().any(|hash| recovery.stall.0.contains(hash)));
+        Ok(votes_v1.chain(votes.map(|&(_, ballot)| ballot)).collect())
+    }
+}
+
+impl From<GroupVotesV1> for GroupVotes {
+    fn from(votes_v1: GroupVotesV1) -> Self {
+        Self { votes: Vec::new(), votes_v1 }
     }
 }

@@ -78,12 +78,13 @@ impl Directory {
 
     /// Returns a proof from `earlier` of a rollback that this log has yet to record.
     pub fn find_rollback_proof(&self, earlier: &Self) -> Option<AuthorityProof> {
-        let first_epoch = self.find_lost_period(earlier)?.first_epoch;
-        // The lost branch may have replaced most authorities, but not in its first change.
-        let first_change =
-            earlier.authority_proofs.iter().find(|proof| proof.header.number >= first_epoch);
-        let mut proofs = earlier.to_proof().into_iter().chain(first_change.map(|p| (**p).clone()));
-        proofs.find(|proof| self.validate_rollback(proof).is_ok())
+        self.find_lost_period(earlier)?;
+        // The lost branch may have replaced most authorities since any of its earlier proofs.
+        let (latest, bridges) = (earlier.to_proof(), earlier.list_bridges());
+        let changes = earlier.authority_proofs.iter().map(|proof| &**proof);
+        let anchors = bridges.iter_anchors().map(|anchor| &anchor.proof);
+        let mut proofs = latest.iter().chain(changes).chain(anchors);
+        proofs.find(|proof| self.validate_rollback(proof).is_ok()).cloned()
     }
 
     /// Drops the proofs of authority sets that a client does not keep for [`Self::find_rollback_proof`].
@@ -122,8 +123,11 @@ impl Directory {
         let is_proven =
             outage.is_rollback && self.extensions.get_row(TableId::Restores, key).is_none();
         require(!is_proven && !outage.is_expired(self.time_ms()), EntryError::Obsolete)?;
+        // The groups certify a recovery epoch, whose set may be too small for the other condition.
+        let has_trusted_signers = proof.has_honest_voter_of(&outage.authorities)
+            || proof.signers.members == self.get_parameters().list_group_keys();
         require(
-            proof.has_honest_voter_of(&outage.authorities) && proof.verify(self.network_id).is_ok(),
+            has_trusted_signers && proof.verify(self.network_id).is_ok(),
             EntryError::InvalidChange("the authorities of the outage did not certify the epoch"),
         )?;
         Ok(Change::Rollback(key, LogOutage { is_rollback: true, ..outage.clone() }))

@@ -203,14 +203,17 @@ impl Directory {
         self.certificate = Some(certificate);
     }
 
+    pub(super) fn list_bridges(&self) -> Bridges<'_> {
+        let rows = BRIDGE_TABLES.into_iter().flat_map(|id| self.extensions.iter_rows(id));
+        Bridges::from_rows(rows.map(|(_, row)| row))
+    }
+
     pub(super) fn create_update(&self, base_epoch: u64, scope: Scope) -> Option<Update> {
         let certificate = self.certificate.clone().filter(|_| base_epoch < self.epoch())?;
         let proofs = &self.authority_proofs;
         let known_count = proofs.partition_point(|proof| proof.signers.first_epoch <= base_epoch);
-        let rows = BRIDGE_TABLES.into_iter().flat_map(|id| self.extensions.iter_rows(id));
-        let bridges = Bridges::from_rows(rows.map(|(_, row)| row));
         let anchor_generations: BTreeSet<_> =
-            bridges.iter_anchors().map(|anchor| anchor.generation()).collect();
+            self.list_bridges().iter_anchors().map(|anchor| anchor.generation()).collect();
         let mut authority_proofs = Vec::new();
         let mut trusted = known_count.checked_sub(1).map(|index| &proofs[index].signers);
         for (index, proof) in proofs.iter().enumerate().skip(known_count) {

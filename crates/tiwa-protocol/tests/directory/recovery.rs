@@ -1,11 +1,14 @@
 //! Recovery after the loss of 5 authorities, which may have decided an epoch and may return.
 
+use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::directory::{
-    AuthorityReport, ConsensusMessage, Directory, GroupVotes, Message, RecoveryError,
-    RecoveryProposal, VerifiedRecovery, VoteKind,
+    AuthorityReport, ConsensusMessage, Directory, Entry, GroupId, GroupVotes, GroupVotesV1,
+    Message, ParameterChange, RecoveryError, RecoveryProposal, VerifiedRecovery, VoteKind,
 };
 
-use crate::{checker::Violation, client_sync::sync_client, network::Network};
+use crate::{
+    checker::Violation, client_sync::sync_client, fixture::advance_epoch, network::Network,
+};
 
 /// Stops the log so that only hosts 0 to 4 have decided its last epoch, and cuts those off.
 fn lose_authorities_after_decision(seed: u64) -> Network {
@@ -149,4 +152,101 @@ fn competing_proposals_neither_deadlock_nor_both_pass() {
     first.proposal.round = 2;
     run_vote(&network, &mut first, &mut votes).unwrap();
     assert!(run_vote(&network, &mut first, &mut votes[..6]).unwrap().is_some());
+}
+
+/// Kills 5 authorities after `running_ms`, and returns the others' reports. The seed is fixed, so
+/// the results of two calls are branches of one log.
+fn stall_log(running_ms: u64) -> (Network, Vec<AuthorityReport>) {
+    let mut network = Network::start_peers(20, 1);
+    network.run_for_ms(running_ms);
+    (0..5).for_each(|index| network.kill_host(index));
+    network.run_for_ms(2_000);
+    let reports = collect_reports(&mut network, 5..13);
+    (network, reports)
+}
+
+/// Returns the first epoch of a log that is restored to `snapshot`.
+fn resume_log(snapshot: &Directory, entries: &[Entry]) -> Directory {
+    snapshot.apply_entries(entries, snapshot.time_ms() + 3_600_000).unwrap()
+}
+
+#[test]
+fn device_proves_a_rollback_that_has_undone_a_recovery() {
+    let (mut network, reports) = stall_log(8_000);
+    let stalled = network.get_latest_epoch();
+    // These 6 cannot include 7 voters of the restored set.
+    recover_log(&mut network, &reports[2..], &mut vec![GroupVotes::default(); 6]);
+    let (latest, snapshot) = (network.get_latest_epoch(), &network.epochs[&(stalled.epoch() - 1)]);
+    let recovery_proof = network.epochs[&(stalled.epoch() + 1)].to_proof().unwrap();
+    let recovery_entry = Entry::Rollback(recovery_proof.into());
+    assert!(latest.validate_entry(&recovery_entry).is_err(), "the recovered log has lost nothing");
+
+    let mut group = snapshot.groups()[7].clone();
+    group.key = network.fixture.peer_keys[19].verifying_key();
+    let change = ParameterChange::SetGroup(GroupId(7), group);
+    let other_groups = resume_log(snapshot, &[network.fixture.sign_decision(snapshot, change, 6)]);
+    assert!(other_groups.validate_entry(&recovery_entry).is_err(), "the signers are unknown");
+
+    for restored in [resume_log(snapshot, &[]), resume_log(&stalled, &[]), other_groups] {
+        for checkpoint in [&network.fixture.genesis, snapshot, &stalled] {
+            let view = sync_client(&latest, checkpoint);
+            let proof = restored.find_rollback_proof(&view).expect("the device has a proof");
+            let proven = advance_epoch(&restored, &[Entry::Rollback(proof.into())]);
+            assert!(proven.iter_outages().any(|outage| outage.is_rollback));
+        }
+    }
+}
+
+#[test]
+fn report_of_a_lost_branch_is_invalid_after_the_rollback() {
+    let (network, reports) = stall_log(8_000);
+    let stalled = network.get_latest_epoch();
+    let mut restored = resume_log(&network.epochs[&(stalled.epoch() - 1)], &[]);
+    let proof = restored.find_rollback_proof(&stalled).unwrap();
+    restored = advance_epoch(&advance_epoch(&restored, &[Entry::Rollback(proof.into())]), &[]);
+    restored.certify_epoch(|id| network.fixture.get_key(id));
+    assert_eq!(restored.plan_recovery(&reports).err(), Some(RecoveryError::InvalidReport(0)));
+}
+
+#[test]
+fn groups_recover_a_restored_log_and_keep_their_locks_for_each_stall() {
+    let branches = [8_000, 1_000, 15_000].map(stall_log);
+    let mut votes = vec![GroupVotes::default(); 6];
+    for (network, reports) in &branches {
+        let mut recovery = propose_recovery(network, reports).unwrap();
+        run_vote(network, &mut recovery, &mut votes).unwrap();
+        assert!(run_vote(network, &mut recovery, &mut votes).unwrap().is_some());
+    }
+    for (network, reports) in &branches {
+        let mut competitor = propose_recovery(network, &reports[..7]).unwrap();
+        competitor.proposal.round = 1;
+        let result = run_vote(network, &mut competitor, &mut votes);
+        assert_eq!(result.err(), Some(RecoveryError::Locked(0)));
+    }
+}
+
+#[test]
+fn lock_applies_to_a_proposal_that_starts_from_the_decided_epoch() {
+    let mut network = lose_authorities_after_decision(3);
+    let reports = collect_reports(&mut network, 5..13);
+    let mut first = propose_recovery(&network, &reports).unwrap();
+    let mut votes = vec![GroupVotes::default(); 6];
+    let prevote = first.get_ballot();
+    run_vote(&network, &mut first, &mut votes).unwrap();
+    let votes_v1 = encode(&(1u32, Some(prevote), Some(first.get_ballot())));
+    let votes_v1 = GroupVotes::from(decode::<GroupVotesV1>(&votes_v1).unwrap());
+    run_vote(&network, &mut first, &mut votes).unwrap();
+
+    let decided = network.get_latest_epoch();
+    let proposal = RecoveryProposal::new(&decided, reports).unwrap();
+    let mut second = proposal.verify(&network.fixture.genesis, &decided).unwrap();
+    assert_eq!(second.anchor_epoch, first.anchor_epoch + 1);
+    second.proposal.round = 1;
+    for stored in [votes[0].clone(), votes_v1.clone()] {
+        let result = run_vote(&network, &mut second, &mut [stored]);
+        assert_eq!(result.err(), Some(RecoveryError::Locked(0)));
+    }
+    let (network, reports) = stall_log(15_000);
+    let mut after_restore = propose_recovery(&network, &reports).unwrap();
+    run_vote(&network, &mut after_restore, &mut [votes_v1]).unwrap();
 }

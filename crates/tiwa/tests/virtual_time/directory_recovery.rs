@@ -78,3 +78,51 @@ fn recovery_repairs_every_shard_and_old_authorities_join_the_new_log() {
         assert!(result.is_err(), "an earlier recovery does not end a new stall");
     });
 }
+
+#[test]
+fn former_reporters_vote_after_their_data_is_restored_from_before_the_recovery() {
+    run_scenario(13, 1, async |cluster| {
+        let peers = cluster.list_running_peers();
+        cluster.take_snapshot();
+        cluster.kill_peers(&peers[..5]).await;
+        sleep_s(5).await;
+        recover_directory(cluster).await;
+        sleep_s(2).await;
+
+        cluster.kill_peers(&peers[5..]).await;
+        peers.iter().for_each(|&index| cluster.restore_snapshot(index));
+        cluster.start_peers(&peers);
+        cluster.wait_until_settled().await;
+        let voters = cluster.find_peers(|it| it.recovery_count == 0 && !it.has_stopped_voting);
+        assert_eq!(voters, peers);
+    });
+}
+
+#[test]
+fn authority_that_cannot_write_its_report_keeps_running() {
+    /// `PATH_MAX` then allows the stop's file, but not the longer name of a temporary file.
+    const DIRECTORY_PATH_BYTES: usize = 4075;
+    run_scenario(12, 1, async |cluster| {
+        let seed_path = cluster.get_config(0).seed_file;
+        cluster.kill_peers(&[0]).await;
+        let mut directory = seed_path.with_file_name("keys");
+        while directory.as_os_str().len() + 250 < DIRECTORY_PATH_BYTES {
+            directory.push("a".repeat(200));
+        }
+        directory.push("b".repeat(DIRECTORY_PATH_BYTES - directory.as_os_str().len() - 1));
+        std::fs::create_dir_all(&directory).unwrap();
+        std::fs::rename(&seed_path, directory.join("peer.seed")).unwrap();
+        let config_path = seed_path.with_file_name("peer.toml");
+        let text = std::fs::read_to_string(&config_path).unwrap();
+        let setting = format!("{:?}", directory.join("peer.seed"));
+        std::fs::write(config_path, text.replace("\"peer.seed\"", &setting)).unwrap();
+        std::fs::write(directory.join("voting-stopped"), "1").unwrap();
+
+        cluster.start_peers(&[0]);
+        sleep_s(3).await;
+        let has_stopped_voting = cluster.get_status(0).has_stopped_voting;
+        // This fails if the peer has exited.
+        cluster.kill_peers(&[0]).await;
+        assert!(has_stopped_voting && cluster.get_config(0).read_authority_report().is_none());
+    });
+}

@@ -7,18 +7,18 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tiwa_peer::{PeerConfig, read_network_file, read_status};
-use tiwa_protocol::directory::{
-    Directory, GroupVotes, RecoveryProposal, VerifiedRecovery, VoteKind,
-};
+use tiwa_peer::{PeerConfig, read_network_file};
+use tiwa_protocol::directory::{Directory, RecoveryProposal, VerifiedRecovery, VoteKind};
 use tokio::time::{Instant, sleep};
 
 use super::{
     NetworkLocation, compute_deadline,
     documents::{
-        Encoded, GroupSignature, read_document, read_signatures, store_document, write_document,
+        Encoded, GroupSignature, read_document, read_group_votes, read_signatures, store_document,
+        write_document,
     },
     group_state::GroupState,
+    peer::{STALL_REASON, read_state},
 };
 use crate::{
     commands::{
@@ -61,7 +61,9 @@ pub async fn stop_voting(
     session: &Session,
 ) -> Result<Report> {
     let config = PeerConfig::load(config_path)?;
-    let status = read_status(config_path)?.context("the peer is not running; start it first")?;
+    let (state, status) = read_state(config_path)?;
+    ensure!(state != "stalled", "the peer cannot write a report: {STALL_REASON}");
+    let status = status.context("the peer is not running; start it first")?;
     ensure!(
         status.is_directory_stalled,
         "the peer has started or had a new epoch in the last 30 s; a running directory needs no recovery"
@@ -116,16 +118,13 @@ pub async fn sign_recovery(
     ensure!(recovery.is_voter(group_key), "the network has no group with this key; check --dir");
     let _lock = group.lock_directory()?;
     let votes_path = group.get_votes_path(genesis.network_id());
-    let mut votes = match votes_path.try_exists()? {
-        true => read_document(&votes_path)?,
-        false => Encoded(GroupVotes::default()),
-    };
-    let signature = votes.0.cast_vote(&recovery, &group.key)?;
+    let mut votes = read_group_votes(&votes_path)?;
+    let signature = votes.cast_vote(&recovery, &group.key)?;
     print_progress(describe_recovery(&recovery).trim_end());
     if !session.is_confirmed {
         ask_confirmation("Sign this recovery?")?;
     }
-    store_document(&votes_path, &votes)?;
+    store_document(&votes_path, &Encoded(votes))?;
     Ok(GroupSignature { subject_id: recovery.compute_ballot_id(), group_key, signature })
 }
 
