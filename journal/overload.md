@@ -88,7 +88,7 @@ The full workload then ran with the lab's 180 s limit, without final reads, 3 ti
 | `2af9775` | 11.5, 6.6, 6.4% | Its lab does not list them |
 | `0460a30` | 7.4, 7.3, 8.3% | 10, 5, 5 |
 
-In each run of `0460a30`, every seat served and was complete over 100 s before the limit, apart from brief later handoffs. So those shards wait for a timer, not for CPU time. The serving period of up to 160 s is an untested guess.
+In each run of `0460a30`, every seat served and was complete over 100 s before the limit, apart from brief later handoffs. So those shards waited for a timer, not for CPU time: probably for [copies that obsolete ones starved](obsolete-copies-delayed-handoffs.md).
 
 ## Collapse in virtual time
 

@@ -419,7 +419,9 @@ fn advance_shards(shards: &mut Shards, context: &mut Context) {
         if let Some(hints) = context.shared.member.take_repair_hints(shard.active.id.shard) {
             shard.handle_repair_hints(context, hints);
         }
-        shard.advance_repair(context);
+        if shard.may_request_fragments(context) {
+            shard.advance_repair(context);
+        }
         let result = shard.handle_timeout(context);
         context.record_error(result);
         let members = shard.list_missing_seals(context).into_iter();

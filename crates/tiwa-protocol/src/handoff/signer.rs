@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{
     directory::{ActivationProposal, DrainReason, PeerId},
-    placement::Configuration,
+    placement::{Configuration, compute_target_configuration},
     register::Commit,
     time::MonotonicTime,
 };
@@ -433,6 +433,20 @@ impl Shard {
     /// A peer with a full store keeps its seats, and is skipped for further ones.
     pub fn can_take_seat(&self, context: &Context) -> bool {
         !context.store.is_full() || self.active.find_member_index(context.peer_id).is_some()
+    }
+
+    /// Whether this peer is an old or a new member. Holders ignore the requests of any other peer,
+    /// which would take its repair bandwidth from other shards until this one is handed off.
+    pub fn may_request_fragments(&self, context: &Context) -> bool {
+        let (shard, skipped) = (self.active.id.shard, &self.signer.skipped);
+        let is_member = |seats: &Configuration| seats.find_member_index(context.peer_id).is_some();
+        is_member(&self.active)
+            || match *skipped == self.skipped {
+                true => is_member(&self.target),
+                false => {
+                    is_member(&compute_target_configuration(context.directory, shard, skipped))
+                }
+            }
     }
 
     /// Whether this peer is a newcomer whose copy a coordinator may have stopped waiting for.

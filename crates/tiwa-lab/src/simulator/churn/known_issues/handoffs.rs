@@ -5,7 +5,7 @@ use std::time::Duration;
 use tiwa_crypto::{encoding::encode, vss::THRESHOLD};
 use tiwa_protocol::{
     directory::PeerStatus,
-    handoff::{Envelope, Message},
+    handoff::{DEFAULT_REPAIR_BYTES_PER_S, Envelope, Message, ShardHost},
     placement::compute_target_configuration,
     register::RecordStore,
 };
@@ -90,6 +90,25 @@ fn seal_during_a_slow_join_keeps_9_complete_members() {
     }
     let is_repaired = complete_handoff(cluster).is_repaired();
     assert!(is_repaired, "known issue: the newcomer is seated without its fragments");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the shard waits for the copies")]
+fn shard_with_3_vacant_seats_serves_within_5_minutes_although_its_newcomers_are_slow() {
+    let is_serving = |bytes_per_s| {
+        let mut cluster = Cluster::start(1, 1, 40);
+        cluster.clients.scenario.multi_stripe_probability = 0.0;
+        cluster.save_records();
+        let members = list_members(&cluster);
+        for spare in cluster.list_peer_ids().into_iter().filter(|id| !members.contains(id)) {
+            let peer = cluster.get_peer(spare);
+            peer.host = Some(ShardHost::new(peer.identity_key.clone(), bytes_per_s));
+        }
+        members[..3].iter().for_each(|&member| cluster.get_peer(member).host = None);
+        cluster.run_until(Duration::from_secs(300), |it| it.metrics.handoff_count > 0)
+    };
+    assert!(is_serving(DEFAULT_REPAIR_BYTES_PER_S));
+    assert!(is_serving(measure_copy_bytes() / 1000), "known issue: the shard waits for the copies");
 }
 
 #[test]

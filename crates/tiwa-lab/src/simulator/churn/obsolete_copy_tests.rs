@@ -1,0 +1,52 @@
+//! Copies for seats that the target committee has since given back to their members.
+
+use std::time::Duration;
+
+use tiwa_protocol::directory::{PeerId, PeerStatus, Role};
+
+use super::cluster::Cluster;
+
+/// Each peer is then a replacement in several shards.
+const SHARD_COUNT: u32 = 96;
+/// The fragments of a shard then fill the window of its copy.
+const RECORDS_PER_SHARD: usize = 14;
+
+fn set_inbox_delay(cluster: &mut Cluster, delay: Duration) {
+    cluster.peers.iter_mut().for_each(|peer| peer.inbox_delay = delay);
+}
+
+/// Cuts `silent_peers` off an overloaded network until their replacements have queued their copies.
+fn interrupt_copies(cluster: &mut Cluster, silent_peers: &[PeerId]) {
+    set_inbox_delay(cluster, Duration::from_secs(2));
+    cluster.set_partitioned(silent_peers, true);
+    assert!(cluster.run_until(Duration::from_secs(10), |cluster| {
+        cluster.directory.get_peer(silent_peers[0]).unwrap().status == PeerStatus::Silent
+    }));
+    // A prepare request and an inventory request take 2 s each, and the inventory as long again.
+    cluster.run_for(Duration::from_millis(5500));
+    cluster.set_partitioned(silent_peers, false);
+    cluster.run_for(Duration::from_secs(2));
+    set_inbox_delay(cluster, Duration::ZERO);
+    cluster.run_for(Duration::from_secs(40));
+}
+
+#[test]
+fn copies_that_a_healed_partition_made_obsolete_delay_no_handoff() {
+    let mut cluster = Cluster::start(1, SHARD_COUNT, SHARD_COUNT as usize * RECORDS_PER_SHARD);
+    cluster.run_for(Duration::from_secs(30));
+    cluster.clients.scenario.multi_stripe_probability = 1.0;
+    cluster.save_records();
+    let storage_peers = cluster.directory.iter_peers_with_role(Role::Storage);
+    let storage_peers = Vec::from_iter(storage_peers.map(|(peer_id, _)| peer_id));
+    let (silent_peers, departing_peer) = (&storage_peers[..4], storage_peers[4]);
+    interrupt_copies(&mut cluster, silent_peers);
+    assert!(cluster.is_repaired());
+    assert_eq!(cluster.metrics.handoff_count, 0);
+
+    cluster.submit_departure(departing_peer);
+    let count_seats = |cluster: &Cluster| cluster.directory.get_seat_count(departing_peer);
+    cluster.run_until(Duration::from_secs(60), |cluster| count_seats(cluster) == 0);
+    assert_eq!(count_seats(&cluster), 0, "shards wait for the timeout of a copy");
+    cluster.wait_for_repair();
+    assert_eq!(cluster.report.failures, []);
+}
