@@ -32,11 +32,11 @@ The first version stalled: the shard was already sealed, so dealers answered the
 
 `record_of_both_branches_is_readable_after_the_restored_branch_is_discarded` and `snapshot_from_before_handoffs_is_readable_although_a_member_has_the_active_manifest`, in virtual time.
 `rejoining_peers_wait_for_the_original_branch_and_erase_their_own` had required the erasure that lost the records. It now allows the reserved number, and the first test checks that this is erased after the handoff.
-The rule is not model-checked; it confirms no version that the shard's own seals do not show. No test has a false salvage, or holders that are no longer members.
+The rule is not model-checked; it confirms no version that the shard's own seals do not show.
 
 ## Cost
 
-One new message. An abandonment takes 4 to 6 s longer. Five peers of 3 groups can block an abandoned shard, or add records to it, until they are revoked.
+One new message. An abandonment takes 4 to 6 s longer. Five peers of 3 groups can offer a [false salvage](false-salvage-blocked-shard.md), or add records to an abandoned shard.
 A discarded branch's shares stay on disk until the shard serves again.
 
 ## Limits

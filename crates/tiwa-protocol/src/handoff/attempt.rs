@@ -131,6 +131,12 @@ impl Attempt {
             .then(|| members.filter(|&member| context.is_active(member)).collect())
     }
 
+    /// Whether no proposal is possible without more dealings of a salvaged configuration.
+    pub fn lacks_salvage_dealings(&self, base: &Manifest) -> bool {
+        let seals = Vec::from_iter(self.contributions.iter().map(|(_, dealt)| &dealt.signed.seal));
+        base.salvage.as_ref().is_some_and(|salvage| !salvage.has_enough_seals(&seals))
+    }
+
     pub fn add_demanded_seals<'a>(
         &mut self,
         context: &Context,

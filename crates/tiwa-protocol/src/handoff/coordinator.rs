@@ -142,11 +142,19 @@ impl Shard {
             self.non_signers.extend(attempt.list_overdue_signers(context));
             if now >= attempt.started_at + ATTEMPT_TIMEOUT {
                 let non_signers = attempt.list_non_signers();
+                let lacks_salvage_dealings = attempt.lacks_salvage_dealings(base);
                 // An answered probe would prevent the deferral until the next activation.
                 if now < attempt.started_at + COPY_PROBE_TIMEOUT
                     && coordinator.count_newcomers(base, &non_signers) > MAX_SKIPPED_PEERS
                 {
                     return;
+                }
+                // Honest holders deal only while the directory advances.
+                if lacks_salvage_dealings
+                    && context.is_directory_advancing()
+                    && !context.shared.is_backlogged
+                {
+                    self.loss.salvage_search.failed_attempt_count += 1;
                 }
                 if !coordinator.skip_non_signers(context, base, &non_signers)
                     && !coordinator.toggle_skipping(&self.target, &self.skipped, now)

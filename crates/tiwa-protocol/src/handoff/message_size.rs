@@ -40,11 +40,21 @@ const MAX_PROPOSAL_BYTES: usize = MAX_PROPOSAL_COMMITS * MAX_COMMIT_BYTES
     + SHARE_COUNT * MAX_SEALED_BYTES
     + (SHARE_COUNT + MAX_FAULTY_MEMBERS)
         * compute_max_seal_bytes(MAX_CONTENT_RECORDS + MAX_SEALED_EVIDENCE, MAX_CONTENT_RECORDS);
+/// Nine full seals each of the active and of a salvaged configuration. A saved item has 7 holders, so
+/// the seals of honest members together name under 3 times as many items as one seal can.
+const MAX_SALVAGE_PROPOSAL_BYTES: usize = 2
+    * (3 * (MAX_CONTENT_RECORDS * MAX_COMMIT_BYTES + MAX_SEALED_BYTES)
+        + SHARE_COUNT
+            * compute_max_seal_bytes(
+                MAX_CONTENT_RECORDS + MAX_SEALED_EVIDENCE,
+                MAX_CONTENT_RECORDS,
+            ));
 const MAX_INVENTORY_BYTES: usize = MAX_RECORDS_PER_SHARD
     * (SHARE_COUNT * MAX_MANIFEST_ENTRY_BYTES + MAX_COMMIT_BYTES)
     + MAX_CARRIED_BYTES;
 
 const _: () = assert!(MAX_PROPOSAL_BYTES <= MAX_PEER_MESSAGE_BYTES);
+const _: () = assert!(MAX_SALVAGE_PROPOSAL_BYTES <= MAX_PEER_MESSAGE_BYTES);
 const _: () = assert!(MAX_INVENTORY_BYTES <= MAX_PEER_MESSAGE_BYTES);
 // Of a proposal's long lists, only the evidence is larger in memory than its bound above.
 const _: () = assert!(size_of::<Commit>() <= MAX_COMMIT_BYTES);

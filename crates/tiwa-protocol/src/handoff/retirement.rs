@@ -221,7 +221,8 @@ impl Shard {
                 superseded.reports.values().filter(|&&(other, _)| other == hash).count()
                     >= THRESHOLD
             };
-            if is_confirmed {
+            // The new members wait for the dealings of a salvage that this peer has offered.
+            if is_confirmed && !context.directory.is_abandoned(self.active.id) {
                 confirmed.push((number, hash));
             }
         }

@@ -31,6 +31,8 @@ use crate::{
 /// any salvaged configuration. No activation reaches it.
 pub(super) const SALVAGE_NUMBER: u64 = u64::MAX;
 const RETRY_STEP: Duration = Duration::from_millis(500);
+/// Each lasts 30 s. Any 5 peers can offer a salvage, and would otherwise block the shard by not dealing.
+const MAX_FAILED_ATTEMPTS: u32 = 10;
 
 /// The versions that the members of one configuration can deal.
 #[derive(Clone)]
@@ -39,6 +41,9 @@ pub(super) struct Salvage {
     /// Has [`SALVAGE_NUMBER`], and the members' present IDs.
     pub configuration: Configuration,
     versions: Arc<BTreeMap<RecordId, CarriedVersion>>,
+    /// Whether a merge needs its dealings. Its members stay dealers without that, because all offers
+    /// of one attempt must name the same.
+    is_required: bool,
 }
 
 #[derive(Default)]
@@ -47,18 +52,22 @@ pub(super) struct SalvageSearch {
     /// The manifests that 5 of their own members have supplied, by hash.
     manifests: BTreeMap<Digest, Manifest>,
     timer: RetryTimer,
+    /// This peer's attempts that timed out with under 5 dealings of the salvaged configuration.
+    pub failed_attempt_count: u32,
 }
 
 impl Salvage {
     fn new(manifest_hash: Digest, configuration: Configuration, manifest: &Manifest) -> Self {
         let versions = (manifest.records.iter())
             .filter_map(|(&record_id, entry)| Some((record_id, entry.surviving.clone()?)));
-        Self { manifest_hash, configuration, versions: Arc::new(versions.collect()) }
+        let versions = Arc::new(versions.collect());
+        Self { manifest_hash, configuration, versions, is_required: true }
     }
 
-    /// Whether `seals` has 5 dealings of this configuration.
+    /// Whether `seals` has 5 dealings of this configuration, or a merge no longer needs them.
     pub fn has_enough_seals(&self, seals: &[&Seal]) -> bool {
-        self.iter_seals(seals).filter(|seal| seal.has_dealing()).count() >= THRESHOLD
+        !self.is_required
+            || self.iter_seals(seals).filter(|seal| seal.has_dealing()).count() >= THRESHOLD
     }
 
     /// Whether `seals` lacks that of an active member.
@@ -215,6 +224,12 @@ impl Shard {
             Arc::make_mut(base).salvage = selected
                 .map(|(hash, configuration, manifest)| Salvage::new(hash, configuration, manifest));
             (self.coordinator, self.signer.offer) = (None, None);
+        }
+        if search.failed_attempt_count >= MAX_FAILED_ATTEMPTS
+            && base.salvage.as_ref().is_some_and(|salvage| salvage.is_required)
+            && let Some(salvage) = &mut Arc::make_mut(base).salvage
+        {
+            salvage.is_required = false;
         }
     }
 }
