@@ -1,8 +1,6 @@
 //! Reads one record's release, and in a check-in postpones it.
 
-use std::time::Instant;
-
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{
     ReleaseInfo, ReleaseState, Vault, VaultError,

@@ -67,7 +67,17 @@ pub fn run_scenario(peer_count: usize, shard_count: u32, scenario: impl AsyncFnO
         cluster.wait_until_settled().await;
         Box::pin(scenario(&mut cluster)).await;
         cluster.kill_peers(&cluster.list_running_peers()).await;
+        // A run that took another course has drawn another count of random numbers.
+        println!("fingerprint: {:08x}", rand::random::<u32>());
     });
+}
+
+/// Returns the Unix time at which a scenario starts. `scripts/run-seeded-tests` fixes it.
+fn get_start_time() -> Duration {
+    match std::env::var("TIWA_TEST_START_S") {
+        Ok(text) => Duration::from_secs(text.parse().unwrap()),
+        Err(_) => SystemTime::UNIX_EPOCH.elapsed().unwrap(),
+    }
 }
 
 pub async fn sleep_s(duration_s: u64) {
@@ -93,7 +103,7 @@ impl Cluster {
                 .ok()
                 .filter(has_space)
                 .unwrap_or_else(|| TempDir::new().unwrap()),
-            time_origin: (SystemTime::UNIX_EPOCH.elapsed().unwrap(), Instant::now()),
+            time_origin: (get_start_time(), Instant::now()),
         };
         for (founder, seed) in
             cluster.genesis.genesis.peers.clone().iter().zip(&generated.peer_seeds)
@@ -120,7 +130,7 @@ impl Cluster {
     }
 
     /// Starts a designated peer with a new key, at `address` or else at an unused one.
-    fn add_peer(&mut self, group: GroupId, address: Option<SocketAddr>) -> usize {
+    pub fn add_peer(&mut self, group: GroupId, address: Option<SocketAddr>) -> usize {
         let address = address.unwrap_or(create_address(self.peers.len()));
         let index = self.create_peer(address, group, &Secret::generate(&mut rand::rng()));
         self.start_peers(&[index]);
@@ -157,6 +167,19 @@ impl Cluster {
                 Ok(result) => result.unwrap(),
                 Err(error) => assert!(!error.is_panic(), "peer {index} failed"),
             }
+        }
+    }
+
+    /// Kills the peers, and gives each another port for its next start.
+    pub async fn move_peers(&mut self, indexes: &[usize]) {
+        self.kill_peers(indexes).await;
+        for &index in indexes {
+            let path = self.get_peer_path(index).join("peer.toml");
+            let address = &mut self.peers[index].listing.address;
+            let old_text = address.to_string();
+            address.set_port(address.port() + 1);
+            let text = std::fs::read_to_string(&path).unwrap();
+            std::fs::write(path, text.replace(&old_text, &address.to_string())).unwrap();
         }
     }
 

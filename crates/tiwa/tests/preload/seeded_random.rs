@@ -1,0 +1,32 @@
+//! A preloaded library that derives the output of `getrandom` from `TIWA_TEST_SEED`.
+//!
+//! That call seeds `rand::rng`, the order of hash maps and the order of `tokio::select!`.
+//! `scripts/run-seeded-tests` compiles this file. It is not part of any product.
+
+use std::{
+    cell::Cell,
+    ffi::{c_uint, c_void},
+    hash::{DefaultHasher, Hash, Hasher},
+};
+
+thread_local! {
+    /// Each thread has its own position, so that the schedule of threads does not matter.
+    static POSITION: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Fills `buffer` with the thread's next `length` bytes.
+///
+/// # Safety
+///
+/// `buffer` must be valid for writes of `length` bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn getrandom(buffer: *mut c_void, length: usize, _flags: c_uint) -> isize {
+    let seed = std::env::var_os("TIWA_TEST_SEED");
+    for index in 0..length {
+        let mut hasher = DefaultHasher::new();
+        (&seed, POSITION.replace(POSITION.get() + 1)).hash(&mut hasher);
+        // SAFETY: `index` is below `length`.
+        unsafe { buffer.cast::<u8>().add(index).write(hasher.finish() as u8) };
+    }
+    length as isize
+}
