@@ -70,14 +70,31 @@ fn rejoining_peers_wait_for_the_original_branch_and_erase_their_own() {
         assert!(directory.iter_outages().any(|outage| outage.is_rollback), "the stores are old");
         cluster.kill_peers(&restored).await;
         let max_number = directory.get_configuration(ShardId(0)).id.number + 1;
-        for index in restored {
+        for &index in &restored {
             let mut store = DiskStore::open(&cluster.get_config(index).get_store_path()).unwrap();
             let configurations = store.list_configurations();
             // The other branch's latest configuration stays under a number that no log reaches.
             let is_expected = |number| number <= max_number || number == u64::MAX;
             assert!(configurations.iter().all(|id| is_expected(id.number)), "{configurations:?}");
         }
+
+        cluster.start_peers(&restored);
+        wait_until_listed(cluster, &restored).await;
+        abandon_all_shards(cluster).await;
+        assert_only_active_configuration(cluster, &restored).await;
     });
+}
+
+/// Stops the peers at `indexes`, and checks that they have erased every other configuration.
+async fn assert_only_active_configuration(cluster: &mut Cluster, indexes: &[usize]) {
+    sleep_s(10).await;
+    let active = cluster.fetch_directory().await.get_configuration(ShardId(0)).id;
+    cluster.kill_peers(indexes).await;
+    for &index in indexes {
+        let mut store = DiskStore::open(&cluster.get_config(index).get_store_path()).unwrap();
+        let configurations = store.list_configurations();
+        assert!(configurations.iter().all(|&id| id == active), "{configurations:?}");
+    }
 }
 
 /// Hands the shard off on the restored branch, discards that branch, and abandons the shard.
@@ -123,14 +140,7 @@ fn record_of_both_branches_is_readable_after_the_restored_branch_is_discarded() 
         let (_, content) = device.open_surviving_record("unchanged").await.unwrap();
         assert_eq!(device.read_content(&content).await.unwrap(), b"unchanged");
         drop(device);
-        sleep_s(10).await;
-        let active = cluster.fetch_directory().await.get_configuration(ShardId(0)).id;
-        cluster.kill_peers(&restored).await;
-        for index in restored {
-            let mut store = DiskStore::open(&cluster.get_config(index).get_store_path()).unwrap();
-            let configurations = store.list_configurations();
-            assert!(configurations.iter().all(|&id| id == active), "{configurations:?}");
-        }
+        assert_only_active_configuration(cluster, &restored).await;
     });
 }
 
