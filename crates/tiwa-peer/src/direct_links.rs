@@ -165,14 +165,18 @@ impl DirectLinks {
                 .map(|(_, peer)| peer.address);
             let bootstrap_peer =
                 self.context.bootstrap_peers.iter().find(|peer| peer.identity_key == remote_key);
-            if let Some(address) = listed_address.or(bootstrap_peer.map(|peer| peer.address))
-                && let Ok(connection) = self
-                    .context
-                    .connector
-                    .connect(address, Some(remote_key), LinkPurpose::Direct(channel))
-                    .await
-            {
-                return self.run_connection(connection, key, get_link_options(channel), true).await;
+            // Either of this peer's directory and `network.toml` may have the later address.
+            let bootstrap_address = bootstrap_peer.map(|peer| peer.address);
+            let other_address =
+                bootstrap_address.filter(|&address| Some(address) != listed_address);
+            for address in listed_address.into_iter().chain(other_address) {
+                let (connector, purpose) = (&self.context.connector, LinkPurpose::Direct(channel));
+                if let Ok(connection) = connector.connect(address, Some(remote_key), purpose).await
+                {
+                    return self
+                        .run_connection(connection, key, get_link_options(channel), true)
+                        .await;
+                }
             }
             self.update_route(key, |route| {
                 (route.pending, route.pending_bytes) = (Some(Vec::new()), 0)
