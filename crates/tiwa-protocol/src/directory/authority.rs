@@ -88,14 +88,23 @@ impl Directory {
     /// Returns the number of live designated machines, at most 4 a group, beyond the size of the
     /// authority set. Any that many can fail, and the others still fill the set.
     pub fn count_spare_authorities(&self) -> usize {
+        self.count_usable_machines(None).saturating_sub(self.get_authorities().members.len())
+    }
+
+    /// Whether `peer_id` is an authority, and the other designated machines cannot fill the set.
+    pub fn is_irreplaceable_authority(&self, peer_id: PeerId) -> bool {
+        let authorities = self.get_authorities();
+        authorities.contains(peer_id)
+            && self.count_usable_machines(Some(peer_id)) < authorities.members.len()
+    }
+
+    fn count_usable_machines(&self, excluded_id: Option<PeerId>) -> usize {
         let mut machine_counts = vec![0; self.groups().len()];
-        for (peer_id, peer) in self.iter_peers() {
+        for (peer_id, peer) in self.iter_peers().filter(|(id, _)| Some(*id) != excluded_id) {
             let is_usable = self.is_designated(peer_id) && peer.can_become_authority();
             machine_counts[usize::from(peer.group.0)] += usize::from(is_usable);
         }
-        let usable_counts =
-            machine_counts.iter().map(|&count| MAX_AUTHORITIES_PER_GROUP.min(count));
-        usable_counts.sum::<usize>().saturating_sub(self.get_authorities().members.len())
+        machine_counts.iter().map(|&count| MAX_AUTHORITIES_PER_GROUP.min(count)).sum()
     }
 
     /// Makes one designated machine an authority: for a departing member, else for a vacancy, else

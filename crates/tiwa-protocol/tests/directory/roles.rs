@@ -76,8 +76,10 @@ fn only_a_designated_machine_replaces_an_authority() {
     let volunteer = log.add_peer(4, false);
     for (founder, expected_count) in [(5, 3), (6, 2), (7, 1), (4, 0)] {
         assert_eq!(log.directory.count_spare_authorities(), expected_count);
+        let is_irreplaceable = log.directory.is_irreplaceable_authority(PeerId(founder));
         log.remove_peer(PeerId(founder));
         assert_eq!(log.is_authority(PeerId(founder)), expected_count == 0);
+        assert_eq!(is_irreplaceable, expected_count == 0);
     }
     assert!(!log.is_authority(volunteer));
     log.apply_entry(log.sign_designation(4, volunteer, true));

@@ -14,7 +14,10 @@ use tiwa_crypto::{
 };
 use tiwa_peer::read_network_file;
 use tiwa_protocol::{
-    directory::{Directory, GroupId, LinkRate, MIN_SPARE_AUTHORITY_COUNT, PeerId, Role},
+    directory::{
+        Directory, GroupId, IssuerInfo, LinkRate, MIN_SPARE_AUTHORITY_COUNT, PeerId, PeerStatus,
+        Role,
+    },
     overlay::PeerHealth,
     placement::{QUORUM, ShardId},
     token::IssuerFault,
@@ -48,7 +51,7 @@ pub struct StatusArguments {
 #[serde(rename_all = "lowercase")]
 enum NetworkState {
     Healthy,
-    /// An authority or an issuer is unreachable, no guard serves, a peer lacks a link, or a shard has
+    /// An authority, the first issuer or a listed standby is unreachable, no guard serves, a peer lacks a link, or a shard has
     /// under 9 live members, unconfirmed records or records with under 5 fragments.
     Degraded,
     /// The authorities make no epoch.
@@ -110,10 +113,10 @@ struct GroupHealth {
     quota: u32,
     peer_count: usize,
     designated_peer_count: usize,
-    /// Peers that are silent, have never started, or did not answer.
+    /// Peers that are silent, have never started, or did not answer, and removed authorities.
     unreachable_peer_count: usize,
     authority_count: usize,
-    /// Seats whose peer is unreachable, removed, or has restarted and awaits a handoff.
+    /// Seats whose peer is unreachable, removed, without any link, or has restarted and awaits a handoff.
     unserved_seat_count: usize,
     lowest_protocol_version: Option<u32>,
 }
@@ -148,10 +151,18 @@ impl NetworkHealth {
             *lowest_version = peer.protocol_version.min(*lowest_version);
             // A stalled directory does not show a restart.
             if let Some(answer) = answers.get(&peer_id).filter(|_| peer.is_reachable()) {
-                live_peers.extend(answer.incarnation.map(|incarnation| (peer_id, incarnation)));
+                // The statement of an outage outlasts it by up to a minute.
+                let has_link = answer.is_connected || !directory.has_link_outage(peer_id);
+                let incarnation = answer.incarnation.filter(|_| has_link);
+                live_peers.extend(incarnation.map(|incarnation| (peer_id, incarnation)));
             } else {
                 group.unreachable_peer_count += 1;
             }
+        }
+        // A removed peer stays an authority until a designated machine replaces it.
+        let authority_peers = authorities.members.keys().filter_map(|&id| directory.get_peer(id));
+        for peer in authority_peers.filter(|peer| peer.status == PeerStatus::Removed) {
+            groups[usize::from(peer.group.0)].unreachable_peer_count += 1;
         }
         let mut degraded_shards = Vec::new();
         for shard in (0..directory.shard_count()).map(ShardId) {
@@ -181,6 +192,12 @@ impl NetworkHealth {
         let issuers: Vec<_> = (directory.issuers().iter())
             .map(|issuer| directory.find_issuer_peer(issuer).filter(can_sign))
             .collect();
+        // A replaced issuer stays in the list for its keys.
+        let has_departed = |issuer: &&IssuerInfo| {
+            let peer = directory.find_peer(&issuer.identity_key);
+            peer.is_none_or(|(_, peer)| peer.status == PeerStatus::Removed)
+        };
+        let departed_issuer_count = directory.issuers().iter().skip(1).filter(has_departed).count();
         let live_guard_count = (directory.iter_peers_with_role(Role::Guard))
             .filter(|&(peer_id, peer)| live_peers.contains(&(peer_id, peer.incarnation)))
             .count();
@@ -194,7 +211,7 @@ impl NetworkHealth {
             NetworkState::Stalled
         } else if degraded_shards.is_empty()
             && unreachable_authorities.is_empty()
-            && issuers.iter().all(Option::is_some)
+            && issuers.iter().flatten().count() + departed_issuer_count == issuers.len()
             && live_guard_count > 0
             && stalled_peers.is_empty()
             && disconnected_peers.is_empty()
@@ -249,6 +266,7 @@ impl NetworkHealth {
         };
         ensure!(group.quota > 0, "the group {:?} has been removed from the network", group.name);
         Ok(self.state != NetworkState::Stalled
+            && group.peer_count > 0
             && group.unreachable_peer_count == 0
             && group.unserved_seat_count == 0)
     }
@@ -271,6 +289,7 @@ impl NetworkHealth {
             (self.state == NetworkState::Stalled, "no epoch is made and nothing is repaired; if the missing authorities will not return, run `tiwa network recover`".to_owned()),
             (self.live_guard_count == 0, "no guard is live, so no user can connect".to_owned()),
             (self.issuers.first() == Some(&None), "refills and new users wait for the first issuer; unless a standby replaces it within a minute, repair it or decide `set-issuers`".to_owned()),
+            (self.issuers.iter().skip(1).any(Option::is_none), "a standby issuer cannot sign; unless it is listed only for its keys, repair it or decide `set-issuers`".to_owned()),
             (!self.rollbacks.is_empty(), "a rollback undoes the decisions and revocations of its period; repeat them in order, and revoke any peer that a replaced key has admitted since".to_owned()),
             (!stalled.is_empty(), format!("peers {stalled:?} wait for their disks; if that lasts, other peers take their seats")),
             (!disconnected.is_empty(), format!("peers {disconnected:?} lack a link; if that lasts, a firewall blocks UDP at one end")),
@@ -373,9 +392,12 @@ async fn poll_peers(directory: &Directory) -> BTreeMap<PeerId, PeerHealth> {
     DirectoryClient::default().poll_health(directory, peer_ids).await
 }
 
-/// Lists the shards that refuse requests or have unconfirmed records.
+/// Lists the shards that refuse requests for lack of members, or have unconfirmed records.
 pub async fn list_blocked_shards(directory: &Directory) -> BTreeSet<ShardId> {
-    let health = NetworkHealth::new(directory, true, &poll_peers(directory).await);
+    let mut answers = poll_peers(directory).await;
+    // A member without links still seals and deals, so an abandonment would not help its shards.
+    answers.values_mut().for_each(|answer| answer.is_connected = true);
+    let health = NetworkHealth::new(directory, true, &answers);
     let unavailable = &health.degraded_shards[..health.unavailable_shard_count];
     unavailable.iter().map(|degraded| degraded.shard).chain(health.unconfirmed_shards).collect()
 }
@@ -422,9 +444,110 @@ pub async fn report_status(arguments: StatusArguments) -> Result<Report> {
 
 #[cfg(test)]
 mod tests {
-    use tiwa_protocol::directory::generate_local_network;
+    use tiwa_crypto::{onion::OnionPublicKey, signature::SigningKey};
+    use tiwa_protocol::{
+        directory::{
+            Entry, GroupDecision, ParameterChange, PeerKeys, Statement, StatementKind,
+            generate_local_network,
+        },
+        token::IssuerKeys,
+    };
 
     use super::*;
+
+    fn create_answer(is_connected: bool) -> PeerHealth {
+        PeerHealth {
+            incarnation: Some(1),
+            is_connected,
+            is_stalled: false,
+            issuer_fault: None,
+            has_stopped_voting: false,
+            unconfirmed_shards: Vec::new(),
+            unrepairable_shards: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn shard_with_3_members_that_have_no_link_is_unavailable() {
+        let address = "192.0.2.1:7400".parse().unwrap();
+        let network = generate_local_network(&[address; 12], LinkRate::default(), &mut rand::rng());
+        let apply_statements = |directory: &Directory, peer_ids: &[PeerId], kind: StatementKind| {
+            let sign_statement = |peer_id: &PeerId| {
+                let keys = PeerKeys::from_seed(&network.peer_seeds[peer_id.0 as usize]);
+                Entry::Statement(Statement::sign(directory, kind, &keys.identity_key))
+            };
+            let entries = Vec::from_iter(peer_ids.iter().map(sign_statement));
+            directory.apply_entries(&entries, directory.time_ms() + 1).unwrap()
+        };
+        let peer_ids = Vec::from_iter((0..12).map(PeerId));
+        let onion_key = OnionPublicKey([9; 32]);
+        let announcement = StatementKind::Announce { onion_key, address, credential: None };
+        let connected =
+            apply_statements(&network.genesis.verify().unwrap(), &peer_ids, announcement);
+        let members = connected.get_configuration(ShardId(0)).seats.map(|seat| seat.peer_id);
+        let cut_off =
+            apply_statements(&connected, &members[..3], StatementKind::SetLinkOutage(true));
+        let count_unavailable_shards = |directory: &Directory, is_connected| {
+            let answers =
+                peer_ids.iter().map(|&peer_id| (peer_id, create_answer(is_connected))).collect();
+            NetworkHealth::new(directory, true, &answers).unavailable_shard_count
+        };
+        assert_eq!(count_unavailable_shards(&connected, false), 0);
+        assert_eq!(count_unavailable_shards(&cut_off, true), 0);
+        assert_eq!(count_unavailable_shards(&cut_off, false), cut_off.shard_count() as usize);
+    }
+
+    #[test]
+    fn group_without_peers_or_with_a_removed_authority_has_not_recovered() {
+        let address = "192.0.2.1:7400".parse().unwrap();
+        let network = generate_local_network(&[address; 12], LinkRate::default(), &mut rand::rng());
+        let mut directory = network.genesis.verify().unwrap();
+        let (guard_id, guard) = directory.iter_peers_with_role(Role::Guard).next().unwrap();
+        let (group, keys) =
+            (guard.group, PeerKeys::from_seed(&network.peer_seeds[guard_id.0 as usize]));
+        let onion_key = OnionPublicKey([9; 32]);
+        for kind in
+            [StatementKind::Announce { onion_key, address, credential: None }, StatementKind::Leave]
+        {
+            let entry = Entry::Statement(Statement::sign(&directory, kind, &keys.identity_key));
+            directory = directory.apply_entries(&[entry], directory.time_ms() + 1).unwrap();
+        }
+        let mut health = NetworkHealth::new(&directory, true, &BTreeMap::new());
+        let row = &mut health.groups[usize::from(group.0)];
+        assert_eq!(row.unreachable_peer_count, row.peer_count + 1);
+        *row = GroupHealth { quota: 1, ..GroupHealth::default() };
+        assert!(!health.has_recovered(Some(group)).unwrap());
+    }
+
+    #[test]
+    fn departed_issuer_degrades_the_network_only_as_the_first() {
+        let (address, rng) = ("192.0.2.1:7400".parse().unwrap(), &mut rand::rng());
+        let network = generate_local_network(&[address; 12], LinkRate::default(), rng);
+        let genesis = network.genesis.verify().unwrap();
+        let keys = Vec::from_iter(network.peer_seeds.iter().map(PeerKeys::from_seed));
+        let onion_key = OnionPublicKey([9; 32]);
+        let kind = StatementKind::Announce { onion_key, address, credential: None };
+        let sign_announcement =
+            |keys: &PeerKeys| Entry::Statement(Statement::sign(&genesis, kind, &keys.identity_key));
+        let entries = Vec::from_iter(keys.iter().map(sign_announcement));
+        let directory = genesis.apply_entries(&entries, genesis.time_ms() + 1).unwrap();
+        let group_keys = Vec::from_iter(network.group_seeds.iter().map(SigningKey::from_secret));
+        let [running, departed] = [&keys[11].identity_key, &group_keys[0]]
+            .map(|key| IssuerKeys::generate(rng).to_info(key.verifying_key()));
+        let answers = (0..12).map(|index| (PeerId(index), create_answer(true))).collect();
+        let get_state = |issuers: [&IssuerInfo; 2]| {
+            let change = ParameterChange::SetIssuers(issuers.map(Clone::clone).into());
+            let mut decision = GroupDecision::new(&directory, change);
+            for (group, key) in (0..).map(GroupId).zip(&group_keys) {
+                decision.add_signature(directory.network_id(), group, key);
+            }
+            let entries = [Entry::GroupDecision(decision)];
+            let directory = directory.apply_entries(&entries, directory.time_ms() + 1).unwrap();
+            NetworkHealth::new(&directory, true, &answers).state
+        };
+        assert_eq!(get_state([&departed, &running]), NetworkState::Degraded);
+        assert_eq!(get_state([&running, &departed]), NetworkState::Healthy);
+    }
 
     #[test]
     fn wait_for_a_removed_group_fails() {
@@ -432,7 +555,7 @@ mod tests {
         let network = generate_local_network(&addresses, LinkRate::default(), &mut rand::rng());
         let directory = network.genesis.verify().unwrap();
         let mut health = NetworkHealth::new(&directory, true, &BTreeMap::new());
-        health.groups[0] = GroupHealth { quota: 1, ..GroupHealth::default() };
+        health.groups[0] = GroupHealth { quota: 1, peer_count: 1, ..GroupHealth::default() };
         assert!(health.has_recovered(Some(GroupId(0))).unwrap());
         health.groups[0].quota = 0;
         assert!(health.has_recovered(Some(GroupId(0))).is_err());

@@ -41,7 +41,8 @@ const HANDOFF_TIMEOUT: Duration = Duration::from_secs(900);
 const SUCCESSOR_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 const NO_SUCCESSOR_REASON: &str =
     "no other peer can take this peer's seats; ask a partner group to admit one first";
-const STALL_REASON: &str = "the process is paused, or its disk is hung, full or read-only";
+pub(super) const STALL_REASON: &str =
+    "the process is paused, or its disk is hung, full or read-only";
 const FORK_REASON: &str = "other peers were rolled back, and their log has lost epochs that this peer \
     holds; keep its files and tell your partner group, which may ask you to run `tiwa peer rejoin`";
 
@@ -147,7 +148,7 @@ fn describe_state(status: Option<&PeerStatus>, is_running: bool) -> &'static str
     }
 }
 
-fn read_state(config_path: &Path) -> Result<(&'static str, Option<PeerStatus>)> {
+pub(super) fn read_state(config_path: &Path) -> Result<(&'static str, Option<PeerStatus>)> {
     // A process that starts or exits between these calls also has no status.
     let was_running = is_peer_running(config_path)?;
     let status = read_status(config_path)?;
@@ -245,6 +246,7 @@ fn build_status_report(
 fn delete_directory_log(config_path: &Path, session: &Session) -> Result<Report> {
     let config = PeerConfig::load(config_path)?;
     ensure!(!is_peer_running(config_path)?, "the peer is running; stop it first");
+    verify_store_is_mounted(config_path, &config.get_store_path())?;
     if !session.is_confirmed {
         ask_confirmation(
             "The peer will erase its shares from handoffs that the others have lost. Rejoin?",
@@ -273,6 +275,12 @@ async fn leave_network(config_path: &Path, session: &Session) -> Result<Report> 
     ensure!(
         find_peer_id(&directory).is_none_or(|peer_id| has_successors(&directory, peer_id)),
         "{NO_SUCCESSOR_REASON}"
+    );
+    ensure!(
+        find_peer_id(&directory)
+            .is_none_or(|peer_id| !directory.is_irreplaceable_authority(peer_id)),
+        "this peer is an authority, and no designated machine can replace it; ask a partner group \
+         to run `tiwa group designate` for another peer first"
     );
     if !session.is_confirmed {
         ask_confirmation("Hand off all seats and leave the network?")?;
