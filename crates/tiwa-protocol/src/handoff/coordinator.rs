@@ -98,13 +98,14 @@ impl Shard {
                 Some(Box::new(Coordinator::new(self.target.clone(), self.skipped.clone(), now)));
         }
         let is_join_only = self.is_join_only(context);
+        let suspected = (self.coordinator.as_ref())
+            .map_or(Vec::new(), |coordinator| self.list_suspected_members(&coordinator.target));
         let Some((coordinator, base)) = self.coordinator.as_mut().zip(self.base.as_ref()) else {
             return;
         };
         if coordinator.attempt.is_none() {
-            let accused = self.accusations.list_accused_members(&coordinator.target);
-            if !accused.is_empty() {
-                coordinator.skip_non_signers(context, base, &accused);
+            if !suspected.is_empty() {
+                coordinator.skip_non_signers(context, base, &suspected);
             }
             coordinator.is_shard_sealed = self.sealed_at.is_some();
             coordinator.is_join_only = is_join_only;

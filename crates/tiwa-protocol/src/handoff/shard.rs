@@ -103,6 +103,8 @@ pub(super) struct Shard {
     /// The members that did not sign a proposal of this peer, nor any since.
     pub non_signers: BTreeSet<PeerId>,
     pub accusations: Accusations,
+    /// How often each target member has restarted since the handoff became due.
+    pub restart_counts: BTreeMap<PeerId, u32>,
     pub confirmations: Confirmations,
     pub seal_demands: SealDemands,
     pub dealer: DealerState,
@@ -145,6 +147,7 @@ impl Shard {
             probes: BTreeMap::new(),
             non_signers: BTreeSet::new(),
             accusations: Accusations::default(),
+            restart_counts: BTreeMap::new(),
             confirmations: Confirmations::default(),
             seal_demands: SealDemands::default(),
             dealer: DealerState::default(),
@@ -523,10 +526,11 @@ impl Shard {
         self.skipped = if age_ms < SKIP_PERIOD_MS { skipped.to_vec() } else { Vec::new() };
         let target = compute_target_configuration(directory, shard, &self.skipped);
         // Every coordinator starts again, and they would otherwise all do so at once.
-        if target != self.target {
-            (self.target, self.progressed_at) = (target, context.now);
+        if self.record_target_change(&target) {
+            self.progressed_at = context.now;
             self.seen_steps.clear();
         }
+        self.target = target;
         self.live_member_count =
             self.active.seats.iter().filter(|seat| context.is_active(seat.peer_id)).count();
         self.is_handoff_requested |= age_ms >= REFRESH_INTERVAL_MS;

@@ -29,6 +29,8 @@ use crate::{
 /// Half of a coordinator's timeout for offers, which wait for the probe.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 const PROBE_RETRY_STEP: Duration = Duration::from_millis(200);
+/// A peer that restarts this often during one handoff is in a crash loop.
+const CRASH_LOOP_RESTART_COUNT: u32 = 2;
 
 /// The probe of one peer. Its result holds until the next activation.
 pub(super) enum Probe {
@@ -48,11 +50,6 @@ impl Accusations {
         self.by_member.insert(member, non_signers.into_iter().take(SHARE_COUNT).collect());
     }
 
-    pub fn list_accused_members(&self, target: &Configuration) -> Vec<MemberIndex> {
-        let is_accused = |&index: &MemberIndex| self.is_accused(target.get_seat(index).peer_id);
-        MemberIndex::ALL.into_iter().filter(is_accused).collect()
-    }
-
     fn is_accused(&self, peer_id: PeerId) -> bool {
         self.by_member.values().filter(|non_signers| non_signers.contains(&peer_id)).count()
             >= THRESHOLD
@@ -60,6 +57,35 @@ impl Accusations {
 }
 
 impl Shard {
+    /// Counts the restarts that `target` shows. Returns whether it changes the seat of any peer that
+    /// is not in a crash loop.
+    pub fn record_target_change(&mut self, target: &Configuration) -> bool {
+        let mut is_changed = target.id != self.target.id;
+        for seat in target.seats.iter().filter(|seat| !self.target.seats.contains(seat)) {
+            if self.due_since.is_some() && self.target.find_member_index(seat.peer_id).is_some() {
+                *self.restart_counts.entry(seat.peer_id).or_default() += 1;
+            }
+            is_changed |= !self.is_in_crash_loop(seat.peer_id);
+        }
+        is_changed
+    }
+
+    /// Lists the members of `target` that a coordinator skips without waiting for their offers.
+    pub fn list_suspected_members(&self, target: &Configuration) -> Vec<MemberIndex> {
+        let is_suspected = |&index: &MemberIndex| {
+            let peer_id = target.get_seat(index).peer_id;
+            self.accusations.is_accused(peer_id) || self.is_in_crash_loop(peer_id)
+        };
+        MemberIndex::ALL.into_iter().filter(is_suspected).collect()
+    }
+
+    /// Each restart of such a peer would restart the timeout for its offer. One that has answered a
+    /// probe cannot be skipped.
+    fn is_in_crash_loop(&self, peer_id: PeerId) -> bool {
+        self.restart_counts.get(&peer_id).is_some_and(|&count| count >= CRASH_LOOP_RESTART_COUNT)
+            && !matches!(self.probes.get(&peer_id), Some(Probe::Answered))
+    }
+
     /// Fails unless each newly skipped, active peer is accused, or its probe has timed out.
     /// Requests the missing evidence.
     pub fn verify_skipped_peers(
