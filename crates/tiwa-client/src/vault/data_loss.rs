@@ -90,14 +90,25 @@ impl Vault {
         }
         // A removal also replaces the record's catalog entry, which a rollback does not.
         let (index, name) = (self.state.load_index()?, cached.get_name());
-        // The entry of a later creation, or of a started removal, says nothing about `cached`.
-        let entries = index.iter_catalog().filter(|(_, entry)| {
-            let CachedValue::CatalogEntry { base_version, .. } = entry.value else { return false };
-            entry.get_name() == name && base_version < Some(cached.version)
-        });
-        let Some((entry_index, entry)) = entries.last() else { return Ok(true) };
-        let latest = self.client.read(&self.derive_keys(entry_index), ReadHint::HeaderOnly).await;
-        Ok(self.collect_faults(latest, |read| &read.faults)?.version > Some(entry.version))
+        let mut unchanged_entries = Vec::new();
+        for (entry_index, entry) in index.iter_catalog().filter(|(_, it)| it.get_name() == name) {
+            let CachedValue::CatalogEntry { base_version, .. } = entry.value else { continue };
+            match base_version.filter(|&base| base >= cached.version) {
+                None => unchanged_entries.push((entry_index, entry.version)),
+                // A removal has started. It can miss the entry of a concurrent creation.
+                Some(base) if base.generation() == cached.version.generation() => return Ok(true),
+                // The entry of a creation over an absent record says nothing about `cached`.
+                Some(_) => {}
+            }
+        }
+        for &(entry_index, version) in unchanged_entries.iter().rev() {
+            let latest =
+                self.client.read(&self.derive_keys(entry_index), ReadHint::HeaderOnly).await;
+            if self.collect_faults(latest, |read| &read.faults)?.version > Some(version) {
+                return Ok(true);
+            }
+        }
+        Ok(unchanged_entries.is_empty())
     }
 
     /// Reads the catalog again if the network may have lost cached entries. A claim after a lost

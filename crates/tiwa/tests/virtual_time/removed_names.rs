@@ -92,6 +92,26 @@ fn interrupted_creation_does_not_make_a_removed_name_lost() {
 }
 
 #[test]
+fn interrupted_removal_that_misses_a_second_entry_does_not_make_the_name_lost() {
+    run_scenario(12, 1, async |cluster| {
+        let [laptop, desktop, phone] = create_devices(cluster);
+        drop(start_creation(&laptop).await);
+        save_text(&desktop.vault, "notes", "").await;
+        phone.vault.list().await.unwrap();
+        read_text(&laptop.vault, "notes").await;
+        let (state, identity) = StateDirectory::open(&laptop.state_path, PASSPHRASE).unwrap();
+        let record_index = derive_record_index(&identity.seed, "notes");
+        let is_deleted =
+            || state.load_index().unwrap().records[&record_index].value == CachedValue::Deleted;
+        drop(poll_until(laptop.vault.remove("notes"), is_deleted).await);
+        // The desktop first reads the catalog, and the phone only the record.
+        assert_removed_after_reclaim(cluster, &desktop.vault).await;
+        let result = phone.vault.get("notes").await;
+        assert!(matches!(result, Err(VaultError::NotFound)), "{result:?}");
+    });
+}
+
+#[test]
 fn repair_does_not_list_a_removed_name() {
     run_scenario(12, 1, async |cluster| {
         let [laptop, desktop] = create_devices(cluster);
