@@ -6,4 +6,4 @@ A proof needs 7 voters of the set that the restored log has. A device kept only 
 
 A device now keeps the latest 16 proofs of authority sets that it has verified. Each is endorsed by an earlier set, so the first one of the lost branch is valid. `device_proves_a_rollback_of_a_branch_that_replaced_most_authorities` replaces 8 authorities.
 
-**Cost.** The stored directory keeps its format, and grows by up to about 20 kB. A device that has since received over 16 further proofs still has no valid one.
+**Cost.** The stored directory keeps its format, and grows by up to about 20 kB. [A later fix](checkpoint-hid-rollback.md) covers checkpoints and further changes.

@@ -9,7 +9,7 @@ use std::{
 use tiwa_crypto::{encoding::decode, hash::Digest, keys::RecordId};
 use tiwa_protocol::{
     directory::{
-        AuthorityProof, BootstrapPeer, Directory, Entry, GenesisError, LogOutage, SignedGenesis,
+        BootstrapPeer, Directory, GenesisError, LogOutage, RollbackProof, SignedGenesis,
         SyncResponse,
     },
     overlay::Topology,
@@ -54,7 +54,7 @@ pub struct NetworkView {
     /// The period in which the log has lost an epoch that this client had verified.
     lost_period: Option<LogOutage>,
     /// That epoch, until the log has recorded the rollback.
-    pub(crate) rollback_proof: Option<Box<AuthorityProof>>,
+    pub(crate) rollback_proof: Option<RollbackProof>,
 }
 
 /// An event in which the network may have lost saved versions. Times are Unix times.
@@ -218,8 +218,8 @@ impl NetworkView {
             directory.find_lost_period(&self.directory).or(self.lost_period.as_ref()).cloned();
         let is_valid = |entry| directory.validate_entry(&entry).is_ok();
         let rollback_proof = (self.rollback_proof.clone())
-            .filter(|proof| is_valid(Entry::Rollback(proof.clone())))
-            .or_else(|| directory.find_rollback_proof(&self.directory).map(Box::new));
+            .filter(|proof| is_valid(proof.clone().into()))
+            .or_else(|| directory.find_rollback_proof(&self.directory));
         let created_at = Instant::now();
         Self { directory, topology, created_at, lost_period, rollback_proof, ..self.clone() }
     }

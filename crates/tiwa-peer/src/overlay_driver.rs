@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tiwa_protocol::{
-    directory::Entry,
     link::{LinkId, LinkPurpose},
     overlay::{AssignedLink, CircuitHandle, FailureReason, Guard, Relay},
     register::IncomingRequest,
@@ -71,7 +70,7 @@ pub async fn run_overlay(
             links.send_message(link_id, message);
         }
         if let Some(proof) = guard.poll_rollback_proof() {
-            let command = DirectoryCommand::SubmitEntry(Box::new(Entry::Rollback(proof)));
+            let command = DirectoryCommand::SubmitEntry(Box::new(proof.into()));
             // The client sends the proof to its next guard if this one drops it.
             let _ = context.directory_commands.try_send(command);
         }

@@ -208,7 +208,8 @@ fn sign_entry(entry: &mut Entry, directory: &Directory) {
             }
         }
         Entry::GroupDecision(decision) => *entry = FIXTURE.sign_decision(decision.change.clone()),
-        Entry::Designation(_) | Entry::StableAddresses(_) | Entry::Rollback(_) => {}
+        Entry::Designation(_) | Entry::StableAddresses(_) => {}
+        Entry::Rollback(_) | Entry::LostCheckpoint(_) => {}
         Entry::Revocation(revocation) => {
             let Revocation { group, identity_key, .. } = *revocation;
             *revocation =

@@ -33,8 +33,22 @@ impl CheckpointRun {
         network_id: Digest,
         group_keys: &BTreeMap<PeerId, VerifyingKey>,
     ) -> bool {
+        self.to_decision().is_signed_by(network_id, group_keys)
+    }
+
+    fn to_decision(&self) -> GroupDecision {
         let change = ParameterChange::Checkpoint(Box::new(self.latest.clone()));
-        let value = (network_id, self.sequence, change);
+        GroupDecision { sequence: self.sequence, change, signatures: self.signatures.clone() }
+    }
+}
+
+impl GroupDecision {
+    pub(super) fn is_signed_by(
+        &self,
+        network_id: Digest,
+        group_keys: &BTreeMap<PeerId, VerifyingKey>,
+    ) -> bool {
+        let value = (network_id, self.sequence, &self.change);
         self.signatures.len() >= compute_quorum(group_keys.len())
             && self.signatures.iter().all(|(group, signature)| {
                 (group_keys.get(&group.to_voter_id()))
@@ -96,6 +110,11 @@ impl Directory {
         Arc::make_mut(&mut self.authority_proofs).retain(|proof| {
             !replaced_ranges.iter().any(|range| range.contains(&proof.signers.generation))
         });
+    }
+
+    /// Iterates over the latest decision of each run of checkpoints.
+    pub(super) fn iter_checkpoint_decisions(&self) -> impl Iterator<Item = GroupDecision> {
+        self.iter_checkpoint_runs().map(|(_, run)| run.to_decision())
     }
 
     fn iter_checkpoint_runs(&self) -> impl Iterator<Item = (u32, &CheckpointRun)> {

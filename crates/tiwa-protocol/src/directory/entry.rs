@@ -43,6 +43,8 @@ pub enum Entry {
     StableAddresses(StableAddresses),
     /// A certified epoch that the log has lost. Anyone may submit it.
     Rollback(Box<AuthorityProof>),
+    /// The groups' checkpoint of an epoch that the log has lost. Anyone may submit it.
+    LostCheckpoint(Box<GroupDecision>),
 }
 
 /// What a peer states about itself.

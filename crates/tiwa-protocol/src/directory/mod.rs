@@ -69,7 +69,7 @@ pub use peer::{DrainReason, PeerId, PeerInfo, PeerStatus, Role};
 pub use recovery::{AuthorityReport, RecoveryError, RecoveryPlan};
 pub use recovery_vote::{GroupVotes, GroupVotesV1, RecoveryProposal, VerifiedRecovery};
 pub use revocation::Revocation;
-pub use rollback::LogOutage;
+pub use rollback::{LogOutage, RollbackProof};
 pub use rules_v1::CredentialV1;
 pub use stable_address::{MAX_STABLE_ADDRESSES, StableAddresses};
 pub use state::{ActivationRecord, Directory};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AuthorityProof, AuthoritySet, Directory, EntryError,
+    AuthorityProof, AuthoritySet, Directory, Entry, EntryError, GroupDecision, ParameterChange,
     epoch::EpochHeader,
     extension::{ExtensionRow, TableId},
     validation::{Change, require},
@@ -39,6 +39,24 @@ pub struct LogOutage {
     pub(super) first_epoch: u64,
     /// The set that voted on `first_epoch`, on either branch.
     pub(super) authorities: AuthoritySet,
+}
+
+/// Evidence of an epoch that a log has lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RollbackProof {
+    /// The epoch with its certificate.
+    Epoch(Box<AuthorityProof>),
+    /// The groups' checkpoint of the epoch, which has replaced the earlier certificates.
+    Checkpoint(Box<GroupDecision>),
+}
+
+impl From<RollbackProof> for Entry {
+    fn from(proof: RollbackProof) -> Self {
+        match proof {
+            RollbackProof::Epoch(proof) => Self::Rollback(proof),
+            RollbackProof::Checkpoint(decision) => Self::LostCheckpoint(decision),
+        }
+    }
 }
 
 impl LogOutage {
@@ -77,22 +95,38 @@ impl Directory {
     }
 
     /// Returns a proof from `earlier` of a rollback that this log has yet to record.
-    pub fn find_rollback_proof(&self, earlier: &Self) -> Option<AuthorityProof> {
+    pub fn find_rollback_proof(&self, earlier: &Self) -> Option<RollbackProof> {
         self.find_lost_period(earlier)?;
         // The lost branch may have replaced most authorities since any of its earlier proofs.
         let (latest, bridges) = (earlier.to_proof(), earlier.list_bridges());
         let changes = earlier.authority_proofs.iter().map(|proof| &**proof);
         let anchors = bridges.iter_anchors().map(|anchor| &anchor.proof);
         let mut proofs = latest.iter().chain(changes).chain(anchors);
-        proofs.find(|proof| self.validate_rollback(proof).is_ok()).cloned()
+        if let Some(proof) = proofs.find(|proof| self.validate_rollback(proof).is_ok()) {
+            return Some(RollbackProof::Epoch(proof.clone().into()));
+        }
+        (earlier.iter_checkpoint_decisions())
+            .find(|decision| self.validate_lost_checkpoint(decision).is_ok())
+            .map(|decision| RollbackProof::Checkpoint(decision.into()))
     }
 
     /// Drops the proofs of authority sets that a client does not keep for [`Self::find_rollback_proof`].
     pub(super) fn retain_rollback_proofs(&mut self) {
-        let excess_count = self.authority_proofs.len().saturating_sub(MAX_CLIENT_PROOF_COUNT);
-        if excess_count > 0 {
-            Arc::make_mut(&mut self.authority_proofs).drain(..excess_count);
+        if self.authority_proofs.len() <= MAX_CLIENT_PROOF_COUNT {
+            return;
         }
+        let mut retained: Vec<Arc<AuthorityProof>> = Vec::new();
+        for proof in self.authority_proofs.iter() {
+            retained.push(proof.clone());
+            if retained.len() > MAX_CLIENT_PROOF_COUNT {
+                // A proof is redundant if the next one is also valid for the previous set.
+                let redundant_index = (1..MAX_CLIENT_PROOF_COUNT).find(|index| {
+                    retained[index + 1].has_honest_voter_of(&retained[index - 1].signers)
+                });
+                retained.remove(redundant_index.unwrap_or(0));
+            }
+        }
+        self.authority_proofs = Arc::new(retained);
     }
 
     /// Whether `other` is an earlier epoch, whose later time this log has since corrected.
@@ -117,17 +151,39 @@ impl Directory {
     }
 
     pub(super) fn validate_rollback(&self, proof: &AuthorityProof) -> Result<Change, EntryError> {
+        // The groups certify a recovery epoch, whose set may be too small for the other condition.
+        self.validate_lost_epoch(proof, |outage| {
+            proof.has_honest_voter_of(&outage.authorities)
+                || proof.signers.members == self.get_parameters().list_group_keys()
+        })
+    }
+
+    pub(super) fn validate_lost_checkpoint(
+        &self,
+        decision: &GroupDecision,
+    ) -> Result<Change, EntryError> {
+        let ParameterChange::Checkpoint(anchor) = &decision.change else {
+            return Err(EntryError::InvalidChange("the decision is not a checkpoint"));
+        };
+        self.validate_lost_epoch(&anchor.proof, |_| {
+            decision.is_signed_by(self.network_id, &self.get_parameters().list_group_keys())
+        })
+    }
+
+    /// `is_trusted` gets the outage that contains `proof`, and checks who stands behind the epoch.
+    fn validate_lost_epoch(
+        &self,
+        proof: &AuthorityProof,
+        is_trusted: impl FnOnce(&LogOutage) -> bool,
+    ) -> Result<Change, EntryError> {
         let (key, outage) = (self.iter_outage_rows())
             .find(|(_, outage)| outage.contains_epoch(&proof.header))
             .ok_or(EntryError::InvalidChange("the epoch is not from an outage of the log"))?;
         let is_proven =
             outage.is_rollback && self.extensions.get_row(TableId::Restores, key).is_none();
         require(!is_proven && !outage.is_expired(self.time_ms()), EntryError::Obsolete)?;
-        // The groups certify a recovery epoch, whose set may be too small for the other condition.
-        let has_trusted_signers = proof.has_honest_voter_of(&outage.authorities)
-            || proof.signers.members == self.get_parameters().list_group_keys();
         require(
-            has_trusted_signers && proof.verify(self.network_id).is_ok(),
+            is_trusted(outage) && proof.verify(self.network_id).is_ok(),
             EntryError::InvalidChange("the authorities of the outage did not certify the epoch"),
         )?;
         Ok(Change::Rollback(key, LogOutage { is_rollback: true, ..outage.clone() }))

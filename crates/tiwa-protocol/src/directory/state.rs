@@ -77,7 +77,7 @@ pub struct Directory {
     /// The set that certifies `header`.
     pub(super) signers: AuthoritySet,
     /// One proof for each generation after the first that no checkpoint replaces. A client keeps only
-    /// the latest that it has received, to prove a rollback.
+    /// a few of those that it has received, to prove a rollback.
     pub(super) authority_proofs: Arc<Vec<Arc<AuthorityProof>>>,
     /// One row: the set that certifies the next epoch.
     pub(super) authorities: Table<AuthoritySet>,

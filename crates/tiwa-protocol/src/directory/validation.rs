@@ -133,6 +133,7 @@ impl Directory {
             Entry::Designation(designation) => self.validate_designation(designation, cache),
             Entry::StableAddresses(addresses) => self.validate_stable_addresses(addresses, cache),
             Entry::Rollback(proof) => self.validate_rollback(proof),
+            Entry::LostCheckpoint(decision) => self.validate_lost_checkpoint(decision),
         }
     }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cell::{CELL_BYTES, CellBody, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE};
 use crate::{
-    directory::{AuthorityProof, PeerId, SyncRequest},
+    directory::{PeerId, RollbackProof, SyncRequest},
     placement::ShardId,
     token::IssuerFault,
 };
@@ -41,7 +41,7 @@ pub enum AccessMessage {
     /// Tells an idle client, once, that its directory has fallen behind.
     DirectoryOutdated,
     /// A client's certified epoch that the log has lost, for the peer to submit.
-    Rollback(Box<AuthorityProof>),
+    Rollback(RollbackProof),
     /// Like `Subscribe`, for all the tables of a peer. Only a bootstrap link answers it.
     FetchPeerTables(SyncRequest),
     /// Asks for `Health`. Only a bootstrap link answers it.

@@ -14,7 +14,7 @@ use super::{
     topology::RING_COUNT,
 };
 use crate::{
-    directory::{AuthorityProof, Directory, PeerId, Role, SyncRequest},
+    directory::{Directory, PeerId, Role, RollbackProof, SyncRequest},
     link::{LinkId, SourceId},
     rate_limit::{RateLimit, TokenBucket},
     time::MonotonicTime,
@@ -47,7 +47,7 @@ const MIN_WINDOW_SIZE: usize = 256;
 
 /// The state machine of a guard. It sees clients and entry relays, but no member and no record.
 pub struct Guard {
-    rollback_proof: Option<Box<AuthorityProof>>,
+    rollback_proof: Option<RollbackProof>,
     directory: Arc<Directory>,
     /// The last epoch that changed a table that clients track.
     changed_epoch: u64,
@@ -136,7 +136,7 @@ impl Guard {
     }
 
     /// Returns a client's unverified proof of a rollback. The driver calls this after each message.
-    pub fn poll_rollback_proof(&mut self) -> Option<Box<AuthorityProof>> {
+    pub fn poll_rollback_proof(&mut self) -> Option<RollbackProof> {
         self.rollback_proof.take()
     }
 

@@ -7,7 +7,7 @@ use tiwa_crypto::{
 };
 use tiwa_protocol::directory::{
     CertifiedGroups, Designation, Directory, Entry, EntryError, Group, GroupId, ParameterChange,
-    PeerId, Scope, SyncError,
+    PeerId, RollbackProof, Scope, SyncError,
 };
 
 use crate::{
@@ -148,4 +148,46 @@ fn checkpoint_needs_a_recent_epoch_and_the_signatures_of_known_groups() {
     bytes[offset] ^= 1;
     let result = genesis.apply_sync_response(&decode(&bytes).unwrap());
     assert_eq!(result.err(), Some(SyncError::UntrustedAuthorities(34)));
+}
+
+#[test]
+fn checkpoint_of_a_lost_epoch_proves_the_rollback() {
+    let mut log = CertifiedLog::new();
+    log.decide_change(log.create_checkpoint());
+    let snapshot = log.directory.clone();
+    let restored = snapshot.apply_entries(&[], snapshot.time_ms() + 3_600_000).unwrap();
+    let earlier_view = sync_client(&snapshot, &log.fixture.genesis);
+    log.change_authorities(10);
+    let checkpoint = log.create_checkpoint();
+    log.decide_change(checkpoint.clone());
+
+    for holder in [log.directory.clone(), sync_client(&log.directory, &earlier_view)] {
+        let proof = restored.find_rollback_proof(&holder).expect("the holder has a proof");
+        let entry = Entry::from(decode::<RollbackProof>(&encode(&proof)).unwrap());
+        assert!(log.directory.validate_entry(&entry).is_err(), "that log has lost nothing");
+        let proven = advance_epoch(&restored, std::slice::from_ref(&entry));
+        assert!(proven.iter_outages().any(|outage| outage.is_rollback));
+        assert_eq!(proven.validate_entry(&entry), Err(EntryError::Obsolete));
+    }
+    let kept_anchor = ParameterChange::Checkpoint(CertifiedGroups::new(&snapshot).unwrap().into());
+    for (change, signer_count) in [(checkpoint, 5), (kept_anchor, 6)] {
+        let entry = log.fixture.sign_decision(&snapshot, change, signer_count);
+        let Entry::GroupDecision(decision) = entry else { unreachable!() };
+        assert!(restored.validate_entry(&Entry::LostCheckpoint(decision.into())).is_err());
+    }
+}
+
+#[test]
+fn online_device_proves_a_rollback_to_any_of_30_authority_changes() {
+    let mut log = CertifiedLog::new();
+    let (mut view, mut snapshots) = (log.fixture.genesis.clone(), Vec::new());
+    for _ in 0..30 {
+        snapshots.push(log.directory.clone());
+        log.change_authorities(1);
+        view = sync_client(&log.directory, &view);
+    }
+    for snapshot in snapshots {
+        let restored = snapshot.apply_entries(&[], snapshot.time_ms() + 3_600_000).unwrap();
+        assert!(restored.find_rollback_proof(&view).is_some(), "epoch {}", snapshot.epoch());
+    }
 }

@@ -191,7 +191,7 @@ fn device_proves_a_rollback_that_has_undone_a_recovery() {
         for checkpoint in [&network.fixture.genesis, snapshot, &stalled] {
             let view = sync_client(&latest, checkpoint);
             let proof = restored.find_rollback_proof(&view).expect("the device has a proof");
-            let proven = advance_epoch(&restored, &[Entry::Rollback(proof.into())]);
+            let proven = advance_epoch(&restored, &[proof.into()]);
             assert!(proven.iter_outages().any(|outage| outage.is_rollback));
         }
     }
@@ -203,7 +203,7 @@ fn report_of_a_lost_branch_is_invalid_after_the_rollback() {
     let stalled = network.get_latest_epoch();
     let mut restored = resume_log(&network.epochs[&(stalled.epoch() - 1)], &[]);
     let proof = restored.find_rollback_proof(&stalled).unwrap();
-    restored = advance_epoch(&advance_epoch(&restored, &[Entry::Rollback(proof.into())]), &[]);
+    restored = advance_epoch(&advance_epoch(&restored, &[proof.into()]), &[]);
     restored.certify_epoch(|id| network.fixture.get_key(id));
     assert_eq!(restored.plan_recovery(&reports).err(), Some(RecoveryError::InvalidReport(0)));
 }

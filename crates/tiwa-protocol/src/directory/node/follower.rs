@@ -10,7 +10,7 @@ use tiwa_crypto::{encoding::encode, signature::VerifyingKey};
 use super::{Message, UpdateChunk, context::Context, message::MAX_PAYLOAD_BYTES};
 use crate::{
     directory::{
-        AuthorityProof, Directory, LogOutage, MAX_SYNC_RESPONSE_BYTES, PeerId, SyncRequest,
+        Directory, LogOutage, MAX_SYNC_RESPONSE_BYTES, PeerId, RollbackProof, SyncRequest,
         sync::{Scope, Update},
     },
     time::MonotonicTime,
@@ -51,7 +51,7 @@ struct Upload {
 pub(super) struct Fork {
     pub lost_period: LogOutage,
     /// `None` if that log has recorded the rollback, or would accept no proof from this node.
-    proof: Option<AuthorityProof>,
+    proof: Option<RollbackProof>,
 }
 
 #[derive(Default)]
@@ -151,7 +151,7 @@ impl Follower {
             // The time would make every peer of the other branch send all of it again.
             base.base_time_ms = 0;
             if let Some(proof) = &fork.proof {
-                context.send_message([source], Message::Rollback(proof.clone().into()));
+                context.send_message([source], Message::Rollback(proof.clone()));
             }
         }
         context.send_message([source], Message::Fetch { base, offset: 0 });

@@ -12,8 +12,8 @@ use tiwa_crypto::{
 use super::{Block, ClockReport, suspects::SuspectList};
 use crate::{
     directory::{
-        Attestation, AuthorityProof, Ballot, Certificate, ClockReading, Directory, Entry, Finding,
-        PeerId, SyncRequest,
+        Attestation, Ballot, Certificate, ClockReading, Directory, Entry, Finding, PeerId,
+        RollbackProof, SyncRequest,
     },
     placement::ConfigurationId,
 };
@@ -94,7 +94,7 @@ pub enum Message {
     /// The nonce, and the sender's clocks.
     ClockReply(Digest, ClockReport),
     /// Asks any peer to submit this proof, whose sender is on a lost branch of the log.
-    Rollback(Box<AuthorityProof>),
+    Rollback(RollbackProof),
     /// The sender is on a lost branch, and counts as silent until its epoch changes.
     Forked,
 }

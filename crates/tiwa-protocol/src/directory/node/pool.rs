@@ -82,7 +82,7 @@ impl EntryPool {
             Entry::Revocation(revocation) => Subject::Group(revocation.group),
             Entry::Designation(designation) => Subject::Group(designation.group()),
             Entry::StableAddresses(addresses) => Subject::Group(addresses.group()),
-            Entry::Rollback(_) => Subject::Rollback,
+            Entry::Rollback(_) | Entry::LostCheckpoint(_) => Subject::Rollback,
         };
         let has_submitter = source == EntrySource::Submitter;
         let must_relay = has_submitter && context.is_relaying_required();

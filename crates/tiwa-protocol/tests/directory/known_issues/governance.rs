@@ -23,7 +23,7 @@ fn revocation_survives_a_proven_rollback() {
 
     let restored = snapshot.apply_entries(&[], snapshot.time_ms() + 3_600_000).unwrap();
     let proof = restored.find_rollback_proof(&device_view).unwrap();
-    let restored = advance_epoch(&restored, &[Entry::Rollback(proof.into())]);
+    let restored = advance_epoch(&restored, &[proof.into()]);
     let is_revoked = restored.is_revoked(group, identity_key);
     assert!(is_revoked, "known issue: the rollback undid the revocation");
 }
