@@ -191,3 +191,22 @@ fn missed_write_is_repaired_within_35_s_although_no_report_arrives() {
     });
     assert!(is_repaired, "known issue: the repair waits for an audit");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the handoff has renewed the skip")]
+fn skipped_peer_is_seated_after_10_minutes_although_a_member_restarts_meanwhile() {
+    let is_seated = |has_restart: bool| {
+        let mut cluster = complete_handoff(add_newcomer(1));
+        let newcomer = cluster.list_peer_ids().pop().unwrap();
+        // A restart restores the default repair rate.
+        cluster.get_peer(newcomer).restart_process();
+        cluster.run_for(Duration::from_secs(420));
+        let [member, ..] = cluster.shuffle_members();
+        if has_restart {
+            cluster.get_peer(member).restart_process();
+        }
+        cluster.run_until(Duration::from_secs(240), |it| list_members(it).contains(&newcomer))
+    };
+    assert!(is_seated(false));
+    assert!(is_seated(true), "known issue: the handoff has renewed the skip");
+}
