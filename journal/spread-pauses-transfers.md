@@ -10,5 +10,4 @@ command paused for 3 minutes.
 
 **Test.** `waiting_spread_pauses_no_transfer`.
 
-**Cost.** A transfer that fills the link can make a poll of the release index time out, which ends the spread early. A
-check-in that keeps retrying still pauses each transfer of a command separately.
+**Cost.** A transfer that fills the link can make a poll of the release index time out, which ends the spread early.

@@ -125,6 +125,7 @@ struct SharedState {
     export_permits: tokio::sync::Semaphore,
     /// Bounded by the number of peers, member indexes and fault kinds.
     faults: Mutex<BTreeSet<MemberFault>>,
+    pause: transfer::SharedPause,
 }
 
 impl Default for SharedState {
@@ -132,6 +133,7 @@ impl Default for SharedState {
         Self {
             export_permits: tokio::sync::Semaphore::new(MAX_CONCURRENT_EXPORTS),
             faults: Mutex::default(),
+            pause: Mutex::default(),
         }
     }
 }

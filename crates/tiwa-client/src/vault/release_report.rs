@@ -163,8 +163,10 @@ impl Vault {
         let cancelled_indexes = cancelled.map(|visit| visit.record_index).collect();
         let visited_versions =
             visits.iter().filter_map(|visit| Some((visit.record_index, visit.version?))).collect();
-        let reads = stream::iter(visits)
-            .map(|visit: Visit| async { (self.read_visited_version(index, &visit).await, visit) });
+        let reader = self.isolate_downloads();
+        let reads = stream::iter(visits).map(|visit: Visit| async {
+            (reader.read_visited_version(index, &visit).await, visit)
+        });
         let visits: Vec<_> = reads.buffer_unordered(MAX_CONCURRENT_READS).collect().await;
         let (mut changed_records, mut check_in_times) = (Vec::new(), Vec::new());
         for (record, visit) in &visits {

@@ -34,8 +34,8 @@ pub async fn delay_read(read_count: usize) {
 }
 
 impl Vault {
-    /// Returns a clone for a read that a write follows. It downloads large content on a second
-    /// connection, because on a slow link the write would time out behind the spare pieces.
+    /// Returns a clone whose large downloads take turns on a second connection, and wait for no other
+    /// caller's. On a slow link, the next operation would otherwise time out behind their pieces.
     pub(super) fn isolate_downloads(&self) -> Self {
         Self { client: self.client.isolate_downloads(), ..self.clone() }
     }

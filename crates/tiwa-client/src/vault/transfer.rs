@@ -5,8 +5,8 @@ use std::{
     convert::Infallible,
     fs::{File, TryLockError},
     future::ready,
-    sync::Arc,
-    time::Duration,
+    sync::{Arc, Mutex, PoisonError},
+    time::{Duration, SystemTime},
 };
 
 use tiwa_crypto::{keys::RecordId, size_class::SizeClass, vss::THRESHOLD};
@@ -29,7 +29,8 @@ use crate::{
     Uncertainty, Version, client::WriteOptions,
 };
 
-/// A check-in holds an exclusive lock on this file, and transfers poll it.
+/// A check-in holds an exclusive lock on this file, and transfers poll it. Its modification time
+/// identifies the check-in.
 const CHECK_IN_LOCK_FILE_NAME: &str = "check-in.lock";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A transfer continues after this long, in case the process that holds the lock is suspended.
@@ -80,6 +81,10 @@ pub enum ChunkJob {
     Delete(ChunkSecret),
 }
 
+/// The modification time of the check-in lock, and the start of a vault's pause for that check-in. One
+/// command runs several transfers, which together pause for at most [`MAX_PAUSE`].
+pub type SharedPause = Mutex<Option<(Option<SystemTime>, Instant)>>;
+
 /// The chunk jobs of one call. `Key` identifies a job. Jobs start in the order of their failure
 /// counts and then their keys, so that an unavailable chunk does not block the others.
 pub struct Transfer<'a, Key> {
@@ -96,7 +101,6 @@ pub struct Transfer<'a, Key> {
     outage_timeout: Duration,
     retry_at: Instant,
     check_in_lock: Option<File>,
-    paused_at: Option<Instant>,
 }
 
 impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
@@ -113,7 +117,6 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
             outage_timeout: OUTAGE_TIMEOUT,
             retry_at: Instant::now(),
             check_in_lock: vault.state.open_lock_file(CHECK_IN_LOCK_FILE_NAME).ok(),
-            paused_at: None,
         }
     }
 
@@ -186,9 +189,7 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
     }
 
     fn schedule_jobs(&mut self) {
-        if !self.is_check_in_running() {
-            self.paused_at = None;
-        } else if self.paused_at.get_or_insert_with(Instant::now).elapsed() < MAX_PAUSE {
+        if self.update_pause() {
             if !self.running.is_empty() {
                 self.reset_connection();
             }
@@ -227,6 +228,19 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
         }
     }
 
+    /// Starts or ends the vault's pause, and returns whether this transfer must wait.
+    fn update_pause(&self) -> bool {
+        let mut pause = self.vault.shared.pause.lock().unwrap_or_else(PoisonError::into_inner);
+        if !self.is_check_in_running() {
+            *pause = None;
+            return false;
+        }
+        let locked_at =
+            self.check_in_lock.as_ref().and_then(|it| it.metadata().ok()?.modified().ok());
+        pause.take_if(|(earlier, _)| *earlier != locked_at);
+        pause.get_or_insert((locked_at, Instant::now())).1.elapsed() < MAX_PAUSE
+    }
+
     fn is_check_in_running(&self) -> bool {
         self.check_in_lock.as_ref().is_some_and(|file| {
             let result = file.try_lock_shared();
@@ -243,6 +257,8 @@ impl Vault {
         while lock_file.as_ref().is_some_and(|file| file.try_lock().is_err()) {
             sleep(POLL_INTERVAL).await;
         }
+        // After an error, a pause that has expired for an earlier check-in covers this one too.
+        let _ = lock_file.as_ref().map(|file| file.set_modified(SystemTime::now()));
         std::future::pending().await
     }
 
@@ -355,5 +371,36 @@ impl Vault {
             }
         }
         accept_value(self.collect_faults(result, |read| &read.faults)?.value).ok_or(missing_error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::{
+        super::{SignedGenesis, state::StateDirectory},
+        *,
+    };
+
+    #[tokio::test(start_paused = true)]
+    async fn all_transfers_of_a_vault_share_one_pause_for_each_check_in() {
+        let fixture_path = concat!(env!("CARGO_MANIFEST_DIR"), "/src/vault/fixtures/v1");
+        let (_, identity) = StateDirectory::open(fixture_path.as_ref(), "fixture").unwrap();
+        let genesis = SignedGenesis::from_toml(&identity.network_toml).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let vault = Vault::create(directory.path(), "passphrase", &genesis, identity.seed).unwrap();
+        let is_new_transfer_paused = || {
+            let mut transfer = Transfer::<u64>::new(&vault, None, &|_| {});
+            transfer.schedule_jobs();
+            transfer.progress.state == TransferState::PausedForCheckIn
+        };
+        for _ in 0..2 {
+            let mut check_in = Box::pin(vault.pause_transfers());
+            assert!(check_in.as_mut().now_or_never().is_none());
+            assert!(is_new_transfer_paused());
+            sleep(MAX_PAUSE).await;
+            assert!(!is_new_transfer_paused());
+        }
     }
 }

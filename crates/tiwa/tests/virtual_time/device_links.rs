@@ -167,6 +167,20 @@ fn release_of_a_large_record_is_changed_and_cancelled_over_a_slow_link() {
 }
 
 #[test]
+fn terms_of_large_records_are_listed_over_a_slow_link() {
+    run_scenario(12, 1, async |cluster| {
+        let (owner, vault) = cluster.create_owner();
+        for name in LARGE_NAMES {
+            vault.put(name, vec![7; LARGE_BYTES / 2], PutMode::Create).await.unwrap();
+            set_release(&vault, name, Duration::from_secs(3600)).await;
+        }
+        let device = cluster.add_device(&owner).with_dialer(ThrottledDialer::create(cluster));
+        let report = device.list_releases().await.unwrap();
+        assert_eq!(report.list_terms().len(), LARGE_NAMES.len());
+    });
+}
+
+#[test]
 fn slow_connection_attempts_do_not_cause_a_connection_for_each_download() {
     const RECORD_COUNT: u64 = 6;
     run_scenario(12, 1, async |cluster| {
