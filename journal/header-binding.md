@@ -18,7 +18,7 @@ A second model review, of every signature, hash and tally, found three more faul
 |---|---|---|
 | A member deals versions that only 4 others hold, and sends no fragment. The first fix gave up after 72 s for each fragment, 2 at a time, and every proposal and audit queued them again | A delay budget for each holder, and failed repairs block nothing. With 20 versions of 2 MiB the shard stayed sealed for 92 s | Counting timeouts: one lost reply expires 500 small requests at once. One limit for the whole queue: a repair after 3 wiped disks takes minutes, and must finish. Waiting for all at once: 2 GB of pieces in memory |
 | A poll got a fresh proof of firing every day, so one member could fill the feeds with repeats | No proof once a manifest carries the delivery | |
-| Audit digests were linear in predictable hashes | A salt for each audit | |
+| Audit digests were linear in predictable hashes | A salt for each audit. `binding_tests.rs` tests it, and the Merkle root in `GetFragments` | |
 
 A third review, of those fixes, found that the delay budget was wrong in two ways, and two older faults.
 

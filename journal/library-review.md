@@ -11,8 +11,8 @@ model-reviewed, not audited. Figures are measured unless marked as computed.
 | Decoding with postcard is safe because memory is linear in length | A release message of 6 bytes occupies 192, so one 72 MiB message from any peer took 2.3 GiB, and one 48 MiB feed reply 1.3 GiB at a recipient (both computed) | `memory_limit.rs`, on handoff messages, feed replies and directory updates |
 | An envelope from a guard is small | `age` parses its header again after each line. Members and guards checked the length, but a recipient did not, so a guard and one member could hang its scan | `Envelope::open` checks it |
 | A store that lost commits stays marked | Recovery deleted `last-commit`, the only evidence, before copying. After a crash or a full disk, the store opened as intact and vouched for absent records | The marker is synced first. Tested |
-| What SQLite reads after a restart is durable | WAL recovery syncs nothing, so a commit that a killed process wrote but did not sync could be used, and then lost in a power cut | Opening a directory syncs its files. No test |
-| Syncing a file makes its name durable | POSIX requires a sync of the directory. Seeds, group keys, issuer keys and a new vault's parent directories lacked it | They sync their ancestors. No test |
+| What SQLite reads after a restart is durable | WAL recovery syncs nothing, so a commit that a killed process wrote but did not sync could be used, and then lost in a power cut | Opening a directory syncs its files. `store_syncs_the_files_of_a_killed_process_before_it_is_used` |
+| Syncing a file makes its name durable | POSIX requires a sync of the directory. Seeds, group keys, issuer keys and a new vault's parent directories lacked it | They sync their ancestors. The other tests of `syncs.rs`, which log each sync |
 | Only ring and entry links use QUIC | The other side chose. It could make 33 streams each buffer a 72 MiB message | Other purposes are refused |
 | A proposed link rate is checked before use | `tick_ms = 0` in a proposal file divided by zero first | Checked first. Tested |
 

@@ -17,7 +17,7 @@ Model reviews and tests found these wrong assumptions:
 - That 3 continuous seals confirm an abandoned shard. They tolerate no liar, so it now takes 5.
 - That a cached cancellation is final. After a rollback it hid another device's release, so a check-in now reads each indexed record.
 - That any recorded loss explains a lower version. It explains only those that were cached before it.
-- That sources can be closed at the end of a merge. A deferred certificate then fired past a lost cancellation.
-- That a lost last catalog entry stays detectable. The next claim overwrote it, so a claim now writes a marker first.
+- That sources can be closed at the end of a merge. A deferred certificate then fired past a lost cancellation (`late_certificate_does_not_fire_past_a_cancellation_in_an_abandoned_configuration`).
+- That a lost last catalog entry stays detectable. The next claim overwrote it, so a claim now writes a marker first (`new_name_does_not_hide_that_the_last_catalog_entry_is_lost`).
 - That the history checker may attribute absence to a crashed deletion. That excused every later loss, so the deletion now needs a version.
 - That every rollback shows as an outage of the log. A restore within 5 s does not, so a claim also reads the last entry if its committee has changed.

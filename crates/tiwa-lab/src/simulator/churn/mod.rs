@@ -4,14 +4,22 @@
 mod accusation_scripts;
 mod adversary;
 mod authority;
+#[cfg(test)]
+mod binding_tests;
 mod byzantine_scripts;
 mod clients;
 mod cluster;
+#[cfg(test)]
+mod crash_loop_tests;
+#[cfg(test)]
+mod departure_tests;
 mod fault_scripts;
 mod fragment_scripts;
 #[cfg(test)]
 mod known_issues;
 mod late_signer_scripts;
+#[cfg(test)]
+mod obsolete_copy_tests;
 mod obstruction_scripts;
 #[cfg(test)]
 mod placement_tests;
@@ -23,6 +31,8 @@ mod recovered_store_tests;
 mod redundancy_tests;
 mod release;
 mod resource_scripts;
+#[cfg(test)]
+mod salvage_tests;
 mod scenarios;
 #[cfg(test)]
 mod slow_join_tests;

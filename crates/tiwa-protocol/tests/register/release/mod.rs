@@ -8,6 +8,7 @@ mod grace;
 mod known_issues;
 mod liars;
 mod lost_feeds;
+mod lying_feed_members;
 mod network;
 mod reclaiming;
 mod split_votes;

@@ -18,3 +18,5 @@ mod resource_limits;
 mod slow_proxy;
 mod socks_proxy;
 pub mod support;
+#[cfg(target_os = "linux")]
+mod syncs;

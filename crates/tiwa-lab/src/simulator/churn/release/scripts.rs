@@ -129,7 +129,7 @@ fn restart_without_members(
 }
 
 /// Returns the 3 partitioned members that alone still hold the certificates.
-fn hide_certificates(cluster: &mut Cluster, may_fire: bool) -> Vec<PeerId> {
+pub(super) fn hide_certificates(cluster: &mut Cluster, may_fire: bool) -> Vec<PeerId> {
     cluster.add_releases(UPDATES.len(), DEADLINE_MS);
     let members = cluster.shuffle_members();
     let snapshots = copy_stores(cluster, &members[..4]);
