@@ -1,36 +1,47 @@
 # Checks that changed after a failure
 
-Model-reviewed, by a model that wrote none of them. Each counterexample comes from reading the code, unless a run is named.
+A model that wrote none of these changes reviewed them, and found four that exempted too much. Each was then tightened.
 
-| Change | Was the old check wrong? | Is the new one as strict? |
+| Change | Was the old check wrong? | The check now |
 |---|---|---|
-| Erasure in `spliced-fields` (`2c52ec4`) | Yes | For honest records. It exempts too much else |
-| Reclaimed records (`a59aa30`, `d614e30`, `4574469`) | Yes | For returned values. Re-creation is now stricter, and one gap remains |
-| 16 shards in the promise check (`dca3645`) | No | It has 208 shards again |
-| The link rate of the lab's final reads (`b6c304a`, `4abe70b`) | Its set-up was | The checker is unchanged. The load is lighter |
-| `SIGKILL` in the browser test (`ad07f8f`) | Its set-up had become wrong | Yes |
+| Erasure in `spliced-fields` (`2c52ec4`) | Yes | Exempts only what the active members still need of a faulty owner's records |
+| Reclaimed records (`a59aa30`, `d614e30`, `4574469`) | Yes | Requires two handoffs before an absence, a creation or a dropped check-in |
+| 16 shards in the promise check (`dca3645`) | No | Has 208 shards again, and limits refusals |
+| The link rate of the lab's final reads (`b6c304a`, `4abe70b`) | Its tick was | Has the earlier cell rate, at the run's own tick |
+| `SIGKILL` in the browser test (`ad07f8f`) | Its set-up had become wrong | Is as strict |
 
 ## Erasure in `spliced-fields`
 
-Holders must keep the shares of an unconfirmed record, and a faulty owner can leave its own record unconfirmed. The old check forbade that.
-Any honest record's row, or any other metadata than the member index, still fails, so no honest share can remain. The failing seed was not replayed.
+The old check forbade every row of an earlier configuration. But if 4 members deal a version and a fifth is absent, that version may be a saved one, and erasing their shares would lose it.
+A faulty owner can cause that state with a partial write. `retained_unconfirmed_record_passes_only_if_its_owner_is_faulty` builds it, and shows that the old rule rejects it.
 
-**Still open.** `is_reduced_to_faulty_records` does not test that the retained records are unconfirmed, or that there is one. A peer passes if it
-keeps the faulty owner's confirmed shares, or only its member index, forever. The exemption applies only to runs with a faulty party.
+The first exemption passed any record of the faulty owner, and a sole member index, forever. A retained row now needs evidence from the active members:
+
+| Row | Allowed only while |
+|---|---|
+| A faulty owner's record with a share | An honest member stores a pending version of that record, and awaits earlier members |
+| The same without a share | A member lacks that record's fragment |
+| The member index alone | Some such version is pending |
+
+`retained_confirmed_record_of_the_faulty_owner_or_a_sole_member_index_is_reported` plants the two rows that passed before. Random runs rarely need the exemption: with it disabled, seed 23,525,
+which draws another run since the code has changed, and 1,740 other seeds had no failure of erasure. No test reaches the second row.
 
 ## Reclaimed records
 
-A handoff drops a deletion's marker with its check-ins, so the old checker rejected correct histories. An ignored check-in ended before the record
-was created again, and therefore before its release was set. No check-in on that release is ignored. An absent read needs a deletion that started
-before the read ended and is not older than any version reported before the read, so "absent" is a linearizable answer.
+The second handoff after a deletion drops its marker and its check-ins, so the old checker rejected correct histories. The first exemption accepted a marker that was lost at any time.
+A history now has the configuration of each read that finds nothing, and the first configuration of each write.
 
-**Closed.** The checker compared only generations. A record of generation 0 could be deleted in configuration 2 and created again in generation 2,
-replacing nothing. Members accept that creation only up to configuration 3, and the marker stays until 4, so a saved deletion was lost. That
-passed, and also excused earlier check-ins. The new generation must now exceed the deletion's configuration. The planted faults are
-`recreation_in_the_configuration_of_the_deletion_is_a_lost_update` and `earlier_check_in_counts_if_the_deletion_cannot_have_been_reclaimed`.
+| Accepted only if | Planted faults |
+|---|---|
+| An absent read is at least 2 configurations after the start of a deletion that is not older than any version reported before it | `absence_needs_two_handoffs_after_the_deletion` |
+| So is the configuration that saves a new creation, whose generation is at most 1 lower | `recreation_in_the_configuration_of_the_deletion_is_a_lost_update` |
+| An ignored check-in ended before such a creation and in an earlier configuration, and the creation replaced no version | `earlier_check_in_counts_if_the_deletion_cannot_have_been_reclaimed`, `earlier_check_in_counts_unless_a_handoff_has_dropped_it` |
 
-**Still open.** A read does not record its configuration, and neither does a deletion of unknown outcome. A marker that is lost before its second
-handoff therefore passes, unless an older version returns or the rule above applies.
+**A wrong guess.** The first version counted from the configuration that saved the deletion, and failed 10 seeds, among them 11 of `random-churn`. A write whose commit a handoff
+has carried gets its receipts in the next configuration, so its marker has already passed one handoff. The count therefore starts where the write started. For a write that spans a handoff
+but commits after it, that bound is too low by one.
+
+**Cost.** A history that an earlier `tiwa-lab` recorded has no such numbers, so its reads of reclaimed records are violations.
 
 ## The promise check
 
@@ -53,9 +64,17 @@ Refusals during a restart of every peer still pass, as do single ones. Four of t
 
 ## The lab's final reads
 
-The rate changes only after the measured load, and a last final read that is refused, stale or wrong still fails P1. No history passes that failed before.
-The old rate made the lab's own CPU overload look like a lost record. The refusals were real, though: the final reads no longer expose
-[peers that lack CPU time](overload.md#the-labs-final-reads), and that weakness is not fixed. The stalled run was not repeated.
+The rate changes only after the measured load, and the checker never changed. The old rule gave 16 peers on 2 cores 200 cells a second, at a tick of 10 ms. The change kept the
+run's tick and halved the cell rate. These runs of 16 peers separate the two. The final reads are those of the lab's test with every fault, pinned to 2 cores of a shared machine.
+
+| Tick (ms) | Cells a second | Cores used by almost idle peers | 34 final reads (s) |
+|---|---|---|---|
+| 10 | 200 | 2.3 | 191, 40, 16 |
+| 50 | 120 | 1.5 | 6.5, 4.5, 4.0 |
+| 50 | 200 | 1.5 | 3.2, 8.7, 3.4, 4.6, 26 |
+
+The old tick was wrong: its cover traffic alone needs more CPU time than the machine has. Halving the cell rate was not needed, so it is restored. No run had a violation.
+That [peers without CPU time](overload.md#the-labs-final-reads) stall remains a known issue, which the final reads do not test.
 
 ## The browser test
 

@@ -18,7 +18,7 @@ pub(super) fn check_record(operations: &[IndexedEntry], violations: &mut Vec<Vio
 
 fn check_proof(entry: &HistoryEntry) -> Option<ViolationKind> {
     let Action::Write { content_hash, outcome } = &entry.action else { return None };
-    let WriteResult::Saved { version, proof, configuration } = outcome else { return None };
+    let WriteResult::Saved { version, proof, configuration, .. } = outcome else { return None };
     let proposal = &proof.commit.proposal;
     let is_valid = proposal.version() == *version
         && proposal.size_class().is_some() == content_hash.is_some()

@@ -36,13 +36,13 @@ impl<'a> WriteIndex<'a> {
             let mut kind = ViolationKind::WriteVisibleTwice;
             match *outcome {
                 WriteResult::Saved { version, .. }
-                | WriteResult::Unknown { version: Some(version) } => {
+                | WriteResult::Unknown { version: Some(version), .. } => {
                     let duplicate = index.by_version.insert(version, (write, content_hash));
                     violations.extend(duplicate.map(|(other, _)| {
                         Violation::new(ViolationKind::DuplicateVersion, [other, write])
                     }));
                 }
-                WriteResult::Unknown { version: None } | WriteResult::Crashed => {
+                WriteResult::Unknown { version: None, .. } | WriteResult::Crashed => {
                     index.unversioned.entry(content_hash).or_default().push_back(write);
                 }
                 WriteResult::Conflict | WriteResult::Refused => {
@@ -149,18 +149,21 @@ fn check_real_time_order(
 fn check_replaced_versions(operations: &[IndexedEntry], violations: &mut Vec<Violation>) {
     let mut saved_writes = BTreeMap::new();
     for &write in operations {
-        if let Action::Write { outcome: WriteResult::Saved { version, proof, .. }, .. } =
-            &write.1.action
+        if let Action::Write {
+            outcome: WriteResult::Saved { version, proof, configuration, .. },
+            ..
+        } = &write.1.action
         {
-            saved_writes.insert(*version, (write, proof.commit.proposal.header.replaces));
+            let replaces = proof.commit.proposal.header.replaces;
+            saved_writes.insert(*version, (write, replaces, configuration.id.number));
         }
     }
     let deletions = Deletions::new(operations);
-    for ((&version, &(lower, _)), (higher_version, &(higher, replaces))) in
+    for ((&version, &(lower, ..)), (higher_version, &(higher, replaces, number))) in
         saved_writes.iter().zip(saved_writes.iter().skip(1))
     {
         if replaces < Some(version)
-            && !deletions.allows_recreation(version, higher.1, higher_version.generation())
+            && !deletions.allows_recreation(version, higher.1, higher_version.generation(), number)
         {
             violations.push(Violation::new(ViolationKind::LostUpdate, [lower, higher]));
         }

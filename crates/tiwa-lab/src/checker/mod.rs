@@ -132,7 +132,7 @@ fn get_observation(entry: &HistoryEntry) -> Option<Observation> {
         Action::Read { outcome: ReadResult::Found { version, content_hash }, .. } => {
             (Some(version), Some(content_hash))
         }
-        Action::Read { outcome: ReadResult::NotFound { version }, .. } => (version, None),
+        Action::Read { outcome: ReadResult::NotFound { version, .. }, .. } => (version, None),
         _ => return None,
     };
     Some(Observation { version, content_hash })

@@ -30,6 +30,13 @@ struct Release<'a> {
     recipient_ids: &'a [u64],
 }
 
+/// The creation of a record whose earlier versions and check-ins were reclaimed.
+struct Recreation {
+    start_us: u64,
+    /// The highest number that the creating configuration can have.
+    configuration_number: u64,
+}
+
 #[derive(Default)]
 struct RecordChecker<'a> {
     events: Vec<Event<'a>>,
@@ -72,7 +79,7 @@ impl<'a> RecordChecker<'a> {
     fn add_entry(&mut self, entry: IndexedEntry<'a>) {
         if let Action::Write {
             outcome:
-                WriteResult::Saved { version, .. } | WriteResult::Unknown { version: Some(version) },
+                WriteResult::Saved { version, .. } | WriteResult::Unknown { version: Some(version), .. },
             ..
         } = entry.1.action
         {
@@ -135,13 +142,17 @@ impl<'a> RecordChecker<'a> {
         let is_excluded = |entry: IndexedEntry| {
             firing.event.get_fired_envelope().is_some() || entry.1.end_us < firing.entry.1.start_us
         };
-        // An earlier check-in belongs to a record that was deleted and reclaimed.
-        let recreation_us = self.find_recreation_us(release).unwrap_or(0);
+        let recreation = self.find_recreation(release);
         let check_in = self.events.iter().find(|other| {
             let ReleaseEvent::CheckIn { proof: Some(proof) } = other.event else { return false };
             let deadline_ms = proof.check_in.time_ms.saturating_add(release.policy.interval_ms);
+            // A handoff drops the check-ins of a deleted record together with its marker.
+            let is_reclaimed = recreation.as_ref().is_some_and(|recreation| {
+                other.entry.1.end_us < recreation.start_us
+                    && proof.configuration.id.number < recreation.configuration_number
+            });
             is_excluded(other.entry)
-                && other.entry.1.end_us >= recreation_us
+                && !is_reclaimed
                 && (firing.time_ms < deadline_ms || firing.entry.1.end_us < other.entry.1.start_us)
         });
         if let Some(&Event { entry, .. }) = check_in {
@@ -162,14 +173,29 @@ impl<'a> RecordChecker<'a> {
         }
     }
 
-    /// Returns the start of the first write in the generation of `release`, if a deletion precedes it.
-    fn find_recreation_us(&self, release: Release) -> Option<u64> {
+    /// Returns the first write in the generation of `release`, if a reclaimed deletion precedes it.
+    fn find_recreation(&self, release: Release) -> Option<Recreation> {
         let (entry, writes) = (release.entry.1, &self.write_generations);
         let generation = writes.get(&(entry.start_us, entry.client_id))?;
         let (&(start_us, _), _) = writes.iter().find(|&(_, other)| other == generation)?;
         let first_version = Version::start_generation(*generation);
         let (&previous, _) = self.saved_writes.range(..first_version).next_back()?;
-        self.deletions.allows_recreation(previous, entry, *generation).then_some(start_us)
+        let mut configuration_number = generation + 1;
+        if let Some((version, (write, _))) = self.saved_writes.range(first_version..).next()
+            && version.generation() == *generation
+            && let Action::Write {
+                outcome: WriteResult::Saved { proof, configuration, .. }, ..
+            } = &write.1.action
+        {
+            // A write that replaces an earlier generation's version found the record unreclaimed.
+            if proof.commit.proposal.header.replaces.is_some_and(|it| it < first_version) {
+                return None;
+            }
+            configuration_number = configuration_number.min(configuration.id.number);
+        }
+        self.deletions
+            .allows_recreation(previous, entry, *generation, configuration_number)
+            .then_some(Recreation { start_us, configuration_number })
     }
 
     fn check_uniqueness(&mut self, firing: Event) {

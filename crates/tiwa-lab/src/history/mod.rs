@@ -70,6 +70,10 @@ pub enum WriteResult {
         proof: Box<SaveProof>,
         /// The committee that signed the receipts.
         configuration: Box<Configuration>,
+        /// The configuration in which the write started, if that is an earlier one. A handoff may
+        /// have carried its commit from there.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        first_configuration_number: Option<u64>,
     },
     /// The record has a newer version than the precondition allows. The write never takes effect.
     Conflict,
@@ -79,6 +83,9 @@ pub enum WriteResult {
     Unknown {
         /// The version of its commit, if the client knows it.
         version: Option<Version>,
+        /// The write was committed in no configuration with a lower number.
+        #[serde(default)]
+        configuration_number: u64,
     },
     /// The client crashed. The write may take effect, at any time after its start.
     Crashed,
@@ -97,8 +104,11 @@ pub enum ReadResult {
     },
     /// The record is deleted or was never written.
     NotFound {
-        /// The version of the delete, or `None` if the record was never written.
+        /// The version of the delete, or `None` if the record was never written or is reclaimed.
         version: Option<Version>,
+        /// The number of the shard's latest configuration that the client knew at the read's end.
+        #[serde(default)]
+        configuration_number: u64,
     },
     /// The read returned an error.
     Refused,
@@ -112,20 +122,28 @@ pub fn hash_content(content: &[u8]) -> Digest {
 }
 
 impl WriteResult {
-    /// Describes a write that `configuration` saved.
-    pub fn from_proof(proof: SaveProof, configuration: Configuration) -> Self {
+    /// Describes a write that started in `first_configuration_number`, and that `configuration` saved.
+    pub fn from_proof(
+        proof: SaveProof,
+        configuration: Configuration,
+        first_configuration_number: u64,
+    ) -> Self {
         Self::Saved {
+            first_configuration_number: Some(first_configuration_number)
+                .filter(|&number| number < configuration.id.number),
             version: proof.commit.proposal.version(),
             proof: Box::new(proof),
             configuration: Box::new(configuration),
         }
     }
 
-    /// Describes a write that ended with `error`.
-    pub fn from_error(error: &OperationError) -> Self {
+    /// Describes a write that started in configuration `configuration_number` and ended with `error`.
+    pub fn from_error(error: &OperationError, configuration_number: u64) -> Self {
         match *error {
             OperationError::Conflict(_) | OperationError::Reclaimed => Self::Conflict,
-            OperationError::OutcomeUnknown(version) => Self::Unknown { version: Some(version) },
+            OperationError::OutcomeUnknown(version) => {
+                Self::Unknown { version: Some(version), configuration_number }
+            }
             OperationError::Refused
             | OperationError::Unconfirmed(..)
             | OperationError::NoCapacity(_)

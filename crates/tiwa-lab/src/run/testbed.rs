@@ -17,7 +17,7 @@ use super::{RunOptions, disk_faults::copy_files};
 use crate::{emulator::Emulator, workload::Workload};
 
 /// The untimed cells a second on a link, for each core a peer. More would only take CPU time.
-const UNTIMED_CELL_RATE_PER_CORE: usize = 800;
+const UNTIMED_CELL_RATE_PER_CORE: usize = 1600;
 /// The cells a second at which the directory settles, for each content byte a second and peer.
 const CELL_RATE_PER_BYTE_RATE: f64 = 8.3e-4;
 

@@ -126,6 +126,7 @@ impl Users {
         let result =
             client.read(&keys, size_class.map_or(ReadHint::None, ReadHint::SizeClass)).await;
         let period = [start_time, self.origin.elapsed()];
+        let configuration_number = client.network().get_configuration(&keys.record_id()).id.number;
         let (outcome, content_bytes) = match &result {
             Ok(CompletedRead {
                 version: Some(version),
@@ -139,7 +140,9 @@ impl Users {
                 )
             }
             // Any other reply has no content, and the checker decides whether that is right.
-            Ok(read) => (ReadResult::NotFound { version: read.version }, None),
+            Ok(read) => {
+                (ReadResult::NotFound { version: read.version, configuration_number }, None)
+            }
             Err(_) => (ReadResult::Refused, None),
         };
         let faults = result.as_ref().map_or_else(get_error_faults, |read| &read.faults);
@@ -160,13 +163,20 @@ impl Users {
         let content_hash = plaintext.as_ref().map(|plaintext| hash_content(&plaintext.content));
         let precondition = Precondition::Overwrite(record.lock_cache().version);
         let content = plaintext.map(|plaintext| (plaintext, self.create_draft(record_index)));
+        let configuration_number = client.network().get_configuration(&keys.record_id()).id.number;
         let start_time = self.origin.elapsed();
         let result = client.write_with_release(&keys, content, precondition).await;
         self.log_written_release(record_index, start_time);
         let end_time = self.origin.elapsed();
         let outcome = match &result {
-            Ok(saved) => WriteResult::from_proof(saved.proof.clone(), saved.configuration.clone()),
-            Err(ClientError::Operation { error, .. }) => WriteResult::from_error(error),
+            Ok(saved) => WriteResult::from_proof(
+                saved.proof.clone(),
+                saved.configuration.clone(),
+                configuration_number,
+            ),
+            Err(ClientError::Operation { error, .. }) => {
+                WriteResult::from_error(error, configuration_number)
+            }
             Err(
                 ClientError::TooLarge(_) | ClientError::Token(_) | ClientError::GuardUnreachable(_),
             ) => WriteResult::Refused,
@@ -205,7 +215,8 @@ impl Users {
         let version =
             SavedVersion { record_index, configuration: configuration.id, save_time, holders };
         self.lock_log().saved_versions.push(version);
-        let outcome = WriteResult::from_proof(proof, configuration);
+        let configuration_number = configuration.id.number;
+        let outcome = WriteResult::from_proof(proof, configuration, configuration_number);
         let action = Action::Write { content_hash: Some(content_hash), outcome };
         self.log_operation(record, &keys, [Duration::ZERO, save_time], action, &[]);
         self.log_written_release(record_index, Duration::ZERO);

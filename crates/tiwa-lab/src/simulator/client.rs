@@ -71,6 +71,8 @@ pub(super) struct ClientOperation {
     has_result: bool,
     sent_commit: Option<Commit>,
     committed_version: Option<Version>,
+    /// The number of the configuration in which the operation started.
+    first_configuration_number: u64,
     /// The `peer_id` and `is_commit` of each circuit that has delivered a reply.
     answered_circuits: BTreeSet<(PeerId, bool)>,
     failed_requests: BTreeSet<RequestId>,
@@ -142,6 +144,7 @@ impl ClientOperation {
             has_result: false,
             sent_commit: None,
             committed_version: None,
+            first_configuration_number: record.configuration.id.number,
             answered_circuits: BTreeSet::new(),
             failed_requests: BTreeSet::new(),
         }
@@ -218,12 +221,15 @@ impl ClientOperation {
         is_progress_promised: bool,
     ) -> Option<(Action, bool)> {
         record.last_commit = self.sent_commit.take().or(record.last_commit.take());
-        let is_crashed = self.is_crashed();
+        let (is_crashed, configuration_number) =
+            (self.is_crashed(), self.first_configuration_number);
         let result = match &mut self.machine {
             _ if self.has_result => return None,
             StateMachine::Read { operation, is_final, cached_hash } => {
                 let outcome = match operation.poll_result() {
-                    Some(Ok(outcome)) => describe_read(outcome, *cached_hash, record),
+                    Some(Ok(outcome)) => {
+                        describe_read(outcome, operation.configuration(), *cached_hash, record)
+                    }
                     Some(Err(_)) => ReadResult::Refused,
                     None => is_crashed.then_some(ReadResult::Crashed)?,
                 };
@@ -238,10 +244,12 @@ impl ClientOperation {
                         .get_base_version()
                         .is_some_and(|base| record.known_versions.get(&base) == Some(&None));
                 let outcome = match result {
-                    Some(Ok(saved)) => {
-                        WriteResult::from_proof(saved.proof, operation.configuration().clone())
-                    }
-                    Some(Err(error)) => WriteResult::from_error(&error),
+                    Some(Ok(saved)) => WriteResult::from_proof(
+                        saved.proof,
+                        operation.configuration().clone(),
+                        configuration_number,
+                    ),
+                    Some(Err(error)) => WriteResult::from_error(&error, configuration_number),
                     None => is_crashed.then_some(WriteResult::Crashed)?,
                 };
                 let is_allowed = is_reclaimed
@@ -256,7 +264,7 @@ impl ClientOperation {
                 // The checker accepts an absent record only after a deletion of a known version.
                 let outcome = match (outcome, *content_hash, self.committed_version) {
                     (WriteResult::Crashed, None, version @ Some(_)) => {
-                        WriteResult::Unknown { version }
+                        WriteResult::Unknown { version, configuration_number }
                     }
                     (outcome, ..) => outcome,
                 };
@@ -297,6 +305,7 @@ pub(super) fn open_circuit(
 /// Converts `outcome`, and adds its version to those that `record`'s clients know.
 fn describe_read(
     ReadOutcome { version, value, .. }: ReadOutcome,
+    configuration: &Configuration,
     cached_hash: Option<Digest>,
     record: &mut SimulatedRecord,
 ) -> ReadResult {
@@ -306,7 +315,8 @@ fn describe_read(
         ReadValue::Found(plaintext) => Some(hash_content(&plaintext.content)),
     };
     record.known_versions.extend(version.map(|version| (version, content_hash)));
-    content_hash.map_or(ReadResult::NotFound { version }, |content_hash| ReadResult::Found {
+    let absence = ReadResult::NotFound { version, configuration_number: configuration.id.number };
+    content_hash.map_or(absence, |content_hash| ReadResult::Found {
         version: version.expect("a read that returns content has a version"),
         content_hash,
     })
@@ -317,8 +327,8 @@ fn record_write(outcome: &WriteResult, content_hash: Option<Digest>, record: &mu
     if let WriteResult::Saved { version, .. } = *outcome {
         record.activity.highest_saved = record.activity.highest_saved.max(Some(version));
     }
-    if let WriteResult::Saved { version, .. } | WriteResult::Unknown { version: Some(version) } =
-        *outcome
+    if let WriteResult::Saved { version, .. }
+    | WriteResult::Unknown { version: Some(version), .. } = *outcome
     {
         record.known_versions.insert(version, content_hash);
     }

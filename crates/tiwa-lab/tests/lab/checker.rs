@@ -6,7 +6,7 @@ use tiwa_lab::{
         ViolationKind::{self, *},
         check_history,
     },
-    history::{HistoryEntry, ReadResult, WriteResult},
+    history::{Action, HistoryEntry, ReadResult, WriteResult},
 };
 
 use crate::history_builder::*;
@@ -54,31 +54,58 @@ fn read_is_not_older_than_an_ended_write() {
 
 #[test]
 fn recreation_in_the_configuration_of_the_deletion_is_a_lost_update() {
-    let build_history = |configuration_number| {
+    let build_history = |deletion_number, creation_number| {
         [
             build_saved_write(0..1, A, 1),
-            build_saved_deletion(2..3, 2, configuration_number),
-            build_replacing_write(4..5, B, (2 << 32) + 1, 0),
+            build_saved_deletion(2..3, 2, deletion_number),
+            build_write_in_configuration(4..5, B, None, (2 << 32) + 1, 0, creation_number),
         ]
     };
-    assert_violations(&build_history(1), &[]);
-    assert_violations(&build_history(2), &[(LostUpdate, &[1, 2])]);
+    assert_violations(&build_history(1, 3), &[]);
+    for (deletion_number, creation_number) in [(2, 2), (2, 4), (1, 2)] {
+        let history = build_history(deletion_number, creation_number);
+        assert_violations(&history, &[(LostUpdate, &[1, 2])]);
+    }
+}
+
+#[test]
+fn absence_needs_two_handoffs_after_the_deletion() {
+    let unknown_deletion = build_write(2..3, None, build_unknown_result(2, 5));
+    let mut carried_deletion = build_saved_deletion(2..3, 2, 6);
+    if let Action::Write {
+        outcome: WriteResult::Saved { first_configuration_number, .. }, ..
+    } = &mut carried_deletion.action
+    {
+        *first_configuration_number = Some(5);
+    }
+    for (deletion, index) in
+        [(build_saved_deletion(2..3, 2, 5), 1), (carried_deletion, 1), (unknown_deletion, 0)]
+    {
+        let build_history = |read| [build_saved_write(0..1, A, 1), deletion.clone(), read];
+        assert_violations(&build_history(build_absent_read(4..5, 7)), &[]);
+        assert_violations(&build_history(build_absent_read(4..5, 6)), &[(StaleRead, &[index, 2])]);
+        for (configuration_number, expected_count) in [(7, 0), (6, 1)] {
+            let absence = ReadResult::NotFound { version: None, configuration_number };
+            let report = check_history(&build_history(build_final_read(4..5, absence)));
+            assert_eq!(report.lost_record_count, expected_count);
+        }
+    }
 }
 
 #[test]
 fn absence_counts_as_the_deletion_that_precedes_it() {
     let history = [
         build_saved_write(0..1, A, 1),
-        build_write(2..3, None, WriteResult::Unknown { version: build_version(2) }),
-        build_read(4..5, None, 0),
+        build_write(2..3, None, build_unknown_result(2, 0)),
+        build_absent_read(4..5, 2),
         build_read(6..7, A, 1),
     ];
     assert_violations(&history[..3], &[]);
     assert_violations(&history, &[(StaleRead, &[2, 3])]);
 
-    for outcome in [WriteResult::Crashed, WriteResult::Unknown { version: build_version(1) }] {
+    for outcome in [WriteResult::Crashed, build_unknown_result(1, 0)] {
         let deletion = build_write(0..1, None, outcome);
-        let history = [deletion, build_saved_write(2..3, A, 2), build_read(4..5, None, 0)];
+        let history = [deletion, build_saved_write(2..3, A, 2), build_absent_read(4..5, 2)];
         assert_violations(&history, &[(StaleRead, &[1, 2])]);
     }
 
@@ -86,7 +113,7 @@ fn absence_counts_as_the_deletion_that_precedes_it() {
         build_saved_write(0..1, A, 1),
         build_replacing_write(4..5, B, (2 << 32) + 1, 0),
         build_saved_write(2..3, None, 2),
-        build_read(6..7, None, 0),
+        build_absent_read(6..7, 4),
     ];
     assert_violations(&history[..2], &[(LostUpdate, &[0, 1])]);
     assert_violations(&history[..3], &[]);
@@ -95,7 +122,7 @@ fn absence_counts_as_the_deletion_that_precedes_it() {
 
 #[test]
 fn undecided_write_may_appear_late_but_not_disappear() {
-    for outcome in [WriteResult::Crashed, WriteResult::Unknown { version: build_version(1) }] {
+    for outcome in [WriteResult::Crashed, build_unknown_result(1, 0)] {
         let history = [
             build_write(0..1, A, outcome),
             build_read(2..3, None, 0),

@@ -78,9 +78,14 @@ pub fn build_draft(counter: u64) -> ReleaseDraft {
     draft
 }
 
-pub fn build_saved_check_in(time_ms: u64, receipt_count: usize) -> (SavedCheckIn, Configuration) {
-    let (check_in, configuration) =
+pub fn build_saved_check_in(
+    time_ms: u64,
+    receipt_count: usize,
+    configuration_number: u64,
+) -> (SavedCheckIn, Configuration) {
+    let (check_in, mut configuration) =
         (CheckIn::sign(&derive_keys().owner_key, time_ms), build_configuration());
+    configuration.id.number = configuration_number;
     let receipts = MemberIndex::ALL[..receipt_count]
         .iter()
         .map(|&index| (index, check_in.sign_receipt(configuration.id, &derive_identity_key(index))))
@@ -95,7 +100,7 @@ pub fn build_release_write(
     counter: u64,
     replaced_counter: u64,
 ) -> HistoryEntry {
-    build_write_in_configuration(time, content, draft, counter, replaced_counter, 0)
+    build_write_in_configuration(time, content, draft, counter, replaced_counter, counter >> 32)
 }
 
 pub fn build_saved_deletion(
@@ -106,7 +111,7 @@ pub fn build_saved_deletion(
     build_write_in_configuration(time, None, None, counter, counter - 1, configuration_number)
 }
 
-fn build_write_in_configuration(
+pub fn build_write_in_configuration(
     time: Interval,
     content: Option<&str>,
     draft: Option<&ReleaseDraft>,
@@ -135,12 +140,22 @@ fn build_write_in_configuration(
         .map(|&index| Receipt::sign(&proposal, index, &derive_identity_key(index)))
         .collect();
     let proof = SaveProof { commit: proposal.sign_commit(&derive_keys().owner_key), receipts };
-    build_write(time, content, WriteResult::from_proof(proof, configuration))
+    build_write(time, content, WriteResult::from_proof(proof, configuration, configuration_number))
 }
 
 pub fn build_read(time: Interval, content: Option<&str>, counter: u64) -> HistoryEntry {
     let outcome = build_read_result(content, counter);
     build_entry(time, Action::Read { is_final: false, outcome })
+}
+
+/// A read that finds no version in configuration `configuration_number`.
+pub fn build_absent_read(time: Interval, configuration_number: u64) -> HistoryEntry {
+    let outcome = ReadResult::NotFound { version: None, configuration_number };
+    build_entry(time, Action::Read { is_final: false, outcome })
+}
+
+pub fn build_unknown_result(counter: u64, configuration_number: u64) -> WriteResult {
+    WriteResult::Unknown { version: build_version(counter), configuration_number }
 }
 
 pub fn build_final_read(time: Interval, outcome: ReadResult) -> HistoryEntry {
@@ -149,9 +164,11 @@ pub fn build_final_read(time: Interval, outcome: ReadResult) -> HistoryEntry {
 
 pub fn build_read_result(content: Option<&str>, counter: u64) -> ReadResult {
     let version = build_version(counter);
-    content.map_or(ReadResult::NotFound { version }, |content| ReadResult::Found {
-        version: version.unwrap(),
-        content_hash: hash_content(content.as_bytes()),
+    content.map_or(ReadResult::NotFound { version, configuration_number: 0 }, |content| {
+        ReadResult::Found {
+            version: version.unwrap(),
+            content_hash: hash_content(content.as_bytes()),
+        }
     })
 }
 

@@ -45,7 +45,7 @@ fn build_certificate(time_s: u64, configuration_number: u64) -> HistoryEntry {
 }
 
 fn build_check_in(time_s: u64, receipt_count: usize) -> HistoryEntry {
-    let saved = build_saved_check_in(time_s * 1000, receipt_count);
+    let saved = build_saved_check_in(time_s * 1000, receipt_count, 0);
     build_event(time_s, ReleaseEvent::from_check_in(Some(saved)))
 }
 
@@ -96,10 +96,28 @@ fn earlier_check_in_counts_unless_the_record_is_created_again() {
 #[test]
 fn earlier_check_in_counts_if_the_deletion_cannot_have_been_reclaimed() {
     let counter = (2 << 32) + 3;
-    for (configuration_number, expected) in [(1, &[][..]), (2, &[FiredAfterCheckIn])] {
+    for (configuration_number, expected) in
+        [(0, &[][..]), (1, &[FiredAfterCheckIn]), (2, &[FiredAfterCheckIn])]
+    {
         let deletion = build_saved_deletion(2_000_000..3_000_000, 2, configuration_number);
         let (release, delivery) = (build_release(60, counter), build_delivery(160, counter));
         assert_kinds(&[&[deletion, build_check_in(50, 7)], &release, &delivery], expected);
+    }
+}
+
+#[test]
+fn earlier_check_in_counts_unless_a_handoff_has_dropped_it() {
+    let (counter, deletion) = ((2 << 32) + 3, build_saved_deletion(2_000_000..3_000_000, 2, 0));
+    for (check_in_number, replaced_counter, expected) in
+        [(1, 0, &[][..]), (2, 0, &[FiredAfterCheckIn]), (1, 2, &[FiredAfterCheckIn])]
+    {
+        let saved = build_saved_check_in(50_000, 7, check_in_number);
+        let check_in = build_event(50, ReleaseEvent::from_check_in(Some(saved)));
+        let (mut release, draft) = (build_release(60, counter), build_draft(counter));
+        let time = 60_000_000..60_000_000;
+        release[0] = build_release_write(time, Some("a"), Some(&draft), counter, replaced_counter);
+        let delivery = build_delivery(160, counter);
+        assert_kinds(&[&[deletion.clone(), check_in], &release, &delivery], expected);
     }
 }
 

@@ -38,7 +38,9 @@ fn fixed_seeds_pass_and_reach_every_outcome() {
         let history = run_passing_scenario(&Scenario::from_seed(seed)).history;
         outcomes.extend(history.iter().map(|entry| match entry.action {
             Action::Read { outcome: ReadResult::Found { .. }, .. } => "found",
-            Action::Read { outcome: ReadResult::NotFound { version: None }, .. } => "never written",
+            Action::Read { outcome: ReadResult::NotFound { version: None, .. }, .. } => {
+                "never written"
+            }
             Action::Read { outcome: ReadResult::NotFound { .. }, .. } => "deleted",
             Action::Read { outcome: ReadResult::Refused, .. } => "read refused",
             Action::Read { outcome: ReadResult::Crashed, .. } => "read crashed",

@@ -9,10 +9,7 @@ use tiwa_crypto::{
 };
 use tiwa_protocol::{
     placement::{Configuration, get_shard},
-    register::{
-        OperationError, Precondition, ReadHint, ReadOperation, ReadOutcome, ReadValue,
-        WriteOperation,
-    },
+    register::{Precondition, ReadHint, ReadOperation, ReadOutcome, ReadValue, WriteOperation},
     release::{CheckInOperation, ReleaseDraft},
     time::{MonotonicTime, NetworkClock},
 };
@@ -91,6 +88,7 @@ impl Cluster {
         let policy = content.as_ref().and_then(|(_, draft)| Some(draft.as_ref()?.policy));
         let ((keys, configuration, now), precondition) =
             (self.open_record(record_id), Precondition::Overwrite(None));
+        let first_configuration_number = configuration.id.number;
         let operation = WriteOperation::with_release(
             keys,
             configuration,
@@ -103,8 +101,10 @@ impl Cluster {
         self.start_release_operation(record_id, operation, move |cluster, completion| {
             let Completion { result, configuration, started_at } = completion;
             let outcome = result.map_or_else(
-                |error| WriteResult::from_error(&error),
-                |saved| WriteResult::from_proof(saved.proof, configuration),
+                |error| WriteResult::from_error(&error, first_configuration_number),
+                |saved| {
+                    WriteResult::from_proof(saved.proof, configuration, first_configuration_number)
+                },
             );
             let deadline_ms = &mut cluster.get_record(record_id).deadline_ms;
             match outcome {
@@ -178,12 +178,11 @@ impl Cluster {
             let (_, configuration, now) = self.open_record(record_id);
             let operation = ReadOperation::for_recipient(&grant, configuration, now, &mut self.rng);
             self.start_release_operation(record_id, operation, move |cluster, completion| {
-                let Completion { result, started_at, .. } = completion;
-                let event =
-                    ReleaseEvent::Collection { envelope_hash, is_collected: result.is_ok() };
+                let (started_at, is_collected) = (completion.started_at, completion.result.is_ok());
+                let event = ReleaseEvent::Collection { envelope_hash, is_collected };
                 cluster.log_event(record_id, started_at, event);
-                if result.is_ok() {
-                    cluster.log_action(record_id, started_at, describe_read(result, false));
+                if is_collected {
+                    cluster.log_action(record_id, started_at, describe_read(completion, false));
                 }
             });
         }
@@ -193,21 +192,18 @@ impl Cluster {
         let (keys, configuration, now) = self.open_record(record_id);
         let operation = ReadOperation::new(keys, configuration, ReadHint::None, now, &mut self.rng);
         self.start_release_operation(record_id, operation, move |cluster, completion| {
-            cluster.log_action(
-                record_id,
-                completion.started_at,
-                describe_read(completion.result, true),
-            );
+            cluster.log_action(record_id, completion.started_at, describe_read(completion, true));
         });
     }
 }
 
-fn describe_read(result: Result<ReadOutcome, OperationError>, is_final: bool) -> Action {
-    let outcome = match result {
+fn describe_read(completion: Completion<ReadOutcome>, is_final: bool) -> Action {
+    let configuration_number = completion.configuration.id.number;
+    let outcome = match completion.result {
         Ok(ReadOutcome { version: Some(version), value: ReadValue::Found(plaintext), .. }) => {
             ReadResult::Found { version, content_hash: hash_content(&plaintext.content) }
         }
-        Ok(outcome) => ReadResult::NotFound { version: outcome.version },
+        Ok(outcome) => ReadResult::NotFound { version: outcome.version, configuration_number },
         Err(_) => ReadResult::Refused,
     };
     Action::Read { is_final, outcome }

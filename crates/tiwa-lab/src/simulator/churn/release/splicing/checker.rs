@@ -6,16 +6,18 @@ use tiwa_crypto::{
     encoding::decode,
     envelope::Grant,
     hash::Digest,
+    keys::RecordId,
     secret::Secret,
     vss::{Commitments, MemberIndex, Polynomial, Share},
 };
 use tiwa_protocol::{
     directory::PeerId,
-    placement::{ConfigurationId, get_shard},
-    register::{MemoryStore, ReadOperation, ReadOutcome, ReadValue, RecordStore},
+    handoff::ShardHost,
+    placement::{ConfigurationId, ShardId, get_shard},
+    register::{MemoryStore, ReadOperation, ReadOutcome, ReadValue, RecordKey, RecordStore},
 };
 
-use super::knowledge::{Knowledge, METADATA_PREFIX, list_stored_versions};
+use super::knowledge::{Knowledge, METADATA_PREFIX, list_stored_versions, load_stored_state};
 use crate::{
     history::{Action, ReleaseEvent, hash_content},
     simulator::{Failure, churn::cluster::Cluster},
@@ -39,24 +41,72 @@ impl Cluster {
         });
     }
 
-    /// Whether `store` has nothing of `configuration` but its member index and records of the
-    /// faulty party, which can leave its own versions waiting for an absent dealer.
+    /// Whether `store` has of `configuration` only its member index and what the active members
+    /// need of the faulty party's records: the shares of a version that waits for an absent dealer,
+    /// or a fragment that one of them lacks. The index alone may stay only while a version waits.
     pub fn is_reduced_to_faulty_records(
         &self,
         store: &mut MemoryStore,
         configuration: ConfigurationId,
     ) -> bool {
-        let party = &self.releases.party;
         let (keys, _) = store.list_configuration(configuration);
-        let other_keys = keys.iter().filter(|key| !party.owner_keys.contains_key(&key.record_id));
-        let is_reduced = match Vec::from_iter(other_keys)[..] {
-            [key] => {
-                key.record_id.expose_bytes().starts_with(&METADATA_PREFIX)
-                    && matches!(store.get_record(key), Ok(Some(row)) if decode::<MemberIndex>(&row).is_ok())
-            }
-            _ => false,
+        let (faulty_keys, other_keys): (Vec<_>, Vec<_>) =
+            keys.into_iter().partition(|key| self.has_faulty_owner(&key.record_id));
+        let [index_key] = other_keys[..] else { return false };
+        let is_member_index = index_key.record_id.expose_bytes().starts_with(&METADATA_PREFIX)
+            && matches!(store.get_record(&index_key), Ok(Some(row)) if decode::<MemberIndex>(&row).is_ok());
+        let awaited_ids = self.list_awaited_records(configuration.shard);
+        let is_needed = |key: &RecordKey| {
+            awaited_ids.contains(&key.record_id)
+                || (self.is_fragment_missing(configuration.shard, key.record_id)
+                    && load_stored_state(store, key).is_some_and(|state| {
+                        state.versions.iter().all(|stored| stored.share.is_none())
+                    }))
         };
-        is_reduced && !party.members.is_empty()
+        is_member_index
+            && !(faulty_keys.is_empty() && awaited_ids.is_empty())
+            && faulty_keys.iter().all(is_needed)
+    }
+
+    /// Lists the faulty party's records of which an honest active member has a pending version,
+    /// while it waits for earlier members.
+    fn list_awaited_records(&self, shard: ShardId) -> BTreeSet<RecordId> {
+        let configuration = self.directory.get_configuration(shard).id;
+        let mut awaited_ids = BTreeSet::new();
+        for (host, store) in self.iter_honest_members(shard) {
+            let mut statuses = host.get_status().into_iter();
+            if statuses.any(|it| it.configuration == configuration && it.loss.awaits_members) {
+                let mut store = store.clone();
+                awaited_ids.extend(self.releases.party.owner_keys.keys().filter(|&&record_id| {
+                    load_stored_state(&mut store, &RecordKey { configuration, record_id })
+                        .is_some_and(|state| state.pending.is_some())
+                }));
+            }
+        }
+        awaited_ids
+    }
+
+    /// Whether an active member lacks a fragment of `record_id`.
+    fn is_fragment_missing(&self, shard: ShardId, record_id: RecordId) -> bool {
+        let seats = self.directory.get_configuration(shard).seats;
+        let mut hosts = seats.iter().flat_map(|seat| &self.peers[seat.peer_id.0 as usize].host);
+        hosts.any(|host| {
+            host.has_all_shares(shard, |_| true)
+                && !host.has_all_shares(shard, |other| *other != record_id)
+        })
+    }
+
+    fn iter_honest_members(
+        &self,
+        shard: ShardId,
+    ) -> impl Iterator<Item = (&ShardHost, &MemoryStore)> {
+        let seats = self.directory.get_configuration(shard).seats.into_iter();
+        seats.filter(|seat| !self.releases.party.members.contains(&seat.peer_id)).filter_map(
+            |seat| {
+                let peer = &self.peers[seat.peer_id.0 as usize];
+                Some((peer.host.as_ref()?, &peer.store))
+            },
+        )
     }
 
     /// Counts the shares in the record states of `peer_id`.

@@ -13,7 +13,9 @@ use tiwa_crypto::{
 };
 use tiwa_protocol::{
     handoff::Envelope,
-    register::{CarriedVersion, Commit, MemoryStore, Part, PieceKey, Proposal, RecordStore},
+    register::{
+        CarriedVersion, Commit, MemoryStore, Part, PieceKey, Proposal, RecordKey, RecordStore,
+    },
 };
 
 use super::dealings::Dealings;
@@ -36,6 +38,16 @@ pub(super) struct Knowledge {
     pub messages: Vec<Envelope>,
     /// By Merkle root, member index and stripe index.
     pieces: BTreeMap<(Digest, MemberIndex, u8), Piece>,
+}
+
+/// The start of the disk format of a record's state.
+#[derive(Deserialize)]
+pub(super) struct StoredState {
+    _format_index: u8,
+    pub versions: Vec<StoredVersion>,
+    _is_unconfirmed: bool,
+    /// A possibly saved version that a handoff could not reshare.
+    pub pending: Option<Commit>,
 }
 
 /// One version in the disk format of a record's state.
@@ -63,18 +75,21 @@ impl StoredVersion {
     }
 }
 
-pub(super) fn list_stored_versions(store: &mut MemoryStore) -> Vec<StoredVersion> {
-    let mut versions = Vec::new();
-    for key in store.list_records().expect("a memory store is readable") {
-        if !key.record_id.expose_bytes().starts_with(&METADATA_PREFIX)
-            && let Ok(Some(bytes)) = store.get_record(&key)
-        {
-            let (_format_index, stored): (u8, Vec<StoredVersion>) =
-                postcard::from_bytes(&bytes).expect("a record's state starts with its versions");
-            versions.extend(stored);
-        }
+/// Returns `None` if the row at `key` is absent, or is not a record's state.
+pub(super) fn load_stored_state(store: &mut MemoryStore, key: &RecordKey) -> Option<StoredState> {
+    if key.record_id.expose_bytes().starts_with(&METADATA_PREFIX) {
+        return None;
     }
-    versions
+    let bytes = store.get_record(key).ok()??;
+    Some(postcard::from_bytes(&bytes).expect("a record's state starts with its versions"))
+}
+
+pub(super) fn list_stored_versions(store: &mut MemoryStore) -> Vec<StoredVersion> {
+    let keys = store.list_records().expect("a memory store is readable");
+    keys.iter()
+        .filter_map(|key| load_stored_state(store, key))
+        .flat_map(|state| state.versions)
+        .collect()
 }
 
 impl Knowledge {

@@ -84,12 +84,12 @@ impl Cluster {
         }
     }
 
-    /// Commits a new record of 2 MiB on `holders` only.
+    /// Commits a new record of 2 MiB on `holders` only, and returns its keys.
     pub(super) fn commit_large_record(
         &mut self,
         configuration: &Configuration,
         holders: &[PeerId],
-    ) {
+    ) -> RecordKeys {
         let keys = SimulatedRecord::generate(&self.directory, &mut self.rng).keys;
         let plaintext = Plaintext { name: String::new(), content: vec![0; 2 << 20] };
         let counter = Version::start_generation(configuration.id.number).counter + 1;
@@ -111,6 +111,7 @@ impl Cluster {
                 self.call_member(configuration, member_index, |_| Request::Commit(request));
             }
         }
+        keys
     }
 
     /// Replays a known commit to every member, and requests its part with a key of the party.

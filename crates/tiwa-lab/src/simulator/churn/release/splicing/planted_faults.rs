@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use rand::SeedableRng;
-use tiwa_crypto::{encoding::encode, hash::Digest};
+use tiwa_crypto::{encoding::encode, hash::Digest, keys::RecordId, vss::MemberIndex};
 use tiwa_protocol::{
     handoff::{Envelope, Message},
     placement::{ConfigurationId, ShardId},
+    register::{RecordKey, RecordStore},
     release::{ReleaseMessage, RoundMessage},
 };
 
@@ -87,6 +88,54 @@ fn collection_of_other_content_is_reported() {
         cluster.finish_release_operations();
         assert_eq!(cluster.report.failures, expected);
         cluster.releases.party.collected_hashes.insert(grant.record_id, Digest::default());
+    }
+}
+
+/// The absent member could be the fifth dealer of a saved version, so the 4 shares must stay.
+#[test]
+fn retained_unconfirmed_record_passes_only_if_its_owner_is_faulty() {
+    let mut cluster = start_cluster(1, UNREACHED_DEADLINE_MS);
+    let (configuration, [holders @ .., _, _, _, _, absent]) =
+        (cluster.choose_configuration(), cluster.shuffle_members());
+    let keys = cluster.commit_large_record(&configuration, &holders);
+    cluster.releases.party.owner_keys.insert(keys.record_id(), keys);
+    cluster.get_peer(absent).host = None;
+    cluster.wait_for_handoff();
+    cluster.wait_for_erasure();
+    assert_eq!(cluster.report.failures, []);
+    assert!(cluster.get_peer(holders[0]).store.list_configurations().contains(&configuration.id));
+
+    cluster.releases.party.owner_keys.clear();
+    cluster.check_erasure(&cluster.directory.clone());
+    let expected = Failure::ExpectationNotMet("every earlier configuration is erased");
+    assert_eq!(cluster.report.failures, [expected]);
+}
+
+#[test]
+fn retained_confirmed_record_of_the_faulty_owner_or_a_sole_member_index_is_reported() {
+    for is_record_retained in [true, false] {
+        let mut cluster = start_cluster(1, UNREACHED_DEADLINE_MS);
+        cluster.send_faulty_write();
+        let configuration = cluster.choose_configuration().id;
+        let record_id = *cluster.releases.party.owner_keys.keys().next().unwrap();
+        let ([holder, ..], key) =
+            (cluster.shuffle_members(), RecordKey { configuration, record_id });
+        let row = cluster.get_peer(holder).store.get_record(&key).unwrap().unwrap();
+        cluster.get_peer(holder).restart_process();
+        cluster.wait_for_handoff();
+        cluster.wait_for_erasure();
+        assert_eq!(cluster.report.failures, []);
+
+        let store = &mut cluster.get_peer(holder).store;
+        let index_key = RecordKey { configuration, record_id: RecordId::from_bytes([0; 32]) };
+        store.put_record(&index_key, &encode(&MemberIndex::ALL[0]));
+        if is_record_retained {
+            store.put_record(&key, &row);
+        }
+        store.sync().unwrap();
+        cluster.check_erasure(&cluster.directory.clone());
+        let expected = Failure::ExpectationNotMet("every earlier configuration is erased");
+        assert_eq!(cluster.report.failures, [expected]);
     }
 }
 
