@@ -75,6 +75,31 @@ fn leave_refuses_while_the_disk_of_the_store_is_not_mounted() {
 }
 
 #[test]
+fn rejoin_refuses_while_the_disk_of_the_store_is_not_mounted() {
+    let network = TestNetwork::create();
+    let config_path = get_config_path(&network);
+    fs::write(config_path.with_extension("mount"), r#""/mnt/unmounted""#).unwrap();
+    let mut command = Command::new(EXECUTABLE);
+    let output = command.args(["--yes", "peer", "rejoin", "--config"]).arg(&config_path).output();
+    let error_text = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(error_text.contains("mount its disk"), "{error_text}");
+    assert!(!PeerConfig::load(&config_path).unwrap().get_directory_log_path().exists());
+}
+
+#[test]
+fn stop_voting_names_a_full_disk_if_the_running_peer_has_no_status() {
+    let network = TestNetwork::create();
+    let config_path = get_config_path(&network);
+    let lock = File::create(config_path.with_extension("status.lock")).unwrap();
+    lock.lock().unwrap();
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["--yes", "peer", "stop-voting", "--config"]).arg(&config_path);
+    let output = command.arg("--output").arg(config_path.with_file_name("report.toml")).output();
+    let error_text = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(error_text.contains("full"), "{error_text}");
+}
+
+#[test]
 fn peer_with_a_duplicate_identity_exits_with_a_code_that_is_not_restarted() {
     let exit_code = classify_error(&PeerError::Superseded.into()).exit_code;
     assert!(matches!(exit_code, 0 | 6), "the systemd unit restarts exit code {exit_code}");
