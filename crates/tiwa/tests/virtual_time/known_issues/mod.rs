@@ -2,6 +2,7 @@
 
 mod devices;
 mod guards;
+mod issuers;
 mod overload;
 mod privacy;
 mod removals;
