@@ -14,3 +14,6 @@ Counting it always was rejected: volunteers who return late after a power cut wo
 **Cost.** If 5 authorities outlive a crash of nearly all other peers of a large network, peers that nobody reports for 5 minutes distrust their stores. That already held for such a crash without an outage.
 
 **Still open.** An outage within 5 minutes after the snapshot hides it if 9 authorities have also restarted or been replaced since. The log then equals that after a crash of all peers.
+
+**A fault in the [running time](intact-disks-taken-for-old-copies.md)**, found by a model tester: it included a stall, which the log's time omits. A snapshot from 100 s into a stall was trusted 325 s after it, and 9 of 24 reads were stale.
+Outages are now subtracted. The test is `snapshot_from_a_stall_is_an_old_copy_5_minutes_after_it`.

@@ -35,7 +35,7 @@ If the log took over 5 minutes to notice the crash of 5 members, their shard cou
 |---|---|
 | The snapshot is under 5 minutes old, and no running member holds the update | A lower threshold would condemn intact disks after slow failure detection. No threshold is enough: let all 9 members crash at the time of the snapshot, and start later. Until failure detection could act, every peer has the same disk and receives the same messages as after the restore. That crash must confirm its records, so the restore does too. Only a witness of each write outside the committee would differ, and it would learn the shard and time of each write. The same holds for a restore of all peers that loses under 2 epochs |
 | The directory had an outage within 5 minutes after the snapshot, and 9 authorities have restarted since | The log [equals that after a crash of all peers](pause-hid-old-copies.md) |
-| The peer stops between its catch-up and the mark, or has left the list of former peers | The evidence is gone |
+| The peer crashes in the moment between its catch-up and [the mark](announcement-hid-old-copies.md), or has left the list of former peers | The evidence is gone |
 
 `restore_of_members_alone_causes_no_stale_read` and `rollback_that_nobody_can_prove_revives_no_release` restore snapshots that are seconds old, and are expected to fail.
 A restore of [only the stores](stores-rolled-back-alone.md) is detected at any age.

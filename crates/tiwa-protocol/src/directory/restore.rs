@@ -24,6 +24,13 @@ const MIN_RESTARTED_MEMBERS: usize = 5;
 const MAX_UNDETECTED_STOP_MS: u64 = 300_000;
 /// A peer's clock runs slow by less than one part in this many.
 const CLOCK_ERROR_DIVISOR: u64 = 100;
+/// Above the log time that one outage counts as.
+const MAX_OUTAGE_LOG_TIME_MS: u64 = 5_000;
+/// Authorities ignore the announcement of a peer that is further behind. The log makes more epochs
+/// in [`MAX_UNDETECTED_STOP_MS`].
+pub(super) const MAX_ANNOUNCEMENT_LAG_EPOCHS: u64 = 64;
+/// Well above the number of epochs for which an accepted announcement waits.
+const MAX_INCLUSION_DELAY_EPOCHS: u64 = 26;
 
 impl Directory {
     /// Whether the log counted a process as active long after the last time that its disk shows, so
@@ -41,7 +48,16 @@ impl Directory {
             PeerStatus::Active => self.log_time_ms(),
             _ => peer.status_changed_ms,
         };
-        let running_ms = running_until_ms.saturating_sub(stored.time_ms());
+        let outages = self.iter_outages().filter(|outage| outage.first_epoch > stored.epoch());
+        let running_ms = outages.fold(
+            running_until_ms.saturating_sub(stored.time_ms()),
+            |running_ms, outage| {
+                // The log time omits this part of the running time.
+                let end_ms = outage.end_ms.min(running_until_ms);
+                let stalled_ms = end_ms.saturating_sub(outage.start_ms);
+                running_ms.saturating_sub(stalled_ms.saturating_sub(MAX_OUTAGE_LOG_TIME_MS))
+            },
+        );
         let margin_ms =
             running_ms.saturating_add(running_ms / CLOCK_ERROR_DIVISOR + MAX_UNDETECTED_STOP_MS);
         // After a stop of all peers, this one may have had no running neighbour to report it.
@@ -53,6 +69,19 @@ impl Directory {
         (stored_id, stored_peer.incarnation) == (peer_id, peer.incarnation)
             && active_until_ms.saturating_sub(stored.log_time_ms()) > margin_ms
             && !may_be_unreported()
+    }
+
+    /// Whether a later incarnation of the peer has made a statement, for which it must have stored a
+    /// later epoch than `stored`. The caller's own process must be unannounced.
+    pub(super) fn has_later_incarnation(&self, stored: &Self, identity_key: &VerifyingKey) -> bool {
+        let peers = stored.find_peer(identity_key).zip(self.find_known_peer(identity_key));
+        let Some(((stored_id, stored_peer), (peer_id, peer))) = peers else { return false };
+        let max_epoch = stored.epoch() + MAX_ANNOUNCEMENT_LAG_EPOCHS + MAX_INCLUSION_DELAY_EPOCHS;
+        // An empty log shows nothing about the store.
+        stored.epoch() > 0
+            && stored_id == peer_id
+            && peer.incarnation > stored_peer.incarnation
+            && peer.statement_epoch > max_epoch
     }
 
     /// Whether every quorum of this epoch includes an authority with the incarnation that it had in

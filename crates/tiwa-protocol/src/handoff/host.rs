@@ -143,6 +143,13 @@ impl ShardHost {
         let listed = directory.find_peer(&identity_key);
         let previous =
             self.membership.as_ref().map(|&(_, peer_id, incarnation)| (peer_id, incarnation));
+        // The next process has an up-to-date log, so the mark cannot wait for an announcement.
+        if self.shared.is_outdated
+            && previous.is_none_or(|(_, incarnation)| incarnation == UNANNOUNCED_INCARNATION)
+            && let Err(error) = mark_outdated_configurations(store)
+        {
+            self.shared.store_error = Some(error);
+        }
         let previous_epoch = self.membership.as_ref().map(|(directory, ..)| directory.epoch());
         let identity =
             listed.map(|(peer_id, _)| peer_id).zip(incarnation).or(previous).or_else(|| {
@@ -194,12 +201,6 @@ impl ShardHost {
             }
             let has_rollback = context.shared.has_rejoined
                 || context.directory.iter_outages().any(|outage| outage.is_rollback);
-            if context.shared.is_outdated
-                && previous.is_none_or(|(_, incarnation)| incarnation == UNANNOUNCED_INCARNATION)
-            {
-                let result = mark_outdated_configurations(context.store).map_err(Into::into);
-                context.record_error(result);
-            }
             for shard in shards.values_mut() {
                 if has_rollback && incarnation != UNANNOUNCED_INCARNATION && previous != identity {
                     let result = shard.erase_foreign_configurations(context);

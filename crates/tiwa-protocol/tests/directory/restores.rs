@@ -1,9 +1,15 @@
 //! Authorities that are restored from a snapshot.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
-use tiwa_crypto::hash::Digest;
-use tiwa_protocol::directory::*;
+use tiwa_crypto::{hash::Digest, keys::RecordId};
+use tiwa_protocol::{
+    directory::*,
+    handoff::{DEFAULT_REPAIR_BYTES_PER_S, ShardHost},
+    placement::ShardId,
+    register::{MemoryStore, RecordKey, RecordStore},
+    time::MonotonicTime,
+};
 
 use crate::{
     client_sync::sync_client,
@@ -92,7 +98,7 @@ fn device_proves_a_rollback_of_a_branch_that_replaced_most_authorities() {
     for view in [online_view, sync_client(&lost, &first_view), sync_client(&lost, &fixture.genesis)]
     {
         let proof = restored.find_rollback_proof(&view).expect("the device has a proof");
-        assert_eq!(restored.validate_entry(&Entry::Rollback(proof.into())), Ok(()));
+        assert_eq!(restored.validate_entry(&proof.into()), Ok(()));
     }
 }
 
@@ -249,4 +255,56 @@ fn announcement_that_precedes_the_catch_up_does_not_hide_an_old_copy() {
     network.message_filter = |_, _| true;
     network.wait_until(30_000, Network::is_healthy);
     assert!(network.get_node(13).has_outdated_disk());
+}
+
+/// The next process has an up-to-date log, so it cannot notice the old copy again.
+#[test]
+fn old_copy_is_marked_before_the_peer_is_announced() {
+    let mut fixture = Fixture::new(13, 1);
+    let directory = Arc::new(fixture.announce_founders());
+    let configuration = directory.get_configuration(ShardId(0));
+    let identity_key = fixture.get_key(configuration.seats[0].peer_id).clone();
+    let mut host = ShardHost::new(identity_key, DEFAULT_REPAIR_BYTES_PER_S);
+    let mut store = MemoryStore::default();
+    let record_id = RecordId::from_bytes([1; 32]);
+    store.put_record(&RecordKey { configuration: configuration.id, record_id }, b"state");
+    store.sync().unwrap();
+    for (is_outdated, expected_row_count) in [(false, 1), (true, 2)] {
+        host.set_outdated(is_outdated);
+        let now = MonotonicTime::default();
+        host.handle_directory(&mut store, directory.clone(), None, now, &mut fixture.rng);
+        assert_eq!(store.list_records().unwrap().len(), expected_row_count);
+    }
+}
+
+#[test]
+fn restart_before_a_restore_does_not_hide_an_old_copy() {
+    let mut network = Network::start_peers(16, 1);
+    let [restored, crashed, emptied] = [13, 14, 15];
+    let snapshot = network.hosts[restored].records.clone();
+    network.run_for_ms(310_000);
+    // The second peer crashes before it stores the epoch that announces it.
+    let intact_records = network.hosts[crashed].records.clone();
+    for index in [restored, crashed, emptied] {
+        assert!(!is_disk_outdated(&mut network, index));
+        network.kill_host(index);
+    }
+    network.hosts[restored].records = snapshot;
+    network.hosts[crashed].records = intact_records;
+    network.hosts[emptied].records.clear();
+    let verdicts = [restored, crashed, emptied].map(|index| is_disk_outdated(&mut network, index));
+    assert_eq!(verdicts, [true, false, false]);
+}
+
+#[test]
+fn snapshot_from_a_stall_is_an_old_copy_5_minutes_after_it() {
+    let mut network = Network::start_peers(14, 1);
+    (0..5).for_each(|index| network.pause_host(index));
+    network.run_for_ms(100_000);
+    let snapshot = network.hosts[13].records.clone();
+    (0..5).for_each(|index| network.resume_host(index));
+    network.run_for_ms(325_000);
+    network.kill_host(13);
+    network.hosts[13].records = snapshot;
+    assert!(is_disk_outdated(&mut network, 13));
 }

@@ -9,7 +9,10 @@ use super::{
     skipped_epochs::attest_restores, voter::Voter,
 };
 use crate::{
-    directory::{Directory, Entry, PeerId, Statement, StatementKind, sync::Scope},
+    directory::{
+        Directory, Entry, PeerId, Statement, StatementKind, restore::MAX_ANNOUNCEMENT_LAG_EPOCHS,
+        sync::Scope,
+    },
     rate_limit::{RateLimit, TokenBucket},
 };
 
@@ -24,8 +27,6 @@ const EPOCH_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 const SENDER_LIMIT: RateLimit = RateLimit { bytes_per_s: 1 << 20, burst: Duration::from_secs(16) };
 const MIN_MESSAGE_COST_BYTES: usize = 512;
 const UNLISTED_BUCKET_COUNT: u8 = 8;
-/// Fewer epochs than the log makes before `has_outdated_disk` can hold.
-const MAX_ANNOUNCEMENT_LAG_EPOCHS: u64 = 64;
 
 /// Unlisted senders share a fixed number of rate limits.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -88,7 +89,7 @@ impl DirectoryNode {
             }
             (_, Message::Rollback(proof)) => {
                 // The sender repeats the proof, and needs no answer if it is invalid or included.
-                let _ = self.submitter.submit_entry(context, Entry::Rollback(proof));
+                let _ = self.submitter.submit_entry(context, proof.into());
             }
             (_, Message::Submit(entries))
                 if is_premature_announcement(&context.directory, envelope.epoch, &entries) =>
@@ -192,6 +193,8 @@ impl DirectoryNode {
         let running_until_ms = context.record_log.running_until_ms;
         context.record_log.is_outdated |=
             directory.has_outdated_disk(&context.directory, running_until_ms, &identity_key);
+        let has_later_incarnation =
+            directory.has_later_incarnation(&context.directory, &identity_key);
         let record = context.record_log.record_epoch(&context.directory, &directory, &update);
         context.next_epoch = directory.begin_epoch(0);
         context.directory = directory;
@@ -199,6 +202,7 @@ impl DirectoryNode {
         context.actions.push_back(DirectoryAction::DirectoryUpdated(context.directory.clone()));
         self.follower.handle_epoch(context, &update, self.reporter.get_neighbours());
         self.submitter.handle_epoch(context);
+        context.record_log.is_outdated |= has_later_incarnation && !self.submitter.was_announced();
         if self.submitter.was_announced() {
             let clock = self.epoch_clock.get_or_insert_default();
             clock.observe_time(context.directory.time_ms(), context.now);
