@@ -6,14 +6,18 @@ no owner, was handed off 13 s later and fired at once. Three of 6 waiting check-
 **Cause.** Only the cut-off members noticed the outage, and the handoff unseated exactly those. The others counted a member that
 answers over TCP as live.
 
-**Fix.** A member with a stated link outage is not live. That alone is too late: the statement comes after 12 s, the shard is sealed at once, and
+**Fix.** A member that has stated a link outage, and hears no guard, does not vote while under 7 members are live without such a statement. That covers long outages.
+A handoff comes too early for it: the statement comes after 12 s, the shard is sealed at once, and
 the first handoff can end before the third statement. Old members and newcomers therefore remember for 20 s which members each epoch showed
 as down. Three, of which one has a link outage, start the grace period. Replacing fewer delays deadlines by 8 s, so that further statements arrive first.
+
+**Failed attempt.** At first every member counted the statements. They last a minute, so a tester saw that short outages of single members in turn would delay a release without limit.
+Now the limit of 7 minutes of service applies, except at members that are still cut off. `stated_link_outages_of_members_that_hear_a_guard_delay_a_release_by_under_ten_minutes` covers that.
 
 **Tests.** `replacement_of_3_members_without_links_gives_a_grace_period_and_that_of_2_gives_none` and
 `long_link_outage_of_3_members_without_replacements_ends_with_a_grace_period`. Both fail without the fix.
 
 **Cost.** Those 8 s, and a grace period after 3 failures within 20 s that did not overlap. A shard that cannot replace 3 such members
-fires nothing until they retract their statements, which takes at least a minute.
+fires nothing until their links return. Its grace period starts when they retract their statements, which takes at least a minute.
 
 **Limit.** The 8 s do not follow the replacement of a silent member. If 2 others lost UDP 10 to 12 s before it, that outage gets no grace period.

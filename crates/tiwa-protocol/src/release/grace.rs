@@ -62,15 +62,21 @@ pub(super) struct OutageTracker {
 #[derive(Clone, Copy, Default)]
 struct Downtime(Duration);
 
-/// Whether the directory lists 7 of the seated incarnations as active, and without a link outage.
-pub(super) fn has_live_quorum(directory: &Directory, configuration: &Configuration) -> bool {
+/// Whether the directory lists 7 of the seated incarnations as active, and, if
+/// `counts_link_outages`, without a link outage.
+pub(super) fn has_live_quorum(
+    directory: &Directory,
+    configuration: &Configuration,
+    counts_link_outages: bool,
+) -> bool {
     let live_seats = configuration.seats.iter().filter(|seat| {
         // Genesis seats incarnation 1 of peers that have not yet announced it.
         directory.get_peer(seat.peer_id).is_some_and(|peer| {
             peer.status == PeerStatus::Active && peer.incarnation <= seat.incarnation
         })
     });
-    live_seats.filter(|seat| !directory.has_link_outage(seat.peer_id)).count() >= QUORUM
+    let is_cut_off = |peer_id| counts_link_outages && directory.has_link_outage(peer_id);
+    live_seats.filter(|seat| !is_cut_off(seat.peer_id)).count() >= QUORUM
 }
 
 pub(super) fn has_live_guard(directory: &Directory) -> bool {

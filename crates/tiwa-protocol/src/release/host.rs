@@ -10,8 +10,8 @@ use super::{
     delivery::Deliveries,
     feed::{FeedCache, FeedReply, FeedRequest},
     grace::{
-        DETECTION_DELAY, OutageTracker, Reachability, find_joint_restart_ms, has_live_guard,
-        has_live_quorum,
+        DETECTION_DELAY, OUTAGE_THRESHOLD, OutageTracker, Reachability, find_joint_restart_ms,
+        has_live_guard, has_live_quorum,
     },
     guard_heartbeats::GuardHeartbeats,
     link_outages::LinkOutageHistory,
@@ -82,7 +82,7 @@ impl ReleaseHost {
         self.abandonment_ms = abandonment_times.max().unwrap_or(0);
         if self.latest_epoch.is_none() {
             for shard in directory.iter_seated_shards(peer_id) {
-                if !has_live_quorum(directory, &directory.get_configuration(shard)) {
+                if !has_live_quorum(directory, &directory.get_configuration(shard), true) {
                     self.outages.insert(shard, OutageTracker::after_restart_in_outage());
                 }
             }
@@ -203,6 +203,10 @@ impl ReleaseHost {
         let is_cut_off = self.guard_heartbeats.is_cut_off(directory, peer_id, now);
         let is_query_due = is_cut_off && self.guard_heartbeats.take_due_query(now);
         let is_guard_outage = is_cut_off && !self.guard_heartbeats.has_recent_answer(now);
+        // A stated outage outlasts the real one by up to a minute. Only the members that are still
+        // cut off therefore wait without limit, which withholds the quorum while owners lack theirs.
+        let lacks_links = directory.has_link_outage(peer_id)
+            && self.guard_heartbeats.get_silence(now).is_none_or(|it| it >= OUTAGE_THRESHOLD);
         let backward_step_ms =
             std::mem::replace(&mut self.tick_time_ms, time_ms).saturating_sub(time_ms);
         let histories =
@@ -213,7 +217,7 @@ impl ReleaseHost {
             if is_query_due {
                 seat.position.broadcast_message(context.outbox, ReleaseMessage::GuardQuery);
             }
-            let has_quorum = has_live_quorum(directory, &seat.position.configuration);
+            let has_quorum = has_live_quorum(directory, &seat.position.configuration, lacks_links);
             // A handoff resolves split votes. It only delays a round that waits for an overload or
             // a partition to end.
             if is_backlogged || !has_quorum || !is_advancing {

@@ -223,3 +223,18 @@ fn long_link_outage_of_3_members_without_replacements_ends_with_a_grace_period()
         network.state_link_outages(&members[..3], false);
     });
 }
+
+#[test]
+fn stated_link_outages_of_members_that_hear_a_guard_delay_a_release_by_under_ten_minutes() {
+    let mut network = Network::start(9);
+    let draft = set_release(&mut network, 25);
+    let members = network.list_members();
+    network.state_link_outages(&members[..3], true);
+    while network.collect(&draft).is_err() {
+        assert!(network.get_time_ms() < draft.policy.first_deadline_ms + 500_000);
+        for member in members {
+            network.inject_batch(GUARD, member, network.get_configuration().id, Vec::new());
+        }
+        network.run_seconds(1);
+    }
+}
