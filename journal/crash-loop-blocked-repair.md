@@ -13,7 +13,9 @@ Each announcement changes the peer's incarnation, and so the target committee. T
 ## Fix
 
 A shard counts the restarts of each target member while a handoff is due. From the second, a coordinator proposes to skip that peer at once, and the peer's restarts delay no takeover.
-Dealers and signers still probe it themselves, so the rule gives a faulty coordinator nothing.
+Dealers and signers count the restarts themselves, and only the peer can sign an announcement, so the rule gives a faulty coordinator nothing.
+
+The first version still required an unanswered probe. A second model tester let the peer live 30 ms longer, and one answer then kept it seated.
 
 Keeping the coordinator's start time across restarts was rejected: the timeout would expire before any honest member had made its new offer.
 
@@ -23,4 +25,4 @@ Keeping the coordinator's start time across restarts was rejected: the timeout w
 
 ## Cost
 
-A healthy peer that restarts twice during one handoff delays it by up to 8 s. A looping peer that lives long enough to answer a probe is not skipped, and only the directory's limit on statements ends its restarts.
+A peer that restarts twice during one handoff is skipped for 10 minutes, even if it then runs well. A handoff skips at most 2 peers.

@@ -3,7 +3,7 @@
 //! Each skipped peer seats the next in rank, so 3 liars could skip 2 honest members and hold 5
 //! seats. They can also stall a handoff past any delay. Every dealer and signer therefore probes a
 //! skipped peer itself. A peer that answers probes is skipped once 5 members, so at least one honest
-//! coordinator, state that it did not sign their proposals.
+//! coordinator, state that it did not sign their proposals, or once the directory shows its crash loop.
 //!
 //! [`ALL_NEWCOMERS`] moves no seat from a member to another peer, so the same evidence against one
 //! newcomer is enough for it.
@@ -72,21 +72,20 @@ impl Shard {
 
     /// Lists the members of `target` that a coordinator skips without waiting for their offers.
     pub fn list_suspected_members(&self, target: &Configuration) -> Vec<MemberIndex> {
-        let is_suspected = |&index: &MemberIndex| {
-            let peer_id = target.get_seat(index).peer_id;
-            self.accusations.is_accused(peer_id) || self.is_in_crash_loop(peer_id)
-        };
+        let is_suspected = |&index: &MemberIndex| self.is_suspected(target.get_seat(index).peer_id);
         MemberIndex::ALL.into_iter().filter(is_suspected).collect()
     }
 
-    /// Each restart of such a peer would restart the timeout for its offer. One that has answered a
-    /// probe cannot be skipped.
-    fn is_in_crash_loop(&self, peer_id: PeerId) -> bool {
-        self.restart_counts.get(&peer_id).is_some_and(|&count| count >= CRASH_LOOP_RESTART_COUNT)
-            && !matches!(self.probes.get(&peer_id), Some(Probe::Answered))
+    fn is_suspected(&self, peer_id: PeerId) -> bool {
+        self.accusations.is_accused(peer_id) || self.is_in_crash_loop(peer_id)
     }
 
-    /// Fails unless each newly skipped, active peer is accused, or its probe has timed out.
+    /// Each restart of such a peer would restart the timeout for its offer, and it may answer probes.
+    fn is_in_crash_loop(&self, peer_id: PeerId) -> bool {
+        self.restart_counts.get(&peer_id).is_some_and(|&count| count >= CRASH_LOOP_RESTART_COUNT)
+    }
+
+    /// Fails unless each newly skipped, active peer is suspected, or its probe has timed out.
     /// Requests the missing evidence.
     pub fn verify_skipped_peers(
         &mut self,
@@ -121,9 +120,9 @@ impl Shard {
         ignore_unless(is_verified)
     }
 
-    /// Returns whether `peer_id` is accused or its probe has timed out. Starts a missing probe.
+    /// Returns whether `peer_id` is suspected or its probe has timed out. Starts a missing probe.
     fn probe_skipped_peer(&mut self, peer_id: PeerId, now: MonotonicTime) -> bool {
-        if self.accusations.is_accused(peer_id) {
+        if self.is_suspected(peer_id) {
             return true;
         }
         let probe = self.probes.entry(peer_id).or_insert(Probe::Unanswered {

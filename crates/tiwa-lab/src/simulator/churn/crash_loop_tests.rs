@@ -4,26 +4,34 @@ use std::time::Duration;
 
 use tiwa_protocol::placement::ShardId;
 
-use super::cluster::Cluster;
+use super::{adversary::Misbehavior, cluster::Cluster};
 
 #[test]
 fn shard_replaces_a_failed_member_while_another_is_in_a_crash_loop() {
     // The seeds give the member different ranks among the coordinators.
-    for seed in 1..=9 {
+    for (seed, answers_probes) in (1..=9).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut cluster = Cluster::start(seed, 1, 1);
         cluster.save_records();
         let [looping_member, failed_member, ..] = cluster.shuffle_members();
         cluster.get_peer(failed_member).host = None;
+        cluster.set_misbehavior(&[looping_member], Some(Misbehavior::AnswerOnlyProbes));
         for _ in 0..15 {
             cluster.get_peer(looping_member).restart_process();
             cluster.run_until(Duration::from_secs(2), |cluster| {
                 cluster.peers[looping_member.0 as usize].incarnation.is_some()
             });
-            cluster.get_peer(looping_member).host = None;
+            if !answers_probes {
+                cluster.get_peer(looping_member).host = None;
+            }
             cluster.run_for(Duration::from_millis(2500));
         }
         let configuration = cluster.directory.get_configuration(ShardId(0));
-        assert_eq!(configuration.find_member_index(failed_member), None, "seed {seed}");
+        assert_eq!(
+            configuration.find_member_index(failed_member),
+            None,
+            "{seed}, {answers_probes}"
+        );
+        cluster.set_misbehavior(&[looping_member], None);
         cluster.wait_for_repair();
         assert_eq!(cluster.report.failures, []);
     }
