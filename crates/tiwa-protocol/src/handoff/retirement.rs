@@ -134,12 +134,13 @@ impl Shard {
     pub fn advance_retirement(&mut self, context: &mut Context) -> StepResult {
         // No manifest that a former peer or a guard signed can still be activated. Before an
         // announcement, the directory may be older than the store.
-        if context.incarnation != UNANNOUNCED_INCARNATION
-            && context
-                .directory
-                .get_peer(context.peer_id)
-                .is_none_or(|peer| peer.role == Role::Guard)
-        {
+        let is_former_peer_or_guard =
+            context.directory.get_peer(context.peer_id).is_none_or(|peer| {
+                // A removed peer without seats is listed only while it is an authority.
+                let is_seatless = context.directory.get_seat_count(context.peer_id) == 0;
+                peer.role == Role::Guard || (peer.status == PeerStatus::Removed && is_seatless)
+            });
+        if context.incarnation != UNANNOUNCED_INCARNATION && is_former_peer_or_guard {
             while let Some(&number) = self.held.range(self.active.id.number..SALVAGE_NUMBER).next()
             {
                 self.erase_records(context, number, &BTreeSet::new())?;
