@@ -2,3 +2,4 @@
 
 mod faulty_members;
 mod handoffs;
+mod loss_rate;
