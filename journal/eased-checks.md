@@ -39,7 +39,7 @@ A history now has the configuration of each read that finds nothing, and the fir
 
 **A wrong guess.** The first version counted from the configuration that saved the deletion, and failed 10 seeds, among them 11 of `random-churn`. A write whose commit a handoff
 has carried gets its receipts in the next configuration, so its marker has already passed one handoff. The count therefore starts where the write started. For a write that spans a handoff
-but commits after it, that bound is too low by one.
+but commits after it, that bound is too low by one. Those 10 seeds now pass, as do 12 of every scenario, 520 of `spliced-fields`, and 300 each of four other scenarios.
 
 **Cost.** A history that an earlier `tiwa-lab` recorded has no such numbers, so its reads of reclaimed records are violations.
 
@@ -71,9 +71,10 @@ run's tick and halved the cell rate. These runs of 16 peers separate the two. Th
 |---|---|---|---|
 | 10 | 200 | 2.3 | 191, 40, 16 |
 | 50 | 120 | 1.5 | 6.5, 4.5, 4.0 |
-| 50 | 200 | 1.5 | 3.2, 8.7, 3.4, 4.6, 26 |
+| 50 | 200 | 1.5 | 3.2, 8.7, 3.4, 4.6, 26, 12, 18 |
 
 The old tick was wrong: its cover traffic alone needs more CPU time than the machine has. Halving the cell rate was not needed, so it is restored. No run had a violation.
+The last three of the third row had stalled reads, at load averages of 147 to 333. The other rows ran at 74 to 141.
 That [peers without CPU time](overload.md#the-labs-final-reads) stall remains a known issue, which the final reads do not test.
 
 ## The browser test
