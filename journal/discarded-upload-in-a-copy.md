@@ -11,6 +11,8 @@ Two copies of `TIWA_HOME` hold one upload. One discards chunks of it and is susp
 
 A read now tells whether a marker is permanent, so two devices that upload one name share a base. `rm` replaces that marker with a reclaimable one.
 
+A model tester found that an outage during the marker's write ended the upload. That write is now retried like a chunk's: `upload_retries_its_base_marker_through_an_outage`.
+
 **Rejected.**
 
 - A permanent marker for each `rm` of an upload, the first fix. It missed an ordinary `rm` after the name had got content.

@@ -41,14 +41,17 @@ impl Vault {
     /// an index that another device has taken wastes it. The claim reports any lasting failure.
     pub(super) async fn scan_catalog_before_claim(&self, name: &str, index: &Index) {
         let scan = async {
-            self.client.connect().await?;
             if self.network().directory().requires_tokens() {
                 self.verify_catalog_before_claim().await?;
                 self.scan_new_entries().await?;
             }
             Ok::<_, VaultError>(())
         };
-        if is_new_name(name, index) && index.iter_free_entries().next().is_none() {
+        // A proxy can take longer than `MAX_SCAN_DELAY` to connect.
+        if is_new_name(name, index)
+            && index.iter_free_entries().next().is_none()
+            && self.client.connect().await.is_ok()
+        {
             let _ = timeout(MAX_SCAN_DELAY, scan).await;
         }
     }

@@ -24,10 +24,10 @@ use super::{
         CHUNK_BYTES, ChunkSecret, MAX_TOTAL_BYTES, Root, STRUCTURED_PREFIX, locate_listing_copy,
     },
     source::{ConsistentReader, DirectoryReader, list_directory, run_blocking, stream_reader},
-    transfer::{ChunkJob, Transfer},
+    transfer::{ChunkJob, Transfer, TransferState},
     write::{Change, ContentKind},
 };
-use crate::{ReadHint, Secret};
+use crate::{ReadHint, Secret, Version};
 
 /// One run of an upload is assumed to send a chunk at most this often. More cost one extra attempt.
 const ATTEMPTS_PER_RUN: u64 = 1024;
@@ -271,18 +271,45 @@ impl Vault {
             let started_chunks = (file.ledger.chunks.values())
                 .filter(|(_, state)| matches!(state, ChunkState::Started(_) | ChunkState::Saved));
             self.check_token_balance(chunk_count.saturating_sub(started_chunks.count() as u64))?;
-            if !self.needs_base_marker(record_index, &latest).await? {
-                return Ok(upload_secret);
-            }
-            match self.write_permanent_marker(record_index, latest.version).await {
+            match self.save_base_marker(record_index, &latest, &report_state).await {
                 Err(error) if error.is_conflict() => {}
-                result => {
-                    let version = Some(result?.version);
+                Err(error) => return Err(error),
+                Ok(None) => return Ok(upload_secret),
+                Ok(version) => {
                     return Ok(file.ledger.begin_upload(&LatestVersion { version, ..latest }));
                 }
             }
         }
         Err(VaultError::Contention)
+    }
+
+    /// Writes a permanent marker over `latest` through an outage, and returns its version. Returns
+    /// `None` if `latest` needs none.
+    async fn save_base_marker(
+        &self,
+        record_index: u64,
+        latest: &LatestVersion,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<Option<Version>, VaultError> {
+        let mut outage = Outage::default();
+        loop {
+            let attempt = async {
+                if !self.needs_base_marker(record_index, latest).await? {
+                    return Ok::<_, VaultError>(None);
+                }
+                Ok(Some(self.write_permanent_marker(record_index, latest.version).await?.version))
+            };
+            let delay = match attempt.await {
+                Err(error) if !error.is_conflict() => outage.record_failure(error)?,
+                result => return result,
+            };
+            on_progress(Progress {
+                completed_bytes: 0,
+                total_bytes: None,
+                state: TransferState::Retrying,
+            });
+            tokio::time::sleep(delay).await;
+        }
     }
 
     /// Whether `latest` is an absence, or a marker that can become one. A marker must not replace an

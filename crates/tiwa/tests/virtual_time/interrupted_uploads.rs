@@ -1,5 +1,7 @@
 //! Uploads that are suspended or removed, and the requests of an owner without storage tokens.
 
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
 use tiwa_client::{
     Client, ClientError, ReadHint, ReadValue, RecordKeys, Secret,
     vault::{
@@ -114,6 +116,27 @@ fn start_of_an_upload_does_not_end_that_of_another_device() {
     });
 }
 
+#[test]
+fn upload_retries_its_base_marker_through_an_outage() {
+    run_scenario(12, 1, async |cluster| {
+        set_issuers(cluster, 1).await;
+        let address = SocketAddr::from(([198, 19, 2, 1], 1));
+        let dialer = Arc::new(cluster.network.create_dialer(address.ip()));
+        let vault = cluster.create_owner().1.with_dialer(dialer);
+        add_tokens(cluster, &vault, 3).await;
+        // The marker reserves the first token.
+        let has_reservation = || vault.get_token_balance().unwrap().available_count < 3;
+        let upload = save_directory(&vault, b"content", &|_| {});
+        let mut upload = poll_until(upload, has_reservation).await;
+        cluster.network.isolate_host(address);
+        // The timeouts of the issuer and of the write take 40 s.
+        let result = tokio::time::timeout(Duration::from_secs(50), &mut upload).await;
+        assert!(result.is_err(), "the upload ended during the outage: {result:?}");
+        let _listener = cluster.network.bind_listener(address);
+        upload.await.unwrap();
+    });
+}
+
 /// Returns an unfinished upload of `story` that has saved its chunk.
 async fn suspend_upload(
     device: &StoredDevice,
@@ -122,4 +145,21 @@ async fn suspend_upload(
     let record_index = derive_record_index(&identity.seed, "story");
     let has_chunk = || !state.load_ledger(record_index).unwrap().list_saved_chunks().is_empty();
     poll_until(save_directory(&device.vault, b"content", &|_| {}), has_chunk).await
+}
+
+#[test]
+fn removal_erases_the_catalog_entry_of_an_upload_that_spent_the_only_token() {
+    run_scenario(12, 1, async |cluster| {
+        let StoredDevice { vault, state_path } =
+            StoredDevice::create(cluster, &Secret::from_bytes([1; 32]));
+        let (state, _) = StateDirectory::open(&state_path, PASSPHRASE).unwrap();
+        let has_entry = || !state.load_index().unwrap().list_catalog_names().is_empty();
+        drop(poll_until(vault.put("story", vec![7; 65 << 10], PutMode::Create), has_entry).await);
+        set_issuers(cluster, 1).await;
+        add_tokens(cluster, &vault, 1).await;
+        save_directory(&vault, b"content", &|_| {}).await.unwrap_err();
+
+        let result = vault.remove("story").await;
+        assert!(!has_entry(), "{result:?}");
+    });
 }
