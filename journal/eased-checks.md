@@ -38,15 +38,14 @@ A history now has the configuration of each read that finds nothing, and the fir
 | An ignored check-in ended before such a creation and in an earlier configuration, and the creation replaced no version | `earlier_check_in_counts_if_the_deletion_cannot_have_been_reclaimed`, `earlier_check_in_counts_unless_a_handoff_has_dropped_it` |
 
 **A wrong guess.** The first version counted from the configuration that saved the deletion, and failed 10 seeds, among them 11 of `random-churn`. A write whose commit a handoff
-has carried gets its receipts in the next configuration, so its marker has already passed one handoff. The count therefore starts where the write started. For a write that spans a handoff
-but commits after it, that bound is too low by one. Those 10 seeds now pass, as do 12 of every scenario, 520 of `spliced-fields`, and 300 each of four other scenarios.
+has carried gets its receipts in the next configuration, so its marker has already passed one handoff. The count therefore starts where the write started. The simulator's record clients
+count from the first commit, which is exact. For its release clients and for real runs, the bound is too low if a handoff precedes that commit. Those 10 seeds now pass, as do 12 of every scenario, 520 of `spliced-fields`, and 300 each of four other scenarios.
 
 **Cost.** A history that an earlier `tiwa-lab` recorded has no such numbers, so its reads of reclaimed records are violations.
 
 ## The promise check
 
-The handoffs of 208 shards once took over 3 minutes on a busy machine, and the check moved to 16. That did not show that the check was wrong, so it has 208 again, with
-the same timeouts. Five runs with seed 1 and `--duration 30` were pinned to 2 cores of a machine whose load average was 95 to 315 on 32 cores. All passed, in 292 to 341 s,
+The handoffs of 208 shards once took over 3 minutes on a busy machine, and the check moved to 16. That did not show that the check was wrong, so it has 208 again. Five runs with seed 1 and `--duration 30` were pinned to 2 cores of a machine whose load average was 95 to 315 on 32 cores. All passed, in 292 to 341 s,
 and refused no command. One such run with 16 shards took 237 s. On a single contended core most commands were refused and the network did not become healthy.
 
 The check accepted refusals from its first commit, as P2 does. That hid breaches of P1, and each now has a rule and a planted history:
@@ -61,6 +60,12 @@ The check accepted refusals from its first commit, as P2 does. That hid breaches
 Refusals during a restart of every peer still pass, as do single ones. Four of the five runs had these rules.
 
 **Cost.** The regular run takes 1 to 2 minutes longer.
+
+**Still open,** by a second model's review:
+
+- `dca3645` also raised the load's timeout from 180 to 300 s, and gave check-ins more time before their deadlines. Both remain.
+- One successful `get` in one outage is enough for a run, and it may follow the repair.
+- An `unavailable` record passes if another device overwrites it within 30 s.
 
 ## The lab's final reads
 

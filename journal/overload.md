@@ -58,7 +58,7 @@ record got more writes than the 1.7 a second that one client saves in order.
 
 ## The lab's final reads
 
-On 2 cores, one test run stalled 274 of its 491 final reads, and failed P1 with a refused one. The lab had moved 16 peers to a 10 ms tick, which by the measured CPU cost needs more than 2 cores. It now keeps the tick, uses half the cell rate and fixes that rate.
+On 2 cores, one test run stalled 274 of its 491 final reads, and failed P1 with a refused one. The lab had moved 16 peers to a 10 ms tick, which by the measured CPU cost needs more than 2 cores. It now [keeps the tick](eased-checks.md#the-labs-final-reads), and fixes the rate.
 A model review found the checks as strict as before. This removes the probable trigger only: peers that lack CPU time still degrade badly.
 
 ## What an unsettled cluster waits for

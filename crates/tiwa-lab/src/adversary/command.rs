@@ -84,7 +84,7 @@ fn finish_evaluation(evaluation: Evaluation, report_path: &Path, prints_json: bo
     ensure!(
         report.failed_controls.is_empty(),
         "these analyses failed their controls, so their scores prove nothing: {}; a longer run \
-         gives them more to learn from",
+         gives them more to learn from, unless the peers lack CPU time, which blurs their timing",
         report.failed_controls.join(", ")
     );
     Ok(())

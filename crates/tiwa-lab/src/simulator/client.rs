@@ -206,6 +206,11 @@ impl ClientOperation {
             if let (Request::Commit(request), StateMachine::Write { .. }) =
                 (&message.request, &self.machine)
             {
+                // A deletion's marker exists from the configuration of the first commit.
+                if self.committed_version.is_none() {
+                    let configuration = request.authorization.proposal.configuration;
+                    self.first_configuration_number = configuration.number;
+                }
                 self.sent_commit = Some(request.authorization.clone());
                 self.committed_version = Some(request.authorization.proposal.version());
             }

@@ -7,11 +7,14 @@ use std::{
     cell::Cell,
     ffi::{c_uint, c_void},
     hash::{DefaultHasher, Hash, Hasher},
+    sync::atomic::{AtomicU64, Ordering},
 };
 
+static THREAD_COUNT: AtomicU64 = AtomicU64::new(0);
+
 thread_local! {
-    /// Each thread has its own position, so that the schedule of threads does not matter.
-    static POSITION: Cell<u64> = const { Cell::new(0) };
+    /// Each thread has its own position, so that no other thread's draws affect it.
+    static POSITION: Cell<u64> = Cell::new(THREAD_COUNT.fetch_add(1, Ordering::Relaxed) << 32);
 }
 
 /// Fills `buffer` with the thread's next `length` bytes.

@@ -1,7 +1,7 @@
 //! The real vault, client and peer in one thread, on in-memory streams and in virtual time.
 //!
 //! TLS, the overlay, consensus and SQLite are real. QUIC, threads and the command line are not
-//! covered, and the code under test draws its own random numbers, so a run does not replay.
+//! covered. `scripts/run-seeded-tests` seeds the random numbers that the code under test draws.
 
 mod address_exposure;
 mod avoided_members;
@@ -19,7 +19,9 @@ mod interrupted_uploads;
 mod interruption;
 mod known_issues;
 mod link_status;
+mod lost_catalog_end;
 mod lost_shards;
+mod moved_peers;
 mod network;
 mod new_names;
 mod operator_branch;

@@ -225,3 +225,21 @@ fn name_saved_after_a_rollback_without_an_outage_is_listed_on_other_devices() {
         assert_eq!(cluster.create_blank_device(&owner.seed).list_names().await.unwrap(), ["later"]);
     });
 }
+
+#[test]
+fn name_saved_after_a_detected_rollback_of_the_stores_is_listed_on_other_devices() {
+    run_scenario(12, 1, async |cluster| {
+        let (owner, vault) = cluster.create_owner();
+        let members = cluster.list_peers_with_role(Role::Storage);
+        cluster.take_snapshot();
+        save_text(&vault, "lost", "content").await;
+        let vault = cluster.reopen_device(&owner, vault).await;
+        crate::restore::restore_stores(cluster, &members).await;
+        sleep_s(30).await;
+        crate::lost_shards::abandon_all_shards(cluster).await;
+
+        save_text(&vault, "later", "content").await;
+        let names = cluster.create_blank_device(&owner.seed).list_names().await.unwrap();
+        assert!(names.iter().any(|name| name == "later"), "{names:?}");
+    });
+}
