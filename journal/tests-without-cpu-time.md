@@ -16,9 +16,9 @@ The test is unchanged: a simulated clock would remove the real timing that it ex
 
 ## `check_in_costs_the_same_with_more_names`
 
-Its three recorded failures were refusals, at a load of 45 to 90 on 2 cores, and none was in the comparison of bytes. The test that contains it also failed at a load of about 300 on 32 cores,
-when no guard answered in time. That points to the same cause, which is the [known overload](overload.md), but no experiment has isolated it.
+Its three recorded failures were refusals, at a load of 45 to 90 on 2 cores, and none was in the comparison of bytes.
+That points to the same cause, which is the [known overload](overload.md), but no experiment has isolated it.
 
 ## `stored_bytes_and_logs_reveal_nothing_and_planted_leaks_are_found`
 
-It fails if a file was last written during the owners' requests. At that load the requests lasted until the authorities wrote `min-time`, which they do every minute regardless of requests. It passed at a high priority.
+It fails if a file was last written during the owners' requests. At a load of about 300 on 32 cores, the requests lasted until the authorities wrote `min-time`, which they do every minute regardless of requests. It passed at a high priority.
