@@ -14,10 +14,11 @@ as down. Three, of which one has a link outage, start the grace period. Replacin
 **Failed attempt.** At first every member counted the statements. They last a minute, so a tester saw that short outages of single members in turn would delay a release without limit.
 Now the limit of 7 minutes of service applies, except at members that are still cut off. `stated_link_outages_of_members_that_hear_a_guard_delay_a_release_by_under_ten_minutes` covers that.
 
-**Tests.** `replacement_of_3_members_without_links_gives_a_grace_period_and_that_of_2_gives_none` and
-`long_link_outage_of_3_members_without_replacements_ends_with_a_grace_period`. Both fail without the fix.
+The 8 s at first followed only the replacement of a member without links. If 2 members lost UDP 10 to 12 s before that of a silent one, their statements came too late.
 
-**Cost.** Those 8 s, and a grace period after 3 failures within 20 s that did not overlap. A shard that cannot replace 3 such members
+**Tests.** `replacement_of_a_silent_member_beside_2_link_outages_gives_a_grace_period`,
+`replacement_of_3_members_without_links_gives_a_grace_period_and_that_of_2_gives_none` and
+`long_link_outage_of_3_members_without_replacements_ends_with_a_grace_period`. All fail without the fix.
+
+**Cost.** Those 8 s after each replacement of a failed member, and a grace period after 3 failures within 20 s that did not overlap. A shard that cannot replace 3 such members
 fires nothing until their links return. Its grace period starts when they retract their statements, which takes at least a minute.
-
-**Limit.** The 8 s do not follow the replacement of a silent member. If 2 others lost UDP 10 to 12 s before it, that outage gets no grace period.

@@ -50,17 +50,20 @@ impl LinkOutageHistory {
                 }
             }
             let Some(history) = self.0.get_mut(&shard) else { continue };
-            for member in members.into_iter().filter(|&id| directory.has_link_outage(id)) {
-                let delay = if history.down_at.len() > SHARE_COUNT - QUORUM {
-                    GRACE_PERIOD
-                } else if directory.get_configuration(shard).find_member_index(member).is_none() {
-                    // Further members may be about to state an outage that has overlapped.
-                    DETECTION_DELAY
-                } else {
-                    continue;
-                };
-                history.delay_end = history.delay_end.max(now + delay);
-            }
+            let has_link_outage = members.iter().any(|&id| directory.has_link_outage(id));
+            let active = directory.get_configuration(shard);
+            let is_replaced_while_down = |id: &PeerId| {
+                history.down_at.get(id) == Some(&now) && active.find_member_index(*id).is_none()
+            };
+            let delay = if has_link_outage && history.down_at.len() > SHARE_COUNT - QUORUM {
+                GRACE_PERIOD
+            } else if members.iter().any(is_replaced_while_down) {
+                // Further members may be about to state an outage that has overlapped.
+                DETECTION_DELAY
+            } else {
+                continue;
+            };
+            history.delay_end = history.delay_end.max(now + delay);
         }
     }
 

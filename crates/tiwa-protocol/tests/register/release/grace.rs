@@ -238,3 +238,24 @@ fn stated_link_outages_of_members_that_hear_a_guard_delay_a_release_by_under_ten
         network.run_seconds(1);
     }
 }
+
+#[test]
+fn replacement_of_a_silent_member_beside_2_link_outages_gives_a_grace_period() {
+    let mut network = Network::start_with_size(8, 20, 1);
+    let (draft, members) = (network.set_release("notes", 25), network.list_members());
+    let deadline_ms = draft.policy.first_deadline_ms;
+    network.run_until(deadline_ms - 12_000);
+    network.silence_peer(members[0]);
+    while network.list_members().contains(&members[0]) {
+        assert!(network.get_time_ms() < deadline_ms + 30_000);
+        network.run_seconds(1);
+    }
+    // Each statement comes 12 s after its outage began.
+    assert_eq!(network.get_time_ms(), deadline_ms - 1000);
+    network.run_seconds(2);
+    network.state_link_outages(&members[1..3], true);
+    network.run_seconds(60);
+    assert!(network.collect(&draft).is_err(), "the release fired within the grace period");
+    network.run_seconds(80);
+    network.assert_released(&draft, Some("notes"));
+}

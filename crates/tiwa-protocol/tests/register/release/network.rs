@@ -15,8 +15,8 @@ use tiwa_crypto::{
 };
 use tiwa_protocol::{
     directory::{
-        Directory, Entry, GroupDecision, GroupId, LinkRate, ParameterChange, PeerId, PeerKeys,
-        Statement, StatementKind, generate_local_network,
+        Attestation, Directory, Entry, Finding, GroupDecision, GroupId, LinkRate, ParameterChange,
+        PeerId, PeerKeys, Statement, StatementKind, Verdict, generate_local_network,
     },
     handoff::{self, DEFAULT_REPAIR_BYTES_PER_S, HostAction, Message, ShardHost},
     placement::{Configuration, ConfigurationId, get_shard},
@@ -156,6 +156,17 @@ impl Network {
                 (StatementKind::SetLinkOutage(has_outage), &self.peers[peer_id.0 as usize]);
             self.entries.push(Entry::Statement(Statement::sign(&self.directory, kind, &peer.key)));
         }
+    }
+
+    /// Pauses a peer, and makes the directory find it silent.
+    pub fn silence_peer(&mut self, peer_id: PeerId) {
+        self.paused_peers.insert(peer_id);
+        let finding = Finding::Silent(peer_id);
+        let attest = |&id: &PeerId| {
+            (id, Attestation::sign(&self.directory, finding, &self.peers[id.0 as usize].key))
+        };
+        let attestations = self.directory.get_authorities().members.keys().map(attest).collect();
+        self.entries.push(Entry::Verdict(Verdict { finding, attestations }));
     }
 
     pub fn abandon_configuration(&mut self, id: ConfigurationId) {
