@@ -176,6 +176,8 @@ pub enum Finding {
     Utilization(LinkRate, Utilization),
     /// The authorities' disks lacked the last epochs before the outage with this key.
     Restore(u32),
+    /// The same, counted from one epoch earlier. They may have decided the last one after the outage.
+    EarlierRestore(u32),
 }
 
 /// One authority's confirmation of a finding.

@@ -139,7 +139,9 @@ impl Directory {
 
     /// Returns the set of which a quorum must attest `finding`.
     pub(super) fn get_attesters(&self, finding: Finding) -> &AuthoritySet {
-        let outage = self.iter_outage_rows().find(|&(key, _)| finding == Finding::Restore(key));
+        let outage = self.iter_outage_rows().find(|&(key, _)| {
+            [Finding::Restore(key), Finding::EarlierRestore(key)].contains(&finding)
+        });
         outage.map_or(self.get_authorities(), |(_, outage)| &outage.authorities)
     }
 

@@ -342,7 +342,7 @@ impl Directory {
                 self.get_peer(id).ok_or(EntryError::Obsolete)?.status_changed_ms
             }
             Finding::Utilization(..) => self.get_parameters().link_rate_changed_ms,
-            Finding::Restore(_) => 0,
+            Finding::Restore(_) | Finding::EarlierRestore(_) => 0,
         };
         let expired_ms = self.header.log_time_ms.saturating_sub(MAX_ATTESTATION_AGE_MS);
         require(log_time_ms >= changed_ms.max(expired_ms), EntryError::Obsolete)?;
@@ -368,7 +368,9 @@ impl Directory {
                 change_status(peer_id, PeerStatus::Removed)
                     .filter(|_| self.is_member(peer_id, configuration) && self.may_demand_seals())
             }
-            Finding::Restore(outage_key) => self.evaluate_restore(outage_key),
+            Finding::Restore(outage_key) | Finding::EarlierRestore(outage_key) => {
+                self.evaluate_restore(outage_key)
+            }
             Finding::Slow(peer_id) => {
                 let mut peer = self.get_peer(peer_id).filter(|peer| peer.is_routable())?.clone();
                 peer.slow_until_ms = Some(log_time_ms + SLOW_PERIOD_MS);

@@ -48,6 +48,41 @@ fn second_restart_of_restored_authorities_does_not_hide_the_restore() {
 }
 
 #[test]
+fn restore_is_recorded_although_an_earlier_proposal_is_decided_after_it() {
+    let mut late_decision_count = 0;
+    for seed in 1..=6 {
+        let mut network = Network::start_peers(14, seed);
+        let snapshots = Vec::from_iter(network.hosts.iter().map(|host| host.records.clone()));
+        network.run_for_ms(15_000);
+        // No authority gets more than 8 precommits for the next proposal.
+        network.message_filter = |_, message| match message {
+            Message::Consensus(ConsensusMessage::Votes(votes)) => {
+                votes.iter().all(|vote| vote.ballot.kind == VoteKind::Prevote || vote.voter.0 >= 6)
+            }
+            _ => true,
+        };
+        network.run_for_ms(3_500);
+        let stalled = network.get_latest_epoch();
+        for (index, records) in snapshots.into_iter().enumerate().take(9) {
+            network.kill_host(index);
+            (network.hosts[index].is_faulty, network.hosts[index].records) = (true, records);
+        }
+        network.message_filter = |_, _| true;
+        network.run_for_ms(10_000);
+        for indexes in [0..4, 4..9] {
+            indexes.for_each(|index| network.start_host(index));
+            network.wait_until(30_000, |network| {
+                network.iter_nodes().all(|node| node.get_directory().epoch() >= stalled.epoch())
+            });
+        }
+        network.wait_until(40_000, has_recorded_rollback);
+        let outage_start_ms = network.get_latest_epoch().iter_outages().last().unwrap().start_ms;
+        late_decision_count += usize::from(outage_start_ms > stalled.time_ms());
+    }
+    assert!(late_decision_count > 0);
+}
+
+#[test]
 fn replaced_authority_attests_a_restore_after_the_others_have_restarted() {
     let mut network = Network::start_peers(16, 1);
     restore_hosts(&mut network, 0..9);

@@ -104,7 +104,7 @@ fn has_enough_reports(
             let reporting = iter_utilization_sample(directory).filter(|id| reporters.contains(id));
             reporting.count() * 2 > iter_utilization_sample(directory).count()
         }
-        Finding::Restore(_) => false,
+        Finding::Restore(_) | Finding::EarlierRestore(_) => false,
     }
 }
 
@@ -175,7 +175,7 @@ impl FailureDetector {
                 }
                 Finding::Slow(_) | Finding::Utilization(..) => 0,
                 // `attest_restores` sends these attestations.
-                Finding::Restore(_) => continue,
+                Finding::Restore(_) | Finding::EarlierRestore(_) => continue,
             };
             if investigation.probe_count < required_probe_count {
                 investigation.probe_count += 1;
@@ -212,6 +212,7 @@ impl FailureDetector {
         }
         for (outage_key, _) in directory.iter_recent_outages() {
             suspicions.entry(Finding::Restore(outage_key)).or_default();
+            suspicions.entry(Finding::EarlierRestore(outage_key)).or_default();
         }
         suspicions.retain(|&finding, _| context.next_epoch.evaluate_finding(finding).is_some());
         // Unannounced and slow peers may have no neighbour, so they are probed without a report.

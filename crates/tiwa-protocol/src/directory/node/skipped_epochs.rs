@@ -15,9 +15,11 @@ pub(super) struct SkippedEpochs {
     pub has_rejoined: bool,
 }
 
-/// Returns the epoch that each voter of the last epoch before `outage` had stored.
-fn get_base_epoch(outage: &LogOutage) -> u64 {
-    outage.first_epoch.saturating_sub(2)
+/// Returns the epochs that each voter of the last and of the second-last epoch before `outage` had
+/// stored. Each has its own finding, because different intact authorities may have skipped them.
+fn list_base_epochs(key: u32, outage: &LogOutage) -> [(Finding, u64); 2] {
+    [(Finding::Restore(key), 2), (Finding::EarlierRestore(key), 3)]
+        .map(|(finding, distance)| (finding, outage.first_epoch.saturating_sub(distance)))
 }
 
 impl SkippedEpochs {
@@ -34,8 +36,9 @@ impl SkippedEpochs {
             self.ranges.push(range);
         }
         self.ranges.retain(|range| {
-            range.end == next.epoch()
-                || next.iter_recent_outages().any(|(_, it)| range.contains(&get_base_epoch(it)))
+            let outages = next.iter_recent_outages();
+            let mut base_epochs = outages.flat_map(|(key, outage)| list_base_epochs(key, outage));
+            range.end + 1 >= next.epoch() || base_epochs.any(|(_, epoch)| range.contains(&epoch))
         });
     }
 }
@@ -44,15 +47,20 @@ impl SkippedEpochs {
 /// voted unless it was restored. The log may have replaced it since.
 pub(super) fn attest_restores(context: &mut Context) {
     let (directory, own_id) = (context.directory.clone(), context.get_own_peer_id());
+    let mut findings = Vec::new();
     for (key, outage) in directory.iter_recent_outages() {
         let ranges = &context.record_log.skipped_epochs.ranges;
-        if ranges.iter().any(|range| range.contains(&get_base_epoch(outage)))
-            && own_id.is_some_and(|id| outage.authorities.contains(id))
-        {
-            // A build without this finding drops the whole message that contains it.
-            let finding = Finding::Restore(key);
-            let attestation = Attestation::sign(&directory, finding, &context.identity_key);
-            context.send_to_authorities(Message::Attest(vec![(finding, attestation)]));
+        for (finding, base_epoch) in list_base_epochs(key, outage) {
+            if ranges.iter().any(|range| range.contains(&base_epoch))
+                && own_id.is_some_and(|id| outage.authorities.contains(id))
+            {
+                findings.push(finding);
+            }
         }
+    }
+    for finding in findings {
+        // A build without this finding drops the whole message that contains it.
+        let attestation = Attestation::sign(&directory, finding, &context.identity_key);
+        context.send_to_authorities(Message::Attest(vec![(finding, attestation)]));
     }
 }
