@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use tiwa_crypto::{onion::OnionSecretKey, signature::VerifyingKey};
 use tiwa_protocol::{
     directory::{Directory, Membership, PeerId, PeerInfo, Role},
-    overlay::{AssignedLink, compute_assigned_links},
+    overlay::{AssignedLink, Topology, compute_assigned_links},
 };
 
 /// The latest directory, and what follows from it for this peer.
@@ -13,6 +13,7 @@ use tiwa_protocol::{
 pub struct PeerView {
     identity_key: VerifyingKey,
     pub directory: Arc<Directory>,
+    pub topology: Arc<Topology>,
     pub membership: Membership,
     /// Whether the process has long waited for an epoch that announces it, and has seen no fork.
     pub is_announcement_overdue: bool,
@@ -29,6 +30,7 @@ impl PeerView {
     pub fn from_genesis(directory: Arc<Directory>, identity_key: VerifyingKey) -> Self {
         Self {
             identity_key,
+            topology: Arc::new(Topology::new(&directory)),
             directory,
             membership: Membership::Announcing,
             is_announcement_overdue: false,
@@ -51,6 +53,7 @@ impl PeerView {
         (self.directory, self.membership) = (directory, membership);
         self.is_announcement_overdue = is_announcement_overdue;
         if has_changed {
+            self.topology = Arc::new(Topology::new(&self.directory));
             let links = self
                 .get_serving_peer_id()
                 .map(|peer_id| compute_assigned_links(&self.directory, peer_id));

@@ -8,7 +8,7 @@ use tiwa_crypto::{
 };
 
 use crate::{
-    directory::{Directory, PeerId, PeerInfo, Role},
+    directory::{Directory, LinkRate, PeerId, PeerInfo, Role},
     link::LinkPurpose,
     placement::{compute_score, rank_peers},
 };
@@ -45,8 +45,7 @@ impl Topology {
             }
         }
         let neighbors = rows.into_iter().collect();
-        let unroutable =
-            directory.iter_peers_with_role(Role::Storage).filter(|(_, peer)| !peer.is_routable());
+        let unroutable = directory.iter_relays().filter(|(_, peer)| !peer.is_routable());
         Self { neighbors, unroutable_peers: unroutable.map(|(peer_id, _)| peer_id).collect() }
     }
 
@@ -63,6 +62,19 @@ impl Topology {
     /// Whether a circuit may pass through the storage peer `peer_id`.
     pub fn is_routable(&self, peer_id: PeerId) -> bool {
         !self.unroutable_peers.contains(&peer_id)
+    }
+
+    /// Returns the cells a second, of requests and replies together, that the network carries between
+    /// entry relays and members when the links are full at `level`.
+    pub fn compute_capacity(&self, level: LinkRate) -> u64 {
+        let links_per_path = if self.peer_count() > 256 { 4 } else { 3 };
+        (self.peer_count() * LINK_COUNT) as u64 * u64::from(level.cells_per_s()) / links_per_path
+    }
+
+    /// Returns the rate at which the owner of the padded `link` sends on it at `level`. It has the
+    /// tick of `level`.
+    pub fn compute_send_rate(&self, _link: AssignedLink, level: LinkRate) -> LinkRate {
+        level
     }
 
     /// Iterates over the storage peers.
@@ -135,7 +147,7 @@ fn derive_entry_key(guard: &PeerInfo) -> u64 {
 }
 
 fn list_storage_seeds(directory: &Directory) -> Vec<(PeerId, u64)> {
-    let peers = directory.iter_peers_with_role(Role::Storage);
+    let peers = directory.iter_relays();
     peers.map(|(peer_id, peer)| (peer_id, peer.placement_seed.to_u64())).collect()
 }
 
