@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use tiwa_protocol::{
-    link::{LinkId, LinkPurpose},
-    overlay::{AssignedLink, CircuitHandle, FailureReason, Guard, Relay},
+    directory::Directory,
+    link::LinkId,
+    overlay::{CircuitHandle, FailureReason, Guard, Relay},
     register::IncomingRequest,
     time::MonotonicTime,
 };
@@ -16,7 +17,7 @@ use crate::{
     issuer_driver::IssuerQueue,
     link_outage::{LinkOutageDetector, LinkState},
     overlay_links::{LinkEvent, OverlayLinks, Remote},
-    ticker::Ticker,
+    ticker::batch_input,
 };
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(400);
@@ -33,17 +34,21 @@ pub async fn run_overlay(
     let mut guard = Guard::new(view.borrow().directory.clone());
     let mut relay = Relay::new(link_rate);
     relay.set_observer(context.circuit_observer);
-    let mut ticker = Ticker::start(link_rate);
     let mut maintenance_at = clock.now();
     let (mut outage_detector, mut stated_outage) = (LinkOutageDetector::default(), None);
     let mut outage_check_at = clock.now();
+    let mut tick_at = clock.now();
     loop {
         tokio::select! {
             biased;
-            () = ticker.wait_for_tick(!guard.has_entry_link()) => {
+            () = clock.sleep_until(Some(tick_at)) => {
                 let get_repeat_count = |link_id| links.get_repeat_count(link_id);
                 for output in relay.handle_tick(clock.now(), get_repeat_count, &mut rand::rng()) {
                     links.send_relay_output(output);
+                }
+                tick_at = relay.get_next_tick_time();
+                if !guard.has_entry_link() {
+                    batch_input(tick_at.duration_since(clock.now()));
                 }
                 guard.handle_tick(clock.now(), &mut rand::rng());
                 guard.send_cover_circuits(clock.now(), &mut rand::rng());
@@ -55,7 +60,11 @@ pub async fn run_overlay(
                 if view.directory.link_rate() != link_rate {
                     link_rate = view.directory.link_rate();
                     relay.set_link_rate(link_rate);
-                    ticker = Ticker::start(link_rate);
+                }
+                for (link_id, link) in links.iter_peer_links() {
+                    if let Some(padding) = link.assignment.describe_padding(&view.directory) {
+                        relay.set_padded_link(link_id, padding);
+                    }
                 }
                 relay.set_onion_keys(&view.onion_keys);
                 guard.handle_directory(view.directory);
@@ -63,7 +72,7 @@ pub async fn run_overlay(
             }
             Some((handle, message)) = replies.recv() => relay.send_reply(handle, &message),
             (link_id, event) = links.receive_event() => {
-                handle_link_event(&mut relay, &mut guard, link_id, event, clock.now());
+                handle_link_event(&mut relay, &mut guard, link_id, event, &view.borrow().directory, clock.now());
             }
         }
         for (link_id, message) in guard.poll_messages() {
@@ -111,7 +120,7 @@ pub async fn run_overlay(
             context.status.update_status(|status| status.is_connected = is_connected);
             let received_times = links
                 .iter_peer_links()
-                .map(|link| (link.assignment.remote_id, link.last_received_at))
+                .map(|(_, link)| (link.assignment.remote_id, link.last_received_at))
                 .collect();
             // The next report replaces one that a full queue drops.
             let _ = context
@@ -130,17 +139,17 @@ fn handle_link_event(
     guard: &mut Guard,
     link_id: LinkId,
     event: LinkEvent,
+    directory: &Directory,
     now: MonotonicTime,
 ) {
     match event {
         LinkEvent::Opened(Remote::Client(source_id)) => guard.add_client_link(link_id, source_id),
-        LinkEvent::Opened(Remote::Peer(AssignedLink { remote_id, purpose, is_outgoing })) => {
-            match purpose {
-                LinkPurpose::Ring { .. } => relay.add_ring_link(link_id, remote_id),
-                _ if is_outgoing => guard.add_entry_link(link_id, remote_id),
-                _ => relay.add_guard_link(link_id),
-            }
-        }
+        LinkEvent::Opened(Remote::Peer(link)) => match link.describe_padding(directory) {
+            Some(padding) => relay.set_padded_link(link_id, padding),
+            None if link.purpose.is_padded() => {}
+            None if link.is_outgoing => guard.add_entry_link(link_id, link.remote_id),
+            None => relay.add_guard_link(link_id),
+        },
         LinkEvent::Message(message) if relay.has_link(link_id) => {
             relay.handle_message(link_id, &message, now, &mut rand::rng())
         }

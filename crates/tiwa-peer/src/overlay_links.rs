@@ -30,7 +30,7 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
 /// How long a link stays open after the directory stops assigning it.
 const LINGER_DURATION: Duration = Duration::from_secs(60);
 
-const RING_LINK: LinkOptions = LinkOptions {
+const PADDED_LINK: LinkOptions = LinkOptions {
     max_message_bytes: MAX_FRAME_BYTES,
     max_queued_bytes: 1 << 20,
     silence_timeout: Duration::from_secs(2),
@@ -40,7 +40,7 @@ const ENTRY_LINK: LinkOptions = LinkOptions {
     max_message_bytes: MAX_ACCESS_MESSAGE_BYTES,
     max_queued_bytes: 8 << 20,
     heartbeat_interval: Some(Duration::from_millis(250)),
-    ..RING_LINK
+    ..PADDED_LINK
 };
 const CLIENT_LINK: LinkOptions = LinkOptions {
     max_message_bytes: MAX_ACCESS_MESSAGE_BYTES,
@@ -76,7 +76,7 @@ pub struct PeerLink {
     pub assignment: AssignedLink,
     pub last_received_at: MonotonicTime,
     last_assigned_at: MonotonicTime,
-    /// Present for a ring link.
+    /// Present for a padded link.
     codec: Option<(FrameEncoder, FrameDecoder)>,
 }
 
@@ -146,8 +146,8 @@ impl OverlayLinks {
         self.senders.retain(|link_id, _| self.peer_links.contains_key(link_id));
     }
 
-    pub fn iter_peer_links(&self) -> impl Iterator<Item = &PeerLink> {
-        self.peer_links.values()
+    pub fn iter_peer_links(&self) -> impl Iterator<Item = (LinkId, &PeerLink)> {
+        self.peer_links.iter().map(|(&link_id, link)| (link_id, link))
     }
 
     /// Returns the next event of any link. Cancelling the future loses no event.
@@ -176,14 +176,13 @@ impl OverlayLinks {
                     {
                         self.senders.remove(&earlier_id);
                     }
-                    let is_ring = matches!(assignment.purpose, LinkPurpose::Ring { .. });
                     self.peer_links.insert(
                         link_id,
                         PeerLink {
                             assignment,
                             last_received_at: now,
                             last_assigned_at: now,
-                            codec: is_ring.then(Default::default),
+                            codec: assignment.purpose.is_padded().then(Default::default),
                         },
                     );
                 }
@@ -199,7 +198,7 @@ impl OverlayLinks {
         (link_id, event)
     }
 
-    /// Returns the dummies that a ring link needs for repeats, or `None` if it cannot send a frame.
+    /// Returns the dummies that a padded link needs for repeats, or `None` if it cannot send a frame.
     pub fn get_repeat_count(&self, link_id: LinkId) -> Option<usize> {
         self.senders.get(&link_id).filter(|sender| !sender.is_blocked())?;
         Some(self.peer_links.get(&link_id)?.codec.as_ref()?.0.get_short_repeat_count())
@@ -274,7 +273,7 @@ impl LinkSpawner {
 
     async fn run_link(&self, connection: Connection, remote: Remote) -> TransportError {
         let options = match connection.purpose {
-            LinkPurpose::Ring { .. } => RING_LINK,
+            purpose if purpose.is_padded() => PADDED_LINK,
             LinkPurpose::Entry => ENTRY_LINK,
             _ => CLIENT_LINK,
         };

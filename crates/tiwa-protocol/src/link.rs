@@ -39,6 +39,13 @@ pub enum LinkPurpose {
     Feed,
 }
 
+impl LinkPurpose {
+    /// Whether the link carries frames at a constant rate.
+    pub fn is_padded(self) -> bool {
+        matches!(self, Self::Ring { .. })
+    }
+}
+
 /// A class of direct messages. Each has its own connection, so none waits behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum DirectChannel {

@@ -304,7 +304,7 @@ impl Acceptor {
 
 /// QUIC links reorder messages and buffer one on each stream, which only these purposes allow for.
 fn uses_quic(purpose: LinkPurpose) -> bool {
-    matches!(purpose, LinkPurpose::Ring { .. } | LinkPurpose::Entry)
+    purpose.is_padded() || purpose == LinkPurpose::Entry
 }
 
 fn check_transport(purpose: LinkPurpose, is_quic: bool) -> Result<LinkPurpose, TransportError> {

@@ -125,9 +125,8 @@ impl LinkMeter {
         let source_throttle = SOURCE_THROTTLE.try_with(Arc::clone).ok();
         let priority = match purpose {
             _ if source_throttle.is_some() => Priority::Bulk,
-            LinkPurpose::Ring { .. } | LinkPurpose::Direct(DirectChannel::Directory) => {
-                Priority::Control
-            }
+            _ if purpose.is_padded() => Priority::Control,
+            LinkPurpose::Direct(DirectChannel::Directory) => Priority::Control,
             LinkPurpose::Entry | LinkPurpose::Direct(DirectChannel::Handoff) => Priority::Entry,
             _ => Priority::Bulk,
         };

@@ -71,9 +71,12 @@ fn create_relay(peer_id: PeerId) -> Relay {
     let mut relay = Relay::new(FIXTURE.genesis.link_rate());
     relay.set_onion_keys(std::slice::from_ref(FIXTURE.get_onion_key(peer_id)));
     relay.add_guard_link(get_link_id(GUARD_ID));
-    iter_peer_ids()
-        .skip(1)
-        .for_each(|neighbor| relay.add_ring_link(get_link_id(neighbor), neighbor));
+    iter_peer_ids().skip(1).for_each(|neighbor| {
+        relay.set_padded_link(
+            get_link_id(neighbor),
+            PaddedLink::symmetric(neighbor, FIXTURE.genesis.link_rate()),
+        )
+    });
     relay
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::PaddedLink;
 use crate::{
     directory::{LinkRate, PeerId, Utilization},
     link::LinkId,
@@ -39,7 +40,7 @@ pub struct LinkReport {
 #[derive(Default)]
 pub(super) struct LinkMonitor {
     tick_count: usize,
-    sent_frame_count: usize,
+    capacity_cell_count: usize,
     sent_cell_count: usize,
     /// The utilization of each recent window, newest first.
     percentages: VecDeque<u32>,
@@ -51,21 +52,22 @@ pub(super) struct LinkMonitor {
 #[derive(Default)]
 struct FrameCounts {
     neighbor: Option<PeerId>,
-    sent: usize,
-    received: usize,
+    /// The ticks of the frames, added up.
+    sent_ms: usize,
+    received_ms: usize,
 }
 
 impl LinkMonitor {
-    pub fn count_sent_frame(&mut self, link_id: LinkId, neighbor: PeerId, cell_count: usize) {
+    pub fn count_sent_frame(&mut self, link_id: LinkId, link: &PaddedLink, cell_count: usize) {
         let counts = self.links.entry(link_id).or_default();
-        counts.neighbor = Some(neighbor);
-        counts.sent += 1;
-        self.sent_frame_count += 1;
+        counts.neighbor = Some(link.neighbor);
+        counts.sent_ms += usize::from(link.send_rate.tick_ms);
+        self.capacity_cell_count += usize::from(link.send_rate.cells_per_frame);
         self.sent_cell_count += cell_count;
     }
 
-    pub fn count_received_frame(&mut self, link_id: LinkId) {
-        self.links.entry(link_id).or_default().received += 1;
+    pub fn count_received_frame(&mut self, link_id: LinkId, rate: LinkRate) {
+        self.links.entry(link_id).or_default().received_ms += usize::from(rate.tick_ms);
     }
 
     /// Returns a report if this tick ends a window.
@@ -74,7 +76,7 @@ impl LinkMonitor {
         let [window_ticks, period_ticks] = [WINDOW_MS, SLOW_PERIOD_MS]
             .map(|duration_ms| duration_ms / usize::from(link_rate.tick_ms));
         if self.tick_count.is_multiple_of(period_ticks) {
-            self.update_slow_peers(period_ticks);
+            self.update_slow_peers();
         }
         self.tick_count.is_multiple_of(window_ticks).then(|| LinkReport {
             link_rate,
@@ -83,18 +85,20 @@ impl LinkMonitor {
         })
     }
 
-    fn update_slow_peers(&mut self, period_ticks: usize) {
+    fn update_slow_peers(&mut self) {
         let mut links = std::mem::take(&mut self.links);
-        links.retain(|_, counts| counts.sent == period_ticks && 2 * counts.received < counts.sent);
+        links.retain(|_, counts| {
+            10 * counts.sent_ms >= 9 * SLOW_PERIOD_MS && 2 * counts.received_ms < counts.sent_ms
+        });
         let previous = self.previous_slow_links.iter();
         self.slow_peers = previous.filter_map(|link_id| links.get(link_id)?.neighbor).collect();
         self.previous_slow_links = links.into_keys().collect();
     }
 
     fn end_window(&mut self, link_rate: LinkRate) -> Option<Utilization> {
-        let capacity = self.sent_frame_count * usize::from(link_rate.cells_per_frame);
+        let capacity = self.capacity_cell_count;
         let percent = (100 * self.sent_cell_count).checked_div(capacity).unwrap_or(0) as u32;
-        (self.sent_frame_count, self.sent_cell_count) = (0, 0);
+        (self.capacity_cell_count, self.sent_cell_count) = (0, 0);
         self.percentages.push_front(percent);
         self.percentages.truncate(AVERAGED_WINDOW_COUNT);
         let mean_percent = self.percentages.iter().sum::<u32>() / AVERAGED_WINDOW_COUNT as u32;
@@ -134,7 +138,11 @@ mod tests {
         ] {
             let mut monitor = LinkMonitor::default();
             let run_tick = |_| {
-                monitor.count_sent_frame(LinkId(0), PeerId(0), cell_count);
+                monitor.count_sent_frame(
+                    LinkId(0),
+                    &PaddedLink::symmetric(PeerId(0), link_rate),
+                    cell_count,
+                );
                 monitor.handle_tick(link_rate)
             };
             let reports: Vec<_> = (0..200).filter_map(run_tick).collect();

@@ -20,15 +20,11 @@ use super::{
     link_monitor::{LinkMonitor, LinkReport},
     observer::{CircuitEvent, CircuitObserver},
     onion_keys::OnionKeys,
+    padded_link::{PaddedLink, TickTimer},
     relay_link::{HeldReply, Link, LinkOutput},
     reply_schedule::ReplySchedule,
 };
-use crate::{
-    directory::{LinkRate, PeerId},
-    link::LinkId,
-    register::IncomingRequest,
-    time::MonotonicTime,
-};
+use crate::{directory::LinkRate, link::LinkId, register::IncomingRequest, time::MonotonicTime};
 
 /// A circuit's state is dropped after this long.
 pub(super) const CIRCUIT_LIFETIME: Duration = Duration::from_secs(10);
@@ -53,7 +49,9 @@ impl fmt::Debug for CircuitHandle {
 /// All output leaves in [`Self::handle_tick`], so its timing does not depend on any input.
 pub struct Relay {
     onion_keys: OnionKeys,
+    /// The network's level. Each padded link has its own rate.
     link_rate: LinkRate,
+    level_timer: TickTimer,
     monitor: LinkMonitor,
     report: Option<LinkReport>,
     links: BTreeMap<LinkId, Link>,
@@ -100,6 +98,7 @@ impl Relay {
         Self {
             onion_keys: OnionKeys::default(),
             link_rate,
+            level_timer: TickTimer::default(),
             monitor: LinkMonitor::default(),
             report: None,
             links: BTreeMap::new(),
@@ -126,20 +125,35 @@ impl Relay {
         self.onion_keys.find_depleted_key()
     }
 
-    /// Changes the rate from the next tick onwards.
+    /// Changes the network's level, which the reply slots and the link reports follow.
     pub fn set_link_rate(&mut self, link_rate: LinkRate) {
         self.link_rate = link_rate;
         self.monitor = LinkMonitor::default();
     }
 
-    /// Returns the latest measurement of the ring links, once.
+    /// Returns the latest measurement of the padded links, once.
     pub fn poll_link_report(&mut self) -> Option<LinkReport> {
         self.report.take()
     }
 
-    /// Starts sending frames on an authenticated link to the storage peer `neighbor`.
-    pub fn add_ring_link(&mut self, link_id: LinkId, neighbor: PeerId) {
-        self.add_link(link_id, LinkOutput::Ring { neighbor, queue: CellQueue::default() });
+    /// Starts sending frames on an authenticated link, or changes its parameters from its next tick.
+    pub fn set_padded_link(&mut self, link_id: LinkId, link: PaddedLink) {
+        match self.links.get_mut(&link_id).map(|link| &mut link.output) {
+            Some(LinkOutput::Padded { link: current, .. }) => *current = link,
+            _ => {
+                let (timer, queue) = (self.level_timer, CellQueue::default());
+                self.add_link(link_id, LinkOutput::Padded { link, timer, queue });
+            }
+        }
+    }
+
+    /// Returns when [`Self::handle_tick`] is next due.
+    pub fn get_next_tick_time(&self) -> MonotonicTime {
+        let times = self.links.values().filter_map(|link| match link.output {
+            LinkOutput::Padded { timer, .. } => Some(timer.next_tick_at),
+            LinkOutput::Guard { .. } => None,
+        });
+        times.fold(self.level_timer.next_tick_at, MonotonicTime::min)
     }
 
     /// Starts accepting circuits on an authenticated link to a guard.
@@ -163,7 +177,7 @@ impl Relay {
         }
     }
 
-    /// Handles a frame from a ring link, or an encoded [`AccessMessage`] from a guard.
+    /// Handles a frame from a padded link, or an encoded [`AccessMessage`] from a guard.
     pub fn handle_message(
         &mut self,
         link_id: LinkId,
@@ -172,8 +186,8 @@ impl Relay {
         rng: &mut impl CryptoRng,
     ) {
         match self.links.get(&link_id).map(|link| &link.output) {
-            Some(LinkOutput::Ring { .. }) => {
-                self.monitor.count_received_frame(link_id);
+            Some(LinkOutput::Padded { link, .. }) => {
+                self.monitor.count_received_frame(link_id, link.receive_rate);
                 for cell in decode_frame(message) {
                     self.handle_cell(link_id, cell, now, rng);
                 }
@@ -215,7 +229,7 @@ impl Relay {
         );
     }
 
-    /// Returns one frame for every ring link, and the due replies for guards.
+    /// Returns one frame for every padded link whose tick is due, and the due replies for guards.
     ///
     /// `get_repeat_count` returns how many dummies a link needs for repeats, or `None` if it has not
     /// yet sent its previous frame. It then skips the tick, so that its cells wait here, where short
@@ -231,20 +245,23 @@ impl Relay {
         {
             self.remove_circuit(handle);
         }
-        let cells_per_frame = usize::from(self.link_rate.cells_per_frame);
         let mut messages = Vec::new();
         for (&link_id, link) in &mut self.links {
             match &mut link.output {
-                LinkOutput::Ring { queue, neighbor } => {
+                LinkOutput::Padded { link, timer, queue } => {
+                    if !timer.poll_tick(link.send_rate, now) {
+                        continue;
+                    }
+                    let cells_per_frame = usize::from(link.send_rate.cells_per_frame);
                     let mut cell_count = queue.cell_count().min(cells_per_frame);
                     if let Some(repeat_count) = get_repeat_count(link_id) {
-                        let [short, long] = queue.pop_batch(self.link_rate, repeat_count, rng);
+                        let [short, long] = queue.pop_batch(link.send_rate, repeat_count, rng);
                         let short_cell_count = short.len();
                         cell_count = short_cell_count + long.len();
                         let bytes = encode_frame(short.into_iter().chain(long), cells_per_frame);
                         messages.push(RelayOutput { link_id, bytes, short_cell_count });
                     }
-                    self.monitor.count_sent_frame(link_id, *neighbor, cell_count);
+                    self.monitor.count_sent_frame(link_id, link, cell_count);
                 }
                 LinkOutput::Guard { replies } => {
                     let mut due: Vec<_> = replies
@@ -262,7 +279,9 @@ impl Relay {
                 }
             }
         }
-        self.report = self.monitor.handle_tick(self.link_rate).or(self.report.take());
+        if self.level_timer.poll_tick(self.link_rate, now) {
+            self.report = self.monitor.handle_tick(self.link_rate).or(self.report.take());
+        }
         messages
     }
 
@@ -298,7 +317,7 @@ impl Relay {
         rng: &mut impl CryptoRng,
     ) -> Option<()> {
         let link = self.links.get(&link_id)?;
-        if link.inbound.contains_key(&cell.circuit_id) {
+        if !link.accepts_circuits() || link.inbound.contains_key(&cell.circuit_id) {
             return None;
         }
         if link.count_inbound_circuits() >= MAX_CIRCUITS_PER_LINK {
@@ -369,10 +388,10 @@ impl Relay {
         let (&link_id, link) = self
             .links
             .iter_mut()
-            .filter(|(_, link)| matches!(link.output, LinkOutput::Ring { neighbor, .. } if neighbor == peer_id))
+            .filter(|(_, link)| link.extends_to(peer_id))
             .min_by_key(|(_, link)| link.get_queued_cell_count() + link.outbound.len())
             .ok_or(FailureReason::NextHopUnreachable)?;
-        if !link.has_capacity(request_cell_count, is_first_link, self.link_rate) {
+        if !link.has_capacity(request_cell_count, is_first_link) {
             return Err(FailureReason::Overloaded);
         }
         let circuit_id = CircuitId::generate_unused(rng, |id| link.outbound.contains_key(&id));
@@ -438,7 +457,7 @@ impl Relay {
             (Some(cell_count), _) => cell_count,
             (None, CellKind::Backward(cell_count @ 2..)) => {
                 let is_first_link = !matches!(circuit.next, NextHop::Relay(..));
-                if !link.has_capacity(cell_count, is_first_link, self.link_rate) {
+                if !link.has_capacity(cell_count, is_first_link) {
                     self.fail_circuit(handle, FailureReason::Overloaded);
                     return None;
                 }

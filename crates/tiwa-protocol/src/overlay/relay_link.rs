@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::{
     cell::{Cell, CellBody, CircuitId},
     cell_queue::CellQueue,
+    padded_link::{CircuitDirection, PaddedLink, TickTimer},
     relay::CircuitHandle,
     reply_schedule::ReplySchedule,
 };
@@ -22,7 +23,7 @@ pub(super) struct Link {
 }
 
 pub(super) enum LinkOutput {
-    Ring { neighbor: PeerId, queue: CellQueue },
+    Padded { link: PaddedLink, timer: TickTimer, queue: CellQueue },
     Guard { replies: Vec<HeldReply> },
 }
 
@@ -54,34 +55,40 @@ impl HeldReply {
 impl Link {
     pub fn count_inbound_circuits(&self) -> usize {
         match &self.output {
-            LinkOutput::Ring { .. } => self.inbound.len(),
+            LinkOutput::Padded { .. } => self.inbound.len(),
             LinkOutput::Guard { replies } => self.inbound.len() + replies.len(),
         }
     }
 
     pub fn get_queued_cell_count(&self) -> usize {
         match &self.output {
-            LinkOutput::Ring { queue, .. } => queue.cell_count(),
+            LinkOutput::Padded { queue, .. } => queue.cell_count(),
             LinkOutput::Guard { .. } => 0,
         }
     }
 
-    pub fn has_capacity(
-        &self,
-        message_cell_count: usize,
-        is_first_link: bool,
-        rate: LinkRate,
-    ) -> bool {
+    /// Whether the other end may create circuits.
+    pub fn accepts_circuits(&self) -> bool {
+        !matches!(self.output, LinkOutput::Padded { link, .. } if link.circuits == CircuitDirection::Outbound)
+    }
+
+    /// Whether this end may extend a circuit to `peer_id` over the link.
+    pub fn extends_to(&self, peer_id: PeerId) -> bool {
+        let LinkOutput::Padded { link, .. } = self.output else { return false };
+        link.neighbor == peer_id && link.circuits != CircuitDirection::Inbound
+    }
+
+    pub fn has_capacity(&self, message_cell_count: usize, is_first_link: bool) -> bool {
         match &self.output {
-            LinkOutput::Ring { queue, .. } => {
-                queue.has_capacity(message_cell_count, is_first_link, rate)
+            LinkOutput::Padded { link, queue, .. } => {
+                queue.has_capacity(message_cell_count, is_first_link, link.send_rate)
             }
             LinkOutput::Guard { .. } => true,
         }
     }
 
     pub fn push_cell(&mut self, handle: CircuitHandle, message_cell_count: usize, cell: Cell) {
-        if let LinkOutput::Ring { queue, .. } = &mut self.output {
+        if let LinkOutput::Padded { queue, .. } = &mut self.output {
             queue.push_cell(handle, message_cell_count, cell);
         }
     }

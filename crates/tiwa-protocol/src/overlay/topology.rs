@@ -7,6 +7,7 @@ use tiwa_crypto::{
     secret::Secret,
 };
 
+use super::PaddedLink;
 use crate::{
     directory::{Directory, LinkRate, PeerId, PeerInfo, Role},
     link::LinkPurpose,
@@ -97,6 +98,14 @@ pub struct AssignedLink {
     pub purpose: LinkPurpose,
     /// Whether this peer opens the connection.
     pub is_outgoing: bool,
+}
+
+impl AssignedLink {
+    /// Returns this end's parameters, or `None` if the link is not padded.
+    pub fn describe_padding(self, directory: &Directory) -> Option<PaddedLink> {
+        let link = PaddedLink::symmetric(self.remote_id, directory.link_rate());
+        self.purpose.is_padded().then_some(link)
+    }
 }
 
 /// Computes all overlay links of `peer_id`.

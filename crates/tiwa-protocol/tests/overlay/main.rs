@@ -5,4 +5,5 @@ mod directory_updates;
 mod fairness;
 mod known_issues;
 mod network;
+mod padded_links;
 mod robustness;

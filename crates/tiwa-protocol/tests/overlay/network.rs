@@ -15,8 +15,8 @@ use tiwa_protocol::{
     },
     link::{LinkId, SourceId},
     overlay::{
-        AccessMessage, CircuitRequest, Guard, Originator, RING_COUNT, Relay, RelayOutput, Topology,
-        select_entry_relays,
+        AccessMessage, CircuitRequest, Guard, Originator, PaddedLink, RING_COUNT, Relay,
+        RelayOutput, Topology, select_entry_relays,
     },
     register::RequestEvent,
     time::MonotonicTime,
@@ -111,8 +111,14 @@ impl TestNetwork {
                 guard.add_entry_link(link_id, second);
                 relays.get_mut(&second).unwrap().add_guard_link(link_id);
             } else {
-                relays.get_mut(&first).unwrap().add_ring_link(link_id, second);
-                relays.get_mut(&second).unwrap().add_ring_link(link_id, first);
+                relays
+                    .get_mut(&first)
+                    .unwrap()
+                    .set_padded_link(link_id, PaddedLink::symmetric(second, LINK_RATE));
+                relays
+                    .get_mut(&second)
+                    .unwrap()
+                    .set_padded_link(link_id, PaddedLink::symmetric(first, LINK_RATE));
             }
         }
         Self {
