@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tiwa_protocol::{
     placement::ConfigurationId,
-    register::{PieceKey, RecordKey, RecordStore, StoreError},
+    register::{PieceKey, PieceStore, RecordKey, RecordStore, StoreError},
 };
 
 /// A store whose `sync` can be deferred. The driver sends nothing between [`Self::defer_syncs`]
@@ -48,6 +48,30 @@ impl<S: RecordStore> BatchedStore<S> {
     }
 }
 
+impl<S: RecordStore> PieceStore for BatchedStore<S> {
+    fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {
+        self.store.get_piece(key)
+    }
+
+    fn contains_piece(&mut self, key: &PieceKey) -> bool {
+        self.store.contains_piece(key)
+    }
+
+    fn put_piece(&mut self, key: &PieceKey, value: &[u8]) {
+        self.has_deferred_sync |= self.is_deferring;
+        self.store.put_piece(key, value);
+    }
+
+    fn delete_piece(&mut self, key: &PieceKey) {
+        self.has_deferred_sync |= self.is_deferring;
+        self.store.delete_piece(key);
+    }
+
+    fn has_piece_space(&self) -> bool {
+        self.store.has_piece_space()
+    }
+}
+
 impl<S: RecordStore> RecordStore for BatchedStore<S> {
     fn get_record(&mut self, key: &RecordKey) -> Result<Option<Vec<u8>>, StoreError> {
         self.store.get_record(key)
@@ -87,34 +111,12 @@ impl<S: RecordStore> RecordStore for BatchedStore<S> {
         self.store.retain_records(configuration, retained_keys)
     }
 
-    fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {
-        self.store.get_piece(key)
-    }
-
-    fn contains_piece(&mut self, key: &PieceKey) -> bool {
-        self.store.contains_piece(key)
-    }
-
-    fn put_piece(&mut self, key: &PieceKey, value: &[u8]) {
-        self.has_deferred_sync |= self.is_deferring;
-        self.store.put_piece(key, value);
-    }
-
-    fn delete_piece(&mut self, key: &PieceKey) {
-        self.has_deferred_sync |= self.is_deferring;
-        self.store.delete_piece(key);
-    }
-
     fn sync(&mut self) -> Result<(), StoreError> {
         if self.is_deferring { Ok(()) } else { self.sync_now() }
     }
 
     fn is_full(&self) -> bool {
         self.store.is_full()
-    }
-
-    fn has_piece_space(&self) -> bool {
-        self.store.has_piece_space()
     }
 }
 

@@ -1,13 +1,16 @@
 //! The event loop that runs the shard host on the peer's store.
 
 use std::{
+    mem,
+    path::PathBuf,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
+use rand::rngs::ThreadRng;
 use tiwa_crypto::encoding::encode;
 use tiwa_protocol::{
-    directory::{Entry, EntryError, Membership, Role},
+    directory::{Entry, EntryError, Membership, PeerId, Role},
     handoff::{HostAction, ShardHost},
     link::DirectChannel,
     overlay::CircuitHandle,
@@ -17,10 +20,13 @@ use tiwa_protocol::{
     time::MonotonicTime,
 };
 use tiwa_storage::DiskStore;
-use tokio::{sync::mpsc, time::MissedTickBehavior};
+use tokio::{
+    sync::{mpsc, watch},
+    time::{Interval, MissedTickBehavior},
+};
 
 use crate::{
-    DepartureCause, PeerError, ShardReport,
+    DepartureCause, PeerConfig, PeerError, ShardReport,
     batched_store::BatchedStore,
     daemon::PeerContext,
     direct_links::{DirectLinks, DirectMessage},
@@ -58,170 +64,283 @@ pub struct StorageChannels {
     pub replies: mpsc::Sender<(CircuitHandle, Vec<u8>)>,
 }
 
+/// What woke the event loop.
+#[derive(Default)]
+struct Event {
+    requests: Vec<(CircuitHandle, IncomingRequest)>,
+    peer_message: Option<DirectMessage>,
+    seal_demand: Option<ConfigurationId>,
+    is_tick: bool,
+}
+
+struct StorageDriver {
+    channels: StorageChannels,
+    context: Arc<PeerContext>,
+    path: PathBuf,
+    store: BatchedStore<DiskStore>,
+    host: ShardHost,
+    rng: ThreadRng,
+    views: watch::Receiver<PeerView>,
+    view: PeerView,
+    timer: Interval,
+    guard_heartbeats: watch::Receiver<PeerId>,
+    overdue_releases: OverdueReleaseMonitor,
+    /// When the handoff inbox was last empty.
+    inbox_empty_at: MonotonicTime,
+    /// The duration of the latest batch's sync.
+    sync_duration: Duration,
+    stated_is_full: Option<bool>,
+    has_missing_seals: bool,
+    has_logged_error: bool,
+    has_logged_capacity: bool,
+    guard_since: Option<MonotonicTime>,
+    departed_at: Option<MonotonicTime>,
+}
+
 /// Runs until a shutdown, or until the peer has left the network and erased every share.
-pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError> {
-    let context = channels.context.clone();
-    let path = context.config.get_store_path();
+pub async fn run_storage(channels: StorageChannels) -> Result<(), PeerError> {
+    let store = open_store(&channels.context.config)?;
+    StorageDriver::new(channels, store).run_iterations().await
+}
+
+fn open_store(config: &PeerConfig) -> Result<DiskStore, PeerError> {
+    let path = config.get_store_path();
     let (mut store, damage) =
         DiskStore::open_or_recover(&path).map_err(PeerError::for_file(&path))?;
     if let Some(error) = damage {
         tracing::warn!(%error, "kept the store's readable rows; handoffs restore the rest");
     }
-    let history_path = context.config.get_commit_history_path();
+    let history_path = config.get_commit_history_path();
     if store.mark_old_copy(&history_path).map_err(PeerError::for_file(&path))? {
         tracing::warn!(?path, "the store is an old copy, so it confirms none of its records");
     }
     if let Err(error) = store.start_commit_history(&history_path) {
         tracing::warn!(%error, ?history_path, "cannot record the commit count of the store");
     }
-    if let Some(cap) = context.config.max_disk {
+    if let Some(cap) = config.max_disk {
         store.set_max_bytes(cap.as_u64()).map_err(PeerError::for_file(&path))?;
     }
-    let mut store = BatchedStore::new(store);
-    let mut host = ShardHost::new(context.identity_key.clone(), context.config.repair_bytes_per_s);
-    let (clock, mut views, mut rng) = (context.clock, context.view.clone(), rand::rng());
-    let mut view = views.borrow().clone();
-    let mut timer = tokio::time::interval(TIMER_INTERVAL);
-    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut has_logged_error, mut has_logged_capacity, mut departed_at) = (false, false, None);
-    let (mut inbox_empty_at, mut has_missing_seals) = (clock.now(), false);
-    let mut sync_duration = Duration::ZERO;
-    let mut overdue_releases = OverdueReleaseMonitor::default();
-    let (mut stated_is_full, mut guard_since) = (None, None);
-    let (mut guard_heartbeats, heartbeat) =
-        (context.guard_heartbeats.subscribe(), encode_guard_heartbeat());
-    loop {
-        let (mut requests, mut peer_message) = (Vec::new(), None);
-        let (mut seal_demand, mut is_tick) = (None, false);
-        tokio::select! {
-            _ = views.changed() => views.mark_changed(),
-            1.. = channels.requests.recv_many(&mut requests, MAX_BATCH_REQUESTS) => {}
-            Some(message) = channels.handoff_messages.recv() => peer_message = Some(message),
-            Some(message) = channels.repair_messages.recv() => peer_message = Some(message),
-            Some(configuration) = channels.seal_demands.recv() => seal_demand = Some(configuration),
-            Some(query) = channels.feed_queries.recv() => query.answer_from(&mut host, clock.now()),
-            _ = timer.tick() => is_tick = true,
+    Ok(store)
+}
+
+impl StorageDriver {
+    fn new(channels: StorageChannels, store: DiskStore) -> Self {
+        let context = channels.context.clone();
+        let view = context.view.borrow().clone();
+        let mut timer = tokio::time::interval(TIMER_INTERVAL);
+        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self {
+            path: context.config.get_store_path(),
+            store: BatchedStore::new(store),
+            host: ShardHost::new(context.identity_key.clone(), context.config.repair_bytes_per_s),
+            rng: rand::rng(),
+            views: context.view.clone(),
+            view,
+            timer,
+            guard_heartbeats: context.guard_heartbeats.subscribe(),
+            overdue_releases: OverdueReleaseMonitor::default(),
+            inbox_empty_at: context.clock.now(),
+            sync_duration: Duration::ZERO,
+            stated_is_full: None,
+            has_missing_seals: false,
+            has_logged_error: false,
+            has_logged_capacity: false,
+            guard_since: None,
+            departed_at: None,
+            channels,
+            context,
         }
-        context.status.record_progress(DiskThread::Storage);
-        let started_at = clock.now();
-        // Clients go first, and do not wait for the sync of a handoff's writes.
-        store.defer_syncs(false);
-        let waiting = std::iter::from_fn(|| channels.requests.try_recv().ok());
+    }
+
+    async fn run_iterations(mut self) -> Result<(), PeerError> {
+        let clock = self.context.clock;
+        loop {
+            let event = self.wait_for_event().await;
+            self.context.status.record_progress(DiskThread::Storage);
+            let started_at = clock.now();
+            self.answer_requests(event.requests).await?;
+            if self.context.is_shutting_down.load(Ordering::Relaxed) {
+                self.host.handle_shutdown(&mut self.store, clock.now(), &mut self.rng);
+                return self.store.finish_batch().map_err(PeerError::for_file(&self.path));
+            }
+            self.host.set_backlogged(clock.now() >= self.inbox_empty_at + BACKLOG_THRESHOLD);
+            self.handle_seal_demands(event.seal_demand);
+            if event.is_tick {
+                self.handle_tick().await;
+            }
+            // The sender of a message may already act on an epoch that this peer has just received.
+            self.update_view().await;
+            self.handle_peer_messages(event.peer_message, started_at).await;
+            self.finish_batch().await?;
+            if let Some(cause) = find_permanent_refusal(&self.view) {
+                drop(self.store);
+                DiskStore::erase_store(&self.path).map_err(PeerError::for_file(&self.path))?;
+                return Err(PeerError::Departed(cause));
+            }
+            if event.is_tick && self.has_finished_departure()? {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn wait_for_event(&mut self) -> Event {
+        let (mut event, channels) = (Event::default(), &mut self.channels);
+        tokio::select! {
+            _ = self.views.changed() => self.views.mark_changed(),
+            1.. = channels.requests.recv_many(&mut event.requests, MAX_BATCH_REQUESTS) => {}
+            Some(message) = channels.handoff_messages.recv() => event.peer_message = Some(message),
+            Some(message) = channels.repair_messages.recv() => event.peer_message = Some(message),
+            Some(demand) = channels.seal_demands.recv() => event.seal_demand = Some(demand),
+            Some(query) = channels.feed_queries.recv() => {
+                query.answer_from(&mut self.host, self.context.clock.now())
+            }
+            _ = self.timer.tick() => event.is_tick = true,
+        }
+        event
+    }
+
+    /// Clients go first, and do not wait for the sync of a handoff's writes.
+    async fn answer_requests(
+        &mut self,
+        requests: Vec<(CircuitHandle, IncomingRequest)>,
+    ) -> Result<(), PeerError> {
+        self.store.defer_syncs(false);
+        let waiting = std::iter::from_fn(|| self.channels.requests.try_recv().ok());
         let (handles, requests): (Vec<_>, Vec<_>) =
             requests.into_iter().chain(waiting).take(MAX_BATCH_REQUESTS).unzip();
-        let replies = host.handle_requests(&mut store, &requests, clock.now());
+        let replies =
+            self.host.handle_requests(&mut self.store, &requests, self.context.clock.now());
         for reply in handles.into_iter().zip(replies.iter().map(encode)) {
-            channels.replies.send(reply).await.map_err(|_| PeerError::ThreadStopped)?;
+            self.channels.replies.send(reply).await.map_err(|_| PeerError::ThreadStopped)?;
         }
-        store.defer_syncs(true);
-        if context.is_shutting_down.load(Ordering::Relaxed) {
-            host.handle_shutdown(&mut store, clock.now(), &mut rng);
-            return store.finish_batch().map_err(PeerError::for_file(&path));
-        }
-        host.set_backlogged(clock.now() >= inbox_empty_at + BACKLOG_THRESHOLD);
-        // An unanswered demand removes this peer, so all of them precede other handoff work.
+        self.store.defer_syncs(true);
+        Ok(())
+    }
+
+    /// An unanswered demand removes this peer, so all of them precede other handoff work.
+    fn handle_seal_demands(&mut self, mut first_demand: Option<ConfigurationId>) {
         while let Some(configuration) =
-            seal_demand.take().or_else(|| channels.seal_demands.try_recv().ok())
+            first_demand.take().or_else(|| self.channels.seal_demands.try_recv().ok())
         {
-            host.handle_seal_demand(&mut store, configuration, clock.now(), &mut rng);
+            let now = self.context.clock.now();
+            self.host.handle_seal_demand(&mut self.store, configuration, now, &mut self.rng);
         }
-        if is_tick {
-            store.store.update_capacity();
-            let is_full = store.is_full();
-            if stated_is_full.replace(is_full) != Some(is_full) {
-                channels.send_command(DirectoryCommand::SetStoreFull(is_full)).await;
-            }
-            if store.is_full() && !std::mem::replace(&mut has_logged_capacity, true) {
-                log_untimed_warning(format_args!(
-                    "{path:?} is full, so the peer refuses new records and seats"
-                ));
-            }
-            if guard_heartbeats.has_changed().unwrap_or(false) {
-                let guard_id = *guard_heartbeats.borrow_and_update();
-                host.handle_peer_message(&mut store, guard_id, &heartbeat, clock.now(), &mut rng);
-            }
-            host.handle_timeout(&mut store, clock.now(), &mut rng);
-            overdue_releases.handle_tick(&mut store, &view.directory, clock.now());
-            let is_guard = view.get_role() == Some(Role::Guard);
-            guard_since = is_guard.then(|| guard_since.unwrap_or(clock.now()));
-            publish_status(&context, &view, &host, &mut store, guard_since);
-            let seals = host.get_missing_seals().to_vec();
-            if std::mem::replace(&mut has_missing_seals, !seals.is_empty()) || has_missing_seals {
-                channels.send_command(DirectoryCommand::SetMissingSeals(seals, clock.now())).await;
-            }
+    }
+
+    async fn handle_tick(&mut self) {
+        let clock = self.context.clock;
+        self.update_capacity().await;
+        let Self { host, store, rng, view, .. } = self;
+        if self.guard_heartbeats.has_changed().unwrap_or(false) {
+            let guard_id = *self.guard_heartbeats.borrow_and_update();
+            host.handle_peer_message(store, guard_id, &encode_guard_heartbeat(), clock.now(), rng);
         }
-        // The sender of a message may already act on an epoch that this peer has just received.
-        match views.has_changed() {
-            Ok(true) => {
-                view = views.borrow_and_update().clone();
-                // With incarnation 0, the host caches feeds, but takes no seat for its own.
-                let incarnation = (view.get_incarnation().map(|(_, incarnation)| incarnation))
-                    .or(view.find_unannounced_guard().map(|_| 0));
-                host.set_rejoined(view.has_rejoined);
-                host.set_outdated(view.has_outdated_disk);
-                host.handle_directory(
-                    &mut store,
-                    view.directory.clone(),
-                    incarnation,
-                    clock.now(),
-                    &mut rng,
-                );
-            }
-            Ok(false) => {}
+        host.handle_timeout(store, clock.now(), rng);
+        self.overdue_releases.handle_tick(store, &view.directory, clock.now());
+        let is_guard = view.get_role() == Some(Role::Guard);
+        self.guard_since = is_guard.then(|| self.guard_since.unwrap_or(clock.now()));
+        publish_status(&self.context, view, host, store, self.guard_since);
+        let seals = host.get_missing_seals().to_vec();
+        if mem::replace(&mut self.has_missing_seals, !seals.is_empty()) || self.has_missing_seals {
+            self.channels.send_command(DirectoryCommand::SetMissingSeals(seals, clock.now())).await;
+        }
+    }
+
+    async fn update_capacity(&mut self) {
+        self.store.store.update_capacity();
+        let is_full = self.store.is_full();
+        if self.stated_is_full.replace(is_full) != Some(is_full) {
+            self.channels.send_command(DirectoryCommand::SetStoreFull(is_full)).await;
+        }
+        if is_full && !mem::replace(&mut self.has_logged_capacity, true) {
+            log_untimed_warning(format_args!(
+                "{:?} is full, so the peer refuses new records and seats",
+                self.path
+            ));
+        }
+    }
+
+    async fn update_view(&mut self) {
+        match self.views.has_changed() {
+            Ok(true) => self.view = self.views.borrow_and_update().clone(),
+            Ok(false) => return,
             // The directory thread has ended, and its result ends the process.
             Err(_) => std::future::pending().await,
         }
-        // Peers get as much time as the rest of the iteration took. On a slow disk a client request
-        // is always waiting, and yielding to it at once would leave one peer message for each sync.
+        let Self { host, store, rng, view, .. } = self;
+        // With incarnation 0, the host caches feeds, but takes no seat for its own.
+        let incarnation = (view.get_incarnation().map(|(_, incarnation)| incarnation))
+            .or(view.find_unannounced_guard().map(|_| 0));
+        host.set_rejoined(view.has_rejoined);
+        host.set_outdated(view.has_outdated_disk);
+        let now = self.context.clock.now();
+        host.handle_directory(store, view.directory.clone(), incarnation, now, rng);
+    }
+
+    /// Peers get as much time as the iteration has taken since `started_at`. On a slow disk a client
+    /// request is always waiting, and yielding to it at once would leave one message for each sync.
+    async fn handle_peer_messages(
+        &mut self,
+        mut first_message: Option<DirectMessage>,
+        started_at: MonotonicTime,
+    ) {
+        let clock = self.context.clock;
         let batch_start = clock.now();
         let reserved_duration =
-            MAX_BATCH_DURATION.min(batch_start.duration_since(started_at) + sync_duration);
-        while let Some((sender_key, message)) = match peer_message.take() {
-            None => channels.receive_queued_message().await,
+            MAX_BATCH_DURATION.min(batch_start.duration_since(started_at) + self.sync_duration);
+        while let Some((sender_key, message)) = match first_message.take() {
+            None => self.channels.receive_queued_message().await,
             message => message,
         } {
+            let Self { host, store, rng, view, .. } = self;
             if let Some((sender_id, _)) = view.directory.find_known_peer(&sender_key) {
-                host.handle_peer_message(&mut store, sender_id, &message, clock.now(), &mut rng);
+                host.handle_peer_message(store, sender_id, &message, clock.now(), rng);
             }
             let elapsed = clock.now().duration_since(batch_start);
             if elapsed >= reserved_duration
-                && (elapsed >= IDLE_BATCH_DURATION || !channels.requests.is_empty())
+                && (elapsed >= IDLE_BATCH_DURATION || !self.channels.requests.is_empty())
             {
                 break;
             }
         }
-        let sync_start = clock.now();
-        if !has_queued_message(&channels.handoff_messages) {
-            inbox_empty_at = sync_start;
+        if !has_queued_message(&self.channels.handoff_messages) {
+            self.inbox_empty_at = clock.now();
         }
-        store.finish_batch().map_err(|error| match error {
+    }
+
+    /// Syncs the iteration's writes, and then performs the actions that depend on them.
+    async fn finish_batch(&mut self) -> Result<(), PeerError> {
+        let sync_start = self.context.clock.now();
+        self.store.finish_batch().map_err(|error| match error {
             StoreError::Damaged(_) => PeerError::StoreDamaged(error),
-            StoreError::Unavailable(_) => PeerError::for_file(&path)(error),
+            StoreError::Unavailable(_) => PeerError::for_file(&self.path)(error),
         })?;
-        sync_duration = clock.now().duration_since(sync_start);
-        while let Some(action) = host.poll_action() {
-            channels.perform_action(action, &view).await;
+        self.sync_duration = self.context.clock.now().duration_since(sync_start);
+        while let Some(action) = self.host.poll_action() {
+            self.channels.perform_action(action, &self.view).await;
         }
-        if let Some(error) = host.poll_store_error() {
-            log_store_error(&error, &mut has_logged_error);
+        // A request may have caused the error, so the line has no timestamp and is not repeated.
+        if let Some(error) = self.host.poll_store_error()
+            && !mem::replace(&mut self.has_logged_error, true)
+        {
+            log_untimed_warning(error);
         }
-        if let Some(cause) = find_permanent_refusal(&view) {
-            drop(store);
-            DiskStore::erase_store(&path).map_err(PeerError::for_file(&path))?;
-            return Err(PeerError::Departed(cause));
+        Ok(())
+    }
+
+    /// Whether the peer has left and erased every share. Fails after [`ERASURE_TIMEOUT`].
+    fn has_finished_departure(&mut self) -> Result<bool, PeerError> {
+        if self.view.membership != Membership::Departed {
+            return Ok(false);
         }
-        if is_tick && view.membership == Membership::Departed {
-            let held_count = store.list_configurations().len();
-            if held_count == 0 {
-                return Ok(());
-            }
-            if clock.now() >= *departed_at.get_or_insert(clock.now()) + ERASURE_TIMEOUT {
-                return Err(PeerError::for_file(&path)(format!(
-                    "the peer has left, but its successors may still need its shares of \
-                     {held_count} configurations; start the peer again, and then leave again"
-                )));
-            }
+        let (held_count, now) = (self.store.list_configurations().len(), self.context.clock.now());
+        if held_count > 0 && now >= *self.departed_at.get_or_insert(now) + ERASURE_TIMEOUT {
+            return Err(PeerError::for_file(&self.path)(format!(
+                "the peer has left, but its successors may still need its shares of \
+                 {held_count} configurations; start the peer again, and then leave again"
+            )));
         }
+        Ok(held_count == 0)
     }
 }
 
@@ -279,13 +398,6 @@ impl StorageChannels {
     async fn send_command(&self, command: DirectoryCommand) {
         // This fails only while the process is ending.
         let _ = self.context.directory_commands.send(command).await;
-    }
-}
-
-/// A request may have caused the error, so the line has no timestamp and is not repeated.
-fn log_store_error(error: &StoreError, has_logged_error: &mut bool) {
-    if !std::mem::replace(has_logged_error, true) {
-        log_untimed_warning(error);
     }
 }
 

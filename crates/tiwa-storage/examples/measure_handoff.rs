@@ -21,7 +21,8 @@ use tiwa_protocol::{
     handoff::{DEFAULT_REPAIR_BYTES_PER_S, HostAction, ShardHost},
     placement::{ShardId, compute_shard, compute_target_configuration},
     register::{
-        EncodedVersion, IncomingRequest, PieceKey, RecordStore, Request, StoreRequest, Version,
+        EncodedVersion, IncomingRequest, PieceKey, PieceStore, RecordStore, Request, StoreRequest,
+        Version,
     },
     time::MonotonicTime,
 };

@@ -5,7 +5,7 @@ use std::{env, error::Error, fs, time::Instant};
 use tiwa_crypto::keys::RecordId;
 use tiwa_protocol::{
     placement::{ConfigurationId, ShardId},
-    register::{PieceKey, RecordKey, RecordStore, Version},
+    register::{PieceKey, PieceStore, RecordKey, RecordStore, Version},
 };
 use tiwa_storage::DiskStore;
 

@@ -17,7 +17,7 @@ use tiwa_crypto::{
 use tiwa_protocol::{
     handoff::mark_outdated_configurations,
     placement::{ConfigurationId, compute_shard},
-    register::{PieceKey, RecordKey, RecordStore, StoreError},
+    register::{PieceKey, PieceStore, RecordKey, RecordStore, StoreError},
 };
 use zeroize::Zeroizing;
 
@@ -359,6 +359,41 @@ impl DiskStore {
     }
 }
 
+impl PieceStore for DiskStore {
+    fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {
+        if let Some(value) = self.batch.pieces.get(key) {
+            return Ok(value.clone());
+        } else if self.deferred_deletions.contains(key) {
+            return Ok(None);
+        }
+        let encoded_key = encode_piece_key(key);
+        match PIECES.find_row(&self.connection, &encoded_key)? {
+            Some(row_id) => PIECES.read_value(&self.connection, &encoded_key, row_id).map(Some),
+            None => self.verify_piece_absence(&encoded_key).map(|()| None),
+        }
+    }
+
+    fn contains_piece(&mut self, key: &PieceKey) -> bool {
+        if let Some(value) = self.batch.pieces.get(key) {
+            return value.is_some();
+        }
+        !self.deferred_deletions.contains(key)
+            && matches!(PIECES.find_row(&self.connection, &encode_piece_key(key)), Ok(Some(_)))
+    }
+
+    fn put_piece(&mut self, key: &PieceKey, value: &[u8]) {
+        self.batch.pieces.insert(*key, Some(value.to_vec()));
+    }
+
+    fn delete_piece(&mut self, key: &PieceKey) {
+        self.batch.pieces.insert(*key, None);
+    }
+
+    fn has_piece_space(&self) -> bool {
+        self.fill_level < FillLevel::Critical
+    }
+}
+
 impl RecordStore for DiskStore {
     fn get_record(&mut self, key: &RecordKey) -> Result<Option<Vec<u8>>, StoreError> {
         if let Some(value) = self.batch.records.get(key) {
@@ -434,35 +469,6 @@ impl RecordStore for DiskStore {
             .map_err(|error| self.convert_key_file_error("overwrite", error))
     }
 
-    fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {
-        if let Some(value) = self.batch.pieces.get(key) {
-            return Ok(value.clone());
-        } else if self.deferred_deletions.contains(key) {
-            return Ok(None);
-        }
-        let encoded_key = encode_piece_key(key);
-        match PIECES.find_row(&self.connection, &encoded_key)? {
-            Some(row_id) => PIECES.read_value(&self.connection, &encoded_key, row_id).map(Some),
-            None => self.verify_piece_absence(&encoded_key).map(|()| None),
-        }
-    }
-
-    fn contains_piece(&mut self, key: &PieceKey) -> bool {
-        if let Some(value) = self.batch.pieces.get(key) {
-            return value.is_some();
-        }
-        !self.deferred_deletions.contains(key)
-            && matches!(PIECES.find_row(&self.connection, &encode_piece_key(key)), Ok(Some(_)))
-    }
-
-    fn put_piece(&mut self, key: &PieceKey, value: &[u8]) {
-        self.batch.pieces.insert(*key, Some(value.to_vec()));
-    }
-
-    fn delete_piece(&mut self, key: &PieceKey) {
-        self.batch.pieces.insert(*key, None);
-    }
-
     fn sync(&mut self) -> Result<(), StoreError> {
         let batch = mem::take(&mut self.batch);
         if batch.is_empty() {
@@ -479,10 +485,6 @@ impl RecordStore for DiskStore {
 
     fn is_full(&self) -> bool {
         self.fill_level >= FillLevel::Full
-    }
-
-    fn has_piece_space(&self) -> bool {
-        self.fill_level < FillLevel::Critical
     }
 }
 

@@ -12,7 +12,7 @@ use std::{
 use rand::{SeedableRng, rngs::StdRng};
 use tiwa_protocol::{
     handoff::{is_completeness_proof, mark_recovered_configuration},
-    register::{PieceKey, RecordStore, StoreError, unmark_missing_pieces},
+    register::{PieceKey, PieceStore, RecordStore, StoreError, unmark_missing_pieces},
 };
 use zeroize::Zeroizing;
 

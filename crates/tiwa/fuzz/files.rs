@@ -7,7 +7,7 @@ use tiwa_crypto::{hash::Digest, keys::RecordId, vss::MemberIndex};
 use tiwa_peer::PeerConfig;
 use tiwa_protocol::{
     placement::ShardId,
-    register::{PieceKey, RecordKey, RecordStore, Version},
+    register::{PieceKey, PieceStore, RecordKey, RecordStore, Version},
     token::IssuerLedger,
 };
 use tiwa_storage::{DirectoryLog, DiskLedger, DiskStore};

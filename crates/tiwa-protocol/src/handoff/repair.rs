@@ -22,7 +22,7 @@ use super::{
 use crate::{
     directory::PeerId,
     placement::Configuration,
-    register::{MAX_RECORDS_PER_SHARD, Proposal, RecordKey, RecordState, RecordStore},
+    register::{MAX_RECORDS_PER_SHARD, PieceStore, Proposal, RecordKey, RecordState},
     time::MonotonicTime,
 };
 
@@ -129,7 +129,7 @@ pub(super) fn get_fragment_bytes(commitment: &PieceCommitment) -> usize {
 }
 
 pub(super) fn load_fragment(
-    store: &mut dyn RecordStore,
+    store: &mut dyn PieceStore,
     id: FragmentId,
     commitment: &PieceCommitment,
 ) -> Option<Vec<Piece>> {
@@ -139,7 +139,7 @@ pub(super) fn load_fragment(
 
 /// Whether the store lists every piece of fragment `id`. A record's state can outlast its pieces.
 pub(super) fn contains_fragment(
-    store: &mut dyn RecordStore,
+    store: &mut dyn PieceStore,
     id: FragmentId,
     commitment: &PieceCommitment,
 ) -> bool {
@@ -147,7 +147,7 @@ pub(super) fn contains_fragment(
     stripes.all(|stripe_index| store.contains_piece(&id.get_piece_key(stripe_index)))
 }
 
-fn load_piece(store: &mut dyn RecordStore, id: FragmentId, stripe_index: u8) -> Option<Piece> {
+fn load_piece(store: &mut dyn PieceStore, id: FragmentId, stripe_index: u8) -> Option<Piece> {
     decode(&store.get_piece(&id.get_piece_key(stripe_index)).ok()??).ok()
 }
 

@@ -46,6 +46,6 @@ pub use record_state::unmark_missing_pieces;
 pub(crate) use repair_hints::RepairHints;
 pub use replication::EncodedVersion;
 pub(crate) use request_tracker::{RequestTracker, Task, TaskKind};
-pub use store::{MemoryStore, PieceKey, RecordKey, RecordStore, StoreError};
+pub use store::{MemoryStore, PieceKey, PieceStore, RecordKey, RecordStore, StoreError};
 pub use substitution::Substitution;
 pub use write::{CONTENTION_TIMEOUT, Precondition, WriteOperation, WriteOutcome};

@@ -12,7 +12,7 @@ use tiwa_crypto::{
 use zeroize::Zeroizing;
 
 use super::{
-    CarriedRecord, CarriedVersion, Commit, Header, Part, PieceKey, Proposal, RecordKey,
+    CarriedRecord, CarriedVersion, Commit, Header, Part, PieceKey, PieceStore, Proposal, RecordKey,
     RecordStore, ShardUncertainty, SignedProposal, StoreError, Version,
 };
 use crate::release::{CertifiedVersion, ReleaseState};
@@ -117,7 +117,7 @@ impl HeldVersion {
     }
 
     /// Stores a part that the caller has verified.
-    pub fn put_part(&mut self, store: &mut dyn RecordStore, part: Part) {
+    pub fn put_part(&mut self, store: &mut dyn PieceStore, part: Part) {
         store.put_piece(&self.get_piece_key(part.stripe_index), &encode(&part.piece));
         self.stripe_mask |= 1 << part.stripe_index;
         self.share = Some(part.share);
@@ -126,7 +126,7 @@ impl HeldVersion {
     /// Returns `None` if the member never stored the part, and an error if it has lost the part.
     pub fn get_part(
         &self,
-        store: &mut dyn RecordStore,
+        store: &mut dyn PieceStore,
         stripe_index: u8,
     ) -> Result<Option<Part>, StoreError> {
         let is_stored = self.stripe_mask.checked_shr(stripe_index.into()).unwrap_or(0) & 1 == 1;
@@ -141,7 +141,7 @@ impl HeldVersion {
     /// Joins the attachment from the pieces. Returns `None` while the member lacks one.
     pub fn get_attachment(
         &self,
-        store: &mut dyn RecordStore,
+        store: &mut dyn PieceStore,
     ) -> Result<Option<Vec<u8>>, StoreError> {
         let mut attachment = Vec::new();
         for stripe_index in 0..self.proposal.stripe_count() {
@@ -351,7 +351,7 @@ impl RecordState {
         self.versions.iter().rposition(|held| held.commit_signature.is_some())
     }
 
-    fn remove_versions(&mut self, store: &mut dyn RecordStore, range: std::ops::Range<usize>) {
+    fn remove_versions(&mut self, store: &mut dyn PieceStore, range: std::ops::Range<usize>) {
         for held in self.versions.drain(range) {
             for stripe_index in 0..held.proposal.stripe_count() {
                 store.delete_piece(&held.get_piece_key(stripe_index));

@@ -63,12 +63,30 @@ pub enum StoreError {
     Unavailable(String),
 }
 
+/// The pieces of a [`RecordStore`], which share its transactions.
+pub trait PieceStore {
+    /// Reads a piece.
+    fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError>;
+
+    /// Whether a piece is listed, without reading it. An unreadable list yields false.
+    fn contains_piece(&mut self, key: &PieceKey) -> bool;
+
+    /// Writes a piece. A failure is reported by the next [`RecordStore::sync`].
+    fn put_piece(&mut self, key: &PieceKey, value: &[u8]);
+
+    /// Deletes a piece if it exists. A failure is reported by the next [`RecordStore::sync`].
+    fn delete_piece(&mut self, key: &PieceKey);
+
+    /// False once a full store keeps its last space for check-ins, votes, seals and deletions.
+    fn has_piece_space(&self) -> bool;
+}
+
 /// A transactional store.
 ///
 /// Reads see earlier writes. `Ok(None)` means that the key is absent, never that it is unreadable.
 /// The writes between two calls of [`Self::sync`] become durable together or not at all,
 /// except that a crash may keep some of hundreds of deleted pieces.
-pub trait RecordStore {
+pub trait RecordStore: PieceStore {
     /// Reads a record's state.
     fn get_record(&mut self, key: &RecordKey) -> Result<Option<Vec<u8>>, StoreError>;
 
@@ -97,26 +115,11 @@ pub trait RecordStore {
         retained_keys: &BTreeSet<RecordKey>,
     ) -> Result<(), StoreError>;
 
-    /// Reads a piece.
-    fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError>;
-
-    /// Whether a piece is listed, without reading it. An unreadable list yields false.
-    fn contains_piece(&mut self, key: &PieceKey) -> bool;
-
-    /// Writes a piece. A failure is reported by the next [`Self::sync`].
-    fn put_piece(&mut self, key: &PieceKey, value: &[u8]);
-
-    /// Deletes a piece if it exists. A failure is reported by the next [`Self::sync`].
-    fn delete_piece(&mut self, key: &PieceKey);
-
     /// Makes all writes durable, or discards those since the last call and returns an error.
     fn sync(&mut self) -> Result<(), StoreError>;
 
     /// Whether the remaining space is reserved for the seats and records that the store has.
     fn is_full(&self) -> bool;
-
-    /// False once a full store keeps its last space for check-ins, votes, seals and deletions.
-    fn has_piece_space(&self) -> bool;
 }
 
 /// A store in memory, for tests and the simulator.
@@ -130,9 +133,9 @@ pub struct MemoryStore {
     pub is_damaged: bool,
     /// The result of [`RecordStore::is_full`].
     pub is_full: bool,
-    /// The negation of [`RecordStore::has_piece_space`].
+    /// The negation of [`PieceStore::has_piece_space`].
     pub lacks_piece_space: bool,
-    /// The keys of the existing pieces that [`RecordStore::delete_piece`] was called for.
+    /// The keys of the existing pieces that [`PieceStore::delete_piece`] was called for.
     pub deleted_pieces: Vec<PieceKey>,
 }
 
@@ -173,6 +176,32 @@ impl MemoryStore {
     /// Number of synced pieces.
     pub fn piece_count(&self) -> usize {
         self.pieces.synced.len()
+    }
+}
+
+impl PieceStore for MemoryStore {
+    fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {
+        Ok(self.pieces.get_value(key))
+    }
+
+    fn contains_piece(&mut self, key: &PieceKey) -> bool {
+        let MemoryTable { synced, unsynced } = &self.pieces;
+        unsynced.get(key).map_or_else(|| synced.contains_key(key), Option::is_some)
+    }
+
+    fn put_piece(&mut self, key: &PieceKey, value: &[u8]) {
+        self.pieces.unsynced.insert(*key, Some(value.to_vec()));
+    }
+
+    fn delete_piece(&mut self, key: &PieceKey) {
+        if self.contains_piece(key) {
+            self.deleted_pieces.push(*key);
+        }
+        self.pieces.unsynced.insert(*key, None);
+    }
+
+    fn has_piece_space(&self) -> bool {
+        !self.lacks_piece_space
     }
 }
 
@@ -221,26 +250,6 @@ impl RecordStore for MemoryStore {
         Ok(())
     }
 
-    fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {
-        Ok(self.pieces.get_value(key))
-    }
-
-    fn contains_piece(&mut self, key: &PieceKey) -> bool {
-        let MemoryTable { synced, unsynced } = &self.pieces;
-        unsynced.get(key).map_or_else(|| synced.contains_key(key), Option::is_some)
-    }
-
-    fn put_piece(&mut self, key: &PieceKey, value: &[u8]) {
-        self.pieces.unsynced.insert(*key, Some(value.to_vec()));
-    }
-
-    fn delete_piece(&mut self, key: &PieceKey) {
-        if self.contains_piece(key) {
-            self.deleted_pieces.push(*key);
-        }
-        self.pieces.unsynced.insert(*key, None);
-    }
-
     fn sync(&mut self) -> Result<(), StoreError> {
         if self.is_sync_failing {
             self.discard_unsynced_writes();
@@ -255,9 +264,5 @@ impl RecordStore for MemoryStore {
 
     fn is_full(&self) -> bool {
         self.is_full
-    }
-
-    fn has_piece_space(&self) -> bool {
-        !self.lacks_piece_space
     }
 }

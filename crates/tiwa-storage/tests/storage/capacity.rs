@@ -1,6 +1,6 @@
 //! The cap on a store's files.
 
-use tiwa_protocol::register::{PieceKey, RecordStore, StoreError, Version};
+use tiwa_protocol::register::{PieceKey, PieceStore, RecordStore, StoreError, Version};
 use tiwa_storage::{DiskStore, MIN_DISK_CAP_BYTES};
 
 use crate::sample::{create_piece_key, create_record_key, create_sample_store};

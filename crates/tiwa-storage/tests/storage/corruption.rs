@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tiwa_protocol::register::RecordStore;
+use tiwa_protocol::register::{PieceStore, RecordStore};
 use tiwa_storage::DiskStore;
 
 use crate::sample::*;

@@ -8,7 +8,7 @@ use std::{
     process::Command,
 };
 
-use tiwa_protocol::register::RecordStore;
+use tiwa_protocol::register::{PieceStore, RecordStore};
 use tiwa_storage::{DirectoryLog, DiskStore};
 
 use crate::{

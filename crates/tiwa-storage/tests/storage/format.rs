@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
-use tiwa_protocol::register::RecordStore;
+use tiwa_protocol::register::{PieceStore, RecordStore};
 use tiwa_storage::DiskStore;
 
 use crate::sample::*;

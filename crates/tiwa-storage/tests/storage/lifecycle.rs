@@ -3,7 +3,7 @@
 use std::{fs, time::UNIX_EPOCH};
 
 use tiwa_crypto::keys::RecordId;
-use tiwa_protocol::register::{RecordKey, RecordStore};
+use tiwa_protocol::register::{PieceStore, RecordKey, RecordStore};
 use tiwa_storage::DiskStore;
 
 use crate::sample::*;

@@ -1,7 +1,7 @@
 //! Behaviour of an undamaged store.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tiwa_protocol::register::{MemoryStore, RecordStore};
+use tiwa_protocol::register::{MemoryStore, PieceStore, RecordStore};
 use tiwa_storage::DiskStore;
 
 use crate::sample::*;

@@ -7,7 +7,7 @@ use tempfile::TempDir;
 use tiwa_crypto::keys::RecordId;
 use tiwa_protocol::{
     placement::{ConfigurationId, ShardId},
-    register::{PieceKey, RecordKey, RecordStore, StoreError, Version},
+    register::{PieceKey, PieceStore, RecordKey, RecordStore, StoreError, Version},
 };
 use tiwa_storage::DiskStore;
 

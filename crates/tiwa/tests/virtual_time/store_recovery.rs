@@ -4,7 +4,7 @@ use tiwa_crypto::vss::MemberIndex;
 use tiwa_protocol::{
     directory::Role,
     handoff::is_completeness_proof,
-    register::{PieceKey, RecordStore, Version},
+    register::{PieceKey, PieceStore, RecordStore, Version},
 };
 use tiwa_storage::DiskStore;
 

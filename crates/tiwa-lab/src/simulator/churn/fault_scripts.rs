@@ -14,8 +14,8 @@ use tiwa_protocol::{
     directory::Finding,
     placement::ShardId,
     register::{
-        EncodedVersion, IncomingRequest, MemoryStore, PieceKey, RecordStore, Refusal, Reply,
-        Request, StoreRequest, Version,
+        EncodedVersion, IncomingRequest, MemoryStore, PieceKey, PieceStore, RecordStore, Refusal,
+        Reply, Request, StoreRequest, Version,
     },
 };
 

@@ -7,7 +7,7 @@ use rand::RngExt;
 use tiwa_crypto::vss::{MemberIndex, THRESHOLD};
 use tiwa_protocol::{
     directory::{PeerId, PeerStatus},
-    register::{PieceKey, RecordStore},
+    register::{PieceKey, PieceStore, RecordStore},
 };
 
 use super::{adversary::Misbehavior, cluster::Cluster};

@@ -14,7 +14,8 @@ use tiwa_crypto::{
 use tiwa_protocol::{
     handoff::Envelope,
     register::{
-        CarriedVersion, Commit, MemoryStore, Part, PieceKey, Proposal, RecordKey, RecordStore,
+        CarriedVersion, Commit, MemoryStore, Part, PieceKey, PieceStore, Proposal, RecordKey,
+        RecordStore,
     },
 };
 
