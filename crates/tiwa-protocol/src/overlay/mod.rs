@@ -16,6 +16,8 @@ mod cover;
 mod fair_queue;
 mod frame_codec;
 mod guard;
+mod guard_cover;
+mod guard_subscriptions;
 mod hop;
 mod link_monitor;
 mod observer;
