@@ -3,7 +3,11 @@
 use std::{future::ready, pin::pin, sync::Arc};
 
 use futures_util::future::maybe_done;
-use tiwa_crypto::{keys::RecordKeys, record::Plaintext, secret::Secret};
+use tiwa_crypto::{
+    keys::{RecordId, RecordKeys},
+    record::Plaintext,
+    secret::Secret,
+};
 use tiwa_protocol::{
     placement::Configuration,
     register::{
@@ -259,7 +263,7 @@ impl Client {
         let get_delay = || self.network().avoidance.get_write_delay().filter(|_| may_wait);
         let mut commit_barrier = pin!(maybe_done(commit_barrier));
         let (mut driver, mut operation) = loop {
-            let mut driver = self.start_driver().await?;
+            let mut driver = self.start_driver(keys.record_id()).await?;
             if let Some(delay) = get_delay() {
                 let follows_link_outage = self.network().avoidance.get_state().follows_link_outage;
                 sleep(delay).await;
@@ -326,8 +330,11 @@ impl Client {
             configure(ReadOperation::new(keys.clone(), configuration, hint, now, rng))
         };
         let (outcome, faults) = match self.queues_downloads {
-            true => Box::pin(self.download_queue.run_read(self, create_operation)).await?,
-            false => self.run_read_operation(create_operation).await?,
+            true => {
+                Box::pin(self.download_queue.run_read(self, keys.record_id(), create_operation))
+                    .await?
+            }
+            false => self.run_read_operation(keys.record_id(), create_operation).await?,
         };
         Ok(CompletedRead {
             version: outcome.version,
@@ -340,14 +347,18 @@ impl Client {
 
     pub(crate) async fn run_read_operation(
         &self,
+        record_id: RecordId,
         create_operation: impl Fn(&Self) -> ReadOperation,
     ) -> Result<(ReadOutcome, Vec<MemberFault>), ClientError> {
-        let mut driver = self.start_driver().await?;
+        let mut driver = self.start_driver(record_id).await?;
         let mut operation = Box::new(create_operation(self));
         driver.wait_for_result(&mut *operation).await
     }
 
-    pub(crate) async fn start_driver(&self) -> Result<OperationDriver, ClientError> {
+    pub(crate) async fn start_driver(
+        &self,
+        record_id: RecordId,
+    ) -> Result<OperationDriver, ClientError> {
         let permit = self
             .operation_permits
             .clone()
@@ -355,6 +366,6 @@ impl Client {
             .await
             .expect("the semaphore is never closed");
         self.connect().await?;
-        Ok(OperationDriver::new(self.clone(), permit))
+        Ok(OperationDriver::new(self.clone(), record_id, permit))
     }
 }

@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use tiwa_crypto::onion::CircuitBinding;
+use tiwa_crypto::{keys::RecordId, onion::CircuitBinding};
 use tiwa_protocol::{
     directory::PeerId,
     overlay::{CircuitRequest, CoverRequest, draw_interval, draw_size_class},
-    placement::ShardId,
     register::{OutgoingRequest, count_requested_pieces},
 };
 
@@ -42,8 +41,7 @@ pub fn draw_cover_interval() -> Duration {
 /// Imitates the read of a record of up to 64 KiB from a random committee.
 pub fn generate_cover_read(network: &NetworkView) -> impl Iterator<Item = SessionRequest> + use<> {
     let size_class = draw_size_class(|class| (class.stripe_count() == 1).into(), &mut rand::rng());
-    let shard = ShardId(rand::random_range(..network.directory().shard_count()));
-    let seats = network.directory().get_configuration(shard).seats;
+    let seats = network.get_configuration(&RecordId::from_bytes(rand::random())).seats;
     seats.into_iter().enumerate().map(move |(position, seat)| {
         let size_class = (position < count_requested_pieces(1)).then_some(size_class);
         SessionRequest::Cover(CoverRequest::imitate_read(seat.peer_id, size_class))

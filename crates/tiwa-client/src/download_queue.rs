@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use tiwa_crypto::keys::RecordId;
 use tiwa_protocol::register::{MemberFault, ReadOperation, ReadOutcome};
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -43,11 +44,12 @@ impl DownloadQueue {
     pub async fn run_read(
         &self,
         client: &Client,
+        record_id: RecordId,
         create_operation: impl Fn(&Client) -> ReadOperation,
     ) -> Result<(ReadOutcome, Vec<MemberFault>), ClientError> {
         {
             let _permit = self.permits.acquire().await;
-            let mut driver = client.start_driver().await?;
+            let mut driver = client.start_driver(record_id).await?;
             let mut operation = Box::new(create_operation(client).defer_download());
             driver.run_until(&mut *operation, ReadOperation::is_download_deferred).await;
             if !operation.is_download_deferred() {
@@ -61,7 +63,7 @@ impl DownloadQueue {
         // The time to connect says nothing about the link's bandwidth.
         client.connect().await?;
         let started_at = Instant::now();
-        let result = client.run_read_operation(create_operation).await;
+        let result = client.run_read_operation(record_id, create_operation).await;
         let mut state = self.lock_state();
         if result.is_ok() && started_at.elapsed() < TARGET_LATENCY {
             state.window = MAX_WINDOW.min(state.window + 1);

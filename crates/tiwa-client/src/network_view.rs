@@ -13,7 +13,7 @@ use tiwa_protocol::{
         SyncResponse,
     },
     overlay::Topology,
-    placement::{Configuration, get_shard},
+    placement::{Configuration, ConfigurationId, get_shard},
 };
 use tiwa_transport::{Connector, Dialer};
 use tokio::time::Instant;
@@ -171,6 +171,17 @@ impl NetworkView {
     /// Returns the committee that holds `record_id`.
     pub fn get_configuration(&self, record_id: &RecordId) -> Configuration {
         self.directory.get_configuration(get_shard(&self.directory, record_id))
+    }
+
+    /// Whether a rollback was proven after the committee of `record_id` was activated.
+    pub(crate) fn is_rolled_back(&self, record_id: &RecordId) -> bool {
+        self.directory.is_rolled_back(get_shard(&self.directory, record_id))
+    }
+
+    /// Whether the groups have abandoned any configuration of the shard of `record_id`.
+    pub(crate) fn is_in_abandoned_shard(&self, record_id: &RecordId) -> bool {
+        let shard = get_shard(&self.directory, record_id);
+        self.directory.has_abandoned_since(ConfigurationId { shard, number: 0 })
     }
 
     /// Verifies an encoded sync response. Returns `None` unless it holds a later epoch.

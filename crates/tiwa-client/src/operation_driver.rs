@@ -24,6 +24,7 @@ const RESTART_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct OperationDriver {
     client: Client,
+    record_id: RecordId,
     event_sender: EventSender,
     events: mpsc::UnboundedReceiver<(RequestId, RequestEvent)>,
     admission: AdmissionTracker,
@@ -36,12 +37,13 @@ pub(crate) struct OperationDriver {
 }
 
 impl OperationDriver {
-    pub fn new(client: Client, permit: OwnedSemaphorePermit) -> Self {
+    pub fn new(client: Client, record_id: RecordId, permit: OwnedSemaphorePermit) -> Self {
         client.link_activity.record_operation_start();
         let (event_sender, events) = mpsc::unbounded_channel();
         Self {
             next_restart_at: client.clock.now() + RESTART_INTERVAL,
             client,
+            record_id,
             event_sender,
             events,
             admission: AdmissionTracker::default(),
@@ -137,8 +139,7 @@ impl OperationDriver {
         }
         if clock.now() >= self.next_restart_at {
             self.next_restart_at = clock.now() + RESTART_INTERVAL;
-            let shard = operation.configuration().id.shard;
-            let configuration = self.client.network().directory().get_configuration(shard);
+            let configuration = self.client.network().get_configuration(&self.record_id);
             operation.handle_configuration(configuration, clock.now(), &mut rand::rng());
         }
         self.send_requests(operation);

@@ -81,7 +81,7 @@ impl Client {
         &self,
         keys: &RecordKeys,
     ) -> Result<ReleaseStatus, ClientError> {
-        let mut driver = self.start_driver().await?;
+        let mut driver = self.start_driver(keys.record_id()).await?;
         let configuration = self.network().get_configuration(&keys.record_id());
         let mut operation = StatusOperation::new(keys.clone(), configuration, self.clock.now());
         let (status, faults) = driver.wait_for_result(&mut operation).await?;
@@ -120,7 +120,7 @@ impl Client {
         interval_ms: u64,
         min_time_ms: u64,
     ) -> Result<CompletedCheckIn, ClientError> {
-        let mut driver = self.start_driver().await?;
+        let mut driver = self.start_driver(keys.record_id()).await?;
         let (network, now) = (self.network(), self.clock.now());
         let mut operation = CheckInOperation::new(
             keys.clone(),
@@ -154,7 +154,8 @@ impl Client {
             let configuration = client.network().get_configuration(&grant.record_id);
             ReadOperation::for_recipient(grant, configuration, client.clock.now(), &mut rand::rng())
         };
-        let (outcome, faults) = self.download_queue.run_read(self, create_operation).await?;
+        let (outcome, faults) =
+            self.download_queue.run_read(self, grant.record_id, create_operation).await?;
         // Otherwise a recipient could pass the grant on, under its own name or the sender's.
         let is_original =
             outcome.release.is_some_and(|release| release.policy.envelope_hash == envelope.hash);

@@ -66,17 +66,13 @@ impl Vault {
 
     fn has_recorded_loss(&self, record_index: u64) -> bool {
         let network = self.network();
-        let shard = network.get_configuration(&self.derive_keys(record_index).record_id()).id.shard;
-        let directory = network.directory();
-        let has_loss = directory.iter_outages().any(|outage| outage.is_rollback)
+        let has_loss = network.directory().iter_outages().any(|outage| outage.is_rollback)
             || self.is_in_abandoned_shard(record_index);
-        has_loss && !directory.is_rolled_back(shard)
+        has_loss && !network.is_rolled_back(&self.derive_keys(record_index).record_id())
     }
 
     pub(super) fn is_in_abandoned_shard(&self, record_index: u64) -> bool {
-        let network = self.network();
-        let shard = network.get_configuration(&self.derive_keys(record_index).record_id()).id.shard;
-        network.directory().iter_abandoned_configurations().any(|(id, _)| id.shard == shard)
+        self.network().is_in_abandoned_shard(&self.derive_keys(record_index).record_id())
     }
 
     async fn is_reclaimed(
