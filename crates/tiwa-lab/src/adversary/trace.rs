@@ -20,7 +20,7 @@ use super::frames::FrameModel;
 use crate::{emulator::TappedConnection, schedule::OperationKind};
 
 /// Starts a trace file, and names its format version.
-const FILE_HEADER: [u8; 12] = *b"tiwa-trace-3";
+const FILE_HEADER: [u8; 12] = *b"tiwa-trace-4";
 
 pub type Committee = [u16; SHARE_COUNT];
 
@@ -54,6 +54,8 @@ pub struct Trace {
 pub struct Network {
     /// The other end of each ring link of each peer.
     pub neighbors: Vec<Vec<usize>>,
+    /// In ascending order.
+    pub relays: Vec<usize>,
     pub guards: Vec<usize>,
     /// For each of `guards`.
     pub entry_relays: Vec<Vec<usize>>,
@@ -182,10 +184,17 @@ impl Network {
             .unzip();
         let neighbors =
             directory.iter_peers().map(|(id, _)| to_indexes(topology.get_neighbors(id)));
-        Self { neighbors: neighbors.collect(), guards, entry_relays }
+        let mut relays: Vec<_> = directory.iter_relays().map(|(id, _)| id.0 as usize).collect();
+        relays.sort_unstable();
+        Self { neighbors: neighbors.collect(), relays, guards, entry_relays }
     }
 
-    /// Calls `visit_path` with each extension of `path` by `link_count` links that repeats no peer.
+    pub fn is_relay(&self, peer: usize) -> bool {
+        self.relays.binary_search(&peer).is_ok()
+    }
+
+    /// Calls `visit_path` with each extension of `path` by `link_count` links that repeats no peer,
+    /// and passes only through relays.
     pub fn visit_paths(
         &self,
         path: &mut Vec<usize>,
@@ -196,7 +205,7 @@ impl Network {
             return visit_path(path);
         }
         for &neighbor in self.neighbors.get(path[path.len() - 1]).into_iter().flatten() {
-            if !path.contains(&neighbor) {
+            if !path.contains(&neighbor) && (link_count == 1 || self.is_relay(neighbor)) {
                 path.push(neighbor);
                 self.visit_paths(path, link_count - 1, visit_path);
                 path.pop();

@@ -151,13 +151,17 @@ impl Coalition {
             Self::Members(count) => return Some(trace.select_members(operation, count)),
             Self::Random(count) => count,
         };
-        let mut rng = ChaCha8Rng::seed_from_u64((operation.record << 20 | operation.shard) as u64);
-        let peers = index::sample(&mut rng, trace.network.neighbors.len(), peer_count).into_vec();
-        let guard = trace.network.guards[trace.user_guards[operation.user]];
         let members = trace.select_members(operation, SHARE_COUNT);
-        (peers.contains(&guard) && members.iter().any(|member| peers.contains(member)))
-            .then_some(peers)
+        draw_peers(trace, operation, peer_count)
+            .filter(|peers| members.iter().any(|member| peers.contains(member)))
     }
+}
+
+/// Draws `peer_count` peers for the record of `operation`. `None` unless one is the user's guard.
+pub fn draw_peers(trace: &Trace, operation: &Operation, peer_count: usize) -> Option<Vec<usize>> {
+    let mut rng = ChaCha8Rng::seed_from_u64((operation.record << 20 | operation.shard) as u64);
+    let peers = index::sample(&mut rng, trace.network.neighbors.len(), peer_count).into_vec();
+    peers.contains(&trace.network.guards[trace.user_guards[operation.user]]).then_some(peers)
 }
 
 fn find_accesses(trace: &Trace, peer: usize, start_us: i64, duration_us: i64) -> &[Access] {

@@ -7,6 +7,7 @@ mod coincidence;
 mod guard;
 mod handoff;
 mod learning;
+mod next_hop;
 mod origin;
 mod round_trip;
 mod volume;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use anyhow::Result;
 use coincidence::Coalition;
 use handoff::Evidence;
+use next_hop::HostileRelays;
 use serde::Serialize;
 
 use super::trace::{Operation, Trace};
@@ -61,7 +63,7 @@ const OWN_GUARD: Option<&str> = Some("a guard has one user and one entry relay")
 const ALONE: Option<&str> = Some("no other user is active");
 
 /// The score, the name, the control and the constructor of each analysis.
-const ANALYSES: [(u8, &str, Option<&str>, BuildAnalysis); 21] = [
+const ANALYSES: [(u8, &str, Option<&str>, BuildAnalysis); 24] = [
     (1, "observer: timing and volume", Some("no padding and no cover"), volume::build_analysis),
     (1, "observer: round trips", Some("one link, replies at once"), round_trip::build_analysis),
     (1, "observer: handoffs", Some("every read waits for a handoff"), |trace, control| {
@@ -91,8 +93,19 @@ const ANALYSES: [(u8, &str, Option<&str>, BuildAnalysis); 21] = [
         let peer_count = trace.network.neighbors.len();
         coincidence::find_shard(trace, Coalition::Random((peer_count + 5) / 10), false)
     }),
+    (3, "10% of peers, by their exit relays", None, |trace, _| {
+        let peer_count = trace.network.neighbors.len();
+        next_hop::find_shard(trace, HostileRelays::RandomExits((peer_count + 5) / 10))
+    }),
     (4, "client link and one member", ALONE, |trace, control| {
         coincidence::find_shard(trace, Coalition::Members(1), control)
+    }),
+    (4, "client link and one relay", Some("it runs every exit relay"), |trace, control| {
+        let relays = if control { HostileRelays::AllExits } else { HostileRelays::One };
+        next_hop::find_shard(trace, relays)
+    }),
+    (4, "client link and one relay, as the entry relay alone", None, |trace, _| {
+        next_hop::find_shard(trace, HostileRelays::OneEntry)
     }),
     (5, "member: the record's guard", Some("a guard has one entry relay"), |trace, control| {
         origin::find_guard(trace, None, control)
