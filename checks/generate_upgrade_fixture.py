@@ -166,6 +166,9 @@ class Network:
         joining_peer.run_command("peer join credential.toml")
         self.start_peer(joining_peer)
         joining_peer.run_command("peer status --wait")
+        wait_until(
+            lambda: self.coordinator.run_command("network status")["spare_authority_count"] > 0
+        )
         departing_peer.run_command("peer leave")
         self.processes.pop(departing_peer).wait(TIMEOUT_S)
         shutil.rmtree(departing_peer.directory)

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::hash::Digest;
 
 /// The version of every message that follows a [`Hello`].
-pub const WIRE_VERSION: u16 = 6;
+pub const WIRE_VERSION: u16 = 7;
 
 /// Names one connection for its lifetime. The driver never reuses a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

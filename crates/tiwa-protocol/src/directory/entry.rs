@@ -58,7 +58,22 @@ pub enum StatementKind {
     Resume,
     /// Asks to hand off every seat and then be removed.
     Leave,
-    /// Starts a new incarnation: a join, a restart or a return from removal.
+    /// An [`Self::Announce`] in a stored block. It is valid only before version 5 of the rules.
+    AnnounceV2(OnionPublicKey, SocketAddr, Option<Credential>),
+    /// States whether this issuer of storage tokens cannot sign. It outlasts the incarnation.
+    SetIssuerFailed(bool),
+    /// While this is true, the peer keeps its seats but gets no further one.
+    SetStoreFull(bool),
+    /// Makes the active standby the first issuer of storage tokens, which also issues vouchers.
+    PromoteIssuer,
+    /// In a stored block, switches the log to version 3 of the rules.
+    StartRulesV3,
+    /// While this is true, the peer has no overlay link, and hands off its seats.
+    SetLinkOutage(bool),
+    /// In a stored block, switches the log to version 4 of the rules.
+    StartRulesV4,
+    /// Starts a new incarnation: a join, a restart or a return from removal. The first one
+    /// switches the log to version 5 of the rules that derive epochs.
     Announce {
         /// A fresh key that exists only in memory.
         onion_key: OnionPublicKey,
@@ -67,18 +82,6 @@ pub enum StatementKind {
         /// Required if the directory has no record of the peer.
         credential: Option<Credential>,
     },
-    /// States whether this issuer of storage tokens cannot sign. It outlasts the incarnation.
-    SetIssuerFailed(bool),
-    /// While this is true, the peer keeps its seats but gets no further one.
-    SetStoreFull(bool),
-    /// Makes the active standby the first issuer of storage tokens, which also issues vouchers.
-    PromoteIssuer,
-    /// Switches the log to version 3 of the rules that derive epochs.
-    StartRulesV3,
-    /// While this is true, the peer has no overlay link, and hands off its seats.
-    SetLinkOutage(bool),
-    /// Switches the log to version 4 of the rules that derive epochs.
-    StartRulesV4,
 }
 
 /// A peer's signed statement.

@@ -11,9 +11,6 @@ use crate::placement::Candidate;
 
 /// Each change costs handoffs, so unstable links must not cause more frequent ones.
 const MIN_OUTAGE_PERIOD_MS: u64 = 60_000;
-/// This version of the rules that derive an epoch selects guards as if these peers were absent.
-/// Like version 3, it starts with a statement that earlier builds cannot decode.
-const RULES_VERSION: u32 = 4;
 
 impl Directory {
     /// Whether the listed peer `peer_id` has stated that all its overlay links are closed.
@@ -48,22 +45,5 @@ impl Directory {
             candidates.iter_mut().for_each(|peer| peer.has_link_outage = has_outage(peer));
         }
         candidates
-    }
-
-    pub(super) fn has_rules_v4(&self) -> bool {
-        self.extensions.get_row(TableId::RuleVersions, RULES_VERSION).is_some()
-    }
-
-    pub(super) fn needs_rules_v4(&self) -> bool {
-        !self.has_rules_v4() && self.extensions.iter_rows(TableId::LinkOutages).next().is_some()
-    }
-
-    /// Also starts version 3, whose demotions version 4 extends.
-    pub(super) fn start_rules_v4(&mut self) {
-        if !self.has_rules_v3() {
-            self.start_rules_v3();
-        }
-        let row = ExtensionRow::RuleVersion { first_epoch: self.epoch() };
-        self.insert_extension_row(TableId::RuleVersions, RULES_VERSION, row);
     }
 }

@@ -4,7 +4,7 @@ use tiwa_crypto::{hash::hash_value, signature::SigningKey};
 
 use super::{
     Ballot, Certificate, Directory, DrainReason, Entry, EntryError, GroupDecision, ParameterChange,
-    PeerId, PeerInfo, PeerStatus, Role, VoteKind, extension::TableId,
+    PeerId, PeerInfo, PeerStatus, Role, Statement, StatementKind, VoteKind, extension::TableId,
     signature_cache::SignatureCache, validation::Change,
 };
 
@@ -101,12 +101,8 @@ impl Directory {
                 self.promote_issuer(peer.identity_key);
                 self.set_peer(peer_id, peer);
             }
-            Change::RulesV3(peer_id, peer) => {
-                self.start_rules_v3();
-                self.set_peer(peer_id, peer);
-            }
-            Change::RulesV4(peer_id, peer) => {
-                self.start_rules_v4();
+            Change::Rules(peer_id, peer, version) => {
+                self.start_rules(version);
                 self.set_peer(peer_id, peer);
             }
             Change::Shard(shard, row, record) => {
@@ -137,6 +133,9 @@ impl Directory {
                 self.set_store_full(peer_id, is_full);
                 self.set_peer(peer_id, peer);
             }
+        }
+        if let Entry::Statement(Statement { kind: StatementKind::Announce { .. }, .. }) = entry {
+            self.start_rules(5);
         }
         if let Entry::Activation(activation) = entry {
             self.carry_abandonment(&activation.proposal);

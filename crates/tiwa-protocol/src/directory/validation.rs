@@ -95,8 +95,7 @@ pub(super) enum Change {
     Peer(PeerId, PeerInfo),
     IssuerFailed(PeerId, PeerInfo, bool),
     IssuerPromotion(PeerId, PeerInfo),
-    RulesV3(PeerId, PeerInfo),
-    RulesV4(PeerId, PeerInfo),
+    Rules(PeerId, PeerInfo, u32),
     Shard(ShardId, ShardRow, ActivationRecord),
     Parameters(Parameters),
     Revocation(GroupId, VerifyingKey),
@@ -197,7 +196,11 @@ impl Directory {
             StatementKind::AnnounceV1(..) if self.get_rules_v2_epoch().is_some() => {
                 return Err(EntryError::Obsolete);
             }
+            StatementKind::AnnounceV2(..) if self.has_rules_v5() => {
+                return Err(EntryError::Obsolete);
+            }
             StatementKind::Announce { onion_key, address, .. }
+            | StatementKind::AnnounceV2(onion_key, address, _)
             | StatementKind::AnnounceV1(onion_key, address, _) => {
                 if peer.status == PeerStatus::Removed {
                     // A revoked or expelled peer may return only to hand off the shares that it holds.
@@ -242,25 +245,30 @@ impl Directory {
                 require(self.may_set_store_full(peer_id, is_full), EntryError::Obsolete)?;
                 return Ok(Change::StoreFull(peer_id, peer, is_full));
             }
-            StatementKind::StartRulesV3 => {
-                require(!self.has_rules_v3(), EntryError::Obsolete)?;
-                return Ok(Change::RulesV3(peer_id, peer));
-            }
-            StatementKind::StartRulesV4 => {
-                require(!self.has_rules_v4(), EntryError::Obsolete)?;
-                return Ok(Change::RulesV4(peer_id, peer));
-            }
+            StatementKind::StartRulesV3 => return self.validate_rules(peer_id, peer, 3),
+            StatementKind::StartRulesV4 => return self.validate_rules(peer_id, peer, 4),
             StatementKind::PromoteIssuer => {
                 require(self.is_active_standby(peer_id), EntryError::Obsolete)?;
                 return Ok(Change::IssuerPromotion(peer_id, peer));
             }
         }
         match kind {
-            StatementKind::Announce { credential, .. } => {
+            StatementKind::Announce { credential, .. }
+            | StatementKind::AnnounceV2(_, _, credential) => {
                 self.validate_admission(peer_id, peer, credential, cache).map(Change::Admission)
             }
             _ => Ok(Change::Peer(peer_id, peer)),
         }
+    }
+
+    fn validate_rules(
+        &self,
+        peer_id: PeerId,
+        peer: PeerInfo,
+        version: u32,
+    ) -> Result<Change, EntryError> {
+        require(!self.has_rules(version), EntryError::Obsolete)?;
+        Ok(Change::Rules(peer_id, peer, version))
     }
 
     /// Checks a joiner's credential, and returns its row as that of a removed peer.
@@ -271,7 +279,8 @@ impl Directory {
     ) -> Result<PeerInfo, EntryError> {
         let identity_key = statement.identity_key;
         let (address, credential, placement_seed) = match statement.kind {
-            StatementKind::Announce { address, credential, .. } => {
+            StatementKind::Announce { address, credential, .. }
+            | StatementKind::AnnounceV2(_, address, credential) => {
                 (address, credential, Digest::default())
             }
             StatementKind::AnnounceV1(_, address, Some(credential)) => {

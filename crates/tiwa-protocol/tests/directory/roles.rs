@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, net::SocketAddr};
 
+use tiwa_crypto::onion::OnionPublicKey;
 use tiwa_protocol::directory::*;
 
 use crate::fixture::{Fixture, advance_epoch};
@@ -16,6 +17,21 @@ impl Log {
     fn new(founder_count: usize) -> Self {
         let mut fixture = Fixture::with_shard_count(founder_count, 4, 1);
         Self { directory: fixture.announce_founders(), fixture }
+    }
+
+    /// Returns a log under version 3 of the rules, as an earlier build stored it.
+    fn with_rules_v3(founder_count: usize, build_address: fn(PeerId) -> SocketAddr) -> Self {
+        let fixture = Fixture::with_shard_count(founder_count, 4, 1);
+        let announcements = fixture.genesis.iter_peers().map(|(peer_id, _)| {
+            let onion_key = OnionPublicKey([peer_id.0 as u8; 32]);
+            let kind = StatementKind::AnnounceV2(onion_key, build_address(peer_id), None);
+            fixture.sign_statement(&fixture.genesis, peer_id, kind)
+        });
+        let directory = advance_epoch(&fixture.genesis, &Vec::from_iter(announcements));
+        let mut log = Self { directory, fixture };
+        let kind = StatementKind::StartRulesV3;
+        log.apply_entry(log.fixture.sign_statement(&log.directory, PeerId(0), kind));
+        log
     }
 
     fn apply_entry(&mut self, entry: Entry) {
@@ -233,9 +249,7 @@ fn list_group_peers(log: &Log, groups: std::ops::Range<u16>) -> BTreeSet<PeerId>
 
 /// Without groups 2 to 4, the storage peers of this log fill only 8 seats.
 fn create_log_with_all_guards_in_one_group() -> Log {
-    let mut log = Log::new(24);
-    let switch = log.fixture.sign_statement(&log.directory, PeerId(0), StatementKind::StartRulesV3);
-    log.apply_entry(switch);
+    let mut log = Log::with_rules_v3(24, |_| crate::fixture::create_address());
     let (addresses, key) = ([crate::fixture::create_address()].into(), &log.fixture.group_keys[0]);
     let list = StableAddresses::sign(&log.directory, GroupId(0), addresses, key);
     log.apply_entry(Entry::StableAddresses(list));
@@ -297,19 +311,8 @@ fn group_that_has_all_guards_gives_one_up_when_other_groups_lose_their_links() {
 
 #[test]
 fn guards_at_stable_addresses_replace_peers_with_link_outages() {
-    let mut log = Log::new(16);
-    let switch = log.fixture.sign_statement(&log.directory, PeerId(0), StatementKind::StartRulesV3);
-    log.apply_entry(switch);
     let build_address = |id: PeerId| SocketAddr::from(([192, 0, 2, 1], 1 + id.0 as u16));
-    for peer_id in (0..16).map(PeerId) {
-        let onion_key = log.directory.get_peer(peer_id).unwrap().onion_key.unwrap();
-        let kind = StatementKind::Announce {
-            onion_key,
-            address: build_address(peer_id),
-            credential: None,
-        };
-        log.apply_entry(log.fixture.sign_statement(&log.directory, peer_id, kind));
-    }
+    let mut log = Log::with_rules_v3(16, build_address);
     for (group, key) in (0..).zip(&log.fixture.group_keys) {
         let addresses = list_group_peers(&log, group..group + 1).into_iter().map(build_address);
         let list = StableAddresses::sign(&log.directory, GroupId(group), addresses.collect(), key);
@@ -321,4 +324,21 @@ fn guards_at_stable_addresses_replace_peers_with_link_outages() {
     let outage_peers = storage_peers.map(|(peer_id, _)| peer_id).take(3).collect();
     replace_peers_with_link_outages(&mut log, &outage_peers);
     assert_eq!(log.list_guards().len(), 3);
+}
+
+#[test]
+fn first_announcement_of_this_build_starts_the_current_rules() {
+    let mut log = Log::with_rules_v3(16, |_| crate::fixture::create_address());
+    let sign_earlier_announcement = |log: &Log| {
+        let address = crate::fixture::create_address();
+        let kind = StatementKind::AnnounceV2(OnionPublicKey([1; 32]), address, None);
+        log.fixture.sign_statement(&log.directory, PeerId(1), kind)
+    };
+    log.apply_entry(sign_earlier_announcement(&log));
+    assert!(!log.directory.has_rules_v5());
+
+    log.announce_peer(PeerId(0), None);
+    assert!(log.directory.has_rules_v5());
+    let result = log.directory.validate_entry(&sign_earlier_announcement(&log));
+    assert_eq!(result, Err(EntryError::Obsolete));
 }

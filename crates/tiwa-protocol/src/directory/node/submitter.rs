@@ -219,14 +219,6 @@ impl Submitter {
                 Some(StatementKind::SetIssuerFailed(is_failed))
             } else if peer.onion_key != Some(onion_key) {
                 Some(StatementKind::RotateOnionKey(onion_key))
-            } else if context.directory.needs_rules_v3()
-                && context.directory.get_authorities().contains(peer_id)
-            {
-                Some(StatementKind::StartRulesV3)
-            } else if context.directory.needs_rules_v4()
-                && context.directory.get_authorities().contains(peer_id)
-            {
-                Some(StatementKind::StartRulesV4)
             } else if is_promotion_due {
                 Some(StatementKind::PromoteIssuer)
             } else if let Some(has_outage) = changed_link_state {
