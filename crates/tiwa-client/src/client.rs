@@ -24,7 +24,7 @@ use tokio::{
 };
 
 use crate::{
-    ClientError, MemoryWalletStore, NetworkView, WalletStore,
+    ClientError, MemoryWalletStore, NetworkView, OperationObserver, WalletStore,
     download_queue::DownloadQueue,
     feed_scan::ScanClock,
     guard_finder::GuardFinder,
@@ -51,6 +51,7 @@ pub struct Client {
     pub(crate) seed: Secret,
     pub(crate) wallet_store: Arc<dyn WalletStore>,
     pub(crate) download_queue: Arc<DownloadQueue>,
+    pub(crate) operation_observer: Option<OperationObserver>,
     /// Whether reads of the owner's records use that queue. Collections always do.
     queues_downloads: bool,
 }
@@ -133,6 +134,7 @@ impl Client {
             link_activity: LinkActivity::default(),
             seed: seed.clone(),
             download_queue: Arc::default(),
+            operation_observer: None,
             queues_downloads: false,
         }
     }

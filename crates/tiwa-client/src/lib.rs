@@ -15,6 +15,7 @@ mod guard_link;
 mod link_activity;
 mod network_view;
 mod operation_driver;
+mod operation_observer;
 mod peer_search;
 mod proxy;
 mod record_activity;
@@ -29,6 +30,7 @@ pub use client::{Client, CompletedRead, SavedWrite};
 pub use error::ClientError;
 pub use feed_scan::FeedScan;
 pub use network_view::{DataLoss, NetworkView};
+pub use operation_observer::{OperationObserver, OperationStep};
 pub use proxy::{ProxyError, parse_proxy};
 pub use release::{CollectedRelease, CompletedCheckIn, OpenedEnvelope, ReleaseStatus};
 pub use tiwa_crypto::{

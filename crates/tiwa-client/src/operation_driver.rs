@@ -13,7 +13,7 @@ use tiwa_protocol::{
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::{
-    Client, ClientError, TokenError,
+    Client, ClientError, OperationStep, TokenError,
     session::{Command, EventSender},
     stale_guard::StaleGuardDetector,
 };
@@ -39,6 +39,7 @@ pub(crate) struct OperationDriver {
 impl OperationDriver {
     pub fn new(client: Client, record_id: RecordId, permit: OwnedSemaphorePermit) -> Self {
         client.link_activity.record_operation_start();
+        client.notify_observer(OperationStep::Started);
         let (event_sender, events) = mpsc::unbounded_channel();
         Self {
             next_restart_at: client.clock.now() + RESTART_INTERVAL,
@@ -115,6 +116,7 @@ impl OperationDriver {
         let epoch = self.client.network().directory().epoch();
         for (request_id, event) in events {
             let now = clock.now();
+            self.client.notify_observer(OperationStep::Received(request_id, &event));
             if let RequestEvent::Reply(message) = &event
                 && let Ok(reply) = decode::<Reply>(message)
             {
@@ -170,6 +172,7 @@ impl OperationDriver {
         let mut requests = self.admission.poll_requests(operation, now, rng);
         self.substitution.replace_requests(operation, &mut requests);
         if !requests.is_empty() {
+            self.client.notify_observer(OperationStep::Sent(&requests));
             // If the runtime has dropped the session, the operation ends at its stall timeout.
             let _ = self.client.commands.send(Command::Send(self.event_sender.clone(), requests));
         }

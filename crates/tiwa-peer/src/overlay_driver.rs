@@ -6,6 +6,7 @@ use tiwa_protocol::{
     directory::Directory,
     link::LinkId,
     overlay::{CircuitHandle, FailureReason, Guard, Relay},
+    probe,
     register::IncomingRequest,
     time::MonotonicTime,
 };
@@ -42,6 +43,7 @@ pub async fn run_overlay(
         tokio::select! {
             biased;
             () = clock.sleep_until(Some(tick_at)) => {
+                probe::record_duration(probe::TICK_LAG, clock.now().duration_since(tick_at));
                 let get_repeat_count = |link_id| links.get_repeat_count(link_id);
                 for output in relay.handle_tick(clock.now(), get_repeat_count, &mut rand::rng()) {
                     links.send_relay_output(output);

@@ -8,6 +8,7 @@ pub mod handoff;
 pub mod link;
 pub mod overlay;
 pub mod placement;
+pub mod probe;
 pub mod rate_limit;
 pub mod register;
 pub mod release;

@@ -17,6 +17,7 @@ use tiwa_crypto::{
 use tiwa_protocol::{
     handoff::mark_outdated_configurations,
     placement::{ConfigurationId, compute_shard},
+    probe::{ProbeTimer, STORE_SYNC},
     register::{PieceKey, PieceStore, RecordKey, RecordStore, StoreError},
 };
 use zeroize::Zeroizing;
@@ -345,7 +346,9 @@ impl DiskStore {
             record_rows.push((*key, row_id));
         }
         write_summary(&transaction, summary)?;
+        let timer = ProbeTimer::start();
         transaction.commit().map_err(convert_database_error)?;
+        timer.record_elapsed(STORE_SYNC);
 
         self.record_index.remove_rows(&batch.deleted_records);
         self.record_index.insert_rows(record_rows);

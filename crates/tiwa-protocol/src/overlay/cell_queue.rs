@@ -12,7 +12,10 @@ use super::{
     cell::{Cell, MAX_CELLS_PER_MESSAGE},
     relay::CircuitHandle,
 };
-use crate::directory::LinkRate;
+use crate::{
+    directory::LinkRate,
+    probe::{LONG_QUEUE_WAIT, ProbeTimer, SHORT_QUEUE_WAIT},
+};
 
 /// A link drops the cells of admitted messages beyond this many.
 const MAX_QUEUED_CELLS: usize = 4096;
@@ -30,7 +33,7 @@ const MAX_DELAY_WITH_REPEATS: Duration = Duration::from_millis(200);
 pub(super) struct CellQueue {
     /// Keyed by the message's cell count, the circuit and the order of arrival. The value
     /// has `popped_count` at that arrival.
-    cells: BTreeMap<(usize, CircuitHandle, u64), (usize, Cell)>,
+    cells: BTreeMap<(usize, CircuitHandle, u64), (usize, Cell, ProbeTimer)>,
     /// Indexed by the message's cell count.
     cell_counts: [usize; MAX_CELLS_PER_MESSAGE + 1],
     pushed_count: u64,
@@ -62,7 +65,7 @@ impl CellQueue {
             self.cell_counts[message_cell_count] += 1;
             self.cells.insert(
                 (message_cell_count, circuit, self.pushed_count),
-                (self.popped_count, cell),
+                (self.popped_count, cell, ProbeTimer::start()),
             );
         }
     }
@@ -89,7 +92,10 @@ impl CellQueue {
             }
             self.popped_count += 1;
             self.cell_counts[message_cell_count] -= 1;
-            let cell = self.cells.remove(&key).map(|(_, cell)| cell);
+            let cell = self.cells.remove(&key).map(|(_, cell, timer)| {
+                timer.record_elapsed(if is_long { LONG_QUEUE_WAIT } else { SHORT_QUEUE_WAIT });
+                cell
+            });
             circuits.entry((is_long, circuit)).or_default().extend(cell);
         }
         let (mut circuits, mut batch) = (Vec::from_iter(circuits), [Vec::new(), Vec::new()]);
@@ -108,7 +114,7 @@ impl CellQueue {
             let heads = lengths.filter_map(|length| {
                 self.cells.range((length, CircuitHandle::default(), 0)..).next()
             });
-            let (&oldest_key, &(arrival, _)) = heads.min_by_key(|(_, (arrival, _))| *arrival)?;
+            let (&oldest_key, &(arrival, ..)) = heads.min_by_key(|(_, (arrival, ..))| *arrival)?;
             if self.popped_count - arrival > get_admission_limit(link_rate) {
                 key = oldest_key;
             }

@@ -258,6 +258,7 @@ impl Relay {
                         let [short, long] = queue.pop_batch(link.send_rate, repeat_count, rng);
                         let short_cell_count = short.len();
                         cell_count = short_cell_count + long.len();
+                        crate::probe::record_frame(cell_count, cells_per_frame);
                         let bytes = encode_frame(short.into_iter().chain(long), cells_per_frame);
                         messages.push(RelayOutput { link_id, bytes, short_cell_count });
                     }
