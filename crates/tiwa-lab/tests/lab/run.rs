@@ -5,7 +5,6 @@ use std::{
     io::{BufRead, BufReader},
     path::Path,
     process::{Child, Command, Output, Stdio},
-    sync::{Mutex, MutexGuard, PoisonError},
 };
 
 use nix::{
@@ -21,13 +20,9 @@ use crate::workload::build_workload_json;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_tiwa-lab");
 
-/// One cluster at a time, because each sends at a constant rate.
-static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
-
 /// A working directory with `workload.json`, and an empty `tmp` for the lab's temporary files.
 pub struct Fixture {
     pub directory: TempDir,
-    _cluster_lock: MutexGuard<'static, ()>,
 }
 
 impl Fixture {
@@ -35,10 +30,7 @@ impl Fixture {
         let directory = TempDir::new().unwrap();
         fs::create_dir(directory.path().join("tmp")).unwrap();
         fs::write(directory.path().join("workload.json"), build_workload_json(overrides)).unwrap();
-        Self {
-            directory,
-            _cluster_lock: CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner),
-        }
+        Self { directory }
     }
 
     pub fn spawn_lab(&self, arguments: &str) -> Child {

@@ -1,7 +1,7 @@
 //! A preloaded library that derives the output of `getrandom` from `TIWA_TEST_SEED`.
 //!
 //! That call seeds `rand::rng`, the order of hash maps and the order of `tokio::select!`.
-//! `scripts/run-seeded-tests` compiles this file. It is not part of any product.
+//! `scripts/build-preload-libraries` compiles this file. It is not part of any product.
 
 use std::{
     cell::Cell,

@@ -72,7 +72,7 @@ pub fn run_scenario(peer_count: usize, shard_count: u32, scenario: impl AsyncFnO
     });
 }
 
-/// Returns the Unix time at which a scenario starts. `scripts/run-seeded-tests` fixes it.
+/// Returns the Unix time at which a scenario starts. `scripts/run-seeded-test` fixes it.
 fn get_start_time() -> Duration {
     match std::env::var("TIWA_TEST_START_S") {
         Ok(text) => Duration::from_secs(text.parse().unwrap()),

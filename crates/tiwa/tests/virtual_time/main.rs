@@ -1,7 +1,7 @@
 //! The real vault, client and peer in one thread, on in-memory streams and in virtual time.
 //!
 //! TLS, the overlay, consensus and SQLite are real. QUIC, threads and the command line are not
-//! covered. `scripts/run-seeded-tests` seeds the random numbers that the code under test draws.
+//! covered. `scripts/run-seeded-test` seeds the random numbers that the code under test draws.
 
 mod address_exposure;
 mod avoided_members;

@@ -1,7 +1,4 @@
 //! The current binary takes over the files of a released one. See `docs/upgrade-test.md`.
-//!
-//! Tests start in the order of their names. This module's name sorts early, so that other tests run
-//! while it waits for the grace period to end.
 
 mod fixture;
 
@@ -16,10 +13,8 @@ use fixture::Fixture;
 use serde_json::{Value, json};
 
 use crate::command_line::{
-    release_index::SCAN_NOTICE,
-    releases::list_states,
-    reporter::read_tree,
-    support::{CommandAssertions, lock_clusters},
+    release_index::SCAN_NOTICE, releases::list_states, reporter::read_tree,
+    support::CommandAssertions,
 };
 
 /// One for each released commit.
@@ -209,7 +204,6 @@ fn verify_firing(fixture: &Fixture, deadline: Instant) {
 }
 
 fn verify_upgrade(archive_name: &str) {
-    let cluster_lock = lock_clusters();
     let mut fixture = Fixture::extract_archive(archive_name);
     verify_offline_state(&fixture);
     let start_time = Instant::now();
@@ -220,7 +214,6 @@ fn verify_upgrade(archive_name: &str) {
         verify_reporter_devices(&fixture);
         verify_new_writes(&fixture);
     });
-    drop(cluster_lock);
     verify_firing(&fixture, start_time + FIRING_TIMEOUT);
 }
 

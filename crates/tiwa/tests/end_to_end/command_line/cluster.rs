@@ -15,7 +15,7 @@ use tiwa::cluster::{LocalCluster, Signal};
 
 use super::{
     socks_proxy::SocksProxy,
-    support::{CommandAssertions, EXECUTABLE, TestNetwork, lock_clusters},
+    support::{CommandAssertions, EXECUTABLE, TestNetwork},
 };
 
 /// Runs `cluster down` when it is dropped.
@@ -46,7 +46,6 @@ fn build_demo(temporary_directory: &TempDir) -> Command {
 
 #[test]
 fn up_restarts_only_the_peers_that_are_down() {
-    let _lock = lock_clusters();
     let directory = ClusterDirectory(TempDir::new().unwrap());
     directory.build_command("status").expect_error(1, "tiwa cluster up");
     directory.build_command("up --detach --peers 3").expect_error(2, "--peers");
@@ -91,7 +90,6 @@ fn record_is_confirmed_after_down_although_3_members_stay_absent() {
 
 #[test]
 fn demo_reads_after_killing_2_members_and_deletes_its_directory() {
-    let _lock = lock_clusters();
     let directory = TempDir::new().unwrap();
     assert_eq!(build_demo(&directory).expect_json(0)["killed_peers"].as_array().unwrap().len(), 2);
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
@@ -99,7 +97,6 @@ fn demo_reads_after_killing_2_members_and_deletes_its_directory() {
 
 #[test]
 fn interrupted_demo_stops_its_peers_and_deletes_its_directory() {
-    let _lock = lock_clusters();
     let directory = TempDir::new().unwrap();
     let mut demo = build_demo(&directory).stderr(Stdio::piped()).spawn().unwrap();
     // The first line of progress means that the peers run.

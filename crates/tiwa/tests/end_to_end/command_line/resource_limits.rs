@@ -24,7 +24,7 @@ use tokio::{task::JoinSet, time::sleep};
 
 use super::{
     socks_proxy::SocksProxy,
-    support::{TestNetwork, generate_content, lock_clusters},
+    support::{TestNetwork, generate_content},
 };
 
 /// Low enough that a flood runs out of bandwidth before it runs out of CPU time.
@@ -183,7 +183,7 @@ async fn flood_neither_starves_another_client_nor_exceeds_a_bandwidth_cap() {
 #[ignore = "takes about a minute to fill the smallest permitted max_disk"]
 fn peers_refuse_new_records_before_they_reach_their_disk_cap() {
     const RECORD_BYTES: usize = 2 << 20;
-    let (_lock, mut network) = (lock_clusters(), TestNetwork::create());
+    let mut network = TestNetwork::create();
     for index in 0..network.cluster.peer_count() {
         add_setting(&network, index, "max_disk = \"150 MB\"");
     }

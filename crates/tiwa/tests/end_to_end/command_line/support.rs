@@ -5,7 +5,6 @@ use std::{
     io::{Seek, Write},
     path::{Path, PathBuf},
     process::{Command, Output, Stdio},
-    sync::{Mutex, MutexGuard, PoisonError},
     time::{Duration, Instant},
 };
 
@@ -21,12 +20,6 @@ pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_tiwa");
 
 /// Every restart, join and departure hands off most shards, so the tests use few.
 const SHARD_COUNT: u32 = 12;
-
-/// Idle clusters use CPU for cover traffic, so one runs at a time.
-pub fn lock_clusters() -> MutexGuard<'static, ()> {
-    static LOCK: Mutex<()> = Mutex::new(());
-    LOCK.lock().unwrap_or_else(PoisonError::into_inner)
-}
 
 pub fn generate_content(byte_count: usize) -> Vec<u8> {
     let mut content = vec![0; byte_count];
@@ -64,13 +57,12 @@ pub async fn wait_until_settled(cluster: &LocalCluster) {
 pub struct TestNetwork {
     pub cluster: LocalCluster,
     directory: TempDir,
-    _lock: Option<MutexGuard<'static, ()>>,
 }
 
 impl TestNetwork {
     /// Generates a network whose peers are down.
     pub fn create() -> Self {
-        Self::new(SHARD_COUNT, None)
+        Self::new(SHARD_COUNT)
     }
 
     pub fn start() -> Self {
@@ -78,12 +70,12 @@ impl TestNetwork {
     }
 
     pub fn start_with_shard_count(shard_count: u32) -> Self {
-        let mut network = Self::new(shard_count, Some(lock_clusters()));
+        let mut network = Self::new(shard_count);
         network.cluster.start().unwrap();
         network
     }
 
-    fn new(shard_count: u32, lock: Option<MutexGuard<'static, ()>>) -> Self {
+    fn new(shard_count: u32) -> Self {
         let directory = TempDir::new().unwrap();
         let addresses = allocate_loopback_addresses(16).unwrap();
         let cluster = LocalCluster::create_with_shard_count(
@@ -93,7 +85,7 @@ impl TestNetwork {
             LOCAL_LINK_RATE,
             Some(shard_count),
         );
-        Self { cluster: cluster.unwrap(), directory, _lock: lock }
+        Self { cluster: cluster.unwrap(), directory }
     }
 
     /// Returns the cluster with the peers that other processes have added and removed.

@@ -22,9 +22,7 @@ use super::{
     machine::{Machine, wait_until},
     volunteer,
 };
-use crate::command_line::support::{
-    CommandAssertions, EXECUTABLE, generate_content, lock_clusters,
-};
+use crate::command_line::support::{CommandAssertions, EXECUTABLE, generate_content};
 
 /// An owner who saves and reads records without a pause. Any refusal or wrong answer fails the test.
 pub struct Load {
@@ -186,7 +184,6 @@ impl Partners {
 
 #[test]
 fn guides_work_from_founding_to_departure_under_load() {
-    let _lock = lock_clusters();
     let mut partners = Partners::export_profiles();
     partners.distribute_draft();
     partners.complete_founding();
