@@ -1,33 +1,11 @@
-//! A fixed set of seeds for every scenario with handoffs.
+//! Properties of the scenarios with handoffs. `churn_scenarios.rs` runs each of them.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
-use clap::ValueEnum;
 use tiwa_lab::{
     history::{Action, ReleaseEvent, WriteResult},
     simulator::{ChurnScenario, run_churn_scenario},
 };
-
-#[test]
-fn every_churn_scenario_keeps_the_promises() {
-    for &scenario in ChurnScenario::value_variants() {
-        let seed_count = match scenario {
-            ChurnScenario::RandomChurn | ChurnScenario::LateSeals => 5,
-            // These include a failing seed for each defence in `docs/checking.md`.
-            ChurnScenario::SplicedFields => 14,
-            _ => 1,
-        };
-        for seed in 1..=seed_count {
-            let (report, metrics) = run_churn_scenario(scenario, seed);
-            assert_eq!(report.failures, [], "{scenario:?}, seed {seed}");
-            assert!(metrics.handoff_count > 0, "{scenario:?}, seed {seed}");
-            if scenario == ChurnScenario::FullShard {
-                // Virtual time, which counts message delays only.
-                assert!(metrics.max_seal_duration < Duration::from_secs(1));
-            }
-        }
-    }
-}
 
 #[test]
 fn one_seed_replays_a_run_with_handoffs() {
