@@ -1,8 +1,7 @@
 //! Reads and writes of single records.
 
-use std::{future::ready, pin::pin, sync::Arc};
+use std::{future::ready, sync::Arc};
 
-use futures_util::future::maybe_done;
 use tiwa_crypto::{
     keys::{RecordId, RecordKeys},
     record::Plaintext,
@@ -20,7 +19,6 @@ use tiwa_transport::Clock;
 use tokio::{
     sync::{Semaphore, mpsc, oneshot, watch},
     task::JoinHandle,
-    time::sleep,
 };
 
 use crate::{
@@ -62,8 +60,6 @@ pub(crate) struct WriteOptions {
     pub may_be_new: bool,
     /// A deletion keeps the record's slot.
     pub keeps_marker: bool,
-    /// A deadline depends on the write, so it does not wait for avoided members.
-    pub is_urgent: bool,
 }
 
 /// A successful read.
@@ -159,7 +155,7 @@ impl Client {
         let _ = self.commands.send(Command::Connect(sender));
         result
             .await
-            .map_err(|_| ClientError::GuardUnreachable("the runtime is shutting down".to_owned()))?
+            .map_err(|_| ClientError::GuardUnreachable("the runtime is shutting down".into()))?
     }
 
     /// Returns the latest saved version of a record, or an error. It never returns an older one.
@@ -238,8 +234,7 @@ impl Client {
         self.run_write(keys, content, precondition, WriteOptions::default(), ready(())).await
     }
 
-    /// Stages the version, and signs no commit before `commit_barrier` has completed. Content without
-    /// a release first waits for [`crate::avoidance::Avoidance::get_write_delay`].
+    /// Stages the version, and signs no commit before `commit_barrier` has completed.
     pub(crate) async fn run_write(
         &self,
         keys: &RecordKeys,
@@ -261,48 +256,31 @@ impl Client {
             // Staging a version that does not replace the previous write would preempt that one.
             _ => drop(activity.commit_lock.lock().await),
         }
-        let may_wait = !options.is_urgent && matches!(content, Some((_, None)));
-        let get_delay = || self.network().avoidance.get_write_delay().filter(|_| may_wait);
-        let mut commit_barrier = pin!(maybe_done(commit_barrier));
-        let (mut driver, mut operation) = loop {
-            let mut driver = self.start_driver(keys.record_id()).await?;
-            if let Some(delay) = get_delay() {
-                let follows_link_outage = self.network().avoidance.get_state().follows_link_outage;
-                sleep(delay).await;
-                if follows_link_outage {
-                    Box::pin(self.wait_for_known_guard()).await;
-                }
-                continue;
-            }
-            if options.may_be_new || precondition.get_base_version().is_none() {
-                driver.fetch_token(keys.record_id()).await;
-            }
-            let configuration = self.network().get_configuration(&keys.record_id());
-            let operation = WriteOperation::with_release(
-                keys.clone(),
-                configuration,
-                content.clone(),
-                precondition,
-                self.clock.now(),
-                &mut rand::rng(),
-            )?
-            .with_abandoned_version(activity.get_last_staged_version())
-            .defer_commit();
-            // An unboxed operation enlarges every caller's future, and overflows an unoptimized stack.
-            let mut operation = Box::new(match options.keeps_marker {
-                true => operation.keep_marker(&mut rand::rng()),
-                false => operation,
-            });
-            driver.run_until(&mut *operation, WriteOperation::is_staged).await;
-            if operation.is_staged() {
-                activity.set_last_staged_version(operation.version());
-            }
-            commit_barrier.as_mut().await;
-            // The connection may have failed, and started an avoidance, while the version was staged.
-            if get_delay().is_none() || !operation.is_staged() {
-                break (driver, operation);
-            }
-        };
+        let mut driver = self.start_driver(keys.record_id()).await?;
+        if options.may_be_new || precondition.get_base_version().is_none() {
+            driver.fetch_token(keys.record_id()).await;
+        }
+        let configuration = self.network().get_configuration(&keys.record_id());
+        let operation = WriteOperation::with_release(
+            keys.clone(),
+            configuration,
+            content.clone(),
+            precondition,
+            self.clock.now(),
+            &mut rand::rng(),
+        )?
+        .with_abandoned_version(activity.get_last_staged_version())
+        .defer_commit();
+        // An unboxed operation enlarges every caller's future, and overflows an unoptimized stack.
+        let mut operation = Box::new(match options.keeps_marker {
+            true => operation.keep_marker(&mut rand::rng()),
+            false => operation,
+        });
+        driver.run_until(&mut *operation, WriteOperation::is_staged).await;
+        if operation.is_staged() {
+            activity.set_last_staged_version(operation.version());
+        }
+        commit_barrier.await;
         let _commit_guard = activity.commit_lock.lock().await;
         if let Some(commit) = operation.allow_commit() {
             activity.set_last_commit(commit.clone());

@@ -1,137 +1,138 @@
-//! Fetches the directory from any known address, after all of a client's guards have failed.
+//! Fetches the directory from other addresses, after all of a client's guards have failed.
 
 use std::{
     collections::HashSet,
     net::SocketAddr,
-    sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use rand::seq::SliceRandom;
 use tiwa_protocol::{
-    directory::{Directory, PeerId, Role},
+    directory::{Directory, Role},
     link::LinkPurpose,
 };
-use tokio::sync::OwnedMutexGuard;
 
-use crate::{
-    NetworkView, avoidance::MAX_AVOIDED_PEERS, guard_finder::GuardFinder, peer_search::PeerSearch,
-};
+use crate::{NetworkView, guard_finder::GuardFinder, peer_search::PeerSearch};
 
 /// A peer that supplies an older epoch, by the device's clock, does not end the search.
 const MAX_EPOCH_AGE: Duration = Duration::from_secs(600);
+/// A storage peer sees the client's address if an outage of the client's link ends within this time.
+const SUCCESSOR_SEARCH_DURATION: Duration = Duration::from_secs(25);
+/// Every running attempt is accepted when such an outage ends. This many cover 16 silent addresses.
+const MAX_RUNNING_SUCCESSOR_ATTEMPTS: usize = 4;
+/// The other storage peers follow in random order, so that repeated searches reach all of them.
+const RANKED_SUCCESSOR_COUNT: usize = 2;
 
-/// The result of [`GuardFinder::discover_directory`].
-pub struct DirectoryDiscovery {
-    /// Whether a peer supplied a directory, or another client's search has ended meanwhile.
-    pub may_reach_guard: bool,
-    /// The view before the search.
-    network: Arc<NetworkView>,
-    has_response: bool,
-    /// The contacted addresses that did not accept the connection, in order.
-    unaccepted_addresses: Vec<SocketAddr>,
-    _search_lock: Option<OwnedMutexGuard<()>>,
+/// The result of a search for the directory.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Discovery {
+    /// No address accepted or refused a connection, so the client's own link may be down.
+    Silence,
+    /// An address responded, but supplied no valid directory.
+    Response,
+    OldDirectory,
+    RecentDirectory,
 }
 
 impl GuardFinder {
-    /// Avoids the peers that accept a connection. Storage peers are asked last, because they also see
-    /// records. The caller passes the result to [`Self::finish_discovery`].
-    pub async fn discover_directory(&self, silent_addresses: &[SocketAddr]) -> DirectoryDiscovery {
+    /// Asks the addresses at which the client expects a guard, except for `silent_addresses`.
+    pub async fn ask_guards(&self, silent_addresses: &[SocketAddr]) -> Discovery {
+        let mut addresses = list_guard_addresses(&self.get_network());
+        addresses.retain(|address| !silent_addresses.contains(address));
+        self.fetch_directory(self.create_search(addresses), usize::MAX).await
+    }
+
+    /// Asks storage peers, first those that the directory would have promoted to guards. Without a
+    /// proxy it contacts few, and stops at the second that answers.
+    pub async fn ask_successors(&self) -> Discovery {
         let network = self.get_network();
-        let mut visited: HashSet<_> = silent_addresses.iter().copied().collect();
-        let (mut accepted_addresses, mut unaccepted_addresses) = (Vec::new(), Vec::new());
-        let (mut may_reach_guard, mut has_response, mut search_lock) = (false, false, None);
-        for role in [Role::Guard, Role::Storage] {
-            let is_limited = role == Role::Storage && network.proxy().is_none();
-            if is_limited {
-                search_lock = network.avoidance.search_lock.clone().try_lock_owned().ok();
-                if search_lock.is_none() {
-                    drop(network.avoidance.search_lock.lock().await);
-                    may_reach_guard = true;
-                    break;
-                }
-            }
-            let addresses = list_addresses(&network, role).filter(|&it| visited.insert(it));
-            // An address may have a new peer, and the response needs no trust in its sender.
-            let candidates = addresses.map(|address| (address, None)).collect();
-            let mut search = PeerSearch::new(&network, candidates, LinkPurpose::Bootstrap);
-            if is_limited {
-                // A further peer would see the address, and could not be avoided.
-                search.limit_connections(network.avoidance.count_permitted_connections());
-            }
-            let (mut source, mut answer_count) = (None, 0);
-            while source.is_none()
-                && let Some(((address, _), mut link)) = search.connect_to_next().await
-            {
-                let is_valid = self.sync_directory(&mut link).await.is_ok();
-                answer_count += 1;
-                let is_last = (role == Role::Storage && answer_count == MAX_AVOIDED_PEERS)
-                    || (is_valid && is_recent(self.get_network().directory()));
-                may_reach_guard |= is_valid;
-                source = is_last.then_some(address);
-            }
-            has_response |= search.has_response();
-            search.contacted_addresses.retain(|it| !search.unaccepted_addresses.contains(it));
-            accepted_addresses.extend(search.contacted_addresses.into_iter().chain(source));
-            unaccepted_addresses.extend(search.unaccepted_addresses);
-            if source.is_some() {
-                break;
-            }
+        let mut search = self.create_search(list_successor_addresses(&network));
+        if network.proxy().is_some() {
+            return self.fetch_directory(search, usize::MAX).await;
         }
-        self.avoid_addresses(&accepted_addresses, true, &network);
-        DirectoryDiscovery {
-            may_reach_guard,
-            network,
-            has_response,
-            unaccepted_addresses,
-            _search_lock: search_lock,
-        }
+        search.limit_attempts(MAX_RUNNING_SUCCESSOR_ATTEMPTS, SUCCESSOR_SEARCH_DURATION);
+        self.fetch_directory(search, 2).await
     }
 
-    /// Also avoids the peers that did not accept the connection, since they may have noted the address,
-    /// unless the client's own link had failed. That is so if `guard_id` is among the
-    /// `unaccepted_guards` from before the search and answers now, or if no address has responded.
-    pub fn finish_discovery(
-        &self,
-        discovery: DirectoryDiscovery,
-        unaccepted_guards: &[SocketAddr],
-        guard_id: Option<PeerId>,
-    ) {
-        let latest = self.get_network();
-        let guard = guard_id.and_then(|guard_id| latest.directory().get_peer(guard_id));
-        if guard.is_some_and(|guard| unaccepted_guards.contains(&guard.address)) {
-            latest.avoidance.record_link_outage();
-        } else if guard.is_some() || discovery.has_response || unaccepted_guards.is_empty() {
-            self.avoid_addresses(&discovery.unaccepted_addresses, false, &discovery.network);
-        }
+    fn create_search(&self, addresses: Vec<SocketAddr>) -> PeerSearch {
+        // An address may have a new peer, and the response needs no trust in its sender.
+        let candidates = addresses.into_iter().map(|address| (address, None)).collect();
+        PeerSearch::new(&self.get_network(), candidates, LinkPurpose::Bootstrap)
     }
 
-    fn avoid_addresses(
-        &self,
-        addresses: &[SocketAddr],
-        have_accepted: bool,
-        earlier: &NetworkView,
-    ) {
-        if earlier.proxy().is_none() {
-            let latest = self.get_network();
-            earlier.avoidance.add_addresses(addresses, have_accepted, earlier, latest.directory());
+    async fn fetch_directory(&self, mut search: PeerSearch, max_answer_count: usize) -> Discovery {
+        let (mut discovery, mut answer_count) = (Discovery::Silence, 0);
+        while discovery < Discovery::RecentDirectory
+            && answer_count < max_answer_count
+            && let Some((_, mut link)) = search.connect_to_next().await
+        {
+            answer_count += 1;
+            self.record_exposure(&search);
+            if self.sync_directory(&mut link).await.is_ok() {
+                discovery = match is_recent(self.get_network().directory()) {
+                    true => Discovery::RecentDirectory,
+                    false => Discovery::OldDirectory,
+                };
+            }
+        }
+        self.record_exposure(&search);
+        if search.has_response() { discovery.max(Discovery::Response) } else { discovery }
+    }
+
+    /// Once one peer has accepted, the link works, so the silent ones may have seen the address too.
+    fn record_exposure(&self, search: &PeerSearch) {
+        let network = self.get_network();
+        let guard_addresses: HashSet<_> =
+            list_addresses(network.directory(), Role::Guard).collect();
+        let mut addresses = search.contacted_addresses.clone();
+        addresses.retain(|address| !guard_addresses.contains(address));
+        if search.has_acceptance() && network.proxy().is_none() && !addresses.is_empty() {
+            network.exposure.add_addresses(&addresses);
         }
     }
 }
 
-/// Lists the addresses at which a peer with `role` is or was, the most stable kind first.
-fn list_addresses(network: &NetworkView, role: Role) -> impl Iterator<Item = SocketAddr> + use<> {
-    let (directory, file) = (network.directory(), &network.network_file);
-    let mut lists: Vec<Vec<_>> = Vec::new();
-    if role == Role::Guard {
-        lists.push(directory.iter_stable_addresses().collect());
-        lists.push(network.lock_bootstrap_peers().iter().map(|peer| peer.address).collect());
-    }
-    lists.push(directory.iter_peers_with_role(role).map(|(_, peer)| peer.address).collect());
-    let founders = file.genesis.peers.iter().filter(|peer| peer.role == role);
-    lists.push(founders.map(|peer| peer.address).collect());
+/// Lists the addresses at which a guard is or was, the most stable kind first.
+pub fn list_guard_addresses(network: &NetworkView) -> Vec<SocketAddr> {
+    let directory = network.directory();
+    let storage_addresses: HashSet<_> = list_addresses(directory, Role::Storage).collect();
+    let is_seatless = |address: &SocketAddr| !storage_addresses.contains(address);
+    let mut lists: [Vec<_>; 4] = [
+        directory.iter_stable_addresses().filter(is_seatless).collect(),
+        // This list may be newer than the directory.
+        network.lock_bootstrap_peers().iter().map(|peer| peer.address).collect(),
+        list_addresses(directory, Role::Guard).collect(),
+        list_founder_addresses(network, Role::Guard).filter(is_seatless).collect(),
+    ];
     lists.iter_mut().for_each(|addresses| addresses.shuffle(&mut rand::rng()));
-    lists.into_iter().flatten()
+    remove_duplicates(lists.into_iter().flatten())
+}
+
+fn list_successor_addresses(network: &NetworkView) -> Vec<SocketAddr> {
+    let directory = network.directory();
+    let ranking = directory.rank_guard_candidates().into_iter();
+    let candidates = ranking.filter_map(|peer_id| directory.get_peer(peer_id));
+    let successors = candidates.filter(|peer| peer.role == Role::Storage).map(|peer| peer.address);
+    let mut others = [
+        Vec::from_iter(list_addresses(directory, Role::Storage)),
+        Vec::from_iter(list_founder_addresses(network, Role::Storage)),
+    ];
+    others.iter_mut().for_each(|addresses| addresses.shuffle(&mut rand::rng()));
+    remove_duplicates(successors.take(RANKED_SUCCESSOR_COUNT).chain(others.into_iter().flatten()))
+}
+
+fn list_addresses(directory: &Directory, role: Role) -> impl Iterator<Item = SocketAddr> {
+    directory.iter_peers_with_role(role).map(|(_, peer)| peer.address)
+}
+
+fn list_founder_addresses(network: &NetworkView, role: Role) -> impl Iterator<Item = SocketAddr> {
+    let founders = network.network_file.genesis.peers.iter();
+    founders.filter(move |peer| peer.role == role).map(|peer| peer.address)
+}
+
+fn remove_duplicates(addresses: impl Iterator<Item = SocketAddr>) -> Vec<SocketAddr> {
+    let mut listed_addresses = HashSet::new();
+    addresses.filter(|&address| listed_addresses.insert(address)).collect()
 }
 
 fn is_recent(directory: &Directory) -> bool {

@@ -13,7 +13,7 @@ pub enum ClientError {
     TooLarge(#[from] SizeError),
     /// None of the client's guards accepted a connection, for this reason. Nothing was sent.
     #[error("no guard is reachable: {0}")]
-    GuardUnreachable(String),
+    GuardUnreachable(ConnectionFailure),
     /// A storage token or a voucher is needed, and there is none. Nothing was written.
     #[error(transparent)]
     Token(#[from] TokenError),
@@ -25,4 +25,33 @@ pub enum ClientError {
         /// The members that refused or misbehaved.
         faults: Vec<MemberFault>,
     },
+}
+
+/// Why a client reached no guard.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct ConnectionFailure {
+    /// What the failures of all guards have in common.
+    pub cause: FailureCause,
+    pub(crate) message: String,
+}
+
+/// The part of the path to the guards that has failed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum FailureCause {
+    /// The SOCKS5 proxy is down, or reaches no guard.
+    Proxy,
+    /// The device has no route to the IP version of the guards' addresses.
+    NoRoute,
+    /// The guards have loopback addresses, as in a local cluster, and have failed.
+    LocalGuards,
+    /// The guards, or the path to them, have failed.
+    Other,
+}
+
+impl From<&str> for ConnectionFailure {
+    fn from(message: &str) -> Self {
+        Self { cause: FailureCause::Other, message: message.to_owned() }
+    }
 }

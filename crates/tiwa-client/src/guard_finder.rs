@@ -20,7 +20,8 @@ use tokio::{
 };
 
 use crate::{
-    Client, ClientError, NetworkView,
+    ClientError, ConnectionFailure, FailureCause, NetworkView,
+    discovery::{Discovery, list_guard_addresses},
     guard_link::GuardLink,
     peer_search::{Candidate, PeerSearch},
 };
@@ -29,9 +30,13 @@ use crate::{
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(120);
 const ROLLBACK_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_ROLLBACK_POLL_COUNT: usize = 40;
-/// After this long without a guard, a write assumes that its guards have left the network.
-const MAX_PROBE_DURATION: Duration = Duration::from_secs(300);
-const PROBE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A client that knows this many guards' addresses never shows its address to a storage peer.
+const SUFFICIENT_GUARD_COUNT: usize = 16;
+/// Guards whose machines respond get this long to restart before their successors are asked.
+const GUARD_RESTART_TIMEOUT: Duration = Duration::from_secs(15);
+/// The same for silent guards, which a client cannot tell from an outage of its own link.
+const GUARD_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+const GUARD_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The client's directory, and its means of updating it.
 pub struct GuardFinder {
@@ -48,30 +53,75 @@ impl GuardFinder {
     }
 
     /// Connects to the first working one of the user's guards, with `failed_guards` last and in
-    /// their order. If none works, they may have left the network, so other peers are asked for the
-    /// current directory.
+    /// their order. It returns no link while a storage peer could relate requests to the address.
     pub async fn connect_to_guard(
         &self,
         failed_guards: &[PeerId],
     ) -> Result<(PeerId, GuardLink), ClientError> {
-        let mut search = self.create_guard_search(failed_guards);
-        let mut result = self.try_guards(&mut search).await;
-        if result.is_err() {
-            let discovery = self.discover_directory(&search.silent_addresses).await;
-            if discovery.may_reach_guard {
-                result = self.try_guards(&mut self.create_guard_search(failed_guards)).await;
-            }
-            let guard_id = result.as_ref().ok().map(|&(guard_id, _)| guard_id);
-            self.finish_discovery(discovery, &search.unaccepted_addresses, guard_id);
+        loop {
+            let result = self.find_guard(failed_guards).await;
+            let (connection, network) =
+                (result.map_err(ClientError::GuardUnreachable)?, self.get_network());
+            let Some(delay) = network.exposure.get_delay(network.directory()) else {
+                return Ok(connection);
+            };
+            drop(connection);
+            sleep(delay).await;
         }
-        result.map_err(ClientError::GuardUnreachable)
+    }
+
+    /// If no guard works, all may have left the network, so it asks other peers for the directory.
+    async fn find_guard(
+        &self,
+        failed_guards: &[PeerId],
+    ) -> Result<(PeerId, GuardLink), ConnectionFailure> {
+        let started_at = Instant::now();
+        let try_new_guards =
+            async || self.try_guards(&mut self.create_guard_search(failed_guards)).await;
+        let failure = loop {
+            let mut search = self.create_guard_search(failed_guards);
+            let mut failure = match self.try_guards(&mut search).await {
+                Ok(connection) => return Ok(connection),
+                Err(failure) => failure,
+            };
+            let discovery = self.ask_guards(&search.silent_addresses).await;
+            if discovery >= Discovery::OldDirectory {
+                failure = match try_new_guards().await {
+                    Ok(connection) => return Ok(connection),
+                    Err(failure) => failure,
+                };
+            }
+            let network = self.get_network();
+            let timeout = match discovery {
+                Discovery::RecentDirectory => return Err(failure),
+                _ if network.proxy().is_some() => Duration::ZERO,
+                _ if failure.cause == FailureCause::NoRoute
+                    || list_guard_addresses(&network).len() >= SUFFICIENT_GUARD_COUNT =>
+                {
+                    return Err(failure);
+                }
+                Discovery::Silence => GUARD_SILENCE_TIMEOUT,
+                Discovery::Response | Discovery::OldDirectory => GUARD_RESTART_TIMEOUT,
+            };
+            if started_at.elapsed() >= timeout {
+                break failure;
+            }
+            sleep(GUARD_RETRY_DELAY).await;
+        };
+        match self.ask_successors().await {
+            Discovery::Silence | Discovery::Response => Err(failure),
+            Discovery::OldDirectory | Discovery::RecentDirectory => try_new_guards().await,
+        }
     }
 
     fn create_guard_search(&self, failed_guards: &[PeerId]) -> PeerSearch {
         PeerSearch::new(&self.get_network(), self.list_guards(failed_guards), LinkPurpose::Client)
     }
 
-    async fn try_guards(&self, search: &mut PeerSearch) -> Result<(PeerId, GuardLink), String> {
+    async fn try_guards(
+        &self,
+        search: &mut PeerSearch,
+    ) -> Result<(PeerId, GuardLink), ConnectionFailure> {
         while let Some(((address, identity_key), mut link)) = search.connect_to_next().await {
             let prepare_link = async {
                 self.sync_directory(&mut link).await?;
@@ -82,15 +132,10 @@ impl GuardFinder {
             };
             match prepare_link.await {
                 Ok(guard_id) => return Ok((guard_id, link)),
-                Err(reason) => search.reasons.push(format!("{address}: {reason}")),
+                Err(reason) => search.record_failure(address, reason),
             }
         }
-        let is_unlisted = search.reasons.is_empty();
-        Err(if is_unlisted {
-            "the directory lists none".to_owned()
-        } else {
-            search.reasons.join("; ")
-        })
+        Err(search.describe_failure())
     }
 
     fn list_guards(&self, failed_guards: &[PeerId]) -> Vec<Candidate> {
@@ -141,28 +186,5 @@ impl GuardFinder {
             self.network.send_replace(Arc::new(network));
         }
         Ok(())
-    }
-}
-
-impl Client {
-    /// Waits until one of the user's guards accepts a connection, and contacts no other peer. During
-    /// a further outage of the link, a search would start the next avoidance, and so delay a write again.
-    pub(crate) async fn wait_for_known_guard(&self) {
-        let (network, started_at) = (self.network(), Instant::now());
-        let finder = GuardFinder {
-            network: watch::Sender::new(network.clone()),
-            seed: self.seed.clone(),
-            has_rejected_update: false.into(),
-        };
-        let probe_guards = async {
-            let mut probed_at = network.avoidance.probed_at.lock().await;
-            while *probed_at < Some(started_at) {
-                match finder.create_guard_search(&[]).connect_to_next().await {
-                    Some(_) => *probed_at = Some(Instant::now()),
-                    None => sleep(PROBE_RETRY_DELAY).await,
-                }
-            }
-        };
-        let _ = timeout(MAX_PROBE_DURATION, probe_guards).await;
     }
 }

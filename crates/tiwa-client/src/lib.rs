@@ -3,12 +3,12 @@
 //! [`Vault`] holds one owner's named records, and is the API for applications.
 //! [`Client`] reads and writes single records by their keys, through onion circuits.
 
-mod avoidance;
 mod client;
 mod cover;
 mod discovery;
 mod download_queue;
 mod error;
+mod exposure;
 mod feed_scan;
 mod guard_finder;
 mod guard_link;
@@ -27,7 +27,7 @@ mod tokens;
 pub mod vault;
 
 pub use client::{Client, CompletedRead, SavedWrite};
-pub use error::ClientError;
+pub use error::{ClientError, ConnectionFailure, FailureCause};
 pub use feed_scan::FeedScan;
 pub use network_view::{DataLoss, NetworkView};
 pub use operation_observer::{OperationObserver, OperationStep};

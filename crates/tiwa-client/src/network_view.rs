@@ -18,7 +18,7 @@ use tiwa_protocol::{
 use tiwa_transport::{Connector, Dialer};
 use tokio::time::Instant;
 
-use crate::avoidance::Avoidance;
+use crate::exposure::Exposure;
 
 /// More than the guards of one network are apart.
 const MAX_SHARED_EPOCHS: usize = 32;
@@ -49,7 +49,7 @@ pub struct NetworkView {
     /// Replaces the list in `network_file`. Clones share it.
     bootstrap_peers: Arc<Mutex<Vec<BootstrapPeer>>>,
     dialer: Option<Arc<dyn Dialer>>,
-    pub(crate) avoidance: Avoidance,
+    pub(crate) exposure: Exposure,
     pub(crate) is_checkpoint_unreadable: bool,
     /// The period in which the log has lost an epoch that this client had verified.
     lost_period: Option<LogOutage>,
@@ -99,7 +99,7 @@ impl NetworkView {
             network_file: Arc::new(network.clone()),
             bootstrap_peers: Arc::new(network.bootstrap_peers.clone().into()),
             dialer: None,
-            avoidance: Avoidance::default(),
+            exposure: Exposure::default(),
             is_checkpoint_unreadable: false,
             lost_period: None,
             rollback_proof: None,

@@ -159,14 +159,8 @@ impl OperationDriver {
     fn send_requests(&mut self, operation: &mut impl Operation) {
         let (network, now, rng) =
             (self.client.network(), self.client.clock.now(), &mut rand::rng());
-        let avoided_peers = network.avoidance.get_state().peer_ids;
-        for request_id in self.substitution.update_members(
-            operation,
-            network.directory(),
-            &avoided_peers,
-            now,
-            rng,
-        ) {
+        for request_id in self.substitution.update_members(operation, network.directory(), now, rng)
+        {
             self.admission.handle_event(operation, request_id, RequestEvent::Failed, now, rng);
         }
         let mut requests = self.admission.poll_requests(operation, now, rng);

@@ -6,7 +6,7 @@
 //! - A record is created only after this device holds 7 receipts for its catalog entry. Reading
 //!   the entry back is not enough, because a concurrent claim can still replace an unsaved entry.
 
-use std::{fs::TryLockError, future::ready, time::Duration};
+use std::{fs::TryLockError, time::Duration};
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use super::{
     index::{CachedRecord, CachedValue, Index},
     remote::MAX_CONCURRENT_READS,
 };
-use crate::{Plaintext, Version, client::WriteOptions};
+use crate::{Plaintext, Version};
 
 /// Stops processes on one device from preempting each other's claims. Correctness does not depend
 /// on it, so a process continues without it after [`CLAIM_LOCK_TIMEOUT`].
@@ -189,17 +189,7 @@ impl Vault {
                 && is_selected(*base_version)
             {
                 let entry = encode_catalog_entry(value);
-                let (content, version) = (entry.map(|entry| (entry, None)), Some(record.version));
-                let options = WriteOptions { is_urgent: true, ..WriteOptions::default() };
-                let write = self.write_with_barrier(
-                    record_index,
-                    content,
-                    version,
-                    true,
-                    options,
-                    ready(()),
-                );
-                match write.await {
+                match self.write_record(record_index, entry, Some(record.version)).await {
                     // The entry is already replaced.
                     Err(error) if error.is_conflict() => {}
                     result => drop(result?),

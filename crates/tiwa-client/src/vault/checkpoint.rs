@@ -1,16 +1,19 @@
-//! The latest directory that a device has verified, its bootstrap peers and the peers that it avoids.
+//! The latest directory that a device has verified, its bootstrap peers and its [`crate::exposure`].
 
-use std::time::{Duration, SystemTime};
+use std::{
+    net::SocketAddr,
+    time::{Duration, SystemTime},
+};
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::hash::Digest;
-use tiwa_protocol::directory::{BootstrapPeer, Directory, PeerId};
+use tiwa_protocol::directory::{BootstrapPeer, Directory};
 
 use super::{SignedGenesis, Vault, VaultError, state::StateDirectory};
-use crate::{NetworkView, avoidance::AvoidanceState};
+use crate::NetworkView;
 
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
-const AVOIDANCE_FILE_NAME: &str = "avoided-peers";
+const EXPOSURE_FILE_NAME: &str = "exposure";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Checkpoint {
@@ -27,11 +30,10 @@ struct StoredDirectory {
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct AvoidedPeers {
-    peer_ids: Vec<PeerId>,
+struct StoredExposure {
+    addresses: Vec<SocketAddr>,
     /// A Unix time of the device's clock.
     end_time: Duration,
-    follows_link_outage: bool,
 }
 
 fn get_unix_time() -> Duration {
@@ -51,28 +53,19 @@ impl StateDirectory {
         let directory = decoded.unwrap_or_default().map_or_else(|| network.verify(), Ok)?;
         let mut view = NetworkView::from_checkpoint(&network, directory);
         view.is_checkpoint_unreadable = is_unreadable;
-        let AvoidedPeers { peer_ids, end_time, follows_link_outage } = self.load_avoided_peers();
-        let duration = end_time.saturating_sub(get_unix_time());
-        view.avoidance.set_state(AvoidanceState { peer_ids, duration, follows_link_outage });
+        if let Ok(StoredExposure { addresses, end_time }) = self.load_cache(EXPOSURE_FILE_NAME) {
+            view.exposure.set_state(addresses, end_time.saturating_sub(get_unix_time()));
+        }
         Ok(view)
-    }
-
-    /// Also reads the file of an earlier release, which lacks the last field.
-    fn load_avoided_peers(&self) -> AvoidedPeers {
-        self.load_cache(AVOIDANCE_FILE_NAME).unwrap_or_else(|_| {
-            let (peer_ids, end_time) = self.load_cache(AVOIDANCE_FILE_NAME).unwrap_or_default();
-            AvoidedPeers { peer_ids, end_time, follows_link_outage: false }
-        })
     }
 
     /// Keeps a checkpoint that proves a rollback until the log has recorded that.
     pub fn save_network(&self, network: &NetworkView) -> Result<(), VaultError> {
-        let AvoidanceState { peer_ids, duration, follows_link_outage } =
-            network.avoidance.get_state();
-        if !peer_ids.is_empty() {
-            let end_time = get_unix_time() + duration;
-            let avoided = AvoidedPeers { peer_ids, end_time, follows_link_outage };
-            self.update_or_replace_cache(AVOIDANCE_FILE_NAME, |stored| *stored = avoided.clone())?;
+        if network.exposure.get_delay(network.directory()).is_some()
+            && let Some((addresses, delay)) = network.exposure.get_state()
+        {
+            let exposure = StoredExposure { addresses, end_time: get_unix_time() + delay };
+            self.update_or_replace_cache(EXPOSURE_FILE_NAME, |stored| *stored = exposure.clone())?;
         }
         if network.rollback_proof.is_some() {
             Ok(())
@@ -126,15 +119,6 @@ mod tests {
     use std::{fs, path::Path};
 
     use super::*;
-
-    #[test]
-    fn avoided_peers_of_an_earlier_release_load() {
-        let state = StateDirectory::in_memory(&crate::Secret::from_bytes([1; 32]));
-        let stored = (vec![PeerId(7)], Duration::from_secs(9));
-        state.store_cache(AVOIDANCE_FILE_NAME, &stored).unwrap();
-        let AvoidedPeers { peer_ids, end_time, .. } = state.load_avoided_peers();
-        assert_eq!((peer_ids, end_time), stored);
-    }
 
     #[test]
     #[ignore = "rewrites the fixture; run it after changing the directory's stored format"]

@@ -42,7 +42,8 @@ pub struct ReleaseInfo {
     pub name: String,
     /// The policy and the recipients, or `None` if the record was unreadable.
     pub terms: Option<(Policy, ReleaseNote)>,
-    /// An error means that a check-in is not known to be saved.
+    /// An error means that a check-in is not known to be saved, or that the release may be unable
+    /// to fire.
     pub state: Result<ReleaseState, VaultError>,
 }
 
@@ -56,8 +57,8 @@ pub enum ReleaseState {
         /// The time until then, by the network's clock.
         remaining_ms: u64,
     },
-    /// The check-in is saved and postpones any release, but none could be read: the record is
-    /// unavailable, or an interrupted [`Vault::set_release`] may still take effect.
+    /// The check-in is saved and postpones any release, but no deadline could be read: the status
+    /// query failed, or an interrupted [`Vault::set_release`] may still take effect.
     Postponed,
     /// The release has fired.
     Fired {

@@ -165,11 +165,9 @@ impl Vault {
                 let interval_ms =
                     cached_policy.map_or(target.interval_ms, |policy| policy.interval_ms);
                 let result = self.save_check_in(&mut visit, interval_ms, 0).await;
-                result.and(match header {
-                    // The check-in covers any surviving version, but the cached release may be gone.
-                    Err(error) if error.is_data_loss() && cached_policy.is_some() => Err(error),
-                    _ => Ok(ReleaseState::Postponed),
-                })
+                // It covers any surviving version, but only a readable record shows that its
+                // release can still fire.
+                result.and(header).map(|_| ReleaseState::Postponed)
             }
         };
         visit.reported_version = visit.version;

@@ -245,13 +245,9 @@ impl Vault {
         });
         let value = self.summarize_plaintext(record_index, plaintext, release)?;
         let keys = self.derive_keys(record_index);
-        let is_urgent = self.state.load_index().map_or(true, |index| {
-            index.records.get(&record_index).is_some_and(|it| it.as_release().is_some())
-        });
         // A scan of the catalog ends at the first absent entry.
         let options = WriteOptions {
             keeps_marker: options.keeps_marker || record_index < NAMED_RECORD_BIT,
-            is_urgent: options.is_urgent || is_urgent,
             ..options
         };
         let saved =

@@ -35,15 +35,14 @@ impl UnknownOutcomes {
 }
 
 impl Vault {
-    /// Saves `content`, or a deletion, unless the record is newer than `base_version`. Releases
-    /// depend on these writes, so they wait for no avoided member.
+    /// Saves `content`, or a deletion, unless the record is newer than `base_version`.
     pub(super) async fn save_version(
         &self,
         keys: &RecordKeys,
         content: Option<(Plaintext, Option<ReleaseDraft>)>,
         base_version: Option<Version>,
     ) -> Result<SavedWrite, VaultError> {
-        let options = WriteOptions { is_urgent: true, ..WriteOptions::default() };
+        let options = WriteOptions::default();
         self.save_with_options(keys, content, base_version, options, ready(())).await
     }
 

@@ -33,6 +33,7 @@ const STATE_FILE_STEMS: &[&str] = &[
     "check-in",
     "checkpoint",
     "clock",
+    "exposure",
     "identity",
     "inbox",
     "inbox-times",

@@ -67,13 +67,12 @@ enum WriteStep {
 }
 
 impl Substitution {
-    /// Draws a substitute for each member that is unreachable or among `avoided_peers`, and returns the
-    /// requests that the caller must report to `operation` as failed. It precedes each [`Operation::poll_requests`].
+    /// Draws a substitute for each member that is unreachable, and returns the requests that the caller
+    /// must report to `operation` as failed. It precedes each [`Operation::poll_requests`].
     pub fn update_members(
         &mut self,
         operation: &mut impl Operation,
         directory: &Directory,
-        avoided_peers: &[PeerId],
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) -> Vec<RequestId> {
@@ -87,9 +86,6 @@ impl Substitution {
         if members.len() > SHARE_COUNT - QUORUM {
             members.clear();
         }
-        members.retain(|member| !avoided_peers.contains(member));
-        let is_member = |peer_id: &&PeerId| configuration.find_member_index(**peer_id).is_some();
-        members.extend(avoided_peers.iter().filter(is_member));
         operation.deprioritize_members(&members);
         self.substitutes.retain(|member, _| members.contains(member));
         members.retain(|member| !self.substitutes.contains_key(member));

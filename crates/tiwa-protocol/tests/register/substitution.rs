@@ -34,7 +34,7 @@ fn run_round(
     directory: &Directory,
 ) -> Vec<(usize, usize)> {
     let now = committee.now;
-    assert_eq!(substitution.update_members(operation, directory, &[], now, &mut committee.rng), []);
+    assert_eq!(substitution.update_members(operation, directory, now, &mut committee.rng), []);
     let (mut requests, mut lengths) = (operation.poll_requests(now), Vec::new());
     substitution.replace_requests(operation, &mut requests);
     requests.retain(|request| directory.get_peer(request.destination()).unwrap().is_reachable());
@@ -110,8 +110,7 @@ fn replaced_request_fails_after_a_delay_or_once_the_substitute_is_withdrawn() {
         run_round(&mut committee, &mut read, &mut substitution, &directory);
         let directory = build_directory(&committee, unreachable_count);
         let now = committee.now + Duration::from_secs(delay_s);
-        let failures =
-            substitution.update_members(&mut read, &directory, &[], now, &mut committee.rng);
+        let failures = substitution.update_members(&mut read, &directory, now, &mut committee.rng);
         assert_eq!(failures.len(), expected);
     }
 }

@@ -4,7 +4,6 @@
 //! covered. `scripts/run-seeded-test` seeds the random numbers that the code under test draws.
 
 mod address_exposure;
-mod avoided_members;
 mod branch_choice;
 mod cluster;
 mod concurrent_uploads;
@@ -15,6 +14,7 @@ mod directory_recovery;
 mod downloads;
 mod expulsion;
 mod faulty_peers;
+mod guard_outages;
 mod interrupted_uploads;
 mod interruption;
 mod known_issues;

@@ -85,20 +85,93 @@ fn inbox_keeps_its_releases_if_its_file_is_deleted_during_a_scan() {
     });
 }
 
+/// Lets 2 members miss `write`, and stops 3 of its holders until the record "story" is unconfirmed.
+/// Returns the stopped holders.
+async fn make_record_unconfirmed(
+    cluster: &mut Cluster,
+    vault: &Vault,
+    write: impl AsyncFnOnce(),
+) -> Vec<usize> {
+    let members = list_members(cluster).await;
+    cluster.kill_peers(&members[..2]).await;
+    write().await;
+    cluster.kill_peers(&members[2..5]).await;
+    cluster.start_peers(&members[..2]);
+    while !matches!(vault.get("story").await.unwrap_err(), VaultError::Unconfirmed) {
+        sleep_s(2).await;
+    }
+    members[2..5].to_vec()
+}
+
+#[test]
+fn check_in_fails_while_the_release_cannot_fire_and_still_postpones_it() {
+    run_scenario(16, 1, async |cluster| {
+        let (owner, vault) = cluster.create_owner();
+        save_text(&vault, "story", "first").await;
+        set_release(&vault, "story", HOUR).await;
+        let write = async || save_text(&vault, "story", "second").await;
+        let holders = make_record_unconfirmed(cluster, &vault, write).await;
+        sleep_s(600).await;
+        for device in [&vault, &cluster.add_device(&owner)] {
+            let state = attempt_check_in(device).await;
+            assert!(matches!(state, Err(VaultError::Unconfirmed)), "{state:?}");
+        }
+
+        cluster.start_peers(&holders);
+        while vault.get("story").await.is_err() {
+            sleep_s(2).await;
+        }
+        let state = vault.list_releases().await.unwrap().releases.remove(0).state.unwrap();
+        assert!(
+            matches!(state, ReleaseState::Pending { remaining_ms: 3_100_000.., .. }),
+            "{state:?}"
+        );
+    });
+}
+
+#[test]
+fn unconfirmed_fired_record_is_not_invalid_and_is_collected_once_its_holders_return() {
+    run_scenario(12, 1, async |cluster| {
+        let (_, vault) = cluster.create_owner();
+        save_text(&vault, "story", "content").await;
+        set_release(&vault, "story", HOUR).await;
+        // With 9 storage peers nobody replaces the 2 members that miss the write.
+        let members = list_members(cluster).await;
+        cluster.kill_peers(&members[..2]).await;
+        let vault = vault.with_consent_handler(|_| true);
+        set_release(&vault, "story", Duration::from_secs(8)).await;
+        while count_received_releases(&vault).await == 0 {
+            sleep_s(2).await;
+        }
+        let envelope = vault.scan_inbox(&[]).await.unwrap().envelopes.remove(0);
+        cluster.kill_peers(&members[2..5]).await;
+        cluster.start_peers(&members[..2]);
+        for &index in &members[2..5] {
+            cluster.add_peer(cluster.peers[index].group, None);
+        }
+        while !matches!(vault.get("story").await.unwrap_err(), VaultError::Unconfirmed) {
+            sleep_s(2).await;
+        }
+
+        let error = vault.collect(&envelope).await.unwrap_err();
+        assert!(error.is_retryable() && !error.is_invalid_release(), "{error}");
+        assert!(error.to_string().contains("unconfirmed"), "{error}");
+        cluster.start_peers(&members[2..5]);
+        while let Err(error) = vault.collect(&envelope).await {
+            assert!(error.is_retryable(), "{error}");
+            sleep_s(2).await;
+        }
+    });
+}
+
 #[test]
 fn check_in_fails_for_a_lost_record_in_a_confirmed_shard() {
     run_scenario(16, 1, async |cluster| {
         let (_, vault) = cluster.create_owner();
         save_text(&vault, "story", "first").await;
         set_release(&vault, "story", HOUR).await;
-        let members = list_members(cluster).await;
-        cluster.kill_peers(&members[..2]).await;
-        save_text(&vault, "story", "second").await;
-        cluster.kill_peers(&members[2..5]).await;
-        cluster.start_peers(&members[..2]);
-        while !matches!(vault.get("story").await.unwrap_err(), VaultError::Unconfirmed) {
-            sleep_s(2).await;
-        }
+        let write = async || save_text(&vault, "story", "second").await;
+        make_record_unconfirmed(cluster, &vault, write).await;
         abandon_all_shards(cluster).await;
         assert!(matches!(vault.get("story").await, Err(VaultError::Lost { .. })));
         let error = attempt_check_in(&vault).await.unwrap_err();

@@ -10,23 +10,9 @@ use tiwa_protocol::release::feed::PERIOD_MS;
 use tokio::time::timeout;
 
 use crate::{
-    avoided_members::{fail_members_after_outage, is_check_in_saved},
-    cluster::{run_scenario, sleep_s},
+    cluster::run_scenario,
     owner::{read_text, save_text, set_release},
 };
-
-#[test]
-#[should_panic(expected = "known issue: the avoidance blocks the check-in")]
-fn check_in_succeeds_after_a_link_outage_with_two_members_down() {
-    run_scenario(12, 1, async |cluster| {
-        let vault = fail_members_after_outage(cluster, 2).await;
-        let is_saved = is_check_in_saved(&vault).await;
-        // Only the avoidance ends meanwhile: both members stay down, and no spare peer exists.
-        sleep_s(60).await;
-        assert!(is_check_in_saved(&vault).await, "the check-in also fails without the avoidance");
-        assert!(is_saved, "known issue: the avoidance blocks the check-in");
-    });
-}
 
 #[test]
 #[should_panic(expected = "known issue: the release fired during the spread")]

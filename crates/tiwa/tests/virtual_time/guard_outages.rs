@@ -1,9 +1,9 @@
-//! Writes and check-ins of a device that has just shown its address to a member.
+//! Writes and check-ins of a device that has just been unable to reach its guards.
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, future::BoxFuture};
-use tiwa_client::{Plaintext, Precondition, RecordKeys, Vault};
+use tiwa_client::{Plaintext, Precondition, RecordKeys, ReleaseDraft, Vault};
 use tiwa_protocol::directory::Role;
 use tiwa_transport::{ByteStream, Dialer};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -14,10 +14,9 @@ use crate::{
     owner::{Owner, check_in, count_received_releases, read_text, save_text, set_release},
 };
 
-/// The 3 guards time out after 9 s, and the second storage peer is contacted 5 s later.
 const OUTAGE_DURATION: Duration = Duration::from_secs(17);
-/// The avoidance lasts 60 s.
-const TIMEOUT_DURING_AVOIDANCE: Duration = Duration::from_secs(50);
+/// Shorter than the delay after a storage peer has seen the address.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(25);
 
 #[derive(Debug)]
 struct InterruptedDialer {
@@ -58,57 +57,69 @@ fn write_after_a_link_outage_reaches_9_members_and_a_cancellation_does_not_wait(
     });
 }
 
-/// Returns a device with a release, after a link outage and the failure of `failure_count` members
-/// that it did not reach.
-pub async fn fail_members_after_outage(cluster: &mut Cluster, failure_count: usize) -> Vault {
-    let (owner, vault) = cluster.create_owner();
-    save_text(&vault, "notes", "content").await;
-    set_release(&vault, "notes", Duration::from_secs(3600)).await;
-    let dialer = Arc::new(InterruptedDialer {
-        dialer: cluster.create_user_dialer(),
-        restored_at: Instant::now() + OUTAGE_DURATION,
-    });
-    let vault = cluster.reopen_device(&owner, vault).await.with_dialer(dialer.clone());
-    assert_eq!(read_text(&vault, "notes").await, "content");
-    let mut members = cluster.list_peers_with_role(Role::Storage);
-    let reached_addresses = dialer.dialer.reached_addresses.lock().unwrap().clone();
-    members.retain(|&index| !reached_addresses.contains(&cluster.peers[index].listing.address));
-    assert!(members.len() < 9, "no member saw the address");
-    cluster.kill_peers(&members[..failure_count]).await;
-    vault
-}
+#[test]
+fn release_reaches_9_members_after_an_outage_of_all_guards() {
+    // The device asks storage peers only during the longer outage.
+    for outage_s in [20, 80] {
+        run_scenario(12, 1, async |cluster| {
+            let (owner, vault) = cluster.create_owner();
+            save_text(&vault, "notes", "content").await;
+            set_release(&vault, "notes", Duration::from_secs(3600)).await;
+            let guards = cluster.list_peers_with_role(Role::Guard);
+            cluster.kill_peers(&guards).await;
+            let restart_guards = async {
+                sleep_s(outage_s).await;
+                cluster.start_peers(&guards);
+            };
+            let (names, ()) = tokio::join!(Box::pin(check_in(&vault)), restart_guards);
+            assert_eq!(names, ["notes"]);
 
-pub async fn is_check_in_saved(vault: &Vault) -> bool {
-    let result = timeout(TIMEOUT_DURING_AVOIDANCE / 2, vault.check_in()).await;
-    result.is_ok_and(|report| report.unwrap().releases[0].state.is_ok())
+            let client = tiwa_client::Client::new(vault.network(), &owner.seed);
+            let network_id = vault.network().directory().network_id();
+            let (keys, rng) = (RecordKeys::derive(&owner.seed, &network_id, 99), &mut rand::rng());
+            let deadline_ms = client.get_network_time_ms().await.unwrap() + 60_000;
+            let draft =
+                ReleaseDraft::new(&keys, &[vault.get_address()], None, deadline_ms, 60_000, rng);
+            let content =
+                (Plaintext { name: String::new(), content: vec![1] }, Some(draft.unwrap()));
+            let write =
+                client.write_with_release(&keys, Some(content), Precondition::Overwrite(None));
+            let proof = write.await.unwrap().wait_for_all_receipts().await;
+            assert_eq!(proof.receipts.len(), 9, "outage_s is {outage_s}");
+        });
+    }
 }
 
 #[test]
-fn every_command_succeeds_after_a_link_outage_with_one_member_down() {
+fn every_command_succeeds_after_a_link_outage_with_two_members_down() {
     run_scenario(12, 1, async |cluster| {
-        let vault = fail_members_after_outage(cluster, 1).await;
+        let (owner, vault) = cluster.create_owner();
+        save_text(&vault, "notes", "content").await;
+        set_release(&vault, "notes", Duration::from_secs(3600)).await;
+        let dialer = Arc::new(InterruptedDialer {
+            dialer: cluster.create_user_dialer(),
+            restored_at: Instant::now() + OUTAGE_DURATION,
+        });
+        let vault = cluster.reopen_device(&owner, vault).await.with_dialer(dialer.clone());
+        assert_eq!(read_text(&vault, "notes").await, "content");
+        let members = cluster.list_peers_with_role(Role::Storage);
+        let reached_addresses = dialer.dialer.reached_addresses.lock().unwrap().clone();
+        let is_reached =
+            |&index: &usize| reached_addresses.contains(&cluster.peers[index].listing.address);
+        assert!(!members.iter().any(is_reached), "a member saw the address");
+
+        cluster.kill_peers(&members[..2]).await;
         let operations = async {
             assert_eq!(read_text(&vault, "notes").await, "content");
             (check_in(&vault).await, vault.cancel_release("notes").await)
         };
-        let (names, result) = timeout(TIMEOUT_DURING_AVOIDANCE, operations)
-            .await
-            .expect("the avoidance blocked the owner");
+        let (names, result) = timeout(COMMAND_TIMEOUT, operations).await.unwrap();
         assert_eq!((names.len(), result.unwrap()), (1, true));
     });
 }
 
 #[test]
-fn check_in_uses_no_member_that_saw_the_address_although_two_others_are_down() {
-    run_scenario(12, 1, async |cluster| {
-        let vault = fail_members_after_outage(cluster, 2).await;
-        // A check-in needs all 7 running members.
-        assert!(!is_check_in_saved(&vault).await, "a member got both the address and the request");
-    });
-}
-
-#[test]
-fn write_is_saved_on_a_link_whose_uptime_is_shorter_than_the_avoidance() {
+fn write_is_saved_on_a_link_that_works_for_45_s_in_every_75_s() {
     run_scenario(12, 1, async |cluster| {
         let address = SocketAddr::from(([198, 19, 2, 1], 1));
         let dialer = Arc::new(cluster.network.create_dialer(address.ip()));
