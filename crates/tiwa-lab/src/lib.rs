@@ -3,6 +3,7 @@
 pub mod adversary;
 pub mod checker;
 pub mod emulator;
+mod histogram;
 pub mod history;
 pub mod live_shares;
 #[cfg(test)]
@@ -13,4 +14,5 @@ pub mod report;
 pub mod run;
 pub mod schedule;
 pub mod simulator;
+pub mod time_breakdown;
 pub mod workload;

@@ -16,7 +16,7 @@ use tiwa_lab::{
     },
     checker::check_history,
     history::read_history,
-    run::{HostsCommand, RunOptions, run_command, start_traffic_log},
+    run::{HostsCommand, RunOptions, run_command, start_probes, start_traffic_log},
     simulator::{ChurnScenario, simulate_seeds},
 };
 
@@ -94,7 +94,8 @@ fn run_child_peer(config_path: &Path) -> anyhow::Result<()> {
     #[cfg(target_os = "linux")]
     nix::sys::prctl::set_pdeathsig(nix::sys::signal::Signal::SIGKILL)?;
     start_traffic_log(config_path);
-    Ok(tiwa_peer::run_observed_peer(config_path, open_circuit_log(config_path))?)
+    let observer = start_probes(config_path, open_circuit_log(config_path));
+    Ok(tiwa_peer::run_observed_peer(config_path, observer)?)
 }
 
 fn check_history_file(path: &Path) -> anyhow::Result<()> {

@@ -11,6 +11,7 @@ use tiwa_protocol::{
 use crate::{
     checker::Violation,
     release_report::ReleaseSummary,
+    time_breakdown::{LoadInterval, RunProfile, compute_percentile},
     workload::{FaultKind, Workload},
 };
 
@@ -54,6 +55,13 @@ pub struct Report {
     /// Over the timed part.
     #[serde(flatten)]
     pub usage: ResourceUsage,
+    /// Over the timed part.
+    #[serde(flatten)]
+    pub profile: RunProfile,
+    /// The latency of every 10 s.
+    pub intervals: Vec<LoadInterval>,
+    /// The peer indexes of each of the workload's `peer_classes`.
+    pub class_members: Vec<Vec<usize>>,
     /// From creating the cluster until all its peers were ready.
     pub cluster_start_s: Option<f64>,
     /// Time to write the preloaded records.
@@ -192,7 +200,7 @@ pub struct MemberFaultCount {
 }
 
 /// Nearest-rank percentiles. Refusals rank last, and a percentile that is a refusal is `None`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LatencySummary {
     /// All operations, refusals included.
     pub count: usize,
@@ -215,8 +223,7 @@ impl FromIterator<Option<Duration>> for LatencySummary {
         let mut latencies: Vec<_> = samples.into_iter().inspect(|_| count += 1).flatten().collect();
         latencies.sort_unstable();
         let [p50_ms, p99_ms, p999_ms, max_ms] = [500, 990, 999, 1000].map(|per_mille| {
-            let index = (count * per_mille).div_ceil(1000).checked_sub(1)?;
-            Some(latencies.get(index)?.as_micros() as f64 / 1000.0)
+            Some(compute_percentile(&latencies, count, per_mille)?.as_micros() as f64 / 1000.0)
         });
         Self { count, refused: count - latencies.len(), p50_ms, p99_ms, p999_ms, max_ms }
     }
@@ -242,6 +249,7 @@ impl fmt::Display for Report {
             ("write", self.write),
             ("delete", self.delete),
             ("check-in", self.check_in),
+            ("refusal delay", self.profile.refusal_delay),
             ("scheduler lag", self.scheduler_lag),
             ("emulator lag", self.emulator_lag),
         ];
@@ -250,6 +258,7 @@ impl fmt::Display for Report {
             [("release delay", storm.delay), ("collect delay", storm.collection_delay)]
         });
         write_latency_table(formatter, rows.into_iter().chain(churn_rows).chain(storm_rows))?;
+        write!(formatter, "{}", self.profile)?;
         let overhead = usage.peer_sent_bytes.map(|bytes| bytes as f64 / self.useful_bytes as f64);
         writeln!(
             formatter,

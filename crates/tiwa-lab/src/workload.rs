@@ -49,6 +49,36 @@ pub struct Workload {
     /// Faults to inject.
     #[serde(default)]
     pub faults: Vec<Fault>,
+    /// Disjoint sets of peers with worse machines.
+    #[serde(default)]
+    pub peer_classes: Vec<MachineClass>,
+    /// The share of peers that their groups designate [default: what the special roles need].
+    pub designated_fraction: Option<f64>,
+}
+
+/// The machines of some peers, during the timed part. The default is an ordinary machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MachineClass {
+    /// Share of all peers, rounded.
+    pub fraction: f64,
+    /// Excludes designated machines.
+    #[serde(default)]
+    pub volunteers_only: bool,
+    /// Share of the time for which the process is suspended, in slices of 10 to 100 ms.
+    #[serde(default)]
+    pub stall_percent: f64,
+    /// Added to the round trip of each of the peer's links.
+    #[serde(default)]
+    pub extra_round_trip_ms: f64,
+    /// Additional loss on those links, in each direction.
+    #[serde(default)]
+    pub loss_percent: f64,
+    /// The rate that those links share, in each direction.
+    pub mbit_per_s: Option<f64>,
+    /// Added to each commit of the record store.
+    #[serde(default)]
+    pub fsync_ms: f64,
 }
 
 /// Mean arrivals a second, over all users.
@@ -132,7 +162,7 @@ pub struct Fault {
 
 /// What a fault does to a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "snake_case")]
 pub enum FaultKind {
     /// SIGKILL, then a restart on the same disk.
     Kill,
@@ -148,6 +178,8 @@ pub enum FaultKind {
     Corrupt,
     /// The storage peer sends at a quarter of the link rate on each connection.
     Slow,
+    /// SIGSTOP, then SIGCONT, for the fewest authorities that stop the directory.
+    StallDirectory,
 }
 
 impl FaultKind {
@@ -262,6 +294,10 @@ impl Workload {
         check_list("faults", &self.faults, |fault| {
             check_range("at_s", fault.at_s, TIME_RANGE_S)?;
             match (fault.peer_fraction, fault.group) {
+                (None, None) if fault.kind == FaultKind::StallDirectory => Ok(()),
+                _ if fault.kind == FaultKind::StallDirectory => {
+                    Err(anyhow!("stall_directory takes neither peer_fraction nor group"))
+                }
                 (Some(fraction), None) => check_range("peer_fraction", fraction, FRACTION_RANGE),
                 (None, Some(group)) => {
                     check_range("group", group.0.into(), 0..=LOCAL_GROUP_COUNT - 1)
@@ -270,6 +306,17 @@ impl Workload {
             }?;
             check_range("duration_s", fault.duration_s, TIME_RANGE_S)
         })?;
+        check_list("peer_classes", &self.peer_classes, MachineClass::check_limits)?;
+        let total_fraction: f64 = self.peer_classes.iter().map(|class| class.fraction).sum();
+        ensure!(
+            total_fraction <= 1.0 + 1e-9,
+            "the fractions of peer_classes add up to {total_fraction}, but must not exceed 1"
+        );
+        check_range(
+            "designated_fraction",
+            self.designated_fraction.unwrap_or(1.0),
+            FRACTION_RANGE,
+        )?;
         if let Some(storm) = &self.release_storm {
             storm.check_limits().context("release_storm")?;
         }
@@ -282,6 +329,17 @@ impl Workload {
             (weighted_duration_s * (read + write + check_in + delete)) as usize,
             0..=MAX_OPERATION_COUNT,
         )
+    }
+}
+
+impl MachineClass {
+    fn check_limits(&self) -> Result<()> {
+        check_range("fraction", self.fraction, FRACTION_RANGE)?;
+        check_range("stall_percent", self.stall_percent, 0.0..=99.0)?;
+        check_range("extra_round_trip_ms", self.extra_round_trip_ms, 0.0..=10_000.0)?;
+        check_range("loss_percent", self.loss_percent, 0.0..=50.0)?;
+        check_range("mbit_per_s", self.mbit_per_s.unwrap_or(1.0), 0.01..=1e6)?;
+        check_range("fsync_ms", self.fsync_ms, 0.0..=10_000.0)
     }
 }
 

@@ -25,4 +25,4 @@ pub use quic::{QuicAttempt, QuicListener};
 pub use receiver::Decoder;
 pub use receiver::Link;
 pub use throttle::{Throttle, limit_process_bandwidth};
-pub use traffic::get_transferred_bytes;
+pub use traffic::{get_sent_bytes, get_transferred_bytes};

@@ -11,7 +11,10 @@ use tiwa_protocol::{
     time::MonotonicTime,
 };
 
-use crate::{Clock, traffic::count_transferred_bytes};
+use crate::{
+    Clock,
+    traffic::{count_sent_bytes, count_transferred_bytes},
+};
 
 /// Links take turns in units of at most this many bytes, which is one TLS record.
 const MAX_CHUNK_BYTES: usize = 16 << 10;
@@ -145,6 +148,9 @@ impl LinkMeter {
 
     pub async fn charge_bytes(&self, byte_count: usize, direction: Direction) {
         count_transferred_bytes(byte_count);
+        if matches!(direction, Direction::Send) {
+            count_sent_bytes(byte_count);
+        }
         // A source has one link at a time in the later queues, so they serve sources equally.
         let _source_queue_head = match &self.source_throttle {
             Some(throttle) => Some(throttle.acquire_bytes(byte_count, self.priority).await),

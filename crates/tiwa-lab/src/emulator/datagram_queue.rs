@@ -42,6 +42,11 @@ impl DatagramQueue {
         }
     }
 
+    /// Replaces the delay and the loss, for the datagrams that are sent from now on.
+    pub fn set_conditions(&mut self, conditions: NetworkConditions) {
+        self.conditions = conditions;
+    }
+
     /// Queues the datagrams of `batch` that are not lost, and returns when the receiver can have all
     /// of its content.
     pub fn push_batch(&mut self, batch: Batch, bits_per_s: Option<u64>, now: Duration) -> Duration {

@@ -21,9 +21,7 @@ const MAX_RETRANSMISSION_COUNT: u32 = 8;
 
 /// Holds sent bytes until they arrive, in order. Times count from any fixed origin.
 pub struct DelayQueue {
-    round_trip: Duration,
-    max_one_way_jitter: Duration,
-    loss_probability: f64,
+    conditions: NetworkConditions,
     bits_per_s: Option<u64>,
     rng: SmallRng,
     chunks: VecDeque<Chunk>,
@@ -43,9 +41,7 @@ impl DelayQueue {
     /// Creates an empty queue. `bits_per_s` is `None` for an unlimited rate.
     pub fn new(conditions: NetworkConditions, bits_per_s: Option<u64>, seed: u64) -> Self {
         Self {
-            round_trip: Duration::from_secs_f64(conditions.round_trip_ms / 1000.0),
-            max_one_way_jitter: Duration::from_secs_f64(conditions.jitter_ms / 1000.0) / 2,
-            loss_probability: conditions.loss_percent / 100.0,
+            conditions,
             bits_per_s,
             rng: SmallRng::seed_from_u64(seed),
             chunks: VecDeque::new(),
@@ -53,6 +49,11 @@ impl DelayQueue {
             last_send_time: Duration::ZERO,
             tail_retransmission_time: None,
         }
+    }
+
+    /// Replaces the delay and the loss, for the bytes that are sent from now on.
+    pub fn set_conditions(&mut self, conditions: NetworkConditions) {
+        self.conditions = conditions;
     }
 
     /// Replaces the rate, for the bytes that are sent from now on.
@@ -75,8 +76,9 @@ impl DelayQueue {
         self.queued_bytes += bytes.len();
         self.last_send_time = self.last_send_time.max(now);
         // The acknowledgement of a later segment, plus RACK's reordering window.
-        let detection_delay = self.round_trip * 5 / 4;
-        let timeout = self.round_trip + self.round_trip.max(MIN_TIMEOUT_MARGIN);
+        let round_trip = self.get_round_trip();
+        let detection_delay = round_trip * 5 / 4;
+        let timeout = round_trip + round_trip.max(MIN_TIMEOUT_MARGIN);
         if let Some(retransmission_time) = self.tail_retransmission_time.take()
             && let Some(tail) = self.chunks.back_mut()
         {
@@ -135,12 +137,17 @@ impl DelayQueue {
         });
     }
 
+    fn get_round_trip(&self) -> Duration {
+        Duration::from_secs_f64(self.conditions.round_trip_ms / 1000.0)
+    }
+
     fn draw_loss(&mut self) -> bool {
-        self.rng.random_bool(self.loss_probability)
+        self.rng.random_bool(self.conditions.loss_percent / 100.0)
     }
 
     fn draw_one_way_delay(&mut self) -> Duration {
-        self.round_trip / 2 + self.max_one_way_jitter.mul_f64(self.rng.random())
+        let max_jitter = Duration::from_secs_f64(self.conditions.jitter_ms / 1000.0) / 2;
+        self.get_round_trip() / 2 + max_jitter.mul_f64(self.rng.random())
     }
 
     /// Draws the time until a transmission succeeds. `timeout` doubles after each loss.

@@ -3,6 +3,7 @@
 //! Each peer has its own loopback IP address, and advertises a proxy instead of its listener. The
 //! source address of a connection identifies the peer that opened it; any other source is a client.
 
+mod access_link;
 mod datagram_queue;
 mod delay_queue;
 mod proxy;
@@ -15,11 +16,12 @@ use std::{
     ops::Range,
     sync::{
         Arc, Mutex, MutexGuard, OnceLock,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU32, Ordering},
     },
     time::Duration,
 };
 
+pub use access_link::AccessLimits;
 use anyhow::{Context, Result, ensure};
 pub(crate) use datagram_queue::{MAX_DATAGRAM_BYTES, RETRANSMISSION_ROUND_TRIPS};
 pub use delay_queue::{DelayQueue, MAX_QUEUED_BYTES, SEGMENT_BYTES};
@@ -40,6 +42,8 @@ const CLIENT_BITS_PER_S: u64 = 50_000_000;
 const BLOCK_ADDRESS_COUNT: u32 = 1 << 13;
 /// Excludes 127.0.0.0/16, where clients connect from, and the broadcast address.
 const BLOCK_INDEXES: Range<u32> = 8..2047;
+/// The addresses in 127.0.0.0/16 from which the clients' connections reach the peers.
+const CLIENT_ADDRESS_INDEXES: Range<u32> = 1 << 14..1 << 16;
 /// Below the ephemeral range, so that no connection takes the port of a stopped peer.
 const LISTEN_PORTS: Range<u16> = 9000..10_000;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -58,6 +62,7 @@ struct Network {
     conditions: NetworkConditions,
     is_delay_suspended: AtomicBool,
     clients: Host,
+    client_connection_count: AtomicU32,
     peers: Mutex<BTreeMap<IpAddr, Arc<Host>>>,
     tap: OnceLock<Arc<Tap>>,
 }
@@ -72,6 +77,7 @@ impl Emulator {
                 conditions,
                 is_delay_suspended: AtomicBool::new(false),
                 clients: Host::default(),
+                client_connection_count: AtomicU32::new(0),
                 peers: Mutex::default(),
                 tap: OnceLock::new(),
             }),
@@ -128,6 +134,16 @@ impl Emulator {
             .store(bits_per_s.unwrap_or(0), Ordering::Relaxed);
     }
 
+    /// Makes every link of a peer worse than the network's conditions, open connections included.
+    pub fn set_access_link(&self, peer_index: usize, limits: AccessLimits) {
+        self.network.lock_peers()[&self.get_peer_ip(peer_index)].access_link.set_limits(limits);
+    }
+
+    /// Returns the TCP and UDP payload bytes that one peer has sent.
+    pub fn count_sent_bytes(&self, peer_index: usize) -> u64 {
+        self.network.lock_peers()[&self.get_peer_ip(peer_index)].sent_bytes.load(Ordering::Relaxed)
+    }
+
     /// While `is_suspended`, bytes that are sent by TCP have no delay, loss or rate limit.
     pub fn suspend_delay(&self, is_suspended: bool) {
         self.network.is_delay_suspended.store(is_suspended, Ordering::Relaxed);
@@ -166,6 +182,13 @@ impl Network {
         self.peers.lock().expect("no holder of the lock panics")
     }
 
+    /// Gives each client connection its own address, since a guard has limits for each address.
+    fn allocate_client_ip(&self) -> IpAddr {
+        let count = self.client_connection_count.fetch_add(1, Ordering::Relaxed);
+        let index = CLIENT_ADDRESS_INDEXES.start + count % CLIENT_ADDRESS_INDEXES.len() as u32;
+        Ipv4Addr::from_bits(Ipv4Addr::new(127, 0, 0, 0).to_bits() + index).into()
+    }
+
     /// Yields a recorder for each direction, or none without a tap.
     fn create_recorders(
         &self,
@@ -194,6 +217,10 @@ impl Network {
             let (network, target) = (self.clone(), target.clone());
             connections.spawn(async move {
                 let bits_per_s = source_peer.is_none().then_some(CLIENT_BITS_PER_S);
+                let source_ip = match source_peer {
+                    Some(_) => source_address.ip(),
+                    None => network.allocate_client_ip(),
+                };
                 let source = source_peer.as_deref().unwrap_or(&network.clients);
                 let mut recorders = network.create_recorders(source, &target);
                 let [forward, backward] =
@@ -203,12 +230,13 @@ impl Network {
                             sender,
                             receiver,
                             queue,
+                            conditions: network.conditions,
                             bits_per_s,
                             is_delay_suspended: &network.is_delay_suspended,
                             recorder: recorders.next(),
                         }
                     });
-                proxy_connection(stream, listen_address, forward, backward).await
+                proxy_connection(stream, source_ip, listen_address, forward, backward).await
             });
         }
     }

@@ -4,7 +4,7 @@ use std::{
     future::poll_fn,
     io,
     mem::MaybeUninit,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     pin::{Pin, pin},
     sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     task::{Context, Poll},
@@ -15,13 +15,18 @@ use bytes::Bytes;
 use tokio::{
     io::{AsyncRead, AsyncWriteExt, ReadBuf},
     net::{
-        TcpStream,
+        TcpSocket, TcpStream,
         tcp::{ReadHalf, WriteHalf},
     },
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{DelayQueue, tap::Recorder};
+use super::{
+    DelayQueue,
+    access_link::{AccessLink, Route},
+    tap::Recorder,
+};
+use crate::workload::NetworkConditions;
 
 const MAX_READ_BYTES: usize = 64 << 10;
 /// How often a partitioned connection with pending data checks whether the partition has healed.
@@ -40,9 +45,14 @@ pub(super) struct Host {
     pub sent_bytes: AtomicU64,
     /// The rate at which a slow host sends on each connection, or 0.
     pub slow_bits_per_s: AtomicU64,
+    pub access_link: AccessLink,
 }
 
 impl Host {
+    pub fn get_route<'a>(&'a self, receiver: &'a Self) -> Route<'a> {
+        Route([&self.access_link, &receiver.access_link])
+    }
+
     pub fn is_partitioned_from(&self, other: &Self) -> bool {
         self.partition_id.load(Ordering::Relaxed) != other.partition_id.load(Ordering::Relaxed)
     }
@@ -53,15 +63,18 @@ pub(super) struct Direction<'a> {
     pub sender: &'a Host,
     pub receiver: &'a Host,
     pub queue: DelayQueue,
+    /// Without the hosts' access links.
+    pub conditions: NetworkConditions,
     /// The rate while the sender is not slow.
     pub bits_per_s: Option<u64>,
     pub is_delay_suspended: &'a AtomicBool,
     pub recorder: Option<Recorder>,
 }
 
-/// Connects `accepted` to `listen_address`, and returns when both directions have ended.
+/// Connects `accepted` to `listen_address` from `source_ip`, and returns when both directions have ended.
 pub(super) async fn proxy_connection(
     mut accepted: TcpStream,
+    source_ip: IpAddr,
     listen_address: SocketAddr,
     mut forward: Direction<'_>,
     mut backward: Direction<'_>,
@@ -73,9 +86,13 @@ pub(super) async fn proxy_connection(
     })
     .await?;
     if !forward.is_delay_suspended.load(Ordering::Relaxed) {
+        forward.update_conditions();
+        backward.update_conditions();
         sleep(forward.queue.draw_handshake_delay() + backward.queue.draw_handshake_delay()).await;
     }
-    let mut upstream = TcpStream::connect(listen_address).await?;
+    let socket = TcpSocket::new_v4()?;
+    socket.bind(SocketAddr::new(source_ip, 0))?;
+    let mut upstream = socket.connect(listen_address).await?;
     accepted.set_nodelay(true)?;
     upstream.set_nodelay(true)?;
     let (accepted_reader, accepted_writer) = accepted.split();
@@ -93,6 +110,11 @@ impl Direction<'_> {
         self.sender.is_partitioned_from(self.receiver)
     }
 
+    fn update_conditions(&mut self) {
+        let route = self.sender.get_route(self.receiver);
+        self.queue.set_conditions(route.add_conditions(self.conditions));
+    }
+
     async fn copy_stream(
         mut self,
         mut reader: ReadHalf<'_>,
@@ -100,7 +122,8 @@ impl Direction<'_> {
     ) -> io::Result<()> {
         let origin = Instant::now();
         let mut timer = pin!(sleep_until(origin));
-        let mut is_reader_open = true;
+        let (route, mut is_reader_open) = (self.sender.get_route(self.receiver), true);
+        let mut resume_time = None;
         loop {
             let now = origin.elapsed();
             let (due_bytes, wake_time) = match self.queue.peek_bytes() {
@@ -115,12 +138,16 @@ impl Direction<'_> {
                 Some(([], _)) => return writer.shutdown().await,
                 Some((bytes, _)) => (Some(bytes), None),
             };
-            if let Some(deadline) = wake_time.map(|wake_time| origin + wake_time)
+            // Only a stream that has just sent waits, so that an idle one needs no timer.
+            resume_time = resume_time.and_then(|_| route.get_resume_time(origin + now));
+            let wake_time =
+                wake_time.map(|time| origin + time).into_iter().chain(resume_time).min();
+            if let Some(deadline) = wake_time
                 && deadline != timer.deadline()
             {
                 timer.as_mut().reset(deadline);
             }
-            let may_read = is_reader_open && self.queue.has_capacity();
+            let may_read = is_reader_open && self.queue.has_capacity() && resume_time.is_none();
             tokio::select! {
                 biased;
                 byte_count = writer.write(due_bytes.unwrap_or_default()), if due_bytes.is_some() => {
@@ -141,7 +168,10 @@ impl Direction<'_> {
                     if self.is_delay_suspended.load(Ordering::Relaxed) {
                         self.queue.push_undelayed_bytes(bytes, origin.elapsed());
                     } else {
-                        self.queue.push_bytes(bytes, origin.elapsed());
+                        let send_time = route.queue_bytes(bytes.len(), Instant::now());
+                        resume_time = Some(send_time);
+                        self.update_conditions();
+                        self.queue.push_bytes(bytes, send_time - origin);
                     }
                 }
                 () = &mut timer, if wake_time.is_some() => {}

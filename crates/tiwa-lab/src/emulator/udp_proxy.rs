@@ -24,6 +24,7 @@ use super::{
     proxy::Host,
     tap::Recorder,
 };
+use crate::workload::NetworkConditions;
 
 const MAX_BATCH_BYTES: usize = 64 << 10;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
@@ -41,6 +42,8 @@ struct Direction {
     sender: Arc<Host>,
     receiver: Arc<Host>,
     queue: DatagramQueue,
+    /// Without the hosts' access links.
+    conditions: NetworkConditions,
     recorder: Option<Recorder>,
     socket: Arc<BatchSocket>,
     destination: SocketAddr,
@@ -103,6 +106,7 @@ impl Network {
                         sender: sender.clone(),
                         receiver: receiver.clone(),
                         queue: DatagramQueue::new(self.conditions, rand::random()),
+                        conditions: self.conditions,
                         recorder: recorders.next(),
                         socket,
                         destination,
@@ -152,7 +156,10 @@ impl Direction {
         if self.sender.is_partitioned_from(&self.receiver) {
             return;
         }
-        let completion_time = self.queue.push_batch(batch, bits_per_s, now);
+        let (route, start) = (self.sender.get_route(&self.receiver), Instant::now());
+        let Some(send_time) = route.queue_datagrams(byte_count, start) else { return };
+        self.queue.set_conditions(route.add_conditions(self.conditions));
+        let completion_time = self.queue.push_batch(batch, bits_per_s, now + (send_time - start));
         if let Some(recorder) = &self.recorder {
             recorder.record_datagrams(byte_count, completion_time.saturating_sub(now));
         }

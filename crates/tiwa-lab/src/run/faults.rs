@@ -11,11 +11,11 @@ use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tiwa::cluster::{ClusterPeer, Signal};
 use tiwa_protocol::{
-    directory::{GroupId, Role},
+    directory::{Directory, GroupId, Role},
     overlay::CELL_BYTES,
 };
 
-use super::{disk_faults::corrupt_files, monitor::Monitor, testbed::Testbed};
+use super::{classes::Machine, disk_faults::corrupt_files, monitor::Monitor, testbed::Testbed};
 use crate::{
     live_shares::Outage,
     report::{AppliedFault, Departure},
@@ -44,8 +44,8 @@ pub struct FaultInjector {
     active: BTreeMap<usize, Targets>,
     /// The peers whose disks were copied for a later `rollback`, by fault index.
     snapshots: BTreeMap<usize, Targets>,
-    /// The group of the departed peer that the next join replaces.
-    vacant_group: Option<GroupId>,
+    /// The group and the machine of the departed peer that the next join replaces.
+    vacancy: Option<(GroupId, Machine)>,
     rng: ChaCha8Rng,
     pub log: FaultLog,
 }
@@ -96,7 +96,7 @@ impl FaultInjector {
             events,
             active: BTreeMap::new(),
             snapshots: BTreeMap::new(),
-            vacant_group: None,
+            vacancy: None,
             rng,
             log: FaultLog::default(),
         }
@@ -123,6 +123,14 @@ impl FaultInjector {
         self.events.first().map(|&(offset, _)| offset)
     }
 
+    /// Whether an active fault has suspended peer `peer_index`.
+    pub fn is_paused(&self, peer_index: usize) -> bool {
+        self.active.iter().any(|(&fault_index, targets)| {
+            matches!(self.faults[fault_index].kind, FaultKind::Pause | FaultKind::StallDirectory)
+                && targets.peers.iter().any(|peer| peer.index == peer_index)
+        })
+    }
+
     /// Applies the events up to `offset` in the timed part.
     pub fn apply_due_events(
         &mut self,
@@ -133,13 +141,15 @@ impl FaultInjector {
         while self.get_next_offset().is_some_and(|next_offset| next_offset <= offset)
             && let Some((_, event)) = self.events.pop_first()
         {
+            testbed.classes.suspend_stalls();
             match event {
                 Event::Inject { fault_index } => self.inject_fault(testbed, monitor, fault_index),
                 Event::Undo { fault_index } => self.undo_fault(testbed, monitor, fault_index),
                 Event::Departure => self.remove_peer(testbed, monitor),
-                Event::Join => {
-                    self.vacant_group.take().map_or(Ok(()), |group| testbed.add_peer(group))
-                }
+                Event::Join => self
+                    .vacancy
+                    .take()
+                    .map_or(Ok(()), |(group, machine)| testbed.add_peer(group, machine)),
             }
             .with_context(|| format!("cannot apply {event:?}"))?;
         }
@@ -161,7 +171,7 @@ impl FaultInjector {
     }
 
     fn choose_peers(&mut self, testbed: &Testbed, fault_index: usize) -> Result<Vec<ClusterPeer>> {
-        let Fault { at_s, kind, peer_fraction, group, duration_s } = self.faults[fault_index];
+        let Fault { kind, peer_fraction, group, .. } = self.faults[fault_index];
         let is_target = |peer: &ClusterPeer| {
             (peer.role == Role::Storage || !(kind.is_disk_fault() || kind == FaultKind::Slow))
                 && group.is_none_or(|group| peer.group == group)
@@ -171,6 +181,29 @@ impl FaultInjector {
             None => testbed.cluster.list_peers()?.into_iter().filter(is_target).count(),
         }
         .max(1);
+        self.select_targets(testbed, fault_index, target_count, is_target)
+    }
+
+    fn choose_authorities(
+        &mut self,
+        testbed: &Testbed,
+        directory: &Directory,
+        fault_index: usize,
+    ) -> Result<Vec<ClusterPeer>> {
+        let authorities = directory.get_authorities();
+        let is_target =
+            |peer: &ClusterPeer| peer.peer_id.is_some_and(|id| authorities.contains(id));
+        self.select_targets(testbed, fault_index, authorities.get_honest_threshold(), is_target)
+    }
+
+    fn select_targets(
+        &mut self,
+        testbed: &Testbed,
+        fault_index: usize,
+        target_count: usize,
+        is_target: impl Fn(&ClusterPeer) -> bool,
+    ) -> Result<Vec<ClusterPeer>> {
+        let Fault { at_s, duration_s, .. } = self.faults[fault_index];
         let mut peers = self.list_eligible_peers(testbed, at_s + duration_s)?;
         peers.retain(is_target);
         if peers.len() < target_count {
@@ -193,6 +226,9 @@ impl FaultInjector {
         let Fault { at_s, kind, duration_s, .. } = self.faults[fault_index];
         let peers = match self.snapshots.get(&fault_index) {
             Some(snapshot) => snapshot.peers.clone(),
+            None if kind == FaultKind::StallDirectory => {
+                self.choose_authorities(testbed, monitor.get_directory(), fault_index)?
+            }
             None => self.choose_peers(testbed, fault_index)?,
         };
         let time = monitor.get_time();
@@ -201,7 +237,7 @@ impl FaultInjector {
                 FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback => {
                     testbed.cluster.kill_peer(peer.index)?;
                 }
-                FaultKind::Pause => {
+                FaultKind::Pause | FaultKind::StallDirectory => {
                     if testbed.cluster.signal_peer(peer.index, Signal::SIGSTOP)?.is_none() {
                         let reason = format!("peer {} was not running", peer.index);
                         self.log.not_applied.push(format!("faults[{fault_index}]: {reason}"));
@@ -235,7 +271,9 @@ impl FaultInjector {
         testbed.cluster.refresh_bootstrap_peers()?;
         for peer in &peers {
             match kind {
-                FaultKind::Pause => drop(testbed.cluster.signal_peer(peer.index, Signal::SIGCONT)?),
+                FaultKind::Pause | FaultKind::StallDirectory => {
+                    testbed.cluster.signal_peer(peer.index, Signal::SIGCONT)?;
+                }
                 FaultKind::Partition => testbed.emulator.set_partition(peer.index, 0),
                 FaultKind::Slow => testbed.emulator.limit_send_rate(peer.index, None),
                 FaultKind::Kill => {}
@@ -280,7 +318,7 @@ impl FaultInjector {
             monitor.timeline.outages.push(Outage::Unreachable(peer_id, time..Duration::MAX));
             monitor.record_departure(peer_id, time);
         }
-        self.vacant_group = Some(peer.group);
+        self.vacancy = Some((peer.group, testbed.classes.get_machine(peer.index)));
         let is_authority = peer.status.is_some_and(|status| status.is_authority);
         let (peer_index, role) = (peer.index, peer.role);
         self.log.departures.push(Departure { at_s, peer_index, peer_id, role, is_authority });

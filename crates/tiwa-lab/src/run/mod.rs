@@ -1,7 +1,9 @@
 //! `tiwa-lab run`: drives real peers with a workload, and checks every answer.
 
 mod batch;
+mod breakdown;
 mod capture;
+mod classes;
 mod command;
 mod disk_faults;
 mod faults;
@@ -9,7 +11,9 @@ mod hosts;
 mod load;
 mod monitor;
 mod preload;
+mod probes;
 mod setup;
+mod stalls;
 mod storm;
 mod supervisor;
 mod testbed;
@@ -22,14 +26,17 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use batch::{BatchItem, run_batch};
+use breakdown::{build_profile, summarize_intervals};
 use capture::Capture;
+use classes::{assign_machines, count_designated_peers};
 use command::RunOutput;
 pub use command::{RunOptions, run_command};
 pub(crate) use command::{check_output_paths, execute_run, write_report};
 pub use disk_faults::corrupt_files;
 use faults::find_skip_reason;
 pub use hosts::{HostsCommand, start_traffic_log};
-use load::{Sample, run_arrivals};
+use load::{Sample, SampleLog, run_arrivals};
+pub use probes::start_probes;
 use setup::{connect_users, preload_records, start_peers, wait_for_planned_start};
 use storm::{Storm, count_pollers};
 use supervisor::{Observations, observe_clients, supervise_testbed};
@@ -87,7 +94,11 @@ async fn run_workload(
         Some(network) => (network, None),
         None => {
             let emulator = Emulator::new(workload.network, emulator_runtime.clone());
-            let testbed = Testbed::create(emulator, peer_count, &workload, options)?;
+            let designated_count = count_designated_peers(&workload, peer_count);
+            let (machines, mut omitted) = assign_machines(&workload, peer_count, designated_count);
+            print_not_applied(&omitted);
+            not_applied.append(&mut omitted);
+            let testbed = Testbed::create(emulator, machines, &workload, options)?;
             (Arc::new(NetworkView::from_genesis(testbed.cluster.genesis())?), Some(testbed))
         }
     };
@@ -121,6 +132,7 @@ async fn run_workload(
     wait_for_planned_start(planned_start_ms).await;
 
     let (mut load, mut start_ms, mut start_lag) = (JoinSet::new(), 0, Duration::ZERO);
+    let sample_log = SampleLog::default();
     let start_load = |start| {
         start_ms = get_unix_time_ms();
         start_lag =
@@ -134,19 +146,26 @@ async fn run_workload(
         arrivals.sort_by_key(|arrival| arrival.offset);
         eprintln!("running {} operations in {} s", arrivals.len(), workload.duration_s);
         capture.iter_mut().for_each(|capture| capture.start_recording(&users));
-        load.spawn(run_arrivals(users.clone(), arrivals, start));
+        load.spawn(run_arrivals(users.clone(), arrivals, start, sample_log.clone()));
     };
-    let Observations { mut usage, emulator_lag, mut fault_log, timeline, churn, exited_peers } =
-        if let Some(testbed) = &mut testbed {
-            testbed.emulator.suspend_delay(false);
-            supervise_testbed(testbed, &workload, origin, start_load).await?
-        } else {
-            start_load(Instant::now());
-            observe_clients(Duration::from_secs_f64(workload.duration_s)).await
-        };
+    let Observations {
+        mut usage,
+        emulator_lag,
+        mut fault_log,
+        timeline,
+        churn,
+        exited_peers,
+        probes,
+    } = if let Some(testbed) = &mut testbed {
+        testbed.emulator.suspend_delay(false);
+        supervise_testbed(testbed, &workload, origin, start_load).await?
+    } else {
+        start_load(Instant::now());
+        observe_clients(Duration::from_secs_f64(workload.duration_s)).await
+    };
     print_not_applied(&fault_log.not_applied);
     not_applied.append(&mut fault_log.not_applied);
-    let samples = load.join_next().await.expect("the load was started")?;
+    load.join_next().await.expect("the load was started")?;
     let last_fault_end_s = fault_log.applied.iter().map(|fault| fault.end_s).fold(0.0, f64::max);
     let quorum_since_ms = start_ms + (last_fault_end_s * 1000.0) as u64;
     let mut release = storm.stop_recipients(recipient_tasks, quorum_since_ms).await;
@@ -164,6 +183,8 @@ async fn run_workload(
     }
     let final_read_duration = read_all_records(&users, record_owners.len()).await?;
     let OperationLog { history, member_fault_counts, saved_versions, .. } = users.take_log();
+    let samples = sample_log.lock_samples().clone();
+    let class_members = testbed.iter().flat_map(|it| it.classes.list_members()).collect();
     // Dropping the testbed here frees the cores for the checker.
     drop(testbed);
 
@@ -173,6 +194,9 @@ async fn run_workload(
     let min_live_shares = timeline.compute_min_live_shares(&saved_versions);
     usage.lab_max_rss_bytes = read_peak_rss_bytes(Path::new("/proc/self"));
     let report = Report {
+        profile: build_profile(&samples, &[probes.sum_intervals(0..u32::MAX)], workload.duration_s),
+        intervals: summarize_intervals(&samples, workload.duration_s),
+        class_members,
         workload,
         scale,
         peers: peer_count,
@@ -252,6 +276,8 @@ fn list_not_applied(workload: &Workload, is_external: bool) -> Vec<String> {
             "churn_percent_per_hour",
             external_reason.filter(|_| workload.churn_percent_per_hour > 0.0),
         ),
+        ("peer_classes", external_reason.filter(|_| !workload.peer_classes.is_empty())),
+        ("designated_fraction", workload.designated_fraction.and(external_reason)),
         ("release_storm", find_storm_skip_reason(workload)),
     ];
     let faults = workload.faults.iter().enumerate().filter_map(|(index, fault)| {
@@ -294,5 +320,5 @@ async fn read_all_records(users: &Arc<Users>, record_count: usize) -> Result<Dur
 
 fn summarize_latency(samples: &[Sample], kind: OperationKind, max_bytes: usize) -> LatencySummary {
     let is_selected = |sample: &&Sample| sample.kind == kind && sample.content_bytes <= max_bytes;
-    samples.iter().filter(is_selected).map(|sample| sample.latency).collect()
+    samples.iter().filter(is_selected).map(Sample::get_latency).collect()
 }

@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tiwa::cluster::{is_cluster_settled, iter_pending_changes};
+use tiwa::cluster::{ClusterPeer, is_cluster_settled, iter_pending_changes};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     faults::{FaultInjector, FaultLog},
     monitor::{Monitor, SAMPLE_INTERVAL},
+    probes::{ProbeCollector, ProbeLog},
     testbed::{ExitedPeer, Testbed},
     usage::UsageMeter,
+    user_releases::get_unix_time_ms,
 };
 use crate::{
     live_shares::{Outage, ShareTimeline},
@@ -20,6 +22,8 @@ use crate::{
 
 /// Longer than the directory waits before it removes peers that fell silent together.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
+/// A peer has logged its probes this long after they were measured.
+const PROBE_LOG_DELAY: Duration = Duration::from_millis(1200);
 
 /// What was measured outside the clients, from the start of the timed part until recovery.
 #[derive(Default)]
@@ -30,6 +34,7 @@ pub struct Observations {
     pub timeline: ShareTimeline,
     pub churn: Option<ChurnSummary>,
     pub exited_peers: Vec<ExitedPeer>,
+    pub probes: ProbeLog,
 }
 
 /// Measures only the clients, for a cluster that runs elsewhere.
@@ -57,22 +62,30 @@ pub async fn supervise_testbed(
     let mut meter = UsageMeter::start(&peers, Some(&testbed.emulator));
     let lag_probe = testbed.emulator.spawn_lag_probe(duration);
     monitor.start = Instant::now();
+    let mut collector = ProbeCollector::new(get_unix_time_ms(), workload.duration_s);
     start_load(monitor.start);
     loop {
         let offset = monitor.start.elapsed();
-        meter.take_sample(&monitor.take_sample(&testbed.cluster).await?, Some(&testbed.emulator));
+        let peers = monitor.take_sample(&testbed.cluster).await?;
+        meter.take_sample(&peers, Some(&testbed.emulator));
+        collect_probes(&mut collector, testbed, &monitor, &peers);
         if offset >= duration {
             break;
         }
+        testbed.apply_classes(peers.iter().filter(|peer| !injector.is_paused(peer.index)), true)?;
         injector.apply_due_events(testbed, &mut monitor, offset)?;
         let event_offset = injector.get_next_offset().unwrap_or(duration);
         sleep_until(monitor.start + event_offset.min(offset + SAMPLE_INTERVAL)).await;
     }
     let mut usage = meter.get_usage();
     injector.apply_due_events(testbed, &mut monitor, Duration::MAX)?;
+    let peers = monitor.take_sample(&testbed.cluster).await?;
+    testbed.apply_classes(&peers, false)?;
 
     eprintln!("waiting for the last handoffs");
-    let recovery_s = wait_for_recovery(testbed, &mut monitor, &mut meter).await?;
+    let recovery_s = wait_for_recovery(testbed, &mut monitor, &mut meter, &mut collector).await?;
+    sleep_until(monitor.start + duration + PROBE_LOG_DELAY).await;
+    collect_probes(&mut collector, testbed, &monitor, &peers);
     let exited_peers = testbed.list_exited_peers()?;
     for peer in &exited_peers {
         let period = monitor.get_time().saturating_sub(peer.log_age)..Duration::MAX;
@@ -89,7 +102,17 @@ pub async fn supervise_testbed(
         timeline,
         churn: Some(ChurnSummary { recovery_s, total_repair_sent_bytes, ..churn }),
         exited_peers,
+        probes: collector.log,
     })
+}
+
+fn collect_probes(
+    collector: &mut ProbeCollector,
+    Testbed { cluster, emulator, .. }: &Testbed,
+    monitor: &Monitor,
+    peers: &[ClusterPeer],
+) {
+    collector.take_sample(cluster, peers, monitor.get_directory(), Some(emulator));
 }
 
 /// Returns the seconds until the peers that have not exited settled, or `None` after a timeout.
@@ -97,11 +120,13 @@ async fn wait_for_recovery(
     testbed: &mut Testbed,
     monitor: &mut Monitor,
     meter: &mut UsageMeter,
+    collector: &mut ProbeCollector,
 ) -> Result<Option<f64>> {
     let start = Instant::now();
     loop {
         let mut peers = monitor.take_sample(&testbed.cluster).await?;
         meter.take_sample(&peers, Some(&testbed.emulator));
+        collect_probes(collector, testbed, monitor, &peers);
         peers.retain(|peer| !matches!(testbed.cluster.find_pid(peer.index), Ok(None)));
         if is_cluster_settled(&peers, monitor.get_directory()) {
             return Ok(Some(start.elapsed().as_secs_f64()));

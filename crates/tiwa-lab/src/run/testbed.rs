@@ -13,7 +13,12 @@ use tempfile::TempDir;
 use tiwa::cluster::{ClusterPeer, LocalCluster, PeerState, Signal};
 use tiwa_protocol::directory::{GroupId, LinkRate, ParameterChange};
 
-use super::{RunOptions, disk_faults::copy_files};
+use super::{
+    RunOptions,
+    classes::{ClassEmulator, Machine},
+    disk_faults::copy_files,
+    probes::enable_probes,
+};
 use crate::{emulator::Emulator, workload::Workload};
 
 /// The untimed cells a second on a link, for each core a peer. More would only take CPU time.
@@ -23,6 +28,7 @@ const CELL_RATE_PER_BYTE_RATE: f64 = 8.3e-4;
 
 /// Dropping it kills the peers and then removes their files, in the order of the fields.
 pub struct Testbed {
+    pub classes: ClassEmulator,
     pub cluster: LocalCluster,
     pub emulator: Emulator,
     /// `None` with `--keep-dir`.
@@ -38,14 +44,14 @@ pub struct ExitedPeer {
 }
 
 impl Testbed {
-    /// Creates `peer_count` peers that run the current executable, without starting them.
+    /// Creates a peer for each of `machines`, without starting them. They run the current executable.
     pub fn create(
         mut emulator: Emulator,
-        peer_count: usize,
+        machines: Vec<Machine>,
         workload: &Workload,
         options: &RunOptions,
     ) -> Result<Self> {
-        let mut temporary_directory = None;
+        let (peer_count, mut temporary_directory) = (machines.len(), None);
         let directory = match &options.keep_dir {
             Some(path) => {
                 create_empty_directory(path)
@@ -73,7 +79,9 @@ impl Testbed {
             link_rate,
             shards,
         )?;
-        Ok(Self { cluster, emulator, _temporary_directory: temporary_directory })
+        enable_probes(&cluster.get_config_path(0))?;
+        let classes = ClassEmulator::new(workload, machines, None);
+        Ok(Self { classes, cluster, emulator, _temporary_directory: temporary_directory })
     }
 
     /// Suspends the emulated delay, and raises the link rate as far as the cores allow.
@@ -95,8 +103,20 @@ impl Testbed {
     }
 
     /// Starts a new peer of `group` at a new address.
-    pub fn add_peer(&mut self, group: GroupId) -> Result<()> {
-        self.cluster.add_peer(self.emulator.add_peer()?, group).map(drop)
+    pub fn add_peer(&mut self, group: GroupId, machine: Machine) -> Result<()> {
+        let address = self.emulator.add_peer()?;
+        let index = self.cluster.add_machine(address, group, machine.is_designated)?;
+        self.classes.add_peer(index, machine);
+        Ok(())
+    }
+
+    /// See [`ClassEmulator::apply_classes`].
+    pub fn apply_classes<'a>(
+        &mut self,
+        peers: impl IntoIterator<Item = &'a ClusterPeer>,
+        is_timed: bool,
+    ) -> Result<()> {
+        self.classes.apply_classes(&self.cluster, peers, Some(&self.emulator), is_timed)
     }
 
     /// Kills `peer`, and deletes all its files but the log.

@@ -8,8 +8,9 @@ use std::{
 
 use rand::Rng;
 use tiwa_client::{
-    Client, ClientError, CompletedRead, MemberFault, MemoryWalletStore, NetworkView, Plaintext,
-    Precondition, ReadHint, ReadValue, RecordKeys, SaveProof, Secret, Version,
+    Client, ClientError, CompletedRead, MemberFault, MemoryWalletStore, NetworkView,
+    OperationObserver, Plaintext, Precondition, ReadHint, ReadValue, RecordKeys, SaveProof, Secret,
+    Version,
 };
 use tiwa_crypto::{keys::RecordId, size_class::SizeClass};
 use tiwa_protocol::{directory::PeerId, placement::Configuration, register::FaultKind};
@@ -20,6 +21,11 @@ use crate::{
     history::{Action, HistoryEntry, ReadResult, WriteResult, hash_content},
     live_shares::SavedVersion,
 };
+
+tokio::task_local! {
+    /// Receives the steps of the operations that the current task runs as a record's owner.
+    pub static OBSERVER: OperationObserver;
+}
 
 /// Every user and record of a run.
 pub struct Users {
@@ -223,7 +229,8 @@ impl Users {
     }
 
     pub fn derive_keys(&self, record_index: usize) -> RecordKeys {
-        self.open_record(record_index).2
+        let seed = &self.users[self.records[record_index].user_index].seed;
+        RecordKeys::derive(seed, &self.network.directory().network_id(), record_index as u64)
     }
 
     /// Waits until every saved write has reached its remaining members or timed out.
@@ -241,11 +248,11 @@ impl Users {
         self.log.lock().expect("no holder of the lock panics")
     }
 
-    pub fn open_record(&self, record_index: usize) -> (&Record, &Client, RecordKeys) {
+    pub fn open_record(&self, record_index: usize) -> (&Record, Client, RecordKeys) {
         let record = &self.records[record_index];
-        let User { seed, client } = &self.users[record.user_index];
-        let network_id = self.network.directory().network_id();
-        (record, client, RecordKeys::derive(seed, &network_id, record_index as u64))
+        let client = &self.users[record.user_index].client;
+        let observed = OBSERVER.try_with(|observer| client.observe_operations(observer.clone()));
+        (record, observed.unwrap_or_else(|_| client.clone()), self.derive_keys(record_index))
     }
 
     pub fn log_operation(

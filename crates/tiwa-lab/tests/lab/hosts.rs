@@ -68,6 +68,11 @@ fn hosts_preload_run_and_merge_one_network() {
     assert_eq!(report["churn"]["departure_to_removal"]["count"], 1);
     assert!((5..9).contains(&report["churn"]["min_live_shares"].as_u64().unwrap()));
     assert!(report["storage_peers"]["mbit_per_s"]["mean"].as_f64() > Some(0.0));
+    assert!(report["roles"]["relay"]["sent_mbit_per_s"].as_f64() > Some(0.0), "{report:#}");
+    assert!(report["circuits_per_planned_circuit"].as_f64() >= Some(1.0), "{report:#}");
+    assert!(report["phases"]["final_reads"]["last_s"].as_f64() > Some(0.0), "{report:#}");
+    assert_eq!(report["machines"][2]["read"]["count"], 0);
+    assert_eq!(report["unfinished_operations"], 0);
 
     let assert_failure = |child, expected: &str| {
         let message = String::from_utf8(fixture.wait_for_exit(child, 1).stderr).unwrap();

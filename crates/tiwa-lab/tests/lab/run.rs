@@ -149,6 +149,57 @@ fn run_with_churn_and_every_fault_keeps_every_promise() {
 }
 
 #[test]
+fn run_with_peer_classes_and_a_stalled_directory_shows_where_the_time_goes() {
+    let fixture = Fixture::new(json!({
+        "duration_s": 12, "preload_records": 400, "churn_percent_per_hour": 0,
+        "size_buckets": [{"min_bytes": 4096, "max_bytes": 100_000, "weight": 1}],
+        "faults": [{"at_s": 8, "kind": "stall_directory", "duration_s": 2}],
+        "designated_fraction": 0.875,
+        "peer_classes": [
+            {"fraction": 0.0625, "stall_percent": 20},
+            {"fraction": 0.125, "volunteers_only": true, "fsync_ms": 300},
+            {"fraction": 0.0625, "extra_round_trip_ms": 50, "loss_percent": 1, "mbit_per_s": 50},
+        ],
+    }));
+    let lab = fixture.spawn_lab(
+        "run workload.json --peers 16 --shards 8 --scale 0.05 --cells-per-frame 10 --tick-ms 50 \
+         --report report.json",
+    );
+    fixture.wait_for_exit(lab, 0);
+
+    let report = fixture.read_report();
+    let get_number = |field: &str| report.pointer(field).and_then(Value::as_f64);
+    assert_eq!((&report["not_applied"], &report["exited_peers"]), (&json!([]), &json!({})));
+    assert_eq!(report["class_members"][1], json!([14, 15]));
+    assert_eq!(report["faults"][0]["kind"], "stall_directory");
+    assert_eq!(report["faults"][0]["peer_indexes"].as_array().unwrap().len(), 5);
+    let roles = ["leaf", "relay", "guard"];
+    let peer_count: f64 =
+        roles.iter().flat_map(|it| get_number(&format!("/roles/{it}/count"))).sum();
+    assert!((12.0..18.0).contains(&peer_count), "{report:#}");
+    let sync_p99s =
+        roles.map(|it| get_number(&format!("/time_breakdown/probes/{it}/store_sync_ms/p99")));
+    assert!(sync_p99s.iter().any(|&time_ms| time_ms > Some(290.0)), "{sync_p99s:?}");
+    assert!(get_number("/circuits_per_planned_circuit") >= Some(1.0), "{report:#}");
+    // The emulated links alone take this long.
+    assert!(get_number("/time_breakdown/read/typical/first_reply_ms") > Some(240.0), "{report:#}");
+    assert!(get_number("/time_breakdown/short_round_trip_ms/p50") > Some(80.0), "{report:#}");
+    for field in [
+        "/roles/relay/cpu_percent",
+        "/roles/guard/sent_mbit_per_s",
+        "/time_breakdown/save/slowest/remaining_ms",
+        "/time_breakdown/reply_slot_wait_ms/mean",
+        "/time_breakdown/long_queue_wait_ms/p99",
+        "/time_breakdown/member_read_ms/p99",
+        "/time_breakdown/median_machine/computing_percent",
+        "/time_breakdown/link_thread/relay/running_percent",
+        "/time_breakdown/used_cell_percent/relay",
+    ] {
+        assert!(get_number(field) > Some(0.0), "{field}: {report:#}");
+    }
+}
+
+#[test]
 fn records_erased_from_an_external_cluster_fail_the_run() {
     let rates = json!({"read": 0, "write": 0, "check_in": 0, "delete": 0});
     let fixture = Fixture::new(json!({"users": 2, "preload_records": 3, "rate_per_s": rates}));

@@ -4,6 +4,7 @@ use std::{fs, path::Path};
 
 use serde_json::{Value, json};
 use tiwa_lab::workload::Workload;
+use walkdir::WalkDir;
 
 const WORKLOAD_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
 
@@ -17,10 +18,11 @@ pub fn build_workload_json(overrides: Value) -> String {
 
 #[test]
 fn every_bundled_workload_is_valid() {
-    let entries: Vec<_> = fs::read_dir(WORKLOAD_DIRECTORY).unwrap().collect();
+    let entries = WalkDir::new(WORKLOAD_DIRECTORY).into_iter().map(Result::unwrap);
+    let entries: Vec<_> = entries.filter(|entry| entry.file_type().is_file()).collect();
     assert!(!entries.is_empty());
     for entry in entries {
-        let path = entry.unwrap().path();
+        let path = entry.into_path();
         assert_eq!(path.file_stem().unwrap(), &*Workload::load(&path).unwrap().name);
     }
 }
@@ -54,6 +56,11 @@ fn errors_name_the_invalid_field() {
             json!({"faults": [{"at_s": 1, "kind": "kill", "group": 8, "duration_s": 1}]}),
             "group is 8",
         ),
+        (build_faults("stall_directory", 1), "takes neither peer_fraction nor group"),
+        (json!({"peer_classes": [{"fraction": 1, "stall_percent": 100}]}), "stall_percent is 100"),
+        (json!({"peer_classes": [{"fraction": 1, "mbit_per_s": 0}]}), "[0]: mbit_per_s is 0"),
+        (json!({"peer_classes": [{"fraction": 0.75}, {"fraction": 0.5}]}), "add up to 1.25"),
+        (json!({"designated_fraction": 2}), "designated_fraction is 2"),
         (build_faults("reboot", 1), "unknown variant `reboot`"),
     ] {
         let error = Workload::from_json(&build_workload_json(overrides)).unwrap_err();

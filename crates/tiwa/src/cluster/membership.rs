@@ -32,12 +32,23 @@ impl LocalCluster {
 
     /// Starts a new designated peer of `group`, and returns its index without waiting.
     pub fn add_peer(&mut self, address: PeerAddress, group: GroupId) -> Result<usize> {
+        self.add_machine(address, group, true)
+    }
+
+    /// Like [`Self::add_peer`], but the peer is a volunteer unless `is_designated`.
+    pub fn add_machine(
+        &mut self,
+        address: PeerAddress,
+        group: GroupId,
+        is_designated: bool,
+    ) -> Result<usize> {
         let seed = Secret::generate(&mut rand::rng());
         let identity_key = PeerKeys::from_seed(&seed).identity_key.verifying_key();
         let (_, group_key) = (self.roster.iter_group_keys().nth(group.0.into()))
             .with_context(|| format!("the cluster has no group {}", group.0))?;
         let network_id = self.genesis.genesis.compute_network_id();
-        let credential = Credential::sign_designated(network_id, group, &identity_key, &group_key);
+        let sign = if is_designated { Credential::sign_designated } else { Credential::sign };
+        let credential = sign(network_id, group, &identity_key, &group_key);
         let index = self.update_roster(|cluster| {
             let index = cluster.roster.peers.len();
             // An interrupted call may have left files, of a peer that never ran.

@@ -18,6 +18,7 @@ use crate::{
         check_output_paths,
         command::listen_for_stop_signal,
         preload::{PreloadedWrite, Preloader, RecordSource, preload_stores},
+        probes::enable_probes,
         user_releases::get_unix_time_ms,
         users::derive_user_seed,
     },
@@ -61,13 +62,21 @@ pub struct HostContext {
     pub history_path: Option<PathBuf>,
 }
 
+impl HostContext {
+    /// Returns the Unix time at which the timed part starts.
+    pub fn get_start_ms(&self) -> u64 {
+        self.origin_ms + 1000 * u64::from(self.plan.setup_s)
+    }
+}
+
 /// Runs until SIGINT, SIGTERM or the supervisor's time limit.
 pub fn run_host(options: &HostOptions) -> Result<()> {
     let context = &create_context(options)?;
     let has_users = context.plan.hosts[options.host].has_users;
     let runtime = Runtime::new().context("cannot start the async runtime")?;
     let executable = std::env::current_exe().context("cannot find this executable")?;
-    let (mut cluster, writes) = if LocalCluster::exists(&options.dir) {
+    let (start, is_restart) = (Instant::now(), LocalCluster::exists(&options.dir));
+    let (mut cluster, writes) = if is_restart {
         let cluster = LocalCluster::open(&options.dir, &executable)?;
         ensure!(
             !has_users
@@ -80,7 +89,9 @@ pub fn run_host(options: &HostOptions) -> Result<()> {
     } else {
         runtime.block_on(create_peers(context, options, executable))?
     };
+    let preload_duration = (!is_restart).then(|| start.elapsed());
     enable_traffic_log(&cluster.get_config_path(0))?;
+    enable_probes(&cluster.get_config_path(0))?;
     let (directory_sender, directory) = watch::channel(cluster.genesis().verify()?);
     let _runtime_guard = runtime.enter();
     let (user_signal, peer_signal) = (listen_for_stop_signal()?, listen_for_stop_signal()?);
@@ -92,7 +103,8 @@ pub fn run_host(options: &HostOptions) -> Result<()> {
                 result.inspect_err(|error| eprintln!("warning: the users stopped: {error:#}"))
             })
         });
-        let supervisor = supervise_peers(context, &mut cluster, directory_sender, peer_signal);
+        let supervisor =
+            supervise_peers(context, &mut cluster, preload_duration, directory_sender, peer_signal);
         let result = runtime.block_on(supervisor);
         drop(cluster);
         result.and(user_thread.map_or(Ok(()), |thread| thread.join().expect("a user panicked")))

@@ -1,6 +1,6 @@
 //! Runs one host's share of the workload, and checks its history.
 
-use std::{fs::File, pin::pin, sync::Arc, time::Duration};
+use std::{cell::RefCell, fs::File, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use tiwa::{cluster::is_directory_settled, directory_client::DirectoryClient};
@@ -11,16 +11,21 @@ use tiwa_protocol::directory::{
 };
 use tokio::{
     sync::watch,
-    time::{sleep_until, timeout},
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{host::HostContext, results::UserResults};
+use super::{
+    host::HostContext,
+    machines::Phase,
+    results::{SAVE_INTERVAL, UserResults},
+};
 use crate::{
     checker::check_history,
     history::write_history,
     report::MAX_PRINTED_VIOLATIONS,
     run::{
-        load::run_arrivals,
+        load::{SampleLog, run_arrivals},
         preload::PreloadedWrite,
         read_all_records, reserve_open_files,
         setup::{connect_users, write_records},
@@ -35,7 +40,8 @@ struct HostLoad<'a> {
     context: &'a HostContext,
     users: Arc<Users>,
     storm: Arc<Storm>,
-    results: UserResults,
+    results: RefCell<UserResults>,
+    samples: SampleLog,
 }
 
 /// Runs until every record is read back, or until `stop_signal`. Either way it checks the history.
@@ -62,13 +68,16 @@ pub async fn run_users(
     eprintln!("every peer was announced after {:.1?}", origin.elapsed());
     let seed = plan.derive_host_seed(host_index);
     let users = Arc::new(Users::new(network, &seed, workload.users, &record_owners, origin));
-    let results = UserResults { preloaded_count: writes.len(), ..UserResults::default() };
+    let phases = [(Phase::PeerStart, origin.elapsed())].into();
+    let results = UserResults { preloaded_count: writes.len(), phases, ..UserResults::default() };
     writes.into_iter().for_each(|write| users.add_preloaded_write(write));
     let storm =
         Arc::new(Storm::new(users.clone(), releases, &workload, count_recipients(&workload)));
-    let mut load = HostLoad { context, users, storm, results };
+    let load =
+        HostLoad { context, users, storm, results: results.into(), samples: SampleLog::default() };
     let result = tokio::select! {
         result = load.run_operations(arrivals, directory) => result,
+        result = load.save_results_repeatedly() => result,
         () = stop_signal => Ok(()),
     };
     load.check_results().and(result)
@@ -115,35 +124,56 @@ async fn wait_for_network(
 
 impl HostLoad<'_> {
     async fn run_operations(
-        &mut self,
+        &self,
         arrivals: Vec<Arrival>,
         mut directory: watch::Receiver<Directory>,
     ) -> Result<()> {
-        let Self { context, users, storm, results } = self;
-        let &HostContext { ref plan, origin, origin_ms, .. } = *context;
-        let start = origin + plan.convert_offset(0.0);
-        connect_users(users, 0..users.count_users()).await?;
+        let Self { context, users, storm, results, samples } = self;
+        let plan = &context.plan;
+        let timed_part = plan.get_timed_part();
+        let [start, end] = [timed_part.start, timed_part.end].map(|time| context.origin + time);
+        self.time_phase(Phase::UserConnection, connect_users(users, 0..users.count_users()))
+            .await?;
         // An envelope is randomized, so releases cannot be preloaded on each host.
-        let start_ms = origin_ms + 1000 * u64::from(plan.setup_s);
-        let releases = [storm.plan_releases(None), storm.plan_releases(Some(start_ms))].concat();
-        write_records(None, users, releases).await?;
-        eprintln!("the users were ready after {:.1?}", origin.elapsed());
-        results.start_lag = start.elapsed();
+        let releases = [None, Some(context.get_start_ms())].map(|it| storm.plan_releases(it));
+        self.time_phase(Phase::ReleaseWrites, write_records(None, users, releases.concat()))
+            .await?;
+        eprintln!("the users were ready after {:.1?}", context.origin.elapsed());
+        results.borrow_mut().start_lag = start.elapsed();
         sleep_until(start).await;
         let recipient_tasks = storm.start_recipients();
-        results.samples = run_arrivals(users.clone(), arrivals, start).await;
-        context.writer.write_results(results)?;
-
-        let end = origin + plan.convert_offset(plan.workload.duration_s);
+        // Writing the results blocks this task, which must not delay an arrival.
+        let load =
+            JoinSet::from_iter([run_arrivals(users.clone(), arrivals, start, samples.clone())]);
         sleep_until(end).await;
+        self.time_phase(Phase::LastOperations, load.join_all()).await;
+        eprintln!("the last operation ended after {:.1?}", context.origin.elapsed());
+
         let settled = wait_for_directory(&mut directory, is_directory_settled);
         if let Ok(result) = timeout(Duration::from_secs(plan.recovery_s.into()), settled).await {
-            results.recovery = Some(result.map(|_| end.elapsed())?);
+            results.borrow_mut().recovery = Some(result.map(|_| end.elapsed())?);
         }
         storm.stop_recipients(recipient_tasks, get_unix_time_ms()).await;
-        read_all_records(users, users.records.len()).await?;
-        results.is_complete = true;
+        self.time_phase(Phase::FinalReads, read_all_records(users, users.records.len())).await?;
+        results.borrow_mut().is_complete = true;
         Ok(())
+    }
+
+    async fn time_phase<T>(&self, phase: Phase, future: impl Future<Output = T>) -> T {
+        let start = Instant::now();
+        let output = future.await;
+        self.results.borrow_mut().phases.insert(phase, start.elapsed());
+        output
+    }
+
+    /// Returns only after an error.
+    async fn save_results_repeatedly(&self) -> Result<()> {
+        loop {
+            sleep(SAVE_INTERVAL).await;
+            let samples = self.samples.lock_samples().clone();
+            let results = UserResults { samples, ..self.results.borrow().clone() };
+            self.context.writer.write_results(&results)?;
+        }
     }
 
     fn check_results(self) -> Result<()> {
@@ -155,7 +185,8 @@ impl HostLoad<'_> {
             saved_versions,
             violation_examples: examples.map(ToString::to_string).collect(),
             lost_record_count: check.lost_record_count,
-            ..self.results
+            samples: self.samples.lock_samples().clone(),
+            ..self.results.take()
         };
         for violation in &check.violations {
             *results.violation_counts.entry(violation.kind.to_string()).or_default() += 1;

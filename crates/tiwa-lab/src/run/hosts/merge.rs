@@ -1,27 +1,31 @@
 //! `tiwa-lab hosts merge`: combines the results of all hosts.
 
-use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, ops::Range, path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
 use tiwa_protocol::directory::Role;
 
 use super::{
     churn::merge_churn,
+    machines::{Phase, PhaseDurations, compute_spread, summarize_machine, summarize_phases},
     peer_usage::{PeerUsage, summarize_usage},
     plan::Plan,
-    report::{Interval, MergedReport},
+    report::MergedReport,
     results::{PeerResults, UserResults, read_results},
 };
 use crate::{
     live_shares::SavedVersion,
     report::MAX_PRINTED_VIOLATIONS,
     run::{
-        MAX_SMALL_READ_BYTES, check_output_paths, load::Sample, summarize_latency, write_report,
+        MAX_SMALL_READ_BYTES,
+        breakdown::{build_profile, summarize_intervals},
+        check_output_paths,
+        load::{Outcome, Sample},
+        probes::HostTotals,
+        summarize_latency, write_report,
     },
     schedule::OperationKind,
 };
-
-const INTERVAL_S: u32 = 10;
 
 /// The arguments of `tiwa-lab hosts merge`.
 #[derive(Debug, clap::Args)]
@@ -75,6 +79,27 @@ pub fn merge_results(options: &MergeOptions) -> Result<()> {
     Ok(())
 }
 
+fn select_samples(users: &[UserResults], offsets_s: &Range<u32>) -> Vec<Sample> {
+    let samples = users.iter().flat_map(|results| &results.samples);
+    samples.filter(|sample| offsets_s.contains(&sample.offset_s)).copied().collect()
+}
+
+/// `peers` has the results of each run of one host's command.
+fn sum_probes(peers: &[PeerResults], offsets_s: &Range<u32>) -> HostTotals {
+    let mut sum = HostTotals::default();
+    peers
+        .iter()
+        .for_each(|results| sum.add_totals(&results.probes.sum_intervals(offsets_s.clone())));
+    sum
+}
+
+/// `peers` and `users` are the results of one host.
+fn list_phases(peers: &[PeerResults], users: &[UserResults]) -> PhaseDurations {
+    let preload = peers.iter().find_map(|results| results.preload_duration);
+    let phases = users.iter().flat_map(|results| results.phases.clone());
+    phases.chain(preload.map(|duration| (Phase::Preload, duration))).collect()
+}
+
 /// `peers` and `users` are indexed by host.
 fn build_report(
     plan: Plan,
@@ -87,12 +112,23 @@ fn build_report(
         peers[index].is_empty() || plan.hosts[index].has_users != is_checked
     };
     let incomplete_hosts = (0..plan.hosts.len()).filter(is_incomplete).collect();
-    let users: Vec<_> = users.into_iter().flatten().collect();
     let offsets = from_s..until_s.unwrap_or(u32::MAX);
+    let totals: Vec<_> = peers.iter().map(|results| sum_probes(results, &offsets)).collect();
+    let machines: Vec<_> = (plan.hosts.iter().enumerate())
+        .map(|host @ (index, _)| {
+            summarize_machine(host, &select_samples(&users[index], &offsets), &totals[index])
+        })
+        .collect();
+    let read_p99s = (machines.iter().filter(|machine| machine.read.count > 0))
+        .map(|machine| (machine.host, machine.read.p99_ms.map(|time_ms| time_ms / 1000.0)));
+    let durations: Vec<_> =
+        peers.iter().zip(&users).map(|(peers, users)| list_phases(peers, users)).collect();
+    let users: Vec<_> = users.into_iter().flatten().collect();
     let period = plan.convert_offset(from_s.into())..plan.convert_offset(offsets.end.into());
-    let mut samples: Vec<_> = users.iter().flat_map(|results| &results.samples).copied().collect();
-    let intervals = summarize_intervals(&mut samples);
-    samples.retain(|sample| offsets.contains(&sample.offset_s));
+    let duration_s = plan.workload.duration_s;
+    let intervals = summarize_intervals(&select_samples(&users, &(0..u32::MAX)), duration_s);
+    let samples = select_samples(&users, &offsets);
+    let period_s = duration_s.min(offsets.end.into()) - f64::from(from_s);
     let (mut versions, mut violation_counts) = (Vec::new(), BTreeMap::new());
     for (position, results) in users.iter().enumerate() {
         versions.extend(results.saved_versions.iter().map(|version| SavedVersion {
@@ -125,6 +161,11 @@ fn build_report(
         storage_peers: summarize_peers(|peer| peer.role == Role::Storage),
         guards: summarize_peers(|peer| peer.role == Role::Guard),
         authorities: summarize_peers(|peer| peer.is_authority),
+        unfinished_operations: samples.iter().filter(|it| it.outcome == Outcome::Open).count(),
+        profile: build_profile(&samples, &totals, period_s),
+        machine_read_p99: compute_spread(read_p99s),
+        machines,
+        phases: summarize_phases(&plan.hosts, &durations),
         intervals,
         release_delay: users.iter().flat_map(|results| &results.release_delays).copied().collect(),
         start_lag_s: start_lag.as_secs_f64(),
@@ -137,16 +178,4 @@ fn build_report(
         churn: merge_churn(&plan, peers, versions, &period),
         workload: plan.workload,
     }
-}
-
-fn summarize_intervals(samples: &mut [Sample]) -> Vec<Interval> {
-    let get_start_s = |sample: &Sample| sample.offset_s / INTERVAL_S * INTERVAL_S;
-    samples.sort_unstable_by_key(get_start_s);
-    let chunks = samples.chunk_by(|first, second| get_start_s(first) == get_start_s(second));
-    let intervals = chunks.map(|chunk| Interval {
-        start_s: get_start_s(&chunk[0]),
-        read: summarize_latency(chunk, OperationKind::Read, usize::MAX),
-        write: summarize_latency(chunk, OperationKind::Write, usize::MAX),
-    });
-    intervals.collect()
 }

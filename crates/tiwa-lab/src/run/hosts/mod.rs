@@ -5,7 +5,9 @@
 
 mod churn;
 mod host;
+mod host_list;
 mod host_load;
+mod machines;
 mod merge;
 mod peer_usage;
 mod plan;

@@ -1,26 +1,31 @@
 //! The plan file, and what every host derives from it.
 
 use std::{
-    net::{IpAddr, SocketAddr, ToSocketAddrs},
+    net::SocketAddr,
+    ops::Range,
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow};
 use rand::{SeedableRng, seq::index};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
-use tiwa::cluster::{PEER_COUNT_RANGE, generate_network};
+use tiwa::cluster::generate_network;
 use tiwa_client::{Secret, vault::write_private_file};
 use tiwa_peer::read_text_file;
-use tiwa_protocol::directory::{LinkRate, LocalNetwork};
+use tiwa_protocol::directory::{Directory, LinkRate, LocalNetwork, PeerClass, PeerId};
 
+use super::host_list::{Host, check_designated_count, count_peers, locate_peers, parse_hosts};
 use crate::{
+    emulator::AccessLimits,
     run::{
-        check_output_paths, command::WORKLOAD_PEER_COUNT, find_storm_skip_reason,
-        print_not_applied, select_link_rate,
+        check_output_paths,
+        classes::{Machine, assign_machines, count_designated_peers},
+        command::WORKLOAD_PEER_COUNT,
+        find_storm_skip_reason, print_not_applied, select_link_rate,
     },
-    workload::Workload,
+    workload::{FaultKind, Workload},
 };
 
 /// The arguments of `tiwa-lab hosts plan`.
@@ -29,7 +34,7 @@ pub struct PlanOptions {
     /// The workload file, sized for 64 peers.
     #[arg(value_name = "WORKLOAD.json")]
     workload: PathBuf,
-    /// One line for each host: NAME PEER_COUNT [no-users].
+    /// One line for each host: `NAME PEER_COUNT [no-users] [designated | volunteers] [cores=COUNT]`.
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
     /// Where to write the plan.
@@ -61,13 +66,6 @@ pub struct PlanOptions {
     recovery_s: u16,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Host {
-    pub address: IpAddr,
-    pub peer_count: usize,
-    pub has_users: bool,
-}
-
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
@@ -91,7 +89,10 @@ pub fn write_plan(options: &PlanOptions) -> Result<()> {
     let peer_count = count_peers(&hosts)?;
     let scale = options.scale.unwrap_or(peer_count as f64 / WORKLOAD_PEER_COUNT);
     let mut workload = Workload::load(&options.workload)?.apply_scale(scale)?;
-    print_not_applied(&["network, faults: impose them on the hosts themselves".to_owned()]);
+    let designated_count = count_designated_peers(&workload, peer_count);
+    check_designated_count(&hosts, designated_count)?;
+    print_not_applied(&list_not_applied(&workload));
+    print_not_applied(&assign_machines(&workload, peer_count, designated_count).1);
     if let Some(reason) = find_storm_skip_reason(&workload) {
         print_not_applied(&[format!("release_storm: {reason}")]);
         workload.release_storm = None;
@@ -111,47 +112,40 @@ pub fn write_plan(options: &PlanOptions) -> Result<()> {
         setup_s: options.setup_s,
         recovery_s: options.recovery_s,
     };
-    plan.generate_network().genesis.verify()?;
+    print_roles(&plan, &plan.generate_network().genesis.verify()?);
     write_private_file(&options.output, &serde_json::to_vec_pretty(&plan)?)
         .with_context(|| format!("cannot write {:?}", options.output))
 }
 
-fn parse_hosts(text: &str) -> Result<Vec<Host>> {
-    let mut hosts = Vec::<Host>::new();
-    for (line_number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
-        let fields: Vec<_> =
-            line.split_whitespace().take_while(|field| !field.starts_with('#')).collect();
-        let (name, count, has_users) = match fields[..] {
-            [] => continue,
-            [name, count] => (name, count, true),
-            [name, count, flag] if flag.eq_ignore_ascii_case("no-users") => (name, count, false),
-            _ => bail!("line {line_number}: expected NAME PEER_COUNT [no-users]"),
-        };
-        let peer_count = (count.parse().ok().filter(|&count| count > 0)).with_context(|| {
-            format!("line {line_number}: PEER_COUNT must be a positive integer")
-        })?;
-        let address = ((name, 0).to_socket_addrs().ok().and_then(|mut addresses| addresses.next()))
-            .with_context(|| format!("line {line_number}: cannot resolve {name:?}"))?
-            .ip();
-        ensure!(
-            hosts.iter().all(|host| host.address != address),
-            "line {line_number}: an earlier host also has the address {address}"
-        );
-        hosts.push(Host { address, peer_count, has_users });
+/// Prints how many founding peers of each special role every host has.
+fn print_roles(plan: &Plan, directory: &Directory) {
+    let mut rows = vec![[0; 4]; plan.hosts.len()];
+    for (peer_id, (host_index, _)) in (0..).map(PeerId).zip(plan.locate_peers()) {
+        let role = directory.get_peer_class(peer_id);
+        let is_designated = (peer_id.0 as usize) < plan.count_designated_peers();
+        let flags = [
+            is_designated,
+            directory.get_authorities().contains(peer_id),
+            role == Some(PeerClass::Guard),
+            role == Some(PeerClass::Relay),
+        ];
+        rows[host_index].iter_mut().zip(flags).for_each(|(count, flag)| *count += u32::from(flag));
     }
-    Ok(hosts)
+    println!("host  designated  authorities  guards  relays");
+    for (index, [designated, authorities, guards, relays]) in rows.into_iter().enumerate() {
+        println!("{index:4}{designated:12}{authorities:13}{guards:8}{relays:8}");
+    }
 }
 
-/// Fails unless `hosts` can run a workload.
-fn count_peers(hosts: &[Host]) -> Result<usize> {
-    let peer_count = hosts.iter().map(|host| host.peer_count).fold(0, usize::saturating_add);
-    let (min, max) = PEER_COUNT_RANGE.into_inner();
-    ensure!(
-        PEER_COUNT_RANGE.contains(&peer_count),
-        "the hosts have {peer_count} peers, but must have {min} to {max}"
-    );
-    ensure!(hosts.iter().any(|host| host.has_users), "at least one host must have users");
-    Ok(peer_count)
+fn list_not_applied(workload: &Workload) -> Vec<String> {
+    let mut fields = vec!["network".to_owned()];
+    let faults = workload.faults.iter().enumerate();
+    let faults = faults.filter(|(_, fault)| fault.kind != FaultKind::StallDirectory);
+    fields.extend(faults.map(|(index, _)| format!("faults[{index}]")));
+    let classes = workload.peer_classes.iter().enumerate();
+    let classes = classes.filter(|&(_, &class)| AccessLimits::from(class) != Default::default());
+    fields.extend(classes.map(|(index, _)| format!("the links of peer_classes[{index}]")));
+    vec![format!("{}: impose them on the hosts themselves", fields.join(", "))]
 }
 
 impl Plan {
@@ -169,17 +163,25 @@ impl Plan {
         ChaCha8Rng::from_seed(*self.seed.derive_secret(domain, &index).expose_bytes())
     }
 
-    /// Returns each founding peer's host index and its index on that host, by peer ID. The hosts take
-    /// turns, which spreads the authorities and the guards.
+    pub fn count_designated_peers(&self) -> usize {
+        let peer_count = self.hosts.iter().map(|host| host.peer_count).sum();
+        count_designated_peers(&self.workload, peer_count)
+    }
+
+    /// See [`locate_peers`].
     pub fn locate_peers(&self) -> Vec<(usize, usize)> {
-        let hosts = self.hosts.iter().enumerate();
-        let mut locations: Vec<_> = hosts
-            .flat_map(|(host_index, host)| {
-                (0..host.peer_count).map(move |index| (host_index, index))
-            })
-            .collect();
-        locations.sort_by_key(|&(_, index)| index);
-        locations
+        locate_peers(&self.hosts, self.count_designated_peers())
+    }
+
+    /// Returns the machines of one host's founding peers, by their index on that host.
+    pub fn list_machines(&self, host_index: usize) -> Vec<Machine> {
+        let locations = self.locate_peers();
+        let (machines, _) =
+            assign_machines(&self.workload, locations.len(), self.count_designated_peers());
+        let machines = machines.into_iter().zip(locations);
+        machines
+            .filter_map(|(machine, (index, _))| (index == host_index).then_some(machine))
+            .collect()
     }
 
     pub fn get_address(&self, (host_index, index): (usize, usize)) -> SocketAddr {
@@ -222,34 +224,13 @@ impl Plan {
         departures.collect()
     }
 
+    /// Returns the timed part, in times since the start of the peers.
+    pub fn get_timed_part(&self) -> Range<Duration> {
+        self.convert_offset(0.0)..self.convert_offset(self.workload.duration_s)
+    }
+
     /// Converts an offset in the timed part to a time since the start of the peers.
     pub fn convert_offset(&self, offset_s: f64) -> Duration {
         Duration::from_secs_f64((f64::from(self.setup_s) + offset_s).max(0.0))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn saved_hosts_file_equals_the_clean_one() {
-        let hosts =
-            parse_hosts("\u{feff}# two\r\n 192.0.2.1\t8 # first\r\n\r\n192.0.2.2 4 No-Users\r\n");
-        assert_eq!(hosts.unwrap(), parse_hosts("192.0.2.1 8\n192.0.2.2 4 no-users").unwrap());
-    }
-
-    #[test]
-    fn invalid_hosts_file_names_the_cause() {
-        for (text, expected) in [
-            ("192.0.2.1", "line 1: expected NAME"),
-            ("192.0.2.1 8\n192.0.2.2 0", "line 2: PEER_COUNT"),
-            ("192.0.2.1 8\n192.0.2.1 8", "also has the address"),
-            ("192.0.2.1 8", "have 8 peers"),
-            ("192.0.2.1 16 no-users", "must have users"),
-        ] {
-            let error = parse_hosts(text).and_then(|hosts| count_peers(&hosts)).unwrap_err();
-            assert!(error.to_string().contains(expected), "{error}");
-        }
     }
 }

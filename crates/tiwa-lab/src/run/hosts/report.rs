@@ -6,14 +6,16 @@ use serde::Serialize;
 
 use super::{
     churn::MergedChurn,
+    machines::{MachineReport, MachineSpread, Phase},
     peer_usage::{MeanAndMax, UsageSummary},
 };
 use crate::{
     report::{LatencySummary, format_value, write_latency_table},
+    time_breakdown::{LoadInterval, RunProfile},
     workload::Workload,
 };
 
-/// The fields from `read` to `authorities` cover the period from `from_s` to `until_s`.
+/// The fields from `read` to `machines` cover the period from `from_s` to `until_s`.
 #[derive(Debug, Serialize)]
 pub struct MergedReport {
     pub workload: Workload,
@@ -32,7 +34,15 @@ pub struct MergedReport {
     pub guards: Option<UsageSummary>,
     /// Each is also a guard or a storage peer.
     pub authorities: Option<UsageSummary>,
-    pub intervals: Vec<Interval>,
+    /// Operations that had not ended when their host last wrote its results. They count as refused.
+    pub unfinished_operations: usize,
+    #[serde(flatten)]
+    pub profile: RunProfile,
+    /// The read p99 of each machine's own users.
+    pub machine_read_p99: Option<MachineSpread>,
+    pub machines: Vec<MachineReport>,
+    pub phases: BTreeMap<Phase, MachineSpread>,
+    pub intervals: Vec<LoadInterval>,
     /// From each due release's deadline until its last recipient had the envelope.
     pub release_delay: LatencySummary,
     /// How much later than planned the last host ended its set-up. Latencies include it.
@@ -49,14 +59,6 @@ pub struct MergedReport {
     pub churn: MergedChurn,
 }
 
-/// The operations that arrived in 10 s of the timed part.
-#[derive(Debug, Serialize)]
-pub struct Interval {
-    pub start_s: u32,
-    pub read: LatencySummary,
-    pub write: LatencySummary,
-}
-
 impl fmt::Display for MergedReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { hosts, peers, preloaded_records, churn, .. } = self;
@@ -71,6 +73,7 @@ impl fmt::Display for MergedReport {
             ("small read", self.small_read),
             ("write", self.write),
             ("check-in", self.check_in),
+            ("refusal delay", self.profile.refusal_delay),
             ("scheduler lag", self.scheduler_lag),
             ("removal", churn.departure_to_removal),
             ("shard repair", churn.departure_to_repair),
@@ -78,6 +81,7 @@ impl fmt::Display for MergedReport {
             ("release delay", self.release_delay),
         ];
         write_latency_table(formatter, rows)?;
+        write!(formatter, "{}", self.profile)?;
         writeln!(
             formatter,
             "mean (max)             CPU %        Mbit/s           MiB    open files"

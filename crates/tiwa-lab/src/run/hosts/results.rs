@@ -19,12 +19,15 @@ use tiwa_protocol::{
     placement::ConfigurationId,
 };
 
-use super::{peer_usage::PeerUsage, plan::Plan};
+use super::{machines::PhaseDurations, peer_usage::PeerUsage, plan::Plan};
 use crate::{
     live_shares::{SavedVersion, ShareTimeline},
     report::{Departure, DirectoryEvent},
-    run::{load::Sample, user_releases::get_unix_time_ms},
+    run::{load::Sample, probes::ProbeLog, user_releases::get_unix_time_ms},
 };
+
+/// A host rewrites its results this often, so that they survive a collapse or a crash.
+pub const SAVE_INTERVAL: Duration = Duration::from_secs(3);
 
 /// The content of one kind of result file. Times count from the start of the peers.
 pub trait HostResult: Serialize + DeserializeOwned {
@@ -50,14 +53,19 @@ pub struct PeerResults {
     pub usage: BTreeMap<u32, PeerUsage>,
     /// The peers whose process has ended.
     pub exited_count: usize,
+    pub probes: ProbeLog,
+    /// `None` after a restart.
+    pub preload_duration: Option<Duration>,
 }
 
 /// What one host's users have seen so far.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct UserResults {
     pub preloaded_count: usize,
     /// How much later than planned the set-up ended.
     pub start_lag: Duration,
+    pub phases: PhaseDurations,
+    /// The operations that have arrived so far.
     pub samples: Vec<Sample>,
     /// From the end of the timed part until the directory had settled, if it did.
     pub recovery: Option<Duration>,

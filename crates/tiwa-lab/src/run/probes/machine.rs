@@ -1,0 +1,76 @@
+//! The CPU and UDP counters of the whole machine.
+
+use std::fs;
+
+use serde::{Deserialize, Serialize};
+
+use super::{add_counters, subtract_counters};
+
+/// The kernel's counters, or their growth in one period.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MachineTotals {
+    /// The ticks of all cores: in user mode, in the kernel, idle with pending disk I/O, otherwise
+    /// idle, and taken by the hypervisor.
+    pub cpu_ticks: [u64; 5],
+    /// The datagrams that a full receive buffer dropped.
+    pub dropped_datagram_count: u64,
+    /// The length of the period.
+    pub duration_ms: u64,
+}
+
+impl MachineTotals {
+    /// Returns zeros for the counters that the system lacks.
+    pub fn read_counters() -> Self {
+        let [stat, snmp] = ["/proc/stat", "/proc/net/snmp"]
+            .map(|path| fs::read_to_string(path).unwrap_or_default());
+        Self::parse_counters(&stat, &snmp)
+    }
+
+    fn parse_counters(stat: &str, snmp: &str) -> Self {
+        let mut fields = stat.split_whitespace().skip(1).map(|field| field.parse().unwrap_or(0));
+        let [user, nice, system, idle, iowait, irq, softirq, steal] =
+            std::array::from_fn(|_| fields.next().unwrap_or(0u64));
+        let mut rows = snmp.lines().filter(|line| line.starts_with("Udp:"));
+        let [names, values] = [(); 2].map(|()| rows.next().unwrap_or_default().split_whitespace());
+        let dropped_count = names.zip(values).find(|&(name, _)| name == "RcvbufErrors");
+        Self {
+            cpu_ticks: [user + nice, system + irq + softirq, iowait, idle, steal],
+            dropped_datagram_count: dropped_count.map_or(0, |(_, text)| text.parse().unwrap_or(0)),
+            duration_ms: 0,
+        }
+    }
+
+    pub fn subtract_totals(&self, previous: &Self, duration_ms: u64) -> Self {
+        Self {
+            duration_ms,
+            cpu_ticks: subtract_counters(self.cpu_ticks, previous.cpu_ticks),
+            dropped_datagram_count: (self.dropped_datagram_count)
+                .saturating_sub(previous.dropped_datagram_count),
+        }
+    }
+
+    pub fn add_totals(&mut self, other: &Self) {
+        add_counters(&mut self.cpu_ticks, &other.cpu_ticks);
+        self.duration_ms = self.duration_ms.saturating_add(other.duration_ms);
+        self.dropped_datagram_count =
+            self.dropped_datagram_count.saturating_add(other.dropped_datagram_count);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counters_are_grouped_by_what_the_cores_did() {
+        let stat = "cpu  1 2 40 800 16 100 200 7 0 0\ncpu0 1 1 1 1 1 1 1 1 0 0\n";
+        let snmp = "Udp: InDatagrams RcvbufErrors\nUdp: 90 6\nUdpLite: RcvbufErrors\nUdpLite: 1\n";
+        let expected = MachineTotals {
+            cpu_ticks: [3, 340, 16, 800, 7],
+            dropped_datagram_count: 6,
+            duration_ms: 0,
+        };
+        assert_eq!(MachineTotals::parse_counters(stat, snmp), expected);
+        assert_eq!(MachineTotals::parse_counters("", ""), MachineTotals::default());
+    }
+}
