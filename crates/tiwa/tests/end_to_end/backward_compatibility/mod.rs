@@ -18,7 +18,7 @@ use crate::command_line::{
 };
 
 /// One for each released commit.
-const ARCHIVE_NAMES: [&str; 2] = ["9adaa6b.tar.xz", "2af9775.tar.xz"];
+const ARCHIVE_NAMES: [&str; 3] = ["9adaa6b.tar.xz", "2af9775.tar.xz", "0c7fafb.tar.xz"];
 /// P4's limit.
 const FIRING_TIMEOUT: Duration = Duration::from_secs(600);
 const INBOX_POLL_INTERVAL: Duration = Duration::from_secs(5);
