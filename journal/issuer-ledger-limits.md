@@ -1,6 +1,6 @@
 # The issuers' ledgers are separate, and only grow
 
-**Found** by model testers. An exhausted invitation works again at a new issuer, and each token adds 2 rows to a ledger. **Both are open.**
+**Found** by model testers. An exhausted invitation works again at a new issuer, and each token adds 2 rows to a ledger. The first is open, and the second [was narrowed later](spread-issuance.md#the-ledger).
 
 **Cause.** An invitation names no issuer, and no ledger is replicated. A spent voucher must be remembered while its key is valid,
 and keys do not expire.

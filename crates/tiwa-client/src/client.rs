@@ -26,6 +26,7 @@ use crate::{
     download_queue::DownloadQueue,
     feed_scan::ScanClock,
     guard_finder::GuardFinder,
+    issuer_call::SilentIssuers,
     link_activity::LinkActivity,
     operation_driver::OperationDriver,
     record_activity::{ActiveRecords, Download},
@@ -48,6 +49,7 @@ pub struct Client {
     /// Selects the guards.
     pub(crate) seed: Secret,
     pub(crate) wallet_store: Arc<dyn WalletStore>,
+    pub(crate) silent_issuers: SilentIssuers,
     pub(crate) download_queue: Arc<DownloadQueue>,
     pub(crate) operation_observer: Option<OperationObserver>,
     /// Whether reads of the owner's records use that queue. Collections always do.
@@ -127,6 +129,7 @@ impl Client {
             clock,
             scan_clock: ScanClock::default(),
             wallet_store: Arc::new(MemoryWalletStore::default()),
+            silent_issuers: SilentIssuers::default(),
             link_activity: LinkActivity::default(),
             seed: seed.clone(),
             download_queue: Arc::default(),

@@ -12,6 +12,7 @@ mod exposure;
 mod feed_scan;
 mod guard_finder;
 mod guard_link;
+mod issuer_call;
 mod link_activity;
 mod network_view;
 mod operation_driver;

@@ -1,4 +1,4 @@
-//! Withdraws vouchers from the issuer, and exchanges them for the storage tokens of new records.
+//! Withdraws vouchers from an issuer, and exchanges them for the storage tokens of new records.
 
 use std::{
     convert::Infallible,
@@ -6,27 +6,17 @@ use std::{
     time::Duration,
 };
 
-use tiwa_crypto::{encoding::decode, keys::RecordId};
+use tiwa_crypto::keys::RecordId;
 use tiwa_protocol::{
-    directory::IssuerInfo,
-    register::{OutgoingRequest, Request, RequestEvent, RequestId},
-    token::{
-        IssuerRefusal, IssuerReply, MalformedInvitation, PendingRequest, StorageToken,
-        UnblindedBatch,
-    },
+    directory::Directory,
+    token::{MalformedInvitation, StorageToken},
 };
-use tokio::{
-    sync::mpsc,
-    time::{sleep, timeout},
-};
+use tokio::time::timeout;
 
-use crate::{Client, Invitation, Secret, TokenBalance, Wallet, session::Command};
+use crate::{Client, Invitation, Secret, TokenBalance, Wallet, issuer_call::IssuerAnswer};
 
-/// Covers the 7 s in which the directory switches to a standby.
+/// Covers the 7 s in which the directory notices that an issuer has stopped.
 const ISSUER_TIMEOUT: Duration = Duration::from_secs(20);
-/// Each failure adds this much delay to the retry after the next, up to [`MAX_RETRY_DELAY`].
-const RETRY_DELAY_STEP: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Most vouchers that one write offers, so that a faulty issuer cannot empty the wallet at once.
 const MAX_VOUCHERS_PER_WRITE: usize = 4;
 
@@ -61,7 +51,7 @@ pub enum TokenError {
     /// The directory names no issuer.
     #[error("the network has no issuer of storage tokens; ask its groups to name one")]
     NoIssuer,
-    /// No issuer gave a valid answer in time. A retry costs no further voucher.
+    /// No issuer gave a valid answer in time. A retry offers the same vouchers.
     #[error("the issuer of storage tokens does not answer; existing records are not affected")]
     IssuerUnavailable,
     /// The issuer reported every offered voucher as spent.
@@ -130,15 +120,24 @@ impl Client {
             let wallet = store.update_wallet(&|wallet| wallet.refund_void_vouchers(directory))?;
             let balance = wallet.get_balance(directory);
             let is_due = balance.is_required && balance.available_count < target_count;
-            let Some(withdrawal) = wallet.plan_withdrawal().filter(|_| is_due) else {
+            let Some(withdrawal) = wallet.plan_withdrawal(directory).filter(|_| is_due) else {
                 return is_valid.then_some(balance).ok_or(TokenError::InvalidInvitation);
             };
-            // Few users would hold vouchers under a standby's key, so that key would identify them.
-            let build_request = |issuer: &IssuerInfo| {
-                withdrawal
-                    .build_request(directory.issuers().first().filter(|&first| first == issuer)?)
+            // Few users would hold vouchers under another issuer's key, so it would identify them.
+            let build_request = |latest: &Directory| {
+                let (peer_id, issuer) = latest.find_active_issuer()?;
+                let issuer = latest.issuers().first().filter(|&first| first == issuer)?;
+                Some((peer_id, withdrawal.build_request(issuer)?))
             };
-            let batch = self.call_issuer(build_request).await?;
+            let withdraw_batch = async {
+                loop {
+                    if let IssuerAnswer::Batch(batch) = self.call_issuer(build_request).await? {
+                        return Ok::<_, TokenError>(batch);
+                    }
+                }
+            };
+            let result = timeout(ISSUER_TIMEOUT, withdraw_batch).await;
+            let batch = result.map_err(|_| TokenError::IssuerUnavailable)??;
             is_valid = batch.is_some();
             let batch = batch.unwrap_or_default();
             store.update_wallet(&|wallet| wallet.complete_withdrawal(&withdrawal, &batch))?;
@@ -173,90 +172,45 @@ impl Client {
         &self,
         record_id: RecordId,
     ) -> Result<Option<StorageToken>, TokenError> {
-        for _ in 0..MAX_VOUCHERS_PER_WRITE {
+        let result = timeout(ISSUER_TIMEOUT, self.offer_vouchers(record_id)).await;
+        result.map_err(|_| TokenError::IssuerUnavailable)?
+    }
+
+    async fn offer_vouchers(
+        &self,
+        record_id: RecordId,
+    ) -> Result<Option<StorageToken>, TokenError> {
+        let mut rejected_count = 0;
+        while rejected_count < MAX_VOUCHERS_PER_WRITE {
             let (network, store) = (self.network(), &self.wallet_store);
-            let directory = network.directory();
+            let (directory, silent_issuers) =
+                (network.directory(), self.silent_issuers.list_peers());
             if !directory.requires_tokens() {
                 return Ok(None);
             }
-            let wallet =
-                store.update_wallet(&|wallet| wallet.reserve_voucher(directory, record_id))?;
-            let Some(voucher) = wallet.find_reservation(&record_id).cloned() else {
+            let wallet = store.update_wallet(&|wallet| {
+                wallet.reserve_voucher(directory, record_id, &silent_issuers)
+            })?;
+            let reservation = wallet.find_reservation(directory, &record_id, &silent_issuers);
+            let Some(voucher) = reservation.cloned() else {
                 return Err(TokenError::Exhausted(wallet.get_balance(directory).unclaimed_count));
             };
             drop(wallet);
-            let network_id = directory.network_id();
-            let batch =
-                self.call_issuer(|issuer| voucher.build_request(issuer, network_id, &record_id));
-            if let Some(signature) = batch.await?.and_then(|mut batch| batch.signatures.pop()) {
-                return Ok(Some(StorageToken(signature)));
+            let build_request = |latest: &Directory| {
+                let (peer_id, issuer) = voucher.find_issuer(latest)?;
+                Some((peer_id, voucher.build_request(issuer, latest.network_id(), &record_id)?))
+            };
+            match self.call_issuer(build_request).await? {
+                IssuerAnswer::Silence(peer_id) => self.silent_issuers.insert_peer(peer_id),
+                IssuerAnswer::Batch(batch) => {
+                    if let Some(signature) = batch.and_then(|mut batch| batch.signatures.pop()) {
+                        return Ok(Some(StorageToken(signature)));
+                    }
+                    store.update_wallet(&|wallet| wallet.discard_reservation(&voucher))?;
+                    rejected_count += 1;
+                }
             }
-            store.update_wallet(&|wallet| wallet.discard_reservation(&record_id))?;
         }
         Err(TokenError::VouchersSpent)
-    }
-
-    /// Sends a request to whichever issuer is active. Returns `None` if its payment is invalid.
-    async fn call_issuer(
-        &self,
-        build_request: impl Fn(&IssuerInfo) -> Option<PendingRequest>,
-    ) -> Result<Option<UnblindedBatch>, TokenError> {
-        if self.network().directory().issuers().is_empty() {
-            return Err(TokenError::NoIssuer);
-        }
-        let call_active_issuer = async {
-            loop {
-                let network = self.network();
-                if let Some((_, issuer)) = network.directory().find_active_issuer()
-                    && let Some(pending) = build_request(issuer)
-                    && let Ok(batch) = self.repeat_request(issuer, &pending).await
-                {
-                    return batch;
-                }
-                // This asks the guard for a later directory.
-                let _ = self.connect().await;
-                sleep(RETRY_DELAY_STEP).await;
-            }
-        };
-        timeout(ISSUER_TIMEOUT, call_active_issuer).await.map_err(|_| TokenError::IssuerUnavailable)
-    }
-
-    /// Repeats `pending` until `issuer` answers it. Fails once `issuer` is no longer the active one.
-    async fn repeat_request(
-        &self,
-        issuer: &IssuerInfo,
-        pending: &PendingRequest,
-    ) -> Result<Option<UnblindedBatch>, TokenError> {
-        let (event_sender, mut events) = mpsc::unbounded_channel();
-        let (mut latest_id, mut retry_delay) = (RequestId::default(), Duration::ZERO);
-        loop {
-            let network = self.network();
-            let active = network.directory().find_active_issuer();
-            let (peer_id, _) = (active.filter(|&(_, active)| active == issuer))
-                .ok_or(TokenError::IssuerUnavailable)?;
-            latest_id.0 += 1;
-            let request = Request::Issue(Box::new(pending.request.clone()));
-            let requests = vec![OutgoingRequest::new(latest_id, peer_id, request)];
-            let _ = self.commands.send(Command::Send(event_sender.clone(), requests));
-            while let Some((request_id, event)) = events.recv().await {
-                if let RequestEvent::Reply(message) = &event {
-                    match decode::<IssuerReply>(message).unwrap_or(Err(IssuerRefusal::Unavailable))
-                    {
-                        Err(IssuerRefusal::InvalidPayment) => return Ok(None),
-                        Err(IssuerRefusal::Unavailable | IssuerRefusal::Malformed) => {}
-                        Ok(batch) => {
-                            if let Some(batch) = pending.unblind_batch(&batch) {
-                                return Ok(Some(batch));
-                            }
-                        }
-                    }
-                }
-                if request_id == latest_id {
-                    break;
-                }
-            }
-            sleep(retry_delay).await;
-            retry_delay = MAX_RETRY_DELAY.min(retry_delay + RETRY_DELAY_STEP);
-        }
     }
 }

@@ -7,6 +7,10 @@ use blind_rsa_signatures::{
     BlindingResult, Deterministic, KeyPair, PSS, Sha384,
     reexports::{crypto_bigint::BoxedUint, rsa::RsaPublicKey},
 };
+use openssl::{
+    pkey::{PKey, Private},
+    rsa::{Padding, Rsa},
+};
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use zeroize::{Zeroize, Zeroizing};
@@ -22,11 +26,10 @@ const MODULUS_BYTES: usize = 256;
 const PUBLIC_EXPONENT: [u8; 3] = [1, 0, 1];
 
 type PublicKey = blind_rsa_signatures::PublicKey<Sha384, PSS, Deterministic>;
-type SecretKey = blind_rsa_signatures::SecretKey<Sha384, PSS, Deterministic>;
 
 /// An RSA private key. It is zeroized on drop, and encoded as PKCS #8.
 #[derive(Clone)]
-pub struct BlindSigningKey(SecretKey);
+pub struct BlindSigningKey(Rsa<Private>);
 
 /// An RSA modulus.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,22 +55,34 @@ pub struct Blinding {
 impl BlindSigningKey {
     /// Generates a key.
     pub fn generate(rng: &mut impl CryptoRng) -> Self {
-        Self(KeyPair::generate(rng, 8 * MODULUS_BYTES).expect("2,048 bits are supported").sk)
+        let pair = KeyPair::<Sha384, PSS, Deterministic>::generate(rng, 8 * MODULUS_BYTES);
+        let der = pair.and_then(|pair| pair.sk.to_der()).expect("2,048 bits are supported");
+        Self::from_der(&Zeroizing::new(der)).expect("a generated key is valid")
+    }
+
+    fn from_der(der: &[u8]) -> Option<Self> {
+        let key = PKey::private_key_from_pkcs8(der).ok()?.rsa().ok()?;
+        let is_valid =
+            key.n().num_bits() as usize == 8 * MODULUS_BYTES && key.e().to_vec() == PUBLIC_EXPONENT;
+        let key = is_valid.then_some(Self(key))?;
+        // A damaged key must fail here, before a payment is charged for its signature.
+        let (message, mut recovered) = (BlindedValue([1; MODULUS_BYTES]), [0; MODULUS_BYTES]);
+        let signature = key.sign_blinded(&message)?;
+        key.0.public_encrypt(&signature.0, &mut recovered, Padding::NONE).ok()?;
+        (recovered == message.0).then_some(key)
     }
 
     /// Returns the public key.
     pub fn verifying_key(&self) -> BlindVerifyingKey {
-        BlindVerifyingKey(self.0.components().n().try_into().expect("the modulus has 256 bytes"))
+        BlindVerifyingKey(self.0.n().to_vec().try_into().expect("the modulus has 256 bytes"))
     }
 
-    /// Signs `message`, unless it is not below the modulus. `rng` blinds the base against timing
-    /// attacks, and does not affect the result.
-    pub fn sign_blinded(
-        &self,
-        message: &BlindedValue,
-        rng: &mut impl CryptoRng,
-    ) -> Option<BlindedValue> {
-        self.0.blind_sign_with_rng(rng, message.0).ok()?.0.try_into().ok().map(BlindedValue)
+    /// Signs `message`, unless it is not below the modulus. OpenSSL blinds the base against timing
+    /// attacks, and checks the result against a faulty CRT.
+    pub fn sign_blinded(&self, message: &BlindedValue) -> Option<BlindedValue> {
+        let mut signature = [0; MODULUS_BYTES];
+        self.0.private_encrypt(&message.0, &mut signature, Padding::NONE).ok()?;
+        Some(BlindedValue(signature))
     }
 }
 
@@ -130,16 +145,15 @@ impl Drop for Blinding {
 
 impl Serialize for BlindSigningKey {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&Zeroizing::new(self.0.to_der().map_err(ser::Error::custom)?))
+        let der = PKey::from_rsa(self.0.clone()).and_then(|key| key.private_key_to_pkcs8());
+        serializer.serialize_bytes(&Zeroizing::new(der.map_err(ser::Error::custom)?))
     }
 }
 
 impl<'de> Deserialize<'de> for BlindSigningKey {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let bytes = Zeroizing::new(serde_bytes::deserialize::<Vec<u8>, _>(deserializer)?);
-        let key = SecretKey::from_der(&bytes).ok();
-        (key.filter(|key| key.components().n().len() == MODULUS_BYTES).map(Self))
-            .ok_or_else(|| de::Error::custom("expected an RSA key of 2,048 bits"))
+        Self::from_der(&bytes).ok_or_else(|| de::Error::custom("expected an RSA key of 2,048 bits"))
     }
 }
 

@@ -1,18 +1,20 @@
-//! The issuer's key file, and the thread that signs. It is idle unless the groups name this peer.
+//! The issuer's key file, and the threads that charge and sign. They are idle unless the groups
+//! name this peer.
 
-use std::{fs, sync::Arc, time::Duration};
+use std::{fs, sync::Arc, thread::available_parallelism, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{
     directory::IssuerInfo,
     overlay::CircuitHandle,
-    register::Request,
-    token::{IssuerFault, IssuerKeys, IssuerRefusal, IssuerReply, IssuerRequest},
+    register::{Request, StoreError},
+    token::{Grant, IssuerFault, IssuerKeys, IssuerLedger, IssuerRefusal, IssuerRequest},
 };
 use tiwa_storage::DiskLedger;
 use tokio::{
-    sync::mpsc,
+    sync::{Semaphore, mpsc},
+    task::spawn_blocking,
     time::{Instant, sleep_until},
 };
 use zeroize::Zeroizing;
@@ -23,7 +25,9 @@ use crate::{
 };
 
 /// Most requests that wait for the issuer's thread. Further circuits are refused.
-const MAX_QUEUED_REQUESTS: usize = 256;
+const MAX_QUEUED_REQUESTS: usize = 512;
+/// Bounds the time for which requests wait behind the deletion of void counters.
+const MAX_DELETIONS_PER_CHECK: usize = 10_000;
 const LEDGER_DIRECTORY_NAME: &str = "issuer";
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A ledger that opens may still fail each request, so a standby serves for this long after one.
@@ -57,7 +61,7 @@ impl PeerConfig {
     }
 }
 
-type QueuedRequest = (CircuitHandle, Box<IssuerRequest>);
+type QueuedRequest = (CircuitHandle, IssuerRequest);
 
 pub struct IssuerQueue {
     context: Arc<PeerContext>,
@@ -70,7 +74,7 @@ impl IssuerQueue {
         let identity_key = self.context.identity_key.verifying_key();
         let is_issuer = self.context.view.borrow().directory.is_issuer(&identity_key);
         let Ok(Request::Issue(request)) = is_issuer.then(|| decode(message))? else { return None };
-        Some(self.requests.try_send((handle, request)).is_ok())
+        Some(self.requests.try_send((handle, *request)).is_ok())
     }
 }
 
@@ -80,6 +84,8 @@ pub struct IssuerDriver {
     replies: mpsc::Sender<(CircuitHandle, Vec<u8>)>,
     /// Opened once the directory names this peer, so that the keys can be created while it runs.
     files: Option<(IssuerKeys, DiskLedger)>,
+    /// One for each thread that may sign. Half of the cores stay free for the links and the store.
+    signing_permits: Arc<Semaphore>,
     next_check_at: Instant,
     /// `None` before the first check.
     published_fault: Option<Option<IssuerFault>>,
@@ -93,19 +99,31 @@ impl IssuerDriver {
         let (sender, requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let queue = IssuerQueue { context: context.clone(), requests: sender };
         let (files, next_check_at, published_fault) = (None, Instant::now(), None);
-        (Self { context, requests, replies, files, next_check_at, published_fault }, queue)
+        let thread_count = available_parallelism().map_or(1, |count| count.get().div_ceil(2));
+        let signing_permits = Arc::new(Semaphore::new(thread_count));
+        (
+            Self {
+                context,
+                requests,
+                replies,
+                files,
+                signing_permits,
+                next_check_at,
+                published_fault,
+            },
+            queue,
+        )
     }
 
     pub async fn run(mut self) -> Result<(), PeerError> {
         loop {
+            let mut batch = Vec::new();
             tokio::select! {
                 biased;
                 () = sleep_until(self.next_check_at) => self.check_files().await,
-                request = self.requests.recv() => {
-                    let Some((handle, request)) = request else { return Ok(()) };
-                    let reply = self.answer_request(&request).await;
-                    // This fails only while the process is ending.
-                    let _ = self.replies.send((handle, encode(&reply))).await;
+                count = self.requests.recv_many(&mut batch, MAX_QUEUED_REQUESTS) => match count {
+                    0 => return Ok(()),
+                    _ => self.answer_requests(batch).await,
                 }
             }
         }
@@ -121,6 +139,14 @@ impl IssuerDriver {
             let listing = issuers.find(|issuer| issuer.identity_key == identity_key);
             let failure = listing.and_then(|listing| self.open_files(listing).err());
             self.publish_failure(failure).await;
+        }
+        if let Some((_, ledger)) = &mut self.files {
+            let result = view.directory.iter_retired_issuers().try_for_each(|issuer_id| {
+                ledger.delete_counters(issuer_id, MAX_DELETIONS_PER_CHECK).map(drop)
+            });
+            if let Err(error) = result {
+                self.close_failed_ledger(error).await;
+            }
         }
     }
 
@@ -141,17 +167,46 @@ impl IssuerDriver {
         Ok(())
     }
 
-    async fn answer_request(&mut self, request: &IssuerRequest) -> IssuerReply {
-        let (keys, ledger) = self.files.as_mut().ok_or(IssuerRefusal::Unavailable)?;
-        let directory = self.context.view.borrow().directory.clone();
-        match keys.handle_request(ledger, &directory, request, &mut rand::rng()) {
-            Ok(reply) => reply,
-            Err(error) => {
-                (self.files, self.next_check_at) = (None, Instant::now() + LEDGER_RETRY_DELAY);
-                self.publish_failure(Some((IssuerFault::FailedLedger, error.to_string()))).await;
-                Err(IssuerRefusal::Unavailable)
+    /// The next batch is charged while the last grants of this one are signed.
+    async fn answer_requests(&mut self, batch: Vec<QueuedRequest>) {
+        let (handles, requests): (Vec<_>, _) = batch.into_iter().unzip();
+        let mut results = self.charge_requests(requests).await.into_iter();
+        for handle in handles {
+            let result = results.next().unwrap_or(Err(IssuerRefusal::Unavailable));
+            // This fails only while the process is ending.
+            let Ok(reply_permit) = self.replies.clone().reserve_owned().await else { return };
+            let signing_permit = self.signing_permits.clone().acquire_owned().await;
+            let send_reply = move || {
+                reply_permit.send((handle, encode(&result.and_then(Grant::sign_messages))));
+                drop(signing_permit);
+            };
+            // An embedded peer has no threads, so that a seed replays its run.
+            match self.context.embedded_start_ms {
+                Some(_) => send_reply(),
+                None => drop(spawn_blocking(send_reply)),
             }
         }
+    }
+
+    /// Returns no result while the peer cannot sign.
+    async fn charge_requests(
+        &mut self,
+        requests: Vec<IssuerRequest>,
+    ) -> Vec<Result<Grant, IssuerRefusal>> {
+        let Some((keys, ledger)) = &mut self.files else { return Vec::new() };
+        let directory = self.context.view.borrow().directory.clone();
+        match keys.charge_requests(ledger, &directory, requests) {
+            Ok(results) => results,
+            Err(error) => {
+                self.close_failed_ledger(error).await;
+                Vec::new()
+            }
+        }
+    }
+
+    async fn close_failed_ledger(&mut self, error: StoreError) {
+        (self.files, self.next_check_at) = (None, Instant::now() + LEDGER_RETRY_DELAY);
+        self.publish_failure(Some((IssuerFault::FailedLedger, error.to_string()))).await;
     }
 
     /// Passes a changed result to the status, the log and the directory.

@@ -8,7 +8,7 @@ use tiwa_peer::PeerConfig;
 use tiwa_protocol::{
     placement::ShardId,
     register::{PieceKey, PieceStore, RecordKey, RecordStore, Version},
-    token::IssuerLedger,
+    token::{CounterKey, IssuerLedger},
 };
 use tiwa_storage::{DirectoryLog, DiskLedger, DiskStore};
 
@@ -25,8 +25,9 @@ pub fn build_cases() -> Vec<Case> {
     cases.extend(build_file_cases(log.path(), &["log.sqlite"], append_record));
     let update_counter = |path: &Path| {
         let mut ledger = DiskLedger::open(path).ok()?;
-        ledger.get_counter(&Digest::default()).ok()?;
-        ledger.set_counters(&[(Digest::default(), 1)]).ok()
+        let key = CounterKey { issuer_id: Digest::default(), hash: Digest::default() };
+        ledger.get_counter(&key).ok()?;
+        ledger.set_counters(&[(key, 1)].into()).ok()
     };
     update_counter(ledger.path());
     cases.extend(build_file_cases(ledger.path(), &["ledger-v1.sqlite"], update_counter));

@@ -2,33 +2,17 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use tiwa_crypto::{hash::Digest, keys::RecordKeys};
+use tiwa_crypto::keys::RecordKeys;
 use tiwa_protocol::{
     directory::{GroupId, ParameterChange},
     placement::ShardId,
-    register::{
-        Admission, IncomingRequest, Member, MemoryStore, Refusal, Reply, Request, StoreError,
-    },
+    register::{Admission, IncomingRequest, Member, MemoryStore, Refusal, Reply, Request},
     release::CheckIn,
     time::MonotonicTime,
     token::*,
 };
 
 use crate::{case::Case, fixture::*, peer_input::create_binding};
-
-#[derive(Default)]
-struct MemoryLedger(BTreeMap<Digest, u32>);
-
-impl IssuerLedger for MemoryLedger {
-    fn get_counter(&mut self, key: &Digest) -> Result<u32, StoreError> {
-        Ok(*self.0.entry(*key).or_default())
-    }
-
-    fn set_counters(&mut self, counters: &[(Digest, u32)]) -> Result<(), StoreError> {
-        self.0.extend(counters.to_vec());
-        Ok(())
-    }
-}
 
 pub fn build_cases() -> Vec<Case> {
     let (keys, network_id) =
@@ -47,25 +31,26 @@ pub fn build_cases() -> Vec<Case> {
         Case::from_text("invitation-code", &invitation.to_code(), |text| {
             Invitation::from_code(text).ok()
         }),
-        Case::from_value("invitation", &invitation, |invitation| {
-            create_wallet(&invitation).plan_withdrawal()
-        }),
     ];
+    let invitation_directory = directory.clone();
+    cases.push(Case::from_value("invitation", &invitation, move |invitation| {
+        create_wallet(&invitation).plan_withdrawal(&invitation_directory)
+    }));
     let issuer_directory = directory.clone();
     let answer_request = Rc::new(move |request: IssuerRequest| {
-        let ledger = &mut MemoryLedger::default();
-        keys.handle_request(ledger, &issuer_directory, &request, &mut create_rng(0)).unwrap()
+        let results = keys.charge_requests(&mut BTreeMap::new(), &issuer_directory, vec![request]);
+        results.unwrap().remove(0).and_then(Grant::sign_messages)
     });
 
     let mut wallet = create_wallet(&invitation);
-    let withdrawal = wallet.plan_withdrawal().unwrap();
+    let withdrawal = wallet.plan_withdrawal(&directory).unwrap();
     let pending = withdrawal.build_request(&issuer).unwrap();
     let (reply, empty_wallet) = (answer_request(pending.request.clone()), wallet.clone());
     wallet
         .complete_withdrawal(&withdrawal, &pending.unblind_batch(reply.as_ref().unwrap()).unwrap());
-    wallet.reserve_voucher(&directory, record_id);
+    wallet.reserve_voucher(&directory, record_id, &[]);
     let exchange = wallet
-        .find_reservation(&record_id)
+        .find_reservation(&directory, &record_id, &[])
         .unwrap()
         .build_request(&issuer, network_id, &record_id)
         .unwrap();
@@ -80,13 +65,14 @@ pub fn build_cases() -> Vec<Case> {
     cases.push(Case::from_value("issuer-info", &issuer, move |issuer| {
         withdrawal.build_request(&issuer)
     }));
+    let reply_directory = directory.clone();
     cases.push(Case::from_value("issuer-reply", &reply, move |reply| {
         let mut wallet = empty_wallet.clone();
         wallet.complete_withdrawal(
-            &empty_wallet.plan_withdrawal()?,
+            &empty_wallet.plan_withdrawal(&reply_directory)?,
             &pending.unblind_batch(&reply.ok()?)?,
         );
-        Some(wallet.plan_withdrawal())
+        Some(wallet.plan_withdrawal(&reply_directory))
     }));
     let wallet_directory = directory.clone();
     cases.push(Case::from_value("wallet", &wallet, move |wallet| {

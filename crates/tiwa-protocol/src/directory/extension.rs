@@ -50,6 +50,8 @@ pub(super) enum TableId {
     AbandonmentEpochs,
     /// Keyed by the ID of a listed peer.
     LinkOutages,
+    /// Keyed in order of omission. No row is ever removed.
+    RetiredIssuers,
 }
 
 /// One variant for each [`TableId`].
@@ -71,6 +73,7 @@ pub(super) enum ExtensionRow {
     FullPeer { stated_ms: u64 },
     AbandonmentEpoch { decision_epoch: u64 },
     LinkOutage { stated_ms: u64 },
+    RetiredIssuer(Digest),
 }
 
 /// The changed tables.

@@ -109,7 +109,12 @@ impl Directory {
                 self.set_shard(shard, row);
                 self.activations.insert(shard.0, record, epoch);
             }
-            Change::Parameters(parameters) => self.parameters.insert(0, parameters, epoch),
+            Change::Parameters(parameters) => {
+                if self.has_rules_v5() {
+                    self.retire_omitted_issuers(&parameters.issuers);
+                }
+                self.parameters.insert(0, parameters, epoch);
+            }
             Change::Revocation(group, identity_key) => self.insert_revocation(group, identity_key),
             Change::Admission(admission) => {
                 self.start_rules_v2();

@@ -13,7 +13,6 @@ use super::{
     designation::DesignationRecord,
     entry::{ACTIVATION_DOMAIN, ATTESTATION_DOMAIN, DECISION_DOMAIN, STATEMENT_DOMAIN},
     extension::ExtensionRow,
-    issuer::find_invalid_issuer,
     parameters::{Parameters, find_invalid_parameter},
     signature_cache::SignatureCache,
     state::ShardRow,
@@ -457,7 +456,7 @@ impl Directory {
                 parameters.min_protocol_version = version;
             }
             ParameterChange::SetIssuers(issuers) => {
-                if let Some(requirement) = find_invalid_issuer(&issuers) {
+                if let Some(requirement) = self.find_invalid_issuer(&issuers) {
                     return Err(EntryError::InvalidChange(requirement));
                 }
                 (parameters.requires_tokens, parameters.issuers) = (true, issuers);

@@ -3,31 +3,20 @@
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
-    blind_rsa::BlindSigningKey,
-    hash::{Digest, hash_value},
+    blind_rsa::{BlindSigningKey, BlindedValue},
+    hash::hash_value,
     signature::VerifyingKey,
 };
 
 use super::{
     IssuedBatch, IssuerRefusal, IssuerReply, IssuerRequest, MAX_BATCH_SIZE, Payment,
+    ledger::{CounterKey, IssuerLedger, LedgerTransaction},
     message::VOUCHER_DOMAIN,
 };
 use crate::{
     directory::{Directory, IssuerInfo},
     register::StoreError,
 };
-
-/// Most repeats of one request that are signed again. It bounds the CPU time that a payment buys.
-const MAX_REPEAT_COUNT: u32 = 64;
-
-/// The issuer's durable counters. They hold no time, no order and no record ID.
-pub trait IssuerLedger {
-    /// Returns 0 for a counter that was never set.
-    fn get_counter(&mut self, key: &Digest) -> Result<u32, StoreError>;
-
-    /// Sets all of `counters` durably, or none.
-    fn set_counters(&mut self, counters: &[(Digest, u32)]) -> Result<(), StoreError>;
-}
 
 /// Why a peer that the groups have named as an issuer cannot sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -72,79 +61,93 @@ impl IssuerKeys {
         }
     }
 
-    /// Answers `request`, after its charge is durable in `ledger`.
-    pub fn handle_request(
+    /// Charges `requests` to `ledger` in one durable write, and returns one result for each.
+    pub fn charge_requests(
         &self,
         ledger: &mut impl IssuerLedger,
         directory: &Directory,
-        request: &IssuerRequest,
-        rng: &mut impl CryptoRng,
-    ) -> Result<IssuerReply, StoreError> {
-        let is_active = directory.find_active_issuer().is_some_and(|(_, active)| {
-            *active == self.to_info(active.identity_key) && active.compute_id() == request.issuer_id
-        });
-        if !is_active {
-            return Ok(Err(IssuerRefusal::Unavailable));
+        requests: Vec<IssuerRequest>,
+    ) -> Result<Vec<Result<Grant, IssuerRefusal>>, StoreError> {
+        let mut transaction = LedgerTransaction::new(ledger);
+        let mut results = Vec::with_capacity(requests.len());
+        for request in requests {
+            results.push(match self.verify_request(directory, &request) {
+                Ok((key, account, quota)) => {
+                    let mut messages = request.blinded_messages;
+                    let (granted_count, remaining_count) =
+                        transaction.charge_account(account, quota, &messages)?;
+                    messages.truncate(granted_count as usize);
+                    Ok(Grant { key: key.clone(), messages, remaining_count })
+                }
+                Err(refusal) => Err(refusal),
+            });
         }
-        let Some((account_key, quota)) = verify_payment(&request.payment, directory) else {
-            return Ok(Err(IssuerRefusal::InvalidPayment));
+        transaction.commit()?;
+        Ok(results)
+    }
+
+    /// Returns the key that signs `request`, and the account and the quota of its payment.
+    fn verify_request(
+        &self,
+        directory: &Directory,
+        request: &IssuerRequest,
+    ) -> Result<(&BlindSigningKey, CounterKey, u32), IssuerRefusal> {
+        let (key, responsible_issuer) = match &request.payment {
+            Payment::Invitation(_) => (&self.voucher_key, directory.find_active_issuer()),
+            Payment::Voucher { serial, .. } => {
+                (&self.token_key, directory.find_exchanging_issuer(serial))
+            }
         };
-        let key = match request.payment {
-            Payment::Invitation(_) => &self.voucher_key,
-            Payment::Voucher { .. } => &self.token_key,
-        };
+        let is_responsible = responsible_issuer.is_some_and(|(_, issuer)| {
+            *issuer == self.to_info(issuer.identity_key) && issuer.compute_id() == request.issuer_id
+        });
+        if !is_responsible {
+            return Err(IssuerRefusal::Unavailable);
+        }
+        let (account, quota) =
+            verify_payment(request, directory).ok_or(IssuerRefusal::InvalidPayment)?;
         let (messages, modulus) = (&request.blinded_messages, key.verifying_key().0);
         if messages.len() > MAX_BATCH_SIZE || messages.iter().any(|message| message.0 >= modulus) {
-            return Ok(Err(IssuerRefusal::Malformed));
+            return Err(IssuerRefusal::Malformed);
         }
-        let (granted_count, remaining_count) = charge_request(ledger, account_key, quota, request)?;
-        let granted_messages = messages.iter().take(granted_count as usize);
+        Ok((key, account, quota))
+    }
+}
+
+/// Blinded messages whose charge is durable. Any thread can sign them.
+pub struct Grant {
+    key: BlindSigningKey,
+    messages: Vec<BlindedValue>,
+    remaining_count: u32,
+}
+
+impl Grant {
+    /// Signs the messages.
+    pub fn sign_messages(self) -> IssuerReply {
+        let Self { key, messages, remaining_count } = self;
         let signatures: Option<_> =
-            granted_messages.map(|message| key.sign_blinded(message, rng)).collect();
-        Ok(signatures
+            messages.iter().map(|message| key.sign_blinded(message)).collect();
+        signatures
             .map(|blinded_signatures| IssuedBatch { blinded_signatures, remaining_count })
-            .ok_or(IssuerRefusal::Unavailable))
+            .ok_or(IssuerRefusal::Unavailable)
     }
 }
 
-/// Returns the ledger key and the quota of a valid `payment`.
-fn verify_payment(payment: &Payment, directory: &Directory) -> Option<(Digest, u32)> {
-    match payment {
-        Payment::Invitation(invitation) => invitation
-            .verify(directory)
-            .is_ok()
-            .then(|| (invitation.compute_id(), invitation.quota)),
-        Payment::Voucher { serial, signature } => (directory.issuers().iter())
-            .any(|issuer| {
-                issuer.voucher_key.verify_value(VOUCHER_DOMAIN, serial, signature).is_ok()
-            })
-            .then(|| (hash_value(VOUCHER_DOMAIN, serial), 1)),
-    }
-}
-
-/// Returns the number of messages to sign, and what then remains of `quota`.
-fn charge_request(
-    ledger: &mut impl IssuerLedger,
-    account_key: Digest,
-    quota: u32,
-    request: &IssuerRequest,
-) -> Result<(u32, u32), StoreError> {
-    let grant_key = hash_value("tiwa/1/issuer-grant", &(account_key, &request.blinded_messages));
-    let remaining_count = quota.saturating_sub(ledger.get_counter(&account_key)?);
-    if let granted_count @ 1.. = ledger.get_counter(&grant_key)? {
-        let repeat_key = hash_value("tiwa/1/issuer-repeat", &grant_key);
-        let repeat_count = ledger.get_counter(&repeat_key)?;
-        if repeat_count >= MAX_REPEAT_COUNT {
-            return Ok((0, remaining_count));
+/// Returns the account and the quota of the payment of `request`, if it is valid.
+fn verify_payment(request: &IssuerRequest, directory: &Directory) -> Option<(CounterKey, u32)> {
+    match &request.payment {
+        Payment::Invitation(invitation) => {
+            invitation.verify(directory).ok()?;
+            let account =
+                CounterKey { issuer_id: request.issuer_id, hash: invitation.compute_id() };
+            Some((account, invitation.quota))
         }
-        ledger.set_counters(&[(repeat_key, repeat_count + 1)])?;
-        return Ok((granted_count, remaining_count));
+        Payment::Voucher { serial, signature } => {
+            let signer = directory.issuers().iter().find(|issuer| {
+                issuer.voucher_key.verify_value(VOUCHER_DOMAIN, serial, signature).is_ok()
+            })?;
+            let hash = hash_value(VOUCHER_DOMAIN, serial);
+            Some((CounterKey { issuer_id: signer.compute_id(), hash }, 1))
+        }
     }
-    let granted_count = remaining_count.min(request.blinded_messages.len() as u32);
-    let remaining_count = remaining_count - granted_count;
-    if granted_count > 0 {
-        ledger
-            .set_counters(&[(account_key, quota - remaining_count), (grant_key, granted_count)])?;
-    }
-    Ok((granted_count, remaining_count))
 }

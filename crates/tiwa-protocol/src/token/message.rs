@@ -11,7 +11,7 @@ use tiwa_crypto::{
 use super::Invitation;
 use crate::directory::Directory;
 
-/// Most vouchers in one withdrawal. Exchanges wait while the issuer signs them.
+/// Most vouchers in one withdrawal. Their request fills one circuit.
 pub const MAX_BATCH_SIZE: usize = 56;
 
 pub(super) const VOUCHER_DOMAIN: &str = "tiwa/1/voucher";
@@ -70,7 +70,7 @@ pub struct IssuedBatch {
 /// Why the issuer signed nothing and charged nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IssuerRefusal {
-    /// The peer is not the active issuer, or its keys or its ledger failed. The client retries.
+    /// Another issuer is responsible, or the keys or the ledger failed. The client retries.
     Unavailable,
     /// No current group or listed issuer signed the payment.
     InvalidPayment,

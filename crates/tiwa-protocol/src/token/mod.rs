@@ -5,11 +5,13 @@
 
 mod invitation;
 mod issuer;
+mod ledger;
 mod message;
 mod wallet;
 
 pub use invitation::{Invitation, MalformedInvitation};
-pub use issuer::{IssuerFault, IssuerKeys, IssuerLedger};
+pub use issuer::{Grant, IssuerFault, IssuerKeys};
+pub use ledger::{CounterKey, IssuerLedger};
 pub use message::{
     IssuedBatch, IssuerRefusal, IssuerReply, IssuerRequest, MAX_BATCH_SIZE, Payment, StorageToken,
 };

@@ -18,7 +18,7 @@ use super::{
     Invitation, IssuedBatch, IssuerRequest, MAX_BATCH_SIZE, Payment,
     message::{TOKEN_DOMAIN, VOUCHER_DOMAIN},
 };
-use crate::directory::{Directory, IssuerInfo};
+use crate::directory::{Directory, IssuerInfo, PeerId};
 
 /// The number of latest records whose token can be fetched again without a further voucher.
 const MAX_RESERVATIONS: usize = 256;
@@ -29,7 +29,7 @@ pub struct Wallet {
     /// Vouchers refer to these by index, so none is removed.
     accounts: Vec<Account>,
     vouchers: Vec<Voucher>,
-    /// Oldest first.
+    /// Oldest first. A record has one for each issuer that it has tried.
     reservations: VecDeque<(RecordId, Voucher)>,
 }
 
@@ -56,6 +56,8 @@ pub struct Voucher {
 pub struct Withdrawal {
     account_index: usize,
     account: Account,
+    /// Sorted by identity key, so that a promotion does not change the request.
+    issuers: Vec<IssuerInfo>,
 }
 
 /// A request to the issuer, and the secrets that unblind its reply.
@@ -133,9 +135,11 @@ impl Wallet {
     }
 
     /// Returns `None` if every invitation is used up.
-    pub fn plan_withdrawal(&self) -> Option<Withdrawal> {
+    pub fn plan_withdrawal(&self, directory: &Directory) -> Option<Withdrawal> {
         let account_index = self.accounts.iter().position(|account| account.unclaimed_count > 0)?;
-        Some(Withdrawal { account_index, account: self.accounts[account_index].clone() })
+        let mut issuers = directory.issuers().to_vec();
+        issuers.sort_by_key(|issuer| issuer.identity_key);
+        Some(Withdrawal { account_index, account: self.accounts[account_index].clone(), issuers })
     }
 
     /// Stores the vouchers of `withdrawal`, unless a concurrent call has done so.
@@ -159,31 +163,51 @@ impl Wallet {
         }));
     }
 
-    /// Assigns a voucher to `record_id`, unless it has a valid one or the wallet has none. The
-    /// caller persists the wallet before it sends the voucher.
-    pub fn reserve_voucher(&mut self, directory: &Directory, record_id: RecordId) {
-        let is_valid = |voucher: &Voucher| list_issuer_ids(directory).contains(&voucher.issuer_id);
-        if self.find_reservation(&record_id).is_some_and(is_valid) {
+    /// Assigns a voucher to `record_id`, unless it has one or the wallet has none. It prefers one
+    /// that none of the `silent_issuers` exchanges. The caller persists the wallet before it sends
+    /// the voucher, which no other record then gets: its issuer could link the two.
+    pub fn reserve_voucher(
+        &mut self,
+        directory: &Directory,
+        record_id: RecordId,
+        silent_issuers: &[PeerId],
+    ) {
+        let issuer_ids = list_issuer_ids(directory);
+        (self.reservations)
+            .retain(|(id, voucher)| *id != record_id || issuer_ids.contains(&voucher.issuer_id));
+        let is_preferred = |voucher: &Voucher| !voucher.needs_issuer(directory, silent_issuers);
+        let reserved = self.find_reservation(directory, &record_id, silent_issuers);
+        if reserved.is_some_and(is_preferred) {
             return;
         }
-        self.discard_reservation(&record_id);
-        let indexes = self.list_valid_indexes(directory);
+        let mut indexes = self.list_valid_indexes(directory);
         // A wallet that was restored from a backup then does not try all its spent vouchers first.
         let draw = hash_value("tiwa/1/voucher-choice", &record_id).to_u64() as usize;
-        if let Some(position) = draw.checked_rem(indexes.len()) {
-            self.reservations.push_back((record_id, self.vouchers.swap_remove(indexes[position])));
+        let first_position = draw.checked_rem(indexes.len()).unwrap_or(0);
+        indexes.rotate_left(first_position);
+        let preferred_index = indexes.iter().find(|&&index| is_preferred(&self.vouchers[index]));
+        if let Some(&index) = preferred_index.or(indexes.first().filter(|_| reserved.is_none())) {
+            self.reservations.push_back((record_id, self.vouchers.swap_remove(index)));
         }
         self.reservations.drain(..self.reservations.len().saturating_sub(MAX_RESERVATIONS));
     }
 
-    /// Returns the voucher that is assigned to `record_id`.
-    pub fn find_reservation(&self, record_id: &RecordId) -> Option<&Voucher> {
-        self.reservations.iter().find_map(|(id, voucher)| (id == record_id).then_some(voucher))
+    /// Returns the latest voucher of `record_id`, if possible one that none of the `silent_issuers`
+    /// exchanges.
+    pub fn find_reservation(
+        &self,
+        directory: &Directory,
+        record_id: &RecordId,
+        silent_issuers: &[PeerId],
+    ) -> Option<&Voucher> {
+        let reservations = self.reservations.iter().rev().filter(|(id, _)| id == record_id);
+        (reservations.map(|(_, voucher)| voucher))
+            .min_by_key(|voucher| voucher.needs_issuer(directory, silent_issuers))
     }
 
-    /// Drops the voucher of `record_id`, after the issuer has rejected it.
-    pub fn discard_reservation(&mut self, record_id: &RecordId) {
-        self.reservations.retain(|(id, _)| id != record_id);
+    /// Drops the reserved `voucher`, after its issuer has rejected it.
+    pub fn discard_reservation(&mut self, voucher: &Voucher) {
+        self.reservations.retain(|(_, other)| other.signature != voucher.signature);
     }
 
     fn list_valid_indexes(&self, directory: &Directory) -> Vec<usize> {
@@ -211,15 +235,37 @@ impl Withdrawal {
         Some(PendingRequest::new(issuer, payment, blindings.collect::<Option<_>>()?))
     }
 
+    /// Spreads the vouchers evenly over the issuers, so that even a few outlast one's failure.
     fn iter_seeds(&self) -> impl Iterator<Item = Secret> {
         let Account { seed, withdrawal_count, unclaimed_count, .. } = &self.account;
-        (0..*unclaimed_count)
-            .take(MAX_BATCH_SIZE)
-            .map(move |index| seed.derive_secret("tiwa/1/voucher-seed", &(withdrawal_count, index)))
+        let offset = hash_value("tiwa/1/voucher-offset", &(seed, withdrawal_count)).to_u64() as u32;
+        let mut issuers = self.issuers.iter().cycle();
+        issuers.nth((offset as usize).checked_rem(self.issuers.len()).unwrap_or(0));
+        (0..*unclaimed_count).take(MAX_BATCH_SIZE).zip(issuers).map(move |(index, issuer)| {
+            let mut seed = seed.derive_secret("tiwa/1/voucher-seed", &(withdrawal_count, index));
+            while self.find_first_ranked_issuer(&seed) != Some(issuer) {
+                seed = seed.derive_secret("tiwa/1/voucher-seed", &());
+            }
+            seed
+        })
+    }
+
+    fn find_first_ranked_issuer(&self, voucher_seed: &Secret) -> Option<&IssuerInfo> {
+        let serial = derive_serial(voucher_seed);
+        self.issuers.iter().min_by_key(|issuer| issuer.compute_rank(&serial))
     }
 }
 
 impl Voucher {
+    /// Returns the issuer that exchanges this voucher.
+    pub fn find_issuer<'a>(&self, directory: &'a Directory) -> Option<(PeerId, &'a IssuerInfo)> {
+        directory.find_exchanging_issuer(&derive_serial(&self.seed))
+    }
+
+    fn needs_issuer(&self, directory: &Directory, peer_ids: &[PeerId]) -> bool {
+        self.find_issuer(directory).is_some_and(|(peer_id, _)| peer_ids.contains(&peer_id))
+    }
+
     /// Asks for the token of `record_id`. Returns `None` if the key of `issuer` is malformed.
     pub fn build_request(
         &self,

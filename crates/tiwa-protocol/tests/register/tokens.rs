@@ -9,13 +9,12 @@ use rand_chacha::ChaCha8Rng;
 use tiwa_crypto::{
     blind_rsa::BlindedValue,
     encoding::{decode, encode},
-    hash::Digest,
     keys::RecordId,
     onion::OnionPublicKey,
     secret::Secret,
     signature::SigningKey,
 };
-use tiwa_protocol::{directory::*, register::StoreError, token::*};
+use tiwa_protocol::{directory::*, token::*};
 
 use crate::committee::Committee;
 
@@ -26,25 +25,11 @@ static KEYS: LazyLock<[IssuerKeys; 2]> = LazyLock::new(|| {
     [1, 2].map(|seed| decode(&encode(&generate_keys(seed))).unwrap())
 });
 
-#[derive(Default)]
-struct MemoryLedger(BTreeMap<Digest, u32>);
-
-impl IssuerLedger for MemoryLedger {
-    fn get_counter(&mut self, key: &Digest) -> Result<u32, StoreError> {
-        Ok(self.0.get(key).copied().unwrap_or(0))
-    }
-
-    fn set_counters(&mut self, counters: &[(Digest, u32)]) -> Result<(), StoreError> {
-        self.0.extend(counters.iter().copied());
-        Ok(())
-    }
-}
-
 /// Two running issuers, of which the directory initially names the first.
 pub struct Issuers {
     pub directory: Directory,
     network: LocalNetwork,
-    ledgers: [MemoryLedger; 2],
+    ledgers: [BTreeMap<CounterKey, u32>; 2],
     rng: ChaCha8Rng,
 }
 
@@ -106,14 +91,24 @@ impl Issuers {
     }
 
     fn send_request(&mut self, index: usize, request: &IssuerRequest) -> IssuerReply {
+        self.send_requests(index, vec![request.clone()]).remove(0)
+    }
+
+    /// Like a peer, it first deletes the counters of retired issuers.
+    fn send_requests(&mut self, index: usize, requests: Vec<IssuerRequest>) -> Vec<IssuerReply> {
         let ledger = &mut self.ledgers[index];
-        KEYS[index].handle_request(ledger, &self.directory, request, &mut self.rng).unwrap()
+        for issuer_id in self.directory.iter_retired_issuers() {
+            ledger.delete_counters(issuer_id, usize::MAX).unwrap();
+        }
+        let results = KEYS[index].charge_requests(ledger, &self.directory, requests).unwrap();
+        results.into_iter().map(|result| result.and_then(Grant::sign_messages)).collect()
     }
 
     /// Withdraws one batch, and returns the wallet's available and unclaimed counts.
     fn withdraw_batch(&mut self, wallet: &mut Wallet) -> (usize, u64) {
         wallet.refund_void_vouchers(&self.directory);
-        let (withdrawal, index) = (wallet.plan_withdrawal().unwrap(), self.get_active_index());
+        let (withdrawal, index) =
+            (wallet.plan_withdrawal(&self.directory).unwrap(), self.get_active_index());
         let pending = withdrawal.build_request(&self.get_info(index)).unwrap();
         assert!(encode(&pending.request).len() < tiwa_protocol::overlay::MAX_MESSAGE_BYTES);
         let batch = pending.unblind_batch(&self.send_request(index, &pending.request).unwrap());
@@ -125,10 +120,14 @@ impl Issuers {
     }
 
     fn build_exchange(&self, wallet: &mut Wallet, record_id: RecordId) -> Option<PendingRequest> {
-        wallet.reserve_voucher(&self.directory, record_id);
-        let (issuer, network_id) =
-            (self.get_info(self.get_active_index()), self.directory.network_id());
-        wallet.find_reservation(&record_id)?.build_request(&issuer, network_id, &record_id)
+        wallet.reserve_voucher(&self.directory, record_id, &[]);
+        let voucher = wallet.find_reservation(&self.directory, &record_id, &[])?;
+        let (_, issuer) = voucher.find_issuer(&self.directory)?;
+        voucher.build_request(issuer, self.directory.network_id(), &record_id)
+    }
+
+    fn get_addressed_index(&self, request: &IssuerRequest) -> usize {
+        usize::from(request.issuer_id != self.get_info(0).compute_id())
     }
 
     fn exchange_voucher(
@@ -137,7 +136,9 @@ impl Issuers {
         record_id: RecordId,
     ) -> Option<StorageToken> {
         let pending = self.build_exchange(wallet, record_id)?;
-        let batch = self.send_request(self.get_active_index(), &pending.request).unwrap();
+        let batch = self
+            .send_request(self.get_addressed_index(&pending.request), &pending.request)
+            .unwrap();
         pending.unblind_batch(&batch).unwrap().signatures.pop().map(StorageToken)
     }
 
@@ -199,13 +200,15 @@ fn standby_accepts_vouchers_and_an_unlisted_issuers_are_refunded() {
     let mut wallet = issuers.create_wallet(4);
     issuers.withdraw_batch(&mut wallet);
     let old_token = issuers.exchange_voucher(&mut wallet, record_id).unwrap();
-    let old_request = issuers.build_exchange(&mut wallet, record_id).unwrap().request;
+    let withdrawal = issuers.create_wallet(1).plan_withdrawal(&issuers.directory).unwrap();
+    let old_request = withdrawal.build_request(&issuers.get_info(0)).unwrap().request;
     issuers.name_issuers(&[1, 0]);
     assert_eq!(issuers.send_request(0, &old_request), Err(IssuerRefusal::Unavailable));
     assert!(old_token.is_valid(&issuers.directory, &record_id));
     assert!(issuers.exchange_voucher(&mut wallet, build_record_id(2)).is_some());
 
-    let void_request = issuers.build_exchange(&mut wallet.clone(), build_record_id(3)).unwrap();
+    let mut void_request = issuers.build_exchange(&mut wallet.clone(), build_record_id(3)).unwrap();
+    void_request.request.issuer_id = issuers.get_info(1).compute_id();
     issuers.name_issuers(&[1]);
     assert!(!old_token.is_valid(&issuers.directory, &record_id));
     assert_eq!(issuers.send_request(1, &void_request.request), Err(IssuerRefusal::InvalidPayment));
@@ -216,7 +219,7 @@ fn standby_accepts_vouchers_and_an_unlisted_issuers_are_refunded() {
 fn invalid_requests_and_replies_are_rejected_without_a_charge() {
     let mut issuers = Issuers::new();
     let mut wallet = issuers.create_wallet(2);
-    let withdrawal = wallet.plan_withdrawal().unwrap();
+    let withdrawal = wallet.plan_withdrawal(&issuers.directory).unwrap();
     let pending = withdrawal.build_request(&issuers.get_info(0)).unwrap();
     let payment = Payment::Invitation(issuers.sign_invitation(2, 1));
     let request = IssuerRequest { payment, ..pending.request.clone() };
@@ -226,13 +229,13 @@ fn invalid_requests_and_replies_are_rejected_without_a_charge() {
         let request = IssuerRequest { blinded_messages, ..pending.request.clone() };
         assert_eq!(issuers.send_request(0, &request), Err(IssuerRefusal::Malformed));
     }
-    assert!(issuers.ledgers[0].0.is_empty());
+    assert!(issuers.ledgers[0].is_empty());
     let mut batch = issuers.send_request(0, &pending.request).unwrap();
     batch.blinded_signatures.swap(0, 1);
     assert!(pending.unblind_batch(&batch).is_none());
     batch = IssuedBatch { blinded_signatures: Vec::new(), remaining_count: 2 };
     wallet.complete_withdrawal(&withdrawal, &pending.unblind_batch(&batch).unwrap());
-    assert!(wallet.plan_withdrawal().is_none());
+    assert!(wallet.plan_withdrawal(&issuers.directory).is_none());
 }
 
 #[test]
@@ -276,12 +279,87 @@ fn replacement_of_a_group_key_voids_its_invitations_but_no_voucher() {
     issuers.directory =
         issuers.directory.apply_entries(&[Entry::GroupDecision(decision)], 1).unwrap();
 
-    let pending = wallet.plan_withdrawal().unwrap().build_request(&issuers.get_info(0)).unwrap();
+    let pending = wallet
+        .plan_withdrawal(&issuers.directory)
+        .unwrap()
+        .build_request(&issuers.get_info(0))
+        .unwrap();
     let reply = issuers.send_request(0, &pending.request);
     assert_eq!(reply.err(), Some(IssuerRefusal::InvalidPayment), "a thief's invitation survives");
     assert!(issuers.exchange_voucher(&mut wallet, build_record_id(1)).is_some());
     let unused_wallet = issuers.create_wallet(1);
-    let withdrawal = unused_wallet.plan_withdrawal().unwrap();
+    let withdrawal = unused_wallet.plan_withdrawal(&issuers.directory).unwrap();
     let request = withdrawal.build_request(&issuers.get_info(0)).unwrap().request;
     assert_eq!(issuers.send_request(0, &request), Err(IssuerRefusal::InvalidPayment));
+}
+
+#[test]
+fn ledger_forgets_void_vouchers_and_their_issuer_cannot_return() {
+    let mut issuers = Issuers::new();
+    let mut wallet = issuers.create_wallet(8);
+    issuers.withdraw_batch(&mut wallet);
+    issuers.name_issuers(&[1, 0]);
+    for byte in 0..8 {
+        issuers.exchange_voucher(&mut wallet, build_record_id(byte)).unwrap();
+    }
+    assert!(!issuers.ledgers[1].is_empty());
+    issuers.name_issuers(&[1]);
+    issuers.issue_token(build_record_id(8), 1);
+    assert_eq!(issuers.ledgers[1].len(), 4, "one withdrawal and one exchange take 2 rows each");
+
+    let change = ParameterChange::SetIssuers([1, 0].map(|index| issuers.get_info(index)).into());
+    let result = issuers.directory.validate_parameter_change(&change);
+    assert!(matches!(result, Err(EntryError::InvalidChange(_))));
+}
+
+#[test]
+fn issuers_share_a_wallet_evenly_and_refuse_each_others_vouchers() {
+    let mut issuers = Issuers::new();
+    issuers.name_issuers(&[0, 1]);
+    let (mut wallet, mut exchange_counts) = (issuers.create_wallet(12), [0; 2]);
+    issuers.withdraw_batch(&mut wallet);
+    for record_id in (0..12).map(build_record_id) {
+        let request = issuers.build_exchange(&mut wallet, record_id).unwrap().request;
+        let index = issuers.get_addressed_index(&request);
+        exchange_counts[index] += 1;
+        let issuer_id = issuers.get_info(1 - index).compute_id();
+        let redirected = IssuerRequest { issuer_id, ..request };
+        assert_eq!(issuers.send_request(1 - index, &redirected), Err(IssuerRefusal::Unavailable));
+        let token = issuers.exchange_voucher(&mut wallet, record_id).unwrap();
+        assert!(token.is_valid(&issuers.directory, &record_id));
+    }
+    assert_eq!(exchange_counts, [6, 6]);
+}
+
+#[test]
+fn voucher_pays_once_within_one_batch_of_requests() {
+    let mut issuers = Issuers::new();
+    let mut wallet = issuers.create_wallet(1);
+    issuers.withdraw_batch(&mut wallet);
+    let build_request =
+        |byte| issuers.build_exchange(&mut wallet.clone(), build_record_id(byte)).unwrap().request;
+    let replies = issuers.send_requests(0, [1, 2, 1].map(build_request).into());
+    let counts = replies.into_iter().map(|reply| reply.unwrap().blinded_signatures.len());
+    assert_eq!(Vec::from_iter(counts), [1, 0, 1]);
+}
+
+#[test]
+fn record_reserves_at_most_one_voucher_for_each_silent_issuer() {
+    let (mut issuers, record_id) = (Issuers::new(), build_record_id(1));
+    issuers.name_issuers(&[0, 1]);
+    let mut wallet = issuers.create_wallet(8);
+    issuers.withdraw_batch(&mut wallet);
+    let directory = &issuers.directory;
+    let mut select_issuer = |silent_issuers: &[PeerId]| {
+        wallet.reserve_voucher(directory, record_id, silent_issuers);
+        let voucher = wallet.find_reservation(directory, &record_id, silent_issuers).unwrap();
+        voucher.find_issuer(directory).unwrap().0
+    };
+    let first = select_issuer(&[]);
+    let second = select_issuer(&[first]);
+    assert_ne!(first, second);
+    assert_eq!(select_issuer(&[second]), first);
+    assert_eq!(select_issuer(&[]), second);
+    assert_eq!(select_issuer(&[first, second]), second);
+    assert_eq!(wallet.get_balance(directory).available_count, 6);
 }

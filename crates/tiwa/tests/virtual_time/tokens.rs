@@ -10,7 +10,7 @@ use tiwa_protocol::{
     directory::{GroupId, ParameterChange, Role},
     token::IssuerFault,
 };
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 
 use crate::{
     cluster::{Cluster, run_scenario, sleep_s},
@@ -177,5 +177,43 @@ fn standby_replaces_a_dead_first_issuer_and_stays_first() {
         cluster.wait_until_settled().await;
         assert!(cluster.fetch_directory().await.issuers().iter().eq(issuers.iter().rev()));
         save_text(&vault, "notes", "content").await;
+    });
+}
+
+/// Returns an owner who has saved one name, and had `token_count` tokens before that.
+async fn stop_issuer_during_stall(cluster: &mut Cluster, token_count: u32) -> Vault {
+    set_issuers(cluster, 2).await;
+    let (_, vault) = cluster.create_owner();
+    add_tokens(cluster, &vault, token_count).await;
+    let members = cluster.list_peers_with_role(Role::Storage);
+    members[2..7].iter().for_each(|&index| cluster.get_config(index).stop_voting(0).unwrap());
+    sleep_s(2).await;
+    save_text(&vault, "first", "content").await;
+    cluster.kill_peers(&members[..1]).await;
+    save_text(&vault, "first", "overwritten").await;
+    vault
+}
+
+#[test]
+fn standby_replaces_a_dead_issuer_while_the_directory_is_stalled() {
+    run_scenario(12, 1, async |cluster| {
+        let vault = stop_issuer_during_stall(cluster, 8).await;
+        vault.put("second", b"content".to_vec(), PutMode::Create).await.unwrap();
+    });
+}
+
+#[test]
+fn stopped_issuer_delays_one_save_by_under_10_s_while_the_directory_is_stalled() {
+    run_scenario(12, 1, async |cluster| {
+        let vault = stop_issuer_during_stall(cluster, 32).await;
+        for index in 0..6 {
+            let started_at = Instant::now();
+            save_text(&vault, &format!("record-{index}"), "content").await;
+            let elapsed = started_at.elapsed();
+            assert!(elapsed.as_secs() < 10, "record {index} took {elapsed:?} of virtual time");
+        }
+        // Only the first save that meets the stopped issuer offers it vouchers.
+        let lost_count = 32 - 14 - vault.get_token_balance().unwrap().available_count;
+        assert!((1..=2).contains(&lost_count), "{lost_count} vouchers were lost");
     });
 }

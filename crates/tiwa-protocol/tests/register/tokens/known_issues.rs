@@ -13,20 +13,3 @@ fn exhausted_invitation_yields_nothing_at_a_new_issuer() {
     let (available_count, _) = issuers.withdraw_batch(&mut third);
     assert_eq!(available_count, 0, "known issue: the exhausted invitation yielded vouchers");
 }
-
-#[test]
-#[should_panic(expected = "known issue: the ledger keeps")]
-fn ledger_forgets_void_vouchers() {
-    let mut issuers = Issuers::new();
-    let mut wallet = issuers.create_wallet(8);
-    issuers.withdraw_batch(&mut wallet);
-    issuers.name_issuers(&[1, 0]);
-    for byte in 0..8 {
-        issuers.exchange_voucher(&mut wallet, super::build_record_id(byte)).unwrap();
-    }
-    issuers.name_issuers(&[1]);
-    issuers.issue_token(super::build_record_id(8), 1);
-    // One withdrawal and one exchange take 2 rows each.
-    let row_count = issuers.ledgers[1].0.len();
-    assert!(row_count <= 4, "known issue: the ledger keeps {row_count} rows");
-}

@@ -89,7 +89,7 @@ enum ChangeCommand {
         #[arg(value_name = "RATE", value_parser = parse_link_rate)]
         link_rate: LinkRate,
     },
-    /// Name the issuer of storage tokens, and up to 3 standbys
+    /// Name up to 16 issuers of storage tokens
     SetIssuers {
         /// Files from `tiwa peer export-issuer`, in order of priority
         #[arg(value_name = "ISSUER", required = true)]

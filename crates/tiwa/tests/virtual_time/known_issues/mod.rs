@@ -2,7 +2,6 @@
 
 mod devices;
 mod guards;
-mod issuers;
 mod overload;
 mod privacy;
 mod removals;

@@ -1,0 +1,137 @@
+//! Repeats one request to an issuer of storage tokens, until it answers or counts as silent.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use tiwa_crypto::encoding::decode;
+use tiwa_protocol::{
+    directory::{Directory, PeerId},
+    register::{OutgoingRequest, Request, RequestEvent, RequestId},
+    token::{IssuerRefusal, IssuerReply, PendingRequest, UnblindedBatch},
+};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
+
+use crate::{Client, TokenError, session::Command};
+
+/// Each failure adds this much delay to the retry after the next, up to [`MAX_RETRY_DELAY`].
+const RETRY_DELAY_STEP: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Fewer failures may be those of relays. An overload is no failure of the issuer.
+const MIN_SILENT_FAILURE_COUNT: usize = 3;
+/// Trying another issuer costs a voucher, so the directory first gets its 7 s to replace this one.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeout while no epoch arrives. An idle directory has one every 3 s.
+const STALLED_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a client avoids a silent issuer.
+const SILENCE_DURATION: Duration = Duration::from_secs(600);
+
+pub(crate) enum IssuerAnswer {
+    /// `None` if the payment is invalid.
+    Batch(Option<UnblindedBatch>),
+    /// This issuer gave no valid answer, although the directory still assigns the request to it.
+    Silence(PeerId),
+}
+
+/// The issuers that a client and its clones have found silent, and until when each counts as such.
+#[derive(Clone, Default)]
+pub(crate) struct SilentIssuers(Arc<Mutex<BTreeMap<PeerId, Instant>>>);
+
+impl SilentIssuers {
+    pub fn insert_peer(&self, peer_id: PeerId) {
+        self.lock_peers().insert(peer_id, Instant::now() + SILENCE_DURATION);
+    }
+
+    pub fn list_peers(&self) -> Vec<PeerId> {
+        let mut peers = self.lock_peers();
+        peers.retain(|_, until| *until > Instant::now());
+        peers.keys().copied().collect()
+    }
+
+    fn lock_peers(&self) -> MutexGuard<'_, BTreeMap<PeerId, Instant>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Client {
+    /// Sends what `build_request` returns for the latest directory to the peer that it names. The
+    /// caller applies a timeout.
+    pub(crate) async fn call_issuer(
+        &self,
+        build_request: impl Fn(&Directory) -> Option<(PeerId, PendingRequest)>,
+    ) -> Result<IssuerAnswer, TokenError> {
+        if self.network().directory().issuers().is_empty() {
+            return Err(TokenError::NoIssuer);
+        }
+        loop {
+            if let Some(answer) = self.repeat_request(&build_request).await {
+                return Ok(answer);
+            }
+            // This asks the guard for a later directory.
+            let _ = self.connect().await;
+            sleep(RETRY_DELAY_STEP).await;
+        }
+    }
+
+    /// Returns `None` once the directory assigns the request to another issuer, or to none.
+    async fn repeat_request(
+        &self,
+        build_request: impl Fn(&Directory) -> Option<(PeerId, PendingRequest)>,
+    ) -> Option<IssuerAnswer> {
+        let (started_at, first_network) = (Instant::now(), self.network());
+        let (peer_id, pending) = build_request(first_network.directory())?;
+        let (mut epoch, mut epoch_received_at) = (first_network.directory().epoch(), started_at);
+        let (event_sender, mut events) = mpsc::unbounded_channel();
+        let (mut latest_id, mut retry_delay) = (RequestId::default(), Duration::ZERO);
+        let mut failure_count = 0;
+        loop {
+            latest_id.0 += 1;
+            let request = Request::Issue(Box::new(pending.request.clone()));
+            let requests = vec![OutgoingRequest::new(latest_id, peer_id, request)];
+            let _ = self.commands.send(Command::Send(event_sender.clone(), requests));
+            while let Some((request_id, event)) = events.recv().await {
+                if let RequestEvent::Reply(message) = &event
+                    && let Some(answer) = verify_reply(&pending, message)
+                {
+                    return Some(answer);
+                }
+                if request_id == latest_id {
+                    failure_count += usize::from(matches!(
+                        event,
+                        RequestEvent::Reply(_) | RequestEvent::Overdue | RequestEvent::Failed
+                    ));
+                    break;
+                }
+            }
+            let network = self.network();
+            if network.directory().epoch() != epoch {
+                (epoch, epoch_received_at) = (network.directory().epoch(), Instant::now());
+                build_request(network.directory()).filter(|(next_id, next)| {
+                    *next_id == peer_id && next.request.issuer_id == pending.request.issuer_id
+                })?;
+            }
+            if failure_count >= MIN_SILENT_FAILURE_COUNT
+                && (started_at.elapsed() >= SILENCE_TIMEOUT
+                    || epoch_received_at.elapsed() >= STALLED_SILENCE_TIMEOUT)
+            {
+                return Some(IssuerAnswer::Silence(peer_id));
+            }
+            sleep(retry_delay).await;
+            retry_delay = MAX_RETRY_DELAY.min(retry_delay + RETRY_DELAY_STEP);
+        }
+    }
+}
+
+/// Returns `None` if the request must be repeated.
+fn verify_reply(pending: &PendingRequest, message: &[u8]) -> Option<IssuerAnswer> {
+    match decode::<IssuerReply>(message).ok()? {
+        Err(IssuerRefusal::InvalidPayment) => Some(IssuerAnswer::Batch(None)),
+        Err(IssuerRefusal::Unavailable | IssuerRefusal::Malformed) => None,
+        Ok(batch) => Some(IssuerAnswer::Batch(Some(pending.unblind_batch(&batch)?))),
+    }
+}
