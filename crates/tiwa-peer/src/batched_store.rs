@@ -7,8 +7,8 @@ use tiwa_protocol::{
     register::{PieceKey, PieceStore, RecordKey, RecordStore, StoreError},
 };
 
-/// A store whose `sync` can be deferred. The driver sends nothing between [`Self::defer_syncs`]
-/// and a successful [`Self::finish_batch`], so no message depends on an unsynced write.
+/// A store whose `sync` can be deferred. The driver sends a message only while
+/// [`Self::is_synced`], so none depends on an unsynced write.
 pub struct BatchedStore<S> {
     pub store: S,
     is_deferring: bool,
@@ -26,13 +26,19 @@ impl<S: RecordStore> BatchedStore<S> {
         self.is_deferring = is_deferring;
     }
 
+    /// Whether every write whose sync was deferred is durable.
+    pub fn is_synced(&self) -> bool {
+        !self.has_deferred_sync && self.lost_writes.is_none()
+    }
+
     /// After an error the shard host's memory is ahead of the disk, so it must not continue.
     pub fn finish_batch(&mut self) -> Result<(), StoreError> {
         let result = self.sync_now();
         self.lost_writes.take().map_or(result, Err)
     }
 
-    fn sync_before_erasure(&mut self) -> Result<(), StoreError> {
+    /// Also fails after an earlier loss, since the caller may have acted on the lost writes.
+    fn sync_unless_lost(&mut self) -> Result<(), StoreError> {
         self.sync_now()?;
         self.lost_writes.clone().map_or(Ok(()), Err)
     }
@@ -98,7 +104,7 @@ impl<S: RecordStore> RecordStore for BatchedStore<S> {
     }
 
     fn erase_configuration(&mut self, configuration: ConfigurationId) -> Result<(), StoreError> {
-        self.sync_before_erasure()?;
+        self.sync_unless_lost()?;
         self.store.erase_configuration(configuration)
     }
 
@@ -107,12 +113,12 @@ impl<S: RecordStore> RecordStore for BatchedStore<S> {
         configuration: ConfigurationId,
         retained_keys: &BTreeSet<RecordKey>,
     ) -> Result<(), StoreError> {
-        self.sync_before_erasure()?;
+        self.sync_unless_lost()?;
         self.store.retain_records(configuration, retained_keys)
     }
 
     fn sync(&mut self) -> Result<(), StoreError> {
-        if self.is_deferring { Ok(()) } else { self.sync_now() }
+        if self.is_deferring { Ok(()) } else { self.sync_unless_lost() }
     }
 
     fn is_full(&self) -> bool {
@@ -137,9 +143,11 @@ mod tests {
             store.defer_syncs(is_deferring);
             store.put_record(&key, b"value");
             assert_eq!(store.sync().is_ok(), is_deferring);
+            assert_eq!(store.is_synced(), !is_deferring);
             store.defer_syncs(false);
             assert!(store.sync().is_err());
             store.store.is_sync_failing = false;
+            assert_eq!(store.sync().is_err(), is_deferring);
             assert_eq!(store.erase_configuration(configuration).is_err(), is_deferring);
             assert_eq!(store.finish_batch().is_err(), is_deferring);
         }

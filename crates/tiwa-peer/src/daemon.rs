@@ -254,7 +254,7 @@ async fn start_link_thread() -> Result<Handle, PeerError> {
 }
 
 /// An embedded peer has no threads, because a paused runtime does not wait for them.
-async fn run_task<F: Future<Output = Result<(), PeerError>>>(
+pub(crate) async fn run_task<F: Future<Output = Result<(), PeerError>>>(
     name: &str,
     is_embedded: bool,
     start: impl FnOnce() -> F + Send + 'static,

@@ -1,7 +1,7 @@
 //! The Tiwa peer daemon: drives the protocol state machines with sockets, a disk and timers.
 //!
-//! The sockets, the directory and the store each have a thread, so that neither
-//! a disk wait nor a handoff delays a frame or a vote.
+//! The sockets, the directory, reads, writes and checkpoints each have a thread, so that neither
+//! a sync nor a handoff delays a frame, a vote or a read.
 
 // These macros block, and panic after a write error.
 #![deny(clippy::print_stderr, clippy::print_stdout)]
@@ -30,6 +30,7 @@ mod overdue_releases;
 mod overlay_driver;
 mod overlay_links;
 mod peer_view;
+mod read_driver;
 mod reply_budget;
 mod resource_usage;
 mod status;

@@ -40,12 +40,13 @@ const STALL_TIMEOUT_S: u64 = 15;
 pub(crate) enum DiskThread {
     Directory = 1,
     Storage = 2,
+    Reads = 4,
 }
 
 impl DiskThread {
     /// Clears `mask` and returns true if it has the bits of all threads.
     pub fn take_full_mask(mask: &AtomicU8) -> bool {
-        let full_mask = Self::Directory as u8 | Self::Storage as u8;
+        let full_mask = Self::Directory as u8 | Self::Storage as u8 | Self::Reads as u8;
         mask.compare_exchange(full_mask, 0, Ordering::Relaxed, Ordering::Relaxed).is_ok()
     }
 }

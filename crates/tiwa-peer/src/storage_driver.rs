@@ -15,11 +15,11 @@ use tiwa_protocol::{
     link::DirectChannel,
     overlay::CircuitHandle,
     placement::ConfigurationId,
-    register::{IncomingRequest, RecordStore, StoreError},
+    register::{RecordStore, StoreError},
     release::encode_guard_heartbeat,
     time::MonotonicTime,
 };
-use tiwa_storage::DiskStore;
+use tiwa_storage::{Checkpointer, DiskStore};
 use tokio::{
     sync::{mpsc, watch},
     time::{Interval, MissedTickBehavior},
@@ -28,13 +28,14 @@ use tokio::{
 use crate::{
     DepartureCause, PeerConfig, PeerError, ShardReport,
     batched_store::BatchedStore,
-    daemon::PeerContext,
+    daemon::{PeerContext, run_task},
     direct_links::{DirectLinks, DirectMessage},
     directory_driver::DirectoryCommand,
     feed_server::FeedQuery,
     logging::log_untimed_warning,
     overdue_releases::OverdueReleaseMonitor,
     peer_view::PeerView,
+    read_driver::{QueuedRequest, ReadDriver},
     status::DiskThread,
 };
 
@@ -45,6 +46,8 @@ const IDLE_BATCH_DURATION: Duration = Duration::from_millis(20);
 /// The longest that a batch of peer messages delays client requests.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(500);
 const TIMER_INTERVAL: Duration = Duration::from_millis(100);
+/// The pause between two steps of a checkpoint.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(250);
 /// The peer is backlogged once its handoff inbox has not been empty for this long.
 const BACKLOG_THRESHOLD: Duration = Duration::from_secs(1);
 /// After 10 minutes, 7 members' confirmations are enough to erase a configuration.
@@ -60,14 +63,14 @@ pub struct StorageChannels {
     pub repair_messages: mpsc::Receiver<DirectMessage>,
     pub seal_demands: mpsc::Receiver<ConfigurationId>,
     pub feed_queries: mpsc::Receiver<FeedQuery>,
-    pub requests: mpsc::Receiver<(CircuitHandle, IncomingRequest)>,
+    pub requests: mpsc::Receiver<QueuedRequest>,
     pub replies: mpsc::Sender<(CircuitHandle, Vec<u8>)>,
 }
 
 /// What woke the event loop.
 #[derive(Default)]
 struct Event {
-    requests: Vec<(CircuitHandle, IncomingRequest)>,
+    requests: Vec<QueuedRequest>,
     peer_message: Option<DirectMessage>,
     seal_demand: Option<ConfigurationId>,
     is_tick: bool,
@@ -98,9 +101,30 @@ struct StorageDriver {
 }
 
 /// Runs until a shutdown, or until the peer has left the network and erased every share.
-pub async fn run_storage(channels: StorageChannels) -> Result<(), PeerError> {
-    let store = open_store(&channels.context.config)?;
-    StorageDriver::new(channels, store).run_iterations().await
+pub async fn run_storage(mut channels: StorageChannels) -> Result<(), PeerError> {
+    let context = channels.context.clone();
+    let store = open_store(&context.config)?;
+    let (reader, checkpointer) = (store.create_reader(), store.create_checkpointer());
+    let (storage_requests, receiver) = mpsc::channel(channels.requests.max_capacity());
+    let requests = mem::replace(&mut channels.requests, receiver);
+    let (replies, driver) = (channels.replies.clone(), StorageDriver::new(channels, store));
+    let (server, is_embedded) =
+        (driver.host.get_read_server(), context.embedded_start_ms.is_some());
+    let reads = ReadDriver { context, server, reader, requests, storage_requests, replies };
+    // The threads start when they are first polled, which must precede the first blocking step.
+    tokio::select! {
+        biased;
+        result = run_task("reads", is_embedded, || reads.run()) => result,
+        result = run_task("checkpoints", is_embedded, || run_checkpoints(checkpointer)) => result,
+        result = driver.run_iterations() => result,
+    }
+}
+
+async fn run_checkpoints(checkpointer: Checkpointer) -> Result<(), PeerError> {
+    loop {
+        tokio::time::sleep(CHECKPOINT_INTERVAL).await;
+        checkpointer.run_step().map_err(PeerError::StoreDamaged)?;
+    }
 }
 
 fn open_store(config: &PeerConfig) -> Result<DiskStore, PeerError> {
@@ -158,7 +182,7 @@ impl StorageDriver {
             let event = self.wait_for_event().await;
             self.context.status.record_progress(DiskThread::Storage);
             let started_at = clock.now();
-            self.answer_requests(event.requests).await?;
+            self.store.defer_syncs(true);
             if self.context.is_shutting_down.load(Ordering::Relaxed) {
                 self.host.handle_shutdown(&mut self.store, clock.now(), &mut self.rng);
                 return self.store.finish_batch().map_err(PeerError::for_file(&self.path));
@@ -170,8 +194,9 @@ impl StorageDriver {
             }
             // The sender of a message may already act on an epoch that this peer has just received.
             self.update_view().await;
-            self.handle_peer_messages(event.peer_message, started_at).await;
-            self.finish_batch().await?;
+            self.handle_peer_messages(event.peer_message, started_at, !event.requests.is_empty())
+                .await;
+            self.finish_batch(event.requests).await?;
             if let Some(cause) = find_permanent_refusal(&self.view) {
                 drop(self.store);
                 DiskStore::erase_store(&self.path).map_err(PeerError::for_file(&self.path))?;
@@ -199,11 +224,8 @@ impl StorageDriver {
         event
     }
 
-    /// Clients go first, and do not wait for the sync of a handoff's writes.
-    async fn answer_requests(
-        &mut self,
-        requests: Vec<(CircuitHandle, IncomingRequest)>,
-    ) -> Result<(), PeerError> {
+    /// Answers the waiting requests, with one sync for their writes and all earlier ones.
+    async fn answer_requests(&mut self, requests: Vec<QueuedRequest>) -> Result<(), PeerError> {
         self.store.defer_syncs(false);
         let waiting = std::iter::from_fn(|| self.channels.requests.try_recv().ok());
         let (handles, requests): (Vec<_>, Vec<_>) =
@@ -213,7 +235,6 @@ impl StorageDriver {
         for reply in handles.into_iter().zip(replies.iter().map(encode)) {
             self.channels.replies.send(reply).await.map_err(|_| PeerError::ThreadStopped)?;
         }
-        self.store.defer_syncs(true);
         Ok(())
     }
 
@@ -283,6 +304,7 @@ impl StorageDriver {
         &mut self,
         mut first_message: Option<DirectMessage>,
         started_at: MonotonicTime,
+        has_requests: bool,
     ) {
         let clock = self.context.clock;
         let batch_start = clock.now();
@@ -296,9 +318,12 @@ impl StorageDriver {
             if let Some((sender_id, _)) = view.directory.find_known_peer(&sender_key) {
                 host.handle_peer_message(store, sender_id, &message, clock.now(), rng);
             }
+            self.perform_durable_actions().await;
             let elapsed = clock.now().duration_since(batch_start);
             if elapsed >= reserved_duration
-                && (elapsed >= IDLE_BATCH_DURATION || !self.channels.requests.is_empty())
+                && (elapsed >= IDLE_BATCH_DURATION
+                    || has_requests
+                    || !self.channels.requests.is_empty())
             {
                 break;
             }
@@ -308,17 +333,19 @@ impl StorageDriver {
         }
     }
 
-    /// Syncs the iteration's writes, and then performs the actions that depend on them.
-    async fn finish_batch(&mut self) -> Result<(), PeerError> {
+    /// Answers `requests`, syncs the iteration's writes, and performs the actions that need them.
+    async fn finish_batch(&mut self, requests: Vec<QueuedRequest>) -> Result<(), PeerError> {
+        self.perform_durable_actions().await;
         let sync_start = self.context.clock.now();
-        self.store.finish_batch().map_err(|error| match error {
-            StoreError::Damaged(_) => PeerError::StoreDamaged(error),
-            StoreError::Unavailable(_) => PeerError::for_file(&self.path)(error),
-        })?;
-        self.sync_duration = self.context.clock.now().duration_since(sync_start);
-        while let Some(action) = self.host.poll_action() {
-            self.channels.perform_action(action, &self.view).await;
+        // A full store may refuse a client's write, which must not fail a handoff's.
+        if self.store.is_full() {
+            self.sync_writes()?;
         }
+        self.answer_requests(requests).await?;
+        self.sync_writes()?;
+        self.sync_duration = self.context.clock.now().duration_since(sync_start);
+        self.host.publish_seats();
+        self.perform_durable_actions().await;
         // A request may have caused the error, so the line has no timestamp and is not repeated.
         if let Some(error) = self.host.poll_store_error()
             && !mem::replace(&mut self.has_logged_error, true)
@@ -326,6 +353,22 @@ impl StorageDriver {
             log_untimed_warning(error);
         }
         Ok(())
+    }
+
+    fn sync_writes(&mut self) -> Result<(), PeerError> {
+        self.store.finish_batch().map_err(|error| match error {
+            StoreError::Damaged(_) => PeerError::StoreDamaged(error),
+            StoreError::Unavailable(_) => PeerError::for_file(&self.path)(error),
+        })
+    }
+
+    /// Performs the host's actions, unless one may depend on a write that is not durable.
+    async fn perform_durable_actions(&mut self) {
+        while self.store.is_synced()
+            && let Some(action) = self.host.poll_action()
+        {
+            self.channels.perform_action(action, &self.view).await;
+        }
     }
 
     /// Whether the peer has left and erased every share. Fails after [`ERASURE_TIMEOUT`].

@@ -121,8 +121,8 @@ pub fn refill_reserve(directory: &LockedDirectory, base_bytes: u64, used_bytes: 
 /// The reserve shrinks in small steps, because the program that filled the disk may take the rest.
 pub fn reclaim_space(
     directory: &LockedDirectory,
-    connection: &Connection,
     failure_count: u32,
+    restart_wal: impl FnOnce(),
 ) -> bool {
     let shrink_reserve = || {
         let file = directory.open_file(RESERVE_FILE_NAME).ok()?;
@@ -131,6 +131,6 @@ pub fn reclaim_space(
     };
     let can_retry = failure_count == 1 || shrink_reserve().is_some();
     // After a complete checkpoint, commits overwrite the WAL instead of extending it.
-    let _ = connection.execute_batch("PRAGMA wal_checkpoint(RESTART)");
+    restart_wal();
     can_retry
 }

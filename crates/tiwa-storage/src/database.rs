@@ -2,7 +2,7 @@
 
 use std::{fs, fs::File, os::unix::fs::FileExt};
 
-use rusqlite::{Connection, config::DbConfig};
+use rusqlite::{Connection, OpenFlags, config::DbConfig};
 use tiwa_protocol::register::StoreError;
 
 use crate::{
@@ -23,16 +23,23 @@ pub const PIECES_ROOT_PAGE: PageNumber = 4;
 pub const INDEX_ROOT_PAGES: [PageNumber; 2] = [3, 5];
 pub const SUMMARY_PAGE: PageNumber = 6;
 
-/// The exclusive locking mode keeps the WAL index on the heap. Otherwise it is a memory-mapped
-/// file, whose truncation raises SIGBUS. `fullfsync` has an effect on macOS only.
-pub const CONNECTION_SETTINGS: &str = "
+/// Unlike the default, this VFS keeps the WAL index on the heap, where the connections of one
+/// process share it. Otherwise it is a memory-mapped file, whose truncation raises SIGBUS.
+const VFS_NAME: &str = "unix-excl";
+
+/// Precedes [`CONNECTION_SETTINGS`] for a database that has one connection. This locking mode also
+/// keeps the WAL index on the heap.
+pub const SOLE_CONNECTION_SETTINGS: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
+    PRAGMA wal_autocheckpoint = 4096;";
+
+/// `fullfsync` has an effect on macOS only.
+pub const CONNECTION_SETTINGS: &str = "
     PRAGMA page_size = 4096;
     PRAGMA cell_size_check = ON;
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
     PRAGMA journal_mode = WAL;
-    PRAGMA wal_autocheckpoint = 4096;
     PRAGMA journal_size_limit = 33554432;
     PRAGMA cache_size = -2048;
     PRAGMA secure_delete = ON;
@@ -52,9 +59,7 @@ pub fn open_database(directory: &LockedDirectory) -> Result<Connection, StoreErr
         }
         directory.open_file(DATABASE_FILE_NAME)?;
     }
-    let mut connection = Connection::open(path).map_err(convert_database_error)?;
-    set_checkpoint_on_close(&connection, false)?;
-    connection.execute_batch(CONNECTION_SETTINGS).map_err(convert_database_error)?;
+    let mut connection = open_connection(directory)?;
     if !was_initialized && query_value(&connection, "PRAGMA schema_version", [])? == Some(0) {
         create_schema(&mut connection).map_err(convert_database_error)?;
     }
@@ -62,8 +67,19 @@ pub fn open_database(directory: &LockedDirectory) -> Result<Connection, StoreErr
     Ok(connection)
 }
 
+/// Opens a connection that runs no checkpoint by itself.
+pub fn open_connection(directory: &LockedDirectory) -> Result<Connection, StoreError> {
+    let path = directory.path().join(DATABASE_FILE_NAME);
+    let connection = Connection::open_with_flags_and_vfs(path, OpenFlags::default(), VFS_NAME)
+        .map_err(convert_database_error)?;
+    set_checkpoint_on_close(&connection, false)?;
+    connection.execute_batch(CONNECTION_SETTINGS).map_err(convert_database_error)?;
+    connection.pragma_update(None, "wal_autocheckpoint", 0).map_err(convert_database_error)?;
+    Ok(connection)
+}
+
 /// That checkpoint deletes the WAL with the commits after a damaged frame, which recovery needs. So
-/// it stays disabled until [`load_summary`] has succeeded.
+/// only a store for which [`load_summary`] has succeeded enables it.
 pub fn set_checkpoint_on_close(
     connection: &Connection,
     is_enabled: bool,

@@ -8,7 +8,7 @@ use tiwa_protocol::register::StoreError;
 use crate::{
     capacity::{measure_used_bytes, reclaim_space, refill_reserve},
     damaged_file::confirm_damage,
-    database::CONNECTION_SETTINGS,
+    database::{CONNECTION_SETTINGS, SOLE_CONNECTION_SETTINGS},
     directory::LockedDirectory,
     error::{convert_database_error, convert_io_error},
 };
@@ -54,8 +54,10 @@ impl DirectoryLog {
         loop {
             let result = write_all(&mut self.connection).map_err(convert_database_error);
             failure_count += 1;
+            let restart_wal =
+                || drop(self.connection.execute_batch("PRAGMA wal_checkpoint(RESTART)"));
             if !matches!(result, Err(StoreError::Unavailable(_)))
-                || !reclaim_space(&self.directory, &self.connection, failure_count)
+                || !reclaim_space(&self.directory, failure_count, restart_wal)
             {
                 return result;
             }
@@ -76,7 +78,7 @@ fn open_database(directory: &LockedDirectory) -> Result<(Connection, Vec<Vec<u8>
     directory.open_file(FILE_NAME)?;
     let read_all = || {
         let connection = Connection::open(directory.path().join(FILE_NAME))?;
-        connection.execute_batch(CONNECTION_SETTINGS)?;
+        connection.execute_batch(&[SOLE_CONNECTION_SETTINGS, CONNECTION_SETTINGS].concat())?;
         connection.execute(SCHEMA, [])?;
         let records = connection
             .prepare("SELECT value FROM records ORDER BY id")?

@@ -10,10 +10,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rusqlite::Connection;
-use tiwa_crypto::{
-    aead::AeadKey,
-    encoding::{decode, encode},
-};
+use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{
     handoff::mark_outdated_configurations,
     placement::{ConfigurationId, compute_shard},
@@ -27,13 +24,18 @@ use crate::{
         FillLevel, limit_database_size, measure_available_bytes, measure_used_bytes, reclaim_space,
         refill_reserve,
     },
+    checkpoint::{Checkpointer, Checkpoints},
     commit_history::CommitHistory,
-    database::{load_summary, open_database, set_checkpoint_on_close, write_summary},
+    committed_rows::{CommittedRecords, DiskReader, read_piece},
+    database::{
+        load_summary, open_connection, open_database, set_checkpoint_on_close, write_summary,
+    },
     directory::{KEY_FILE_NAME, LockedDirectory, SUMMARY_FILE_NAME, WAL_FILE_NAME},
     error::{convert_database_error, convert_io_error},
     key_file::KeyFile,
     record_index::{RecordIndex, encode_record_key},
     recovery::{DAMAGE_MARKER_FILE_NAME, is_recovery_pending},
+    revocable::RevocationGuard,
     summary::{Summary, TableDigest},
     table::{PIECES, RECORDS, Salt, ScanSource},
     wal_reader::WalReader,
@@ -49,9 +51,12 @@ const MAX_DELETIONS_PER_COMMIT: usize = 256;
 /// Writes stay in memory until [`RecordStore::sync`], so the caller bounds the size of a batch.
 /// Reading an absent piece scans all piece keys; a record's state tells which pieces exist.
 pub struct DiskStore {
+    /// Declared before `connection`, which must close last.
+    reader_connection: RevocationGuard<Connection>,
+    checkpoints: Checkpoints,
     connection: Connection,
     key_file: KeyFile,
-    record_index: RecordIndex,
+    records: CommittedRecords,
     summary: Summary,
     summary_file: File,
     commit_history: Option<CommitHistory>,
@@ -116,13 +121,16 @@ impl DiskStore {
         })?;
         let summary_file = directory.open_file(SUMMARY_FILE_NAME)?;
         let summary = load_summary(&connection, &summary_file, min_commit_count)?;
-        set_checkpoint_on_close(&connection, true)?;
         let record_index = RecordIndex::load(&connection, summary.records);
+        let reader_connection = RevocationGuard::new(open_connection(&directory)?);
+        let checkpoints = Checkpoints::open(&directory)?;
         directory.sync_entries()?;
         Ok(Self {
+            reader_connection,
+            checkpoints,
             connection,
+            records: CommittedRecords::new(record_index, key_file.keys.clone()),
             key_file,
-            record_index,
             summary,
             summary_file,
             commit_history: None,
@@ -134,6 +142,17 @@ impl DiskStore {
             piece_index_damage: None,
             directory,
         })
+    }
+
+    /// Returns a reader for another thread. All readers share one connection.
+    pub fn create_reader(&self) -> DiskReader {
+        let connection = self.reader_connection.create_handle();
+        DiskReader { connection, records: self.records.clone() }
+    }
+
+    /// Returns a checkpointer for another thread.
+    pub fn create_checkpointer(&self) -> Checkpointer {
+        self.checkpoints.create_checkpointer()
     }
 
     /// Returns whether the file at `history_path` shows commits that this store lacks. Its seals then
@@ -189,10 +208,7 @@ impl DiskStore {
         key: &RecordKey,
         ciphertext: &[u8],
     ) -> Result<Vec<u8>, StoreError> {
-        let encoded_key = encode_record_key(key);
-        let mut keys = self.key_file.iter_keys(key.configuration);
-        let plaintext = keys.find_map(|key| key.open_message(&encoded_key, ciphertext).ok());
-        plaintext.ok_or_else(create_lost_key_error)
+        self.records.keys.decrypt_record(key, ciphertext)
     }
 
     /// Adds a row for `key`, which must have none. It is readable after the next sync.
@@ -211,17 +227,11 @@ impl DiskStore {
 
     /// Makes the next commit overwrite the WAL instead of extending it.
     pub(crate) fn restart_wal(&self) -> Result<(), StoreError> {
-        self.connection
-            .execute_batch("PRAGMA wal_checkpoint(RESTART)")
-            .map_err(convert_database_error)
+        self.checkpoints.restart_wal()
     }
 
     fn set_secure_delete(&self, mode: &str) -> Result<(), StoreError> {
         self.connection.pragma_update(None, "secure_delete", mode).map_err(convert_database_error)
-    }
-
-    fn get_encryption_key(&self, key: &RecordKey) -> Result<AeadKey, StoreError> {
-        self.key_file.iter_keys(key.configuration).next().ok_or_else(create_lost_key_error)
     }
 
     fn convert_key_file_error(&self, action: &str, error: std::io::Error) -> StoreError {
@@ -253,12 +263,13 @@ impl DiskStore {
 
     /// Commits `batch`, in the reserved space if the disk refuses it.
     fn write_batch(&mut self, batch: &Batch) -> Result<(), StoreError> {
+        self.checkpoints.verify_usable()?;
         let mut failure_count = 0;
         loop {
             let result = self.commit_batch(batch);
             failure_count += 1;
             if !matches!(result, Err(StoreError::Unavailable(_)))
-                || !reclaim_space(&self.directory, &self.connection, failure_count)
+                || !reclaim_space(&self.directory, failure_count, || drop(self.restart_wal()))
             {
                 return result;
             }
@@ -313,7 +324,7 @@ impl DiskStore {
             }
         }
         for key in &batch.deleted_records {
-            if let Some(row_id) = self.record_index.find_row(key)? {
+            if let Some(row_id) = self.records.read_index().find_row(key)? {
                 RECORDS.delete_row(
                     &transaction,
                     &encode_record_key(key),
@@ -322,14 +333,13 @@ impl DiskStore {
                 )?;
             }
         }
-        let mut record_rows = Vec::new();
+        let mut record_rows = BTreeMap::new();
         for (&key, value) in &batch.records {
             let encoded_key = encode_record_key(&key);
-            if let Some(row_id) = self.record_index.find_row(&key)? {
+            if let Some(row_id) = self.records.read_index().find_row(&key)? {
                 RECORDS.delete_row(&transaction, &encoded_key, row_id, &mut summary.records)?;
             }
-            let ciphertext =
-                self.get_encryption_key(&key)?.seal_message(&encoded_key, value, &mut self.rng);
+            let ciphertext = self.records.keys.encrypt_record(&key, value, &mut self.rng)?;
             let row_id = RECORDS.insert_row(
                 &transaction,
                 &encoded_key,
@@ -337,28 +347,38 @@ impl DiskStore {
                 &ciphertext,
                 &mut summary.records,
             )?;
-            record_rows.push((key, row_id));
+            record_rows.insert(key, row_id);
         }
         for (key, salt, ciphertext) in &batch.recovered_records {
             let (encoded_key, digest) = (encode_record_key(key), &mut summary.records);
             let row_id =
                 RECORDS.insert_row(&transaction, &encoded_key, *salt, ciphertext, digest)?;
-            record_rows.push((*key, row_id));
+            record_rows.insert(*key, row_id);
         }
         write_summary(&transaction, summary)?;
+        self.records.write_index().start_commit(record_rows);
         let timer = ProbeTimer::start();
-        transaction.commit().map_err(convert_database_error)?;
+        let result = transaction.commit().map_err(convert_database_error);
+        result.inspect_err(|_| self.records.write_index().abort_commit())?;
         timer.record_elapsed(STORE_SYNC);
 
-        self.record_index.remove_rows(&batch.deleted_records);
-        self.record_index.insert_rows(record_rows);
+        self.records.write_index().finish_commit(&batch.deleted_records);
         self.summary = summary;
         // The batch is already durable. Without this copy, only rollback detection is weaker.
         let _ = self.summary_file.write_all_at(&summary.to_bytes(), 0);
         if let Some(history) = &self.commit_history {
             history.record_commit(summary.commit_count);
         }
+        self.checkpoints.limit_wal(&self.connection);
         Ok(())
+    }
+}
+
+impl Drop for DiskStore {
+    fn drop(&mut self) {
+        let may_checkpoint = self.checkpoints.close_connection();
+        // Without that checkpoint, the WAL stays, as after a crash.
+        let _ = set_checkpoint_on_close(&self.connection, may_checkpoint);
     }
 }
 
@@ -369,10 +389,9 @@ impl PieceStore for DiskStore {
         } else if self.deferred_deletions.contains(key) {
             return Ok(None);
         }
-        let encoded_key = encode_piece_key(key);
-        match PIECES.find_row(&self.connection, &encoded_key)? {
-            Some(row_id) => PIECES.read_value(&self.connection, &encoded_key, row_id).map(Some),
-            None => self.verify_piece_absence(&encoded_key).map(|()| None),
+        match read_piece(&self.connection, key)? {
+            None => self.verify_piece_absence(&encode_piece_key(key)).map(|()| None),
+            piece => Ok(piece),
         }
     }
 
@@ -402,10 +421,7 @@ impl RecordStore for DiskStore {
         if let Some(value) = self.batch.records.get(key) {
             return Ok(Some(value.to_vec()));
         }
-        let Some(row_id) = self.record_index.find_row(key)? else { return Ok(None) };
-        let encoded_key = encode_record_key(key);
-        let ciphertext = RECORDS.read_value(&self.connection, &encoded_key, row_id)?;
-        self.decrypt_record(key, &ciphertext).map(Some)
+        self.records.read_record(&self.connection, key)
     }
 
     fn put_record(&mut self, key: &RecordKey, value: &[u8]) {
@@ -413,8 +429,9 @@ impl RecordStore for DiskStore {
     }
 
     fn list_records(&mut self) -> Result<Vec<RecordKey>, StoreError> {
+        let index = self.records.read_index();
         let mut keys: Vec<_> =
-            self.record_index.list_keys()?.chain(self.batch.records.keys()).copied().collect();
+            index.list_keys()?.chain(self.batch.records.keys()).copied().collect();
         keys.sort_unstable();
         keys.dedup();
         Ok(keys)
@@ -424,7 +441,7 @@ impl RecordStore for DiskStore {
         &mut self,
         configuration: ConfigurationId,
     ) -> (Vec<RecordKey>, Result<(), StoreError>) {
-        let (mut keys, completeness) = self.record_index.list_configuration(configuration);
+        let (mut keys, completeness) = self.records.read_index().list_configuration(configuration);
         keys.extend(
             self.batch.records.range(RecordKey::get_range(configuration)).map(|(&key, _)| key),
         );
@@ -434,7 +451,8 @@ impl RecordStore for DiskStore {
     }
 
     fn list_configurations(&mut self) -> BTreeSet<ConfigurationId> {
-        self.record_index.iter_configurations().chain(self.key_file.iter_configurations()).collect()
+        let index = self.records.read_index();
+        index.iter_configurations().chain(self.records.keys.list_configurations()).collect()
     }
 
     fn erase_configuration(&mut self, configuration: ConfigurationId) -> Result<(), StoreError> {
@@ -443,7 +461,7 @@ impl RecordStore for DiskStore {
         self.key_file
             .erase_keys(configuration, 0)
             .map_err(|error| self.convert_key_file_error("overwrite", error))?;
-        let (deleted_records, _) = self.record_index.list_configuration(configuration);
+        let (deleted_records, _) = self.records.read_index().list_configuration(configuration);
         // Freed pages hold only values that the erased key encrypted, so zeroing them gains nothing.
         self.set_secure_delete("FAST")?;
         let result = self.write_batch(&Batch { deleted_records, ..Batch::default() });
@@ -457,7 +475,8 @@ impl RecordStore for DiskStore {
     ) -> Result<(), StoreError> {
         self.sync()?;
         let mut batch = Batch::default();
-        for key in self.record_index.list_configuration(configuration).0 {
+        let (keys, _) = self.records.read_index().list_configuration(configuration);
+        for key in keys {
             match retained_keys.contains(&key).then(|| self.get_record(&key)) {
                 Some(Ok(Some(value))) => drop(batch.records.insert(key, Zeroizing::new(value))),
                 Some(Err(error @ StoreError::Unavailable(_))) => return Err(error),
@@ -493,7 +512,7 @@ impl RecordStore for DiskStore {
 
 /// The records of a shard agree in as many low bits of their hash as `shard_count` has factors of 2.
 /// Those bits come first, so that a shard's pieces are adjacent.
-fn encode_piece_key(key: &PieceKey) -> Vec<u8> {
+pub(crate) fn encode_piece_key(key: &PieceKey) -> Vec<u8> {
     let cluster = (compute_shard(1 << u16::BITS, &key.record_id).0 as u16).reverse_bits();
     let position = u16::from_be_bytes([key.member_index.to_usize() as u8, key.stripe_index]);
     encode(&(cluster.to_be_bytes(), key.record_id, key.version, position))
@@ -503,10 +522,6 @@ pub(crate) fn decode_piece_key(encoded_key: &[u8]) -> Option<PieceKey> {
     let (_, record_id, version, position): ([u8; 2], _, _, _) = decode(encoded_key).ok()?;
     let [member_index, stripe_index] = u16::to_be_bytes(position);
     Some(PieceKey { record_id, version, member_index: member_index.try_into().ok()?, stripe_index })
-}
-
-fn create_lost_key_error() -> StoreError {
-    StoreError::Damaged(format!("{KEY_FILE_NAME} has lost the key that encrypts a record"))
 }
 
 #[cfg(test)]

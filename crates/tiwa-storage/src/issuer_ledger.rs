@@ -10,7 +10,9 @@ use tiwa_protocol::{
 };
 
 use crate::{
-    database::CONNECTION_SETTINGS, directory::LockedDirectory, error::convert_database_error,
+    database::{CONNECTION_SETTINGS, SOLE_CONNECTION_SETTINGS},
+    directory::LockedDirectory,
+    error::convert_database_error,
     table::query_value,
 };
 
@@ -36,8 +38,9 @@ impl DiskLedger {
         directory.open_file(FILE_NAME)?;
         let connection =
             Connection::open(directory.path().join(FILE_NAME)).map_err(convert_database_error)?;
-        (connection.execute_batch(&[CONNECTION_SETTINGS, SCHEMA].concat()))
-            .map_err(convert_database_error)?;
+        (connection
+            .execute_batch(&[SOLE_CONNECTION_SETTINGS, CONNECTION_SETTINGS, SCHEMA].concat()))
+        .map_err(convert_database_error)?;
         Ok(Self { connection, _directory: directory })
     }
 }

@@ -8,12 +8,18 @@ use std::{
     fs::File,
     io::{self, Read},
     os::unix::fs::FileExt,
+    sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard},
 };
 
 use rand::CryptoRng;
 use tiwa_crypto::{aead::AeadKey, secret::Secret};
-use tiwa_protocol::placement::{ConfigurationId, ShardId};
+use tiwa_protocol::{
+    placement::{ConfigurationId, ShardId},
+    register::{RecordKey, StoreError},
+};
 use zeroize::Zeroizing;
+
+use crate::{directory::KEY_FILE_NAME, record_index::encode_record_key};
 
 const SLOT_BYTES: usize = 64;
 const CHECKSUM_BYTES: usize = 20;
@@ -21,12 +27,61 @@ const CHECKSUM_BYTES: usize = 20;
 const COPY_COUNT: usize = 2;
 const GROUP_BYTES: usize = SLOT_BYTES * COPY_COUNT;
 
+/// The first key of a configuration encrypts. It has more only during a key replacement.
+// Boxed, so that moves inside the collections leave no copy of a secret in freed memory.
+type Secrets = BTreeMap<ConfigurationId, Vec<Box<Secret>>>;
+
+/// The synced keys of a [`KeyFile`], for any thread. Nobody holds its lock during I/O.
+#[derive(Clone)]
+pub struct KeyRing(Arc<RwLock<Secrets>>);
+
+impl KeyRing {
+    pub fn list_configurations(&self) -> Vec<ConfigurationId> {
+        self.read_secrets().keys().copied().collect()
+    }
+
+    pub fn encrypt_record(
+        &self,
+        key: &RecordKey,
+        value: &[u8],
+        rng: &mut impl CryptoRng,
+    ) -> Result<Vec<u8>, StoreError> {
+        let keys = self.list_keys(key.configuration);
+        let first_key = keys.first().ok_or_else(create_lost_key_error)?;
+        Ok(first_key.seal_message(&encode_record_key(key), value, rng))
+    }
+
+    pub fn decrypt_record(
+        &self,
+        key: &RecordKey,
+        ciphertext: &[u8],
+    ) -> Result<Vec<u8>, StoreError> {
+        let (keys, encoded_key) = (self.list_keys(key.configuration), encode_record_key(key));
+        let plaintext = keys.iter().find_map(|key| key.open_message(&encoded_key, ciphertext).ok());
+        plaintext.ok_or_else(create_lost_key_error)
+    }
+
+    fn list_keys(&self, configuration: ConfigurationId) -> Vec<AeadKey> {
+        let secrets = self.read_secrets();
+        secrets.get(&configuration).into_iter().flatten().map(|it| AeadKey::new(it)).collect()
+    }
+
+    fn read_secrets(&self) -> RwLockReadGuard<'_, Secrets> {
+        self.0.read().expect("no holder of the lock panics")
+    }
+
+    fn write_secrets(&self) -> RwLockWriteGuard<'_, Secrets> {
+        self.0.write().expect("no holder of the lock panics")
+    }
+}
+
+fn create_lost_key_error() -> StoreError {
+    StoreError::Damaged(format!("{KEY_FILE_NAME} has lost the key that encrypts a record"))
+}
+
 pub struct KeyFile {
     file: File,
-    /// The first key of a configuration encrypts. It has more only during a key replacement.
-    // Boxed, so that moves inside the collections leave no copy of a secret in freed memory.
-    #[expect(clippy::vec_box)]
-    secrets: BTreeMap<ConfigurationId, Vec<Box<Secret>>>,
+    pub keys: KeyRing,
     /// The offsets of zeroed groups of slots, which new keys take in ascending order.
     free_offsets: BTreeSet<u64>,
     append_offset: u64,
@@ -40,7 +95,7 @@ impl KeyFile {
         // A failed sync of an earlier process leaves cached pages that only a new write makes
         // durable. A store must still open on a full copy-on-write file system.
         let _ = file.write_all_at(&content, 0).and_then(|()| file.sync_data());
-        let mut secrets = BTreeMap::<_, Vec<Box<Secret>>>::new();
+        let mut secrets = Secrets::new();
         for (configuration, secret) in content.chunks(SLOT_BYTES).filter_map(decode_slot) {
             let known = secrets.entry(configuration).or_default();
             if known.iter().all(|other| other.expose_bytes() != secret.expose_bytes()) {
@@ -54,14 +109,10 @@ impl KeyFile {
             .collect();
         Ok(Self {
             file,
-            secrets,
+            keys: KeyRing(Arc::new(RwLock::new(secrets))),
             free_offsets,
             append_offset: content.len().next_multiple_of(GROUP_BYTES) as u64,
         })
-    }
-
-    pub fn iter_configurations(&self) -> impl Iterator<Item = ConfigurationId> {
-        self.secrets.keys().copied()
     }
 
     /// Overwrites the keys of `configuration` after the first `retained_count`, and every group
@@ -71,10 +122,11 @@ impl KeyFile {
         configuration: ConfigurationId,
         retained_count: usize,
     ) -> io::Result<()> {
-        let retained = self.secrets.get(&configuration).into_iter().flatten().take(retained_count);
         let is_erased = |(owner, secret): (ConfigurationId, Secret)| {
+            let secrets = self.keys.read_secrets();
+            let mut retained = secrets.get(&owner).into_iter().flatten().take(retained_count);
             owner == configuration
-                && retained.clone().all(|other| other.expose_bytes() != secret.expose_bytes())
+                && retained.all(|other| other.expose_bytes() != secret.expose_bytes())
         };
         let mut content = Zeroizing::new(vec![0; self.file.metadata()?.len() as usize]);
         self.file.read_exact_at(&mut content, 0)?;
@@ -90,15 +142,12 @@ impl KeyFile {
         self.file.sync_data()?;
         self.free_offsets
             .extend(erased_offsets.into_iter().filter(|&offset| offset < self.append_offset));
-        match self.secrets.get_mut(&configuration) {
+        let mut secrets = self.keys.write_secrets();
+        match secrets.get_mut(&configuration) {
             Some(secrets) if retained_count > 0 => secrets.truncate(retained_count),
-            _ => drop(self.secrets.remove(&configuration)),
+            _ => drop(secrets.remove(&configuration)),
         }
         Ok(())
-    }
-
-    pub fn iter_keys(&self, configuration: ConfigurationId) -> impl Iterator<Item = AeadKey> {
-        self.secrets.get(&configuration).into_iter().flatten().map(|secret| AeadKey::new(secret))
     }
 
     /// Generates and syncs a key for each of `configurations` that has none.
@@ -107,7 +156,8 @@ impl KeyFile {
         mut configurations: BTreeSet<ConfigurationId>,
         rng: &mut impl CryptoRng,
     ) -> io::Result<()> {
-        configurations.retain(|configuration| !self.secrets.contains_key(configuration));
+        configurations
+            .retain(|configuration| !self.keys.read_secrets().contains_key(configuration));
         self.add_keys(configurations, rng)
     }
 
@@ -134,7 +184,7 @@ impl KeyFile {
         self.file.sync_data()?;
         (self.free_offsets, self.append_offset) = (free_offsets, append_offset);
         for (configuration, secret) in new_secrets {
-            self.secrets.entry(configuration).or_default().insert(0, secret);
+            self.keys.write_secrets().entry(configuration).or_default().insert(0, secret);
         }
         Ok(())
     }

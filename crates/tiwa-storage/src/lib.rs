@@ -4,7 +4,9 @@
 //! every value that it returns, and every absence that it reports.
 
 mod capacity;
+mod checkpoint;
 mod commit_history;
+mod committed_rows;
 mod damaged_file;
 mod database;
 mod directory;
@@ -16,12 +18,15 @@ mod key_file;
 mod page_reader;
 mod record_index;
 mod recovery;
+mod revocable;
 mod row_selection;
 mod summary;
 mod table;
 mod wal_reader;
 
 pub use capacity::MIN_DISK_CAP_BYTES;
+pub use checkpoint::Checkpointer;
+pub use committed_rows::DiskReader;
 pub use directory_log::DirectoryLog;
 pub use disk_store::DiskStore;
 pub use issuer_ledger::DiskLedger;

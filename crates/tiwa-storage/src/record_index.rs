@@ -1,6 +1,6 @@
 //! The row ID of every record, in memory, where later disk damage cannot make a record absent.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, iter, mem, ops::Bound};
 
 use rusqlite::Connection;
 use tiwa_crypto::encoding::{decode, encode};
@@ -16,6 +16,8 @@ use crate::{
 
 pub struct RecordIndex {
     row_ids: BTreeMap<RecordKey, RowId>,
+    /// The rows that the commit in progress writes.
+    committing_row_ids: BTreeMap<RecordKey, RowId>,
     /// An error if `row_ids` may lack a stored record.
     completeness: Result<(), StoreError>,
 }
@@ -45,7 +47,7 @@ impl RecordIndex {
                 // A key that does not decode also fails the digest.
                 row_ids.extend(decode_record_key(key).map(|key| (key, row_id)));
             });
-        Self { row_ids, completeness }
+        Self { row_ids, committing_row_ids: BTreeMap::new(), completeness }
     }
 
     /// Returns `None` only if `key` is verified to be absent.
@@ -69,18 +71,34 @@ impl RecordIndex {
         (rows.map(|(&key, _)| key).collect(), self.completeness.clone())
     }
 
+    /// Visits one row of each configuration.
     pub fn iter_configurations(&self) -> impl Iterator<Item = ConfigurationId> {
-        self.row_ids.keys().map(|key| key.configuration)
+        let find_next = |&configuration: &ConfigurationId| {
+            let last_key = *RecordKey::get_range(configuration).end();
+            let mut later_rows = self.row_ids.range((Bound::Excluded(last_key), Bound::Unbounded));
+            later_rows.next().map(|(key, _)| key.configuration)
+        };
+        iter::successors(self.row_ids.keys().next().map(|key| key.configuration), find_next)
     }
 
-    pub fn remove_rows(&mut self, keys: &[RecordKey]) {
-        for key in keys {
+    /// Returns the row that replaces the one of `key` if the commit in progress succeeds.
+    pub fn find_committing_row(&self, key: &RecordKey) -> Option<RowId> {
+        self.committing_row_ids.get(key).copied()
+    }
+
+    pub fn start_commit(&mut self, written_rows: BTreeMap<RecordKey, RowId>) {
+        self.committing_row_ids = written_rows;
+    }
+
+    pub fn abort_commit(&mut self) {
+        self.committing_row_ids.clear();
+    }
+
+    pub fn finish_commit(&mut self, deleted_keys: &[RecordKey]) {
+        for key in deleted_keys {
             self.row_ids.remove(key);
         }
-    }
-
-    pub fn insert_rows(&mut self, rows: Vec<(RecordKey, RowId)>) {
-        self.row_ids.extend(rows);
+        self.row_ids.extend(mem::take(&mut self.committing_row_ids));
     }
 }
 

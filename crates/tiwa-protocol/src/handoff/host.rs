@@ -20,7 +20,7 @@ use crate::{
     directory::{Activation, Directory, PeerId, PeerStatus},
     placement::{ConfigurationId, ShardId, compute_target_configuration},
     rate_limit::RateLimit,
-    register::{IncomingRequest, Member, RecordStore, Reply, StoreError},
+    register::{IncomingRequest, Member, ReadServer, RecordStore, Reply, StoreError},
     release::ReleaseHost,
     time::MonotonicTime,
 };
@@ -124,6 +124,16 @@ impl ShardHost {
         now: MonotonicTime,
     ) -> Vec<Reply> {
         self.shared.member.handle_requests(store, requests, now)
+    }
+
+    /// Returns the server that answers reads for this host from another thread.
+    pub fn get_read_server(&self) -> ReadServer {
+        self.shared.member.get_read_server()
+    }
+
+    /// Lets the [`ReadServer`] serve the new seats. Every write so far must be durable.
+    pub fn publish_seats(&mut self) {
+        self.shared.member.publish_seats();
     }
 
     /// Applies a new epoch. Epochs may be skipped.

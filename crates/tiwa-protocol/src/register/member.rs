@@ -1,7 +1,7 @@
 //! A storage peer's side of reads and writes, for all its seats.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -20,12 +20,12 @@ use super::{
     Version,
     marker_history::MarkerHistory,
     member_release::{ReleaseSchedule, build_fired_reply},
+    read_server::{ReadError, ReadServer, SeatDescriptor},
     record_state::RecordState,
 };
 use crate::{
     directory::Directory,
     placement::{ConfigurationId, ShardId, compute_shard},
-    rate_limit::{RateLimit, TokenBucket},
     time::{EpochClock, MonotonicTime},
 };
 
@@ -35,9 +35,8 @@ pub const MAX_RECORDS_PER_SHARD: usize = 1200;
 const MAX_STAGED_CANCELLATIONS: usize = 2;
 /// How long a superseded version stays readable.
 const SUPERSEDED_RETENTION: Duration = Duration::from_secs(30);
-/// Piece bytes of one record that a member serves and accepts.
-const RECORD_RATE_LIMIT: RateLimit =
-    RateLimit { bytes_per_s: 2 << 20, burst: Duration::from_secs(2) };
+/// The least time between two cleanups, each of which costs a sync.
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(2);
 /// Most records that one call of [`Member::handle_timeout`] cleans up.
 const MAX_CLEANUPS_PER_CALL: usize = 1024;
 
@@ -57,9 +56,12 @@ pub struct Member {
     shard_count: u32,
     pub(super) directory: Option<Arc<Directory>>,
     pub(super) seats: BTreeMap<ShardId, ServedSeat>,
-    rate_limits: BTreeMap<RecordId, TokenBucket>,
+    read_server: ReadServer,
+    /// The shards that `read_server` may serve after the next sync.
+    unpublished_shards: BTreeSet<ShardId>,
     /// Kept in memory only, because a stored time would date a write.
     cleanups: VecDeque<Cleanup>,
+    next_cleanup_at: MonotonicTime,
     pub(super) marker_history: MarkerHistory,
     store_error: Option<StoreError>,
 }
@@ -79,6 +81,13 @@ pub(super) struct ServedSeat {
     pub uncertainty: ShardUncertainty,
     pub schedule: ReleaseSchedule,
     pub repair_hints: RepairHints,
+}
+
+impl ServedSeat {
+    fn to_descriptor(&self) -> SeatDescriptor {
+        let Self { configuration, member_index, uncertainty, .. } = *self;
+        SeatDescriptor { configuration, member_index, uncertainty }
+    }
 }
 
 struct Cleanup {
@@ -105,8 +114,10 @@ impl Member {
             shard_count: 1,
             directory: None,
             seats: BTreeMap::new(),
-            rate_limits: BTreeMap::new(),
+            read_server: ReadServer::default(),
+            unpublished_shards: BTreeSet::new(),
             cleanups: VecDeque::new(),
+            next_cleanup_at: MonotonicTime::default(),
             marker_history: MarkerHistory::default(),
             store_error: None,
         }
@@ -121,6 +132,8 @@ impl Member {
         uncertainty: ShardUncertainty,
     ) {
         self.shard_count = shard_count;
+        self.read_server.remove_seat(configuration.shard);
+        self.unpublished_shards.insert(configuration.shard);
         self.seats.insert(
             configuration.shard,
             ServedSeat {
@@ -133,9 +146,24 @@ impl Member {
         );
     }
 
+    /// Returns the server that answers reads for this member from another thread.
+    pub fn get_read_server(&self) -> ReadServer {
+        self.read_server.clone()
+    }
+
+    /// Lets the [`ReadServer`] serve the new seats. Every write so far must be durable.
+    pub fn publish_seats(&mut self) {
+        for shard in std::mem::take(&mut self.unpublished_shards) {
+            if let Some(seat) = self.seats.get(&shard) {
+                self.read_server.add_seat(self.shard_count, seat.to_descriptor());
+            }
+        }
+    }
+
     /// Refuses all further requests for `shard`, and leaves its record states as they are.
     pub fn stop_serving(&mut self, shard: ShardId) {
         self.seats.remove(&shard);
+        self.read_server.remove_seat(shard);
         self.cleanups.retain(|cleanup| cleanup.key.configuration.shard != shard);
     }
 
@@ -159,12 +187,15 @@ impl Member {
 
     /// Drops expired superseded versions. The driver calls this about once a second.
     pub fn handle_timeout(&mut self, store: &mut impl RecordStore, now: MonotonicTime) {
-        self.rate_limits.retain(|_, bucket| !bucket.is_full(now));
+        self.read_server.remove_full_buckets(now);
         self.marker_history.remove_expired(now);
         let due_count = self
             .cleanups
             .partition_point(|cleanup| cleanup.due_at <= now)
             .min(MAX_CLEANUPS_PER_CALL);
+        if due_count == 0 || now < self.next_cleanup_at {
+            return;
+        }
         for Cleanup { key, version, .. } in self.cleanups.iter().take(due_count) {
             match RecordState::load(store, key) {
                 Ok(mut state) => {
@@ -174,6 +205,9 @@ impl Member {
                     let version = Some(*version).min(committed);
                     if version.is_some_and(|version| state.remove_versions_below(store, version)) {
                         state.save(store, key);
+                        if due_count < MAX_CLEANUPS_PER_CALL {
+                            self.next_cleanup_at = now + CLEANUP_INTERVAL;
+                        }
                     }
                 }
                 Err(error) => self.store_error = Some(error),
@@ -210,20 +244,18 @@ impl Member {
         self.verify_admission(&record, &request, admission)?;
         let body = match request {
             _ if record.is_frozen_against(&request)? => build_fired_reply(&record.state, None),
-            Request::Read { request, proof } => {
-                record.verify_read_proof(ReadKind::Read, &request, &proof, binding)?;
-                self.handle_read(store, record, &request, now)
+            Request::Read { .. } | Request::Collect { .. } => {
+                match record.answer_read(store, &request, binding, &self.read_server, now) {
+                    Ok(body) => Ok(body),
+                    Err(ReadError::Refused(refusal)) => Err(refusal),
+                    Err(ReadError::UnreadablePiece(error)) => {
+                        self.record_damaged_piece(&record.key);
+                        Err(self.record_store_error(error))
+                    }
+                }
             }
             Request::Store(request) => self.handle_store(store, record, request, now),
             Request::Commit(request) => self.handle_commit(store, record, request, now),
-            Request::Collect { request, proof }
-                if record.is_released_to(&request, &proof, binding)? =>
-            {
-                self.handle_read(store, record, &request, now)
-            }
-            Request::Collect { .. } => {
-                Ok(record.build_unconfirmed_reply().unwrap_or(ReplyBody::NotReleased))
-            }
             Request::ReleaseStatus { request, proof } => {
                 record.verify_read_proof(ReadKind::ReleaseStatus, &request, &proof, binding)?;
                 self.handle_status_query(&record, now)
@@ -246,48 +278,14 @@ impl Member {
         record_id: RecordId,
     ) -> Result<OpenRecord, Refusal> {
         let seat = self.seats.get(&compute_shard(self.shard_count, &record_id));
-        let &ServedSeat { configuration, member_index, uncertainty, .. } =
-            seat.ok_or(Refusal::NotServing)?;
-        let key = RecordKey { configuration, record_id };
+        let seat = seat.ok_or(Refusal::NotServing)?.to_descriptor();
+        let key = RecordKey { configuration: seat.configuration, record_id };
         if key.is_metadata() {
             return Err(Refusal::Malformed);
         }
         let state =
             RecordState::load(store, &key).map_err(|error| self.record_store_error(error))?;
-        Ok(OpenRecord { key, member_index, uncertainty, state })
-    }
-
-    fn handle_read(
-        &mut self,
-        store: &mut impl RecordStore,
-        record: OpenRecord,
-        request: &ReadRequest,
-        now: MonotonicTime,
-    ) -> Result<ReplyBody, Refusal> {
-        let commit = record.state.get_highest_commit();
-        let version = request.version.or(commit.as_ref().map(|commit| commit.proposal.version()));
-        // A fired version that a handoff could not reshare reads like any other such version.
-        let is_missing = record.state.is_unconfirmed && record.state.get_fired_version().is_none();
-        let fired = record.state.release.fired_version.filter(|_| !is_missing);
-        let version = version.filter(|&version| fired.is_none_or(|fired| fired == version));
-        let part = match (
-            version.and_then(|version| record.state.find_version(version)),
-            request.stripe_index,
-        ) {
-            (Some(held), Some(stripe_index)) => held
-                .get_part(store, stripe_index)
-                .inspect_err(|_| self.record_damaged_piece(&record.key))
-                .map_err(|error| self.record_store_error(error))?,
-            _ => None,
-        };
-        self.apply_rate_limit(&record, part.as_ref(), now)?;
-        if fired.is_some() {
-            return build_fired_reply(&record.state, part);
-        }
-        Ok(match record.state.get_carried_record(record.uncertainty) {
-            Some(carried) => ReplyBody::CarriedState { record: Box::new(carried), part },
-            None => ReplyBody::State { commit, part },
-        })
+        Ok(OpenRecord::new(key, seat, state))
     }
 
     fn handle_store(
@@ -341,7 +339,7 @@ impl Member {
         {
             return Err(Refusal::StagingFull);
         }
-        self.apply_rate_limit(&record, part.as_ref(), now)?;
+        self.read_server.apply_rate_limit(record.key.record_id, part.as_ref(), now)?;
         record.verify_capacity(store, Some(proposal))?;
         let held = record.state.get_or_insert_version(store, proposal, record.member_index);
         held.proposal_signature = Some(signed.signature);
@@ -375,7 +373,7 @@ impl Member {
                 return Err(Refusal::Malformed);
             }
             _ => {
-                self.apply_rate_limit(&record, part.as_ref(), now)?;
+                self.read_server.apply_rate_limit(record.key.record_id, part.as_ref(), now)?;
                 let is_staged =
                     record.state.find_version(version).is_some_and(|held| held.is_complete());
                 if part.is_none() && proposal.stripe_count() > 0 && !is_staged {
@@ -416,23 +414,6 @@ impl Member {
         (!is_preempted).then(|| Receipt::sign(proposal, record.member_index, &self.identity_key))
     }
 
-    /// Charges `part` to its record. Callers authorize the request first, so that only the
-    /// record's own users can exhaust its bandwidth.
-    fn apply_rate_limit(
-        &mut self,
-        record: &OpenRecord,
-        part: Option<&Part>,
-        now: MonotonicTime,
-    ) -> Result<(), Refusal> {
-        let Some(part) = part else { return Ok(()) };
-        let bucket = self.rate_limits.entry(record.key.record_id).or_default();
-        if bucket.is_empty(RECORD_RATE_LIMIT, now) {
-            return Err(Refusal::RateLimited);
-        }
-        bucket.consume_bytes(part.piece.data.len(), RECORD_RATE_LIMIT, now);
-        Ok(())
-    }
-
     fn record_store_error(&mut self, error: StoreError) -> Refusal {
         self.store_error = Some(error);
         Refusal::StoreFailure
@@ -446,6 +427,10 @@ fn is_from_reclaimed_generation(proposal: &Proposal) -> bool {
 }
 
 impl OpenRecord {
+    pub fn new(key: RecordKey, seat: SeatDescriptor, state: RecordState) -> Self {
+        Self { key, member_index: seat.member_index, uncertainty: seat.uncertainty, state }
+    }
+
     /// Bounds the shard's records, and the commits and shares in this member's seal. The second
     /// bound matters after a merge has put more than [`MAX_RECORDS_PER_SHARD`] in the manifest.
     ///
@@ -493,7 +478,7 @@ impl OpenRecord {
     }
 
     /// A record with no versions has no read key, and its reply is empty.
-    fn verify_read_proof(
+    pub fn verify_read_proof(
         &self,
         kind: ReadKind,
         request: &ReadRequest,

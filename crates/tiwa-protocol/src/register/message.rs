@@ -225,7 +225,7 @@ pub enum Refusal {
     /// The dealer sent a piece that is not under the Merkle root.
     #[error("the dealer's piece does not match its Merkle root")]
     InvalidPiece,
-    /// The record has used up its bandwidth. The client retries later.
+    /// The record has used up its bandwidth, or the member's queue of writes is full. The client retries later.
     #[error("the record exceeds its rate limit")]
     RateLimited,
     /// The member's disk failed or is damaged.

@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 
 use super::{
     CarriedRecord, CarriedVersion, Commit, Header, Part, PieceKey, PieceStore, Proposal, RecordKey,
-    RecordStore, ShardUncertainty, SignedProposal, StoreError, Version,
+    RecordStore, RowReader, ShardUncertainty, SignedProposal, StoreError, Version,
 };
 use crate::release::{CertifiedVersion, ReleaseState};
 
@@ -126,13 +126,13 @@ impl HeldVersion {
     /// Returns `None` if the member never stored the part, and an error if it has lost the part.
     pub fn get_part(
         &self,
-        store: &mut dyn PieceStore,
+        store: &mut (impl RowReader + ?Sized),
         stripe_index: u8,
     ) -> Result<Option<Part>, StoreError> {
         let is_stored = self.stripe_mask.checked_shr(stripe_index.into()).unwrap_or(0) & 1 == 1;
         let Some(share) = self.share.clone().filter(|_| is_stored) else { return Ok(None) };
         let piece = store
-            .get_piece(&self.get_piece_key(stripe_index))?
+            .read_piece(&self.get_piece_key(stripe_index))?
             .and_then(|bytes| decode(&bytes).ok())
             .ok_or_else(|| StoreError::Damaged("a piece is missing or malformed".to_owned()))?;
         Ok(Some(Part { share, stripe_index, piece }))
@@ -141,7 +141,7 @@ impl HeldVersion {
     /// Joins the attachment from the pieces. Returns `None` while the member lacks one.
     pub fn get_attachment(
         &self,
-        store: &mut dyn PieceStore,
+        store: &mut dyn RecordStore,
     ) -> Result<Option<Vec<u8>>, StoreError> {
         let mut attachment = Vec::new();
         for stripe_index in 0..self.proposal.stripe_count() {
@@ -171,8 +171,11 @@ impl HeldVersion {
 }
 
 impl RecordState {
-    pub fn load(store: &mut dyn RecordStore, key: &RecordKey) -> Result<Self, StoreError> {
-        let Some(bytes) = store.get_record(key)? else { return Ok(Self::default()) };
+    pub fn load(
+        store: &mut (impl RowReader + ?Sized),
+        key: &RecordKey,
+    ) -> Result<Self, StoreError> {
+        let Some(bytes) = store.read_record(key)? else { return Ok(Self::default()) };
         let EncodedRecordState::V1(state) = decode(&Zeroizing::new(bytes))
             .map_err(|error| StoreError::Damaged(format!("record state: {error}")))?;
         Ok(state)

@@ -63,6 +63,25 @@ pub enum StoreError {
     Unavailable(String),
 }
 
+/// The reads that answering a client's read needs. Every [`RecordStore`] has them.
+pub trait RowReader {
+    /// Reads a record's state. `Ok(None)` means that it is absent, never that it is unreadable.
+    fn read_record(&mut self, key: &RecordKey) -> Result<Option<Vec<u8>>, StoreError>;
+
+    /// Reads a piece.
+    fn read_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError>;
+}
+
+impl<S: RecordStore + ?Sized> RowReader for S {
+    fn read_record(&mut self, key: &RecordKey) -> Result<Option<Vec<u8>>, StoreError> {
+        self.get_record(key)
+    }
+
+    fn read_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {
+        self.get_piece(key)
+    }
+}
+
 /// The pieces of a [`RecordStore`], which share its transactions.
 pub trait PieceStore {
     /// Reads a piece.

@@ -8,6 +8,7 @@ mod encoding;
 mod member;
 mod memory_limit;
 mod operations;
+mod read_server;
 mod release;
 mod substitution;
 mod tokens;

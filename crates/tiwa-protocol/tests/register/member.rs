@@ -33,6 +33,20 @@ fn superseded_version_is_dropped_after_30_seconds() {
 }
 
 #[test]
+fn cleanups_of_2_seconds_share_one_sync() {
+    let mut committee = Committee::new();
+    for counter in 1..=4 {
+        committee.save_version(counter, 1, 0..1);
+        committee.advance_time(Duration::from_millis(500));
+    }
+    let piece_counts = [28_500, 1_000, 1_000].map(|elapsed_ms| {
+        committee.advance_time(Duration::from_millis(elapsed_ms));
+        committee.stores[0].piece_count()
+    });
+    assert_eq!(piece_counts, [3, 3, 1]);
+}
+
+#[test]
 fn commit_whose_sync_failed_supersedes_nothing() {
     let mut committee = Committee::new();
     committee.save_version(1, 1, 0..1);

@@ -29,3 +29,27 @@ ssize_t pread64(int descriptor, void *buffer, size_t byte_count, off64_t offset)
     errno = EIO;
     return -1;
 }
+
+/* The file at TIWA_SYNC_FAULT_PATH holds "inode is_blocking". A sync of that inode creates the file
+ * at TIWA_SYNC_STARTED_PATH. Each one then fails with EIO, or else the first waits until the fault's
+ * file is deleted or replaced. */
+static int run_sync(long call_number, int descriptor) {
+    long long inode = 0, is_blocking = 0;
+    struct stat metadata;
+    FILE *file = fopen(getenv("TIWA_SYNC_FAULT_PATH"), "r");
+    int is_faulty = file && fscanf(file, "%lld %lld", &inode, &is_blocking) == 2
+                    && fstat(descriptor, &metadata) == 0 && (long long)metadata.st_ino == inode;
+    FILE *started = is_faulty ? fopen(getenv("TIWA_SYNC_STARTED_PATH"), "wx") : NULL;
+    while (started && is_blocking && fstat(fileno(file), &metadata) == 0 && metadata.st_nlink > 0) {
+        usleep(1000);
+    }
+    if (started) fclose(started);
+    if (file) fclose(file);
+    if (!is_faulty || is_blocking) return syscall(call_number, descriptor);
+    errno = EIO;
+    return -1;
+}
+
+int fsync(int descriptor) { return run_sync(SYS_fsync, descriptor); }
+
+int fdatasync(int descriptor) { return run_sync(SYS_fdatasync, descriptor); }

@@ -17,6 +17,8 @@ use crate::{
 };
 
 const FAULT_PATH_VARIABLE: &str = "TIWA_READ_FAULT_PATH";
+pub const SYNC_FAULT_VARIABLE: &str = "TIWA_SYNC_FAULT_PATH";
+pub const SYNC_STARTED_VARIABLE: &str = "TIWA_SYNC_STARTED_PATH";
 const MOUNT_POINT_VARIABLE: &str = "TIWA_STORE_MOUNT_POINT";
 const AFTER_FIRST_PAGE: Range<usize> = 4096..1 << 30;
 
@@ -27,7 +29,7 @@ fn run_current_test(command: &mut Command) {
     assert!(output.status.success() && text.contains("1 passed"), "{text}");
 }
 
-fn run_with_read_faults(run_test: impl FnOnce()) {
+pub fn run_with_disk_faults(run_test: impl FnOnce()) {
     if env::var_os(FAULT_PATH_VARIABLE).is_some() {
         return run_test();
     }
@@ -39,7 +41,9 @@ fn run_with_read_faults(run_test: impl FnOnce()) {
     run_current_test(
         Command::new(env::current_exe().unwrap())
             .env("LD_PRELOAD", directory.path().join("faults.so"))
-            .env(FAULT_PATH_VARIABLE, directory.path().join("fault")),
+            .env(FAULT_PATH_VARIABLE, directory.path().join("fault"))
+            .env(SYNC_FAULT_VARIABLE, directory.path().join("sync-fault"))
+            .env(SYNC_STARTED_VARIABLE, directory.path().join("sync-started")),
     );
 }
 
@@ -55,7 +59,7 @@ fn clear_read_errors() {
 
 #[test]
 fn transient_read_errors_leave_an_intact_store_unchanged() {
-    run_with_read_faults(|| {
+    run_with_disk_faults(|| {
         let (directory, store) = create_sample_store(RECORD_COUNT);
         drop(store);
         let path = directory.path().join("store.sqlite");
@@ -72,7 +76,7 @@ fn transient_read_errors_leave_an_intact_store_unchanged() {
 
 #[test]
 fn read_errors_that_start_during_recovery_lose_no_row() {
-    run_with_read_faults(|| {
+    run_with_disk_faults(|| {
         let (source, store) = create_sample_store(RECORD_COUNT);
         drop(store);
         fs::write(source.path().join("needs-recovery"), []).unwrap();
@@ -89,7 +93,7 @@ fn read_errors_that_start_during_recovery_lose_no_row() {
 
 #[test]
 fn permanently_unreadable_page_does_not_prevent_recovery() {
-    run_with_read_faults(|| {
+    run_with_disk_faults(|| {
         let (directory, store) = create_sample_store(RECORD_COUNT);
         drop(store);
         let path = directory.path().join("store.sqlite");
@@ -103,7 +107,7 @@ fn permanently_unreadable_page_does_not_prevent_recovery() {
 
 #[test]
 fn transient_read_error_does_not_empty_the_directory_log() {
-    run_with_read_faults(|| {
+    run_with_disk_faults(|| {
         let directory = tempfile::tempdir().unwrap();
         DirectoryLog::open(directory.path()).unwrap().0.write_records(&[(0, vec![7])]).unwrap();
         inject_read_errors(&directory.path().join("log.sqlite"), AFTER_FIRST_PAGE, 0, 1);

@@ -1,6 +1,8 @@
 //! Tests of `DiskStore` through its public interface and its files.
 
 mod capacity;
+#[cfg(target_os = "linux")]
+mod concurrency;
 mod corruption;
 mod damaged_page;
 #[cfg(target_os = "linux")]
