@@ -29,19 +29,19 @@ use crate::{
     direct_links::DirectLinks,
     directory_driver::{DirectoryChannels, DirectoryCommand, run_directory},
     feed_server::FeedServer,
+    guard_links::GuardLinks,
     issuer_driver::IssuerDriver,
+    link_loop::{LinkLoop, MemberQueues},
     listener::Listener,
     logging::{flush_log, start_logging},
     monitor::{Monitor, publish_membership},
     overlay_driver::run_overlay,
-    overlay_links::OverlayLinks,
     peer_view::PeerView,
     read_network_file,
     status::SharedStatus,
     storage_driver::{StorageChannels, run_storage},
     store_location::verify_store_location,
     system_clocks::start_unadjusted_clock,
-    ticker::suspend_idle_thread,
 };
 
 /// Most client requests that wait for the storage thread. Further circuits are refused.
@@ -181,14 +181,18 @@ pub(crate) async fn run_tasks(
     let monitor = Monitor::new(context.clone(), config_path)?;
     let link_runtime = if is_embedded { Handle::current() } else { start_link_thread().await? };
     let (direct_links, inboxes) = DirectLinks::new(context.clone(), link_runtime);
-    let (overlay_links, overlay_acceptor) = OverlayLinks::new(context.clone());
+    let (guard_links, client_server, entry_queues) = GuardLinks::new(context.clone());
     let (feed_server, feed_queries) = FeedServer::new();
-    let listener =
-        Listener::new(context.clone(), overlay_acceptor, direct_links.clone(), feed_server);
-    match host {
-        Some(host) => listener.accept_streams(host.incoming),
-        None => listener.bind_sockets()?,
-    }
+    let listener = Listener::new(context.clone(), client_server, direct_links.clone(), feed_server);
+    let socket = match host {
+        Some(host) => {
+            listener.accept_streams(host.incoming);
+            host.socket
+        }
+        None => Box::new(listener.bind_sockets()?),
+    };
+    let member_queues = MemberQueues { requests: request_sender, issuer_queue, replies };
+    let link_loop = LinkLoop::new(context.clone(), socket, member_queues, entry_queues);
     let directory_channels = DirectoryChannels {
         context: context.clone(),
         links: direct_links.clone(),
@@ -226,7 +230,8 @@ pub(crate) async fn run_tasks(
         result = run_task("storage", is_embedded, || run_storage(storage_channels)) => result,
         result = run_task("monitor", is_embedded, || monitor.run()) => result,
         result = run_task("issuer", is_embedded, || issuer.run()) => result,
-        never = run_overlay(&context, overlay_links, request_sender, issuer_queue, replies) => never,
+        result = run_task("links", is_embedded, || link_loop.run()) => result,
+        never = run_overlay(&context, guard_links) => never,
     };
     if context.is_shutting_down.load(Ordering::Relaxed) {
         return result.map_err(|error| match error {
@@ -275,9 +280,5 @@ async fn run_thread<F: Future<Output = Result<(), PeerError>>>(
 }
 
 fn build_runtime() -> Result<Runtime, PeerError> {
-    Builder::new_current_thread()
-        .enable_all()
-        .on_thread_park(suspend_idle_thread)
-        .build()
-        .map_err(PeerError::Runtime)
+    Builder::new_current_thread().enable_all().build().map_err(PeerError::Runtime)
 }

@@ -10,7 +10,7 @@ use std::{
 
 use tiwa_crypto::encoding::encode;
 use tiwa_protocol::link::LinkPurpose;
-use tiwa_transport::{Connection, LinkOptions};
+use tiwa_transport::{Connection, LinkOptions, QuicProbe};
 use tokio::{sync::Semaphore, time::timeout};
 
 use crate::daemon::PeerContext;
@@ -49,12 +49,12 @@ impl DialBackService {
         sender.send_message(encode(&target.ip()));
         let connect = async {
             if is_dialable(target.ip(), context.config.get_advertised_address().ip()) {
-                let connect =
-                    |purpose| context.connector.connect(target, Some(remote_key), purpose);
-                Some((
-                    connect(LinkPurpose::Bootstrap).await.ok()?,
-                    connect(LinkPurpose::Entry).await,
-                ))
+                let connector = &context.connector;
+                let _connection = connector
+                    .connect(target, Some(remote_key), LinkPurpose::Bootstrap)
+                    .await
+                    .ok()?;
+                QuicProbe::connect(connector, target, remote_key).await.ok()
             } else {
                 None
             }

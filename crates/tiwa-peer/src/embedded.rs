@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, sync::Arc};
 
-use tiwa_transport::{ByteStream, Dialer};
+use tiwa_transport::{ByteStream, DatagramSocket, Dialer};
 use tokio::sync::mpsc;
 
 use crate::{PeerConfig, PeerError, daemon::run_tasks, status::SharedStatus};
@@ -12,7 +12,9 @@ pub type IncomingStreams = mpsc::UnboundedReceiver<(Box<dyn ByteStream>, SocketA
 
 /// Replaces a peer's sockets, threads and clocks.
 pub struct EmbeddedHost {
-    /// Opens the peer's connections.
+    /// Carries the peer's QUIC links.
+    pub socket: Box<dyn DatagramSocket>,
+    /// Opens its other connections.
     pub dialer: Arc<dyn Dialer>,
     /// The peer stops listening when this closes.
     pub incoming: IncomingStreams,

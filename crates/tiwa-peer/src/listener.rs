@@ -1,4 +1,4 @@
-//! Accepts connections and passes each to the part of the peer that its purpose names.
+//! Accepts TCP connections and passes each to the part of the peer that its purpose names.
 //!
 //! Nothing here logs a connection or passes on its address, unless it asks for a dial-back, because
 //! it may be a client's.
@@ -11,7 +11,7 @@ use std::{
 
 use nix::sys::resource::{Resource, getrlimit};
 use tiwa_protocol::link::LinkPurpose;
-use tiwa_transport::{Acceptor, Connection, QuicListener};
+use tiwa_transport::{Acceptor, Connection, UdpSockets};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     time::{Instant, sleep_until},
@@ -25,7 +25,7 @@ use crate::{
     dial_back::DialBackService,
     direct_links::DirectLinks,
     feed_server::{self, FeedServer},
-    overlay_links::LinkSpawner,
+    guard_links::ClientServer,
 };
 
 /// Most handshakes from the addresses of listed peers, and separately from all other addresses.
@@ -41,7 +41,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 pub struct Listener {
     context: Arc<PeerContext>,
     acceptor: Acceptor,
-    overlay_links: LinkSpawner,
+    client_server: ClientServer,
     direct_links: Arc<DirectLinks>,
     feed_server: FeedServer,
     peer_handshakes: ConnectionPool,
@@ -55,7 +55,7 @@ pub struct Listener {
 impl Listener {
     pub fn new(
         context: Arc<PeerContext>,
-        overlay_links: LinkSpawner,
+        client_server: ClientServer,
         direct_links: Arc<DirectLinks>,
         feed_server: FeedServer,
     ) -> Arc<Self> {
@@ -67,7 +67,7 @@ impl Listener {
         Arc::new(Self {
             context,
             acceptor,
-            overlay_links,
+            client_server,
             direct_links,
             feed_server,
             peer_handshakes: ConnectionPool::new(MAX_HANDSHAKES),
@@ -79,14 +79,19 @@ impl Listener {
         })
     }
 
-    pub fn bind_sockets(self: Arc<Self>) -> Result<(), PeerError> {
+    /// Starts accepting TCP connections, and returns the UDP socket of the same port.
+    pub fn bind_sockets(self: Arc<Self>) -> Result<UdpSockets, PeerError> {
         let address = self.context.config.listen_address;
         let describe_error = |error| PeerError::Listen(address, error);
         let socket = bind_socket(address).map_err(describe_error)?;
-        let quic_socket = self.acceptor.bind_quic(address).map_err(describe_error)?;
-        tokio::spawn(self.clone().accept_quic_connections(quic_socket));
+        let udp_sockets = UdpSockets::bind(address).map_err(describe_error)?;
+        if !udp_sockets.has_full_buffer() {
+            tracing::info!(
+                "a busy relay would drop packets; run `sysctl net.core.rmem_max=4194304`"
+            );
+        }
         tokio::spawn(self.accept_tcp_connections(socket));
-        Ok(())
+        Ok(udp_sockets)
     }
 
     pub fn accept_streams(self: Arc<Self>, mut incoming: IncomingStreams) {
@@ -114,21 +119,6 @@ impl Listener {
                 .then(|| self.direct_links.runtime.enter());
             self.start_handshake(source, async move {
                 acceptor.accept(TcpStream::from_std(stream).ok()?).await.ok()
-            });
-        }
-    }
-
-    /// Only listed peers may use QUIC.
-    async fn accept_quic_connections(self: Arc<Self>, socket: QuicListener) {
-        loop {
-            let ((attempt, source), listener) = (socket.accept().await, self.clone());
-            // A completed handshake would show a neighbour that this peer is alive.
-            if self.context.status.watchdog.is_withdrawn() {
-                continue;
-            }
-            self.start_handshake(source, async move {
-                let connection = listener.acceptor.accept_quic(attempt).await.ok();
-                connection.filter(|connection| listener.is_listed(connection))
             });
         }
     }
@@ -192,7 +182,7 @@ impl Listener {
                 self.feed_server.serve_connection(connection).await
             }
             _ => {
-                self.overlay_links.serve_connection(connection, compute_source_id(source_ip)).await
+                self.client_server.serve_connection(connection, compute_source_id(source_ip)).await
             }
         }
     }

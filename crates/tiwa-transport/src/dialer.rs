@@ -10,7 +10,7 @@ pub trait ByteStream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> ByteStream for T {}
 
-/// Opens the streams of all links, ring and entry links included. TLS runs on top of them.
+/// Opens the streams of the links that run on TCP. TLS runs on top of them.
 pub trait Dialer: Debug + Send + Sync {
     /// Opens a stream to `address`. The caller applies the timeout.
     fn open_stream(&self, address: SocketAddr) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>>;

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
@@ -18,19 +18,20 @@ use tiwa_protocol::link::{Hello, LinkPurpose, WIRE_VERSION};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
-    sync::OnceCell,
     time::{Instant, timeout},
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_socks::tcp::Socks5Stream;
 
 use crate::{
-    ByteStream, Dialer, QuicAttempt, QuicListener, quic, tls,
+    ByteStream, DatagramSocket, Dialer, QuicEndpoint,
+    datagram_socket::get_wildcard_address,
+    tls,
     traffic::{HANDSHAKE_BYTES, count_transferred_bytes},
 };
 
 /// Time allowed for a TCP connection, and for a handshake on a fast path.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time allowed for a handshake whose path may have a proxy, which hides the round-trip time.
 const PROXIED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Time allowed for a proxy to connect. Tor tries for this long.
@@ -66,6 +67,9 @@ pub enum TransportError {
     /// The other side announced a message of this length.
     #[error("a message of {0} bytes exceeds the link's limit")]
     MessageTooLarge(usize),
+    /// A padded link's other side has lost too many packets for too long.
+    #[error("the path loses too many packets")]
+    HeavyLoss,
     /// Every sender was dropped, or the send queue overflowed.
     #[error("the link was closed locally, or its send queue overflowed")]
     Closed,
@@ -73,16 +77,11 @@ pub enum TransportError {
 
 /// An authenticated connection whose hello has been exchanged.
 pub struct Connection {
-    pub(crate) transport: Transport,
+    pub(crate) stream: Box<TlsStream<Box<dyn ByteStream>>>,
     /// The key that the other side proved, or `None` if it is not authenticated.
     pub remote_key: Option<VerifyingKey>,
     /// What the side that connected asked to carry.
     pub purpose: LinkPurpose,
-}
-
-pub(crate) enum Transport {
-    Tcp(Box<TlsStream<Box<dyn ByteStream>>>),
-    Quic(quinn::Connection),
 }
 
 /// Opens connections.
@@ -93,8 +92,6 @@ pub struct Connector {
     source_ip: Option<IpAddr>,
     proxy: Option<SocketAddr>,
     dialer: Option<Arc<dyn Dialer>>,
-    /// The UDP sockets of all outgoing QUIC connections: for IPv4, and for IPv6.
-    quic_endpoints: Arc<[OnceCell<quinn::Endpoint>; 2]>,
 }
 
 /// Accepts connections.
@@ -107,14 +104,7 @@ pub struct Acceptor {
 impl Connector {
     /// Creates a connector that presents no identity.
     pub fn for_client(network_id: Digest) -> Self {
-        Self {
-            network_id,
-            identity: None,
-            source_ip: None,
-            proxy: None,
-            dialer: None,
-            quic_endpoints: Arc::default(),
-        }
+        Self { network_id, identity: None, source_ip: None, proxy: None, dialer: None }
     }
 
     /// With a `proxy`, every connection goes through that SOCKS5 server or fails.
@@ -138,7 +128,7 @@ impl Connector {
         }
     }
 
-    /// Connects to the holder of `remote_key` at `address`. `None` accepts any peer, for a
+    /// Connects by TCP to the holder of `remote_key` at `address`. `None` accepts any peer, for a
     /// bootstrap sync, whose response is verified by its signatures.
     pub async fn connect(
         &self,
@@ -149,16 +139,6 @@ impl Connector {
         let config = Arc::new(tls::build_client_config(self.identity.clone(), remote_key));
         let hello = encode(&Hello::new(self.network_id, purpose));
         let hello = [&[hello.len() as u8], &hello[..]].concat();
-        if uses_quic(purpose) && self.proxy.is_none() && self.dialer.is_none() {
-            return run_handshake(HANDSHAKE_TIMEOUT, async {
-                let connection =
-                    quic::connect(self.get_quic_endpoint(address).await?, config, address).await?;
-                let mut stream = connection.open_uni().await.map_err(io::Error::from)?;
-                stream.write_all(&hello).await.map_err(io::Error::from)?;
-                Ok(Connection { transport: Transport::Quic(connection), remote_key, purpose })
-            })
-            .await;
-        }
         let started_at = Instant::now();
         let (stream, handshake_timeout) = match self.proxy {
             Some(proxy) => {
@@ -177,24 +157,24 @@ impl Connector {
                 TlsConnector::from(config).connect(address.ip().into(), stream).await?;
             stream.write_all(&hello).await?;
             stream.flush().await?;
-            Ok(Connection {
-                transport: Transport::Tcp(Box::new(stream.into())),
-                remote_key,
-                purpose,
-            })
+            Ok(Connection { stream: Box::new(stream.into()), remote_key, purpose })
         })
         .await
     }
 
-    async fn get_quic_endpoint(&self, address: SocketAddr) -> io::Result<&quinn::Endpoint> {
-        let unspecified = if address.is_ipv4() {
-            Ipv4Addr::UNSPECIFIED.into()
-        } else {
-            Ipv6Addr::UNSPECIFIED.into()
-        };
-        let source = SocketAddr::new(self.get_source_ip(address).unwrap_or(unspecified), 0);
-        let endpoint = &self.quic_endpoints[usize::from(address.is_ipv6())];
-        endpoint.get_or_try_init(|| async { quic::bind_endpoint(source, None) }).await
+    /// Creates the endpoint of a peer's QUIC links.
+    ///
+    /// # Panics
+    ///
+    /// If the connector has no identity.
+    pub fn create_quic_endpoint(&self, socket: Box<dyn DatagramSocket>) -> QuicEndpoint {
+        let identity = self.identity.clone().expect("only peers use QUIC");
+        QuicEndpoint::new(socket, self.network_id, identity)
+    }
+
+    /// Returns the address, with any port, from which to send to `address`.
+    pub(crate) fn get_source_address(&self, address: SocketAddr) -> SocketAddr {
+        self.get_source_ip(address).map_or(get_wildcard_address(address), |ip| (ip, 0).into())
     }
 
     fn get_source_ip(&self, address: SocketAddr) -> Option<IpAddr> {
@@ -242,44 +222,19 @@ impl Acceptor {
 
     /// Completes the handshake on an accepted `stream`.
     pub async fn accept(&self, stream: TcpStream) -> Result<Connection, TransportError> {
-        let connection = self.accept_stream(configure_socket(stream)?).await?;
-        check_transport(connection.purpose, false).map(|_| connection)
+        self.accept_stream(configure_socket(stream)?).await
     }
 
-    /// Like [`Self::accept`], for a link of any purpose on a stream that a [`Dialer`] opened.
+    /// Like [`Self::accept`], for a stream that a [`Dialer`] opened.
     pub async fn accept_stream(
         &self,
         stream: Box<dyn ByteStream>,
     ) -> Result<Connection, TransportError> {
         run_handshake(PROXIED_HANDSHAKE_TIMEOUT, async {
             let mut stream = self.tls_acceptor.accept(stream).await?;
-            let purpose = self.read_hello(&mut stream).await?;
+            let purpose = check_transport(self.read_hello(&mut stream).await?, false)?;
             let remote_key = stream.get_ref().1.peer_certificates().and_then(parse_remote_key);
-            Ok(Connection {
-                transport: Transport::Tcp(Box::new(stream.into())),
-                remote_key,
-                purpose,
-            })
-        })
-        .await
-    }
-
-    /// Listens for QUIC connections on the UDP port `address`.
-    pub fn bind_quic(&self, address: SocketAddr) -> io::Result<QuicListener> {
-        QuicListener::bind(self.tls_acceptor.config().clone(), address)
-    }
-
-    /// Completes the handshake of an accepted `attempt`.
-    pub async fn accept_quic(&self, attempt: QuicAttempt) -> Result<Connection, TransportError> {
-        run_handshake(HANDSHAKE_TIMEOUT, async {
-            let connection = attempt.0.await.map_err(io::Error::from)?;
-            let mut stream = connection.accept_uni().await.map_err(io::Error::from)?;
-            let purpose = check_transport(self.read_hello(&mut stream).await?, true)?;
-            let keys = connection
-                .peer_identity()
-                .and_then(|keys| keys.downcast::<Vec<CertificateDer>>().ok());
-            let remote_key = keys.and_then(|keys| parse_remote_key(&keys));
-            Ok(Connection { transport: Transport::Quic(connection), remote_key, purpose })
+            Ok(Connection { stream: Box::new(stream.into()), remote_key, purpose })
         })
         .await
     }
@@ -292,28 +247,38 @@ impl Acceptor {
     ) -> Result<LinkPurpose, TransportError> {
         let mut hello = vec![0; usize::from(stream.read_u8().await?)];
         stream.read_exact(&mut hello).await?;
-        // Another version may have other fields. One below 128 is encoded in one byte.
-        let wire_version = decode(&hello[..hello.len().min(1)])?;
-        if wire_version != WIRE_VERSION {
-            return Err(TransportError::UnsupportedVersion(wire_version));
-        }
-        let Hello { network_id, purpose, .. } = decode(&hello)?;
-        (network_id == self.network_id).then_some(purpose).ok_or(TransportError::WrongNetwork)
+        parse_hello(&hello, self.network_id)
     }
 }
 
-/// QUIC links reorder messages and buffer one on each stream, which only these purposes allow for.
+pub(crate) fn parse_hello(
+    hello: &[u8],
+    own_network_id: Digest,
+) -> Result<LinkPurpose, TransportError> {
+    // Another version may have other fields. One below 128 is encoded in one byte.
+    let wire_version = decode(&hello[..hello.len().min(1)])?;
+    if wire_version != WIRE_VERSION {
+        return Err(TransportError::UnsupportedVersion(wire_version));
+    }
+    let Hello { network_id, purpose, .. } = decode(hello)?;
+    (network_id == own_network_id).then_some(purpose).ok_or(TransportError::WrongNetwork)
+}
+
+/// QUIC links reorder messages, which only these purposes allow for.
 fn uses_quic(purpose: LinkPurpose) -> bool {
     purpose.is_padded() || purpose == LinkPurpose::Entry
 }
 
-fn check_transport(purpose: LinkPurpose, is_quic: bool) -> Result<LinkPurpose, TransportError> {
+pub(crate) fn check_transport(
+    purpose: LinkPurpose,
+    is_quic: bool,
+) -> Result<LinkPurpose, TransportError> {
     (uses_quic(purpose) == is_quic)
         .then_some(purpose)
         .ok_or(TransportError::WrongTransport(purpose))
 }
 
-fn parse_remote_key(keys: &[CertificateDer]) -> Option<VerifyingKey> {
+pub(crate) fn parse_remote_key(keys: &[CertificateDer]) -> Option<VerifyingKey> {
     tls::parse_public_key(keys.first()?).ok()
 }
 

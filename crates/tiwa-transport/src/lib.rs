@@ -1,11 +1,11 @@
 //! TLS links and message framing.
 //!
-//! A link is TLS 1.3 with X25519MLKEM768: on QUIC for ring and entry links, and on TCP for all others.
-//! Peers authenticate with raw Ed25519 keys from the directory, and clients stay anonymous. A message is
-//! a 4-byte little-endian length and its bytes.
+//! A link is TLS 1.3 with X25519MLKEM768: on QUIC for padded and entry links, and on TCP for all others.
+//! Peers authenticate with raw Ed25519 keys from the directory, and clients stay anonymous. On TCP, a
+//! message is a 4-byte little-endian length and its bytes.
 
 mod clock;
-mod congestion;
+mod datagram_socket;
 mod dialer;
 mod endpoint;
 mod link;
@@ -16,10 +16,11 @@ mod tls;
 mod traffic;
 
 pub use clock::Clock;
+pub use datagram_socket::{DatagramBatch, DatagramSocket, UdpSockets};
 pub use dialer::{ByteStream, Dialer};
 pub use endpoint::{Acceptor, Connection, Connector, TransportError, check_congestion_control};
 pub use link::{LinkOptions, LinkSender, LinkWriter};
-pub use quic::{QuicAttempt, QuicListener};
+pub use quic::{CloseReason, QuicEndpoint, QuicEvent, QuicProbe};
 // Public for the fuzzer only.
 #[doc(hidden)]
 pub use receiver::Decoder;

@@ -1,8 +1,6 @@
-//! Turns a connection into a link, and sends its messages and heartbeats.
+//! Turns a TCP connection into a link, and sends its messages and heartbeats.
 
 use std::{
-    collections::VecDeque,
-    io,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -19,16 +17,12 @@ use tokio_rustls::TlsStream;
 
 use crate::{
     ByteStream, Connection, Link, TransportError,
-    endpoint::Transport,
-    quic::{RECEIVE_WINDOW_BYTES, STREAM_COUNT},
-    receiver::{Decoder, Input},
+    receiver::Decoder,
     throttle::{Direction, LinkMeter},
 };
 
 /// Queued messages are coalesced into one write up to this length.
 const WRITE_BATCH_BYTES: usize = 64 << 10;
-/// A blocked ring link queues nothing, so no overflow would close it.
-const QUIC_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The limits of one link.
 #[derive(Clone, Copy, Debug)]
@@ -52,17 +46,11 @@ pub struct LinkSender {
 
 /// Writes a link's queued messages while [`Self::run`] is polled.
 pub struct LinkWriter {
-    output: Output,
+    writer: WriteHalf<TlsStream<Box<dyn ByteStream>>>,
     messages: mpsc::UnboundedReceiver<Vec<u8>>,
     queue: Arc<QueueState>,
     heartbeat_interval: Option<Duration>,
     meter: LinkMeter,
-}
-
-enum Output {
-    Tcp(WriteHalf<TlsStream<Box<dyn ByteStream>>>),
-    /// With its streams, least recently used first.
-    Quic(quinn::Connection, VecDeque<quinn::SendStream>),
 }
 
 #[derive(Default)]
@@ -76,19 +64,7 @@ struct QueueState {
 impl Connection {
     /// Starts exchanging messages.
     pub fn into_link(self, options: LinkOptions) -> (Link, LinkSender, LinkWriter) {
-        let (input, output) = match self.transport {
-            Transport::Tcp(stream) => {
-                let (reader, writer) = tokio::io::split(*stream);
-                (Input::Tcp(reader), Output::Tcp(writer))
-            }
-            Transport::Quic(connection) => {
-                connection.set_receive_window(RECEIVE_WINDOW_BYTES.into());
-                (
-                    Input::Quic(connection.clone(), Default::default()),
-                    Output::Quic(connection, VecDeque::new()),
-                )
-            }
-        };
+        let (reader, writer) = tokio::io::split(*self.stream);
         let (message_sender, message_receiver) = mpsc::unbounded_channel();
         let queue = Arc::new(QueueState::default());
         let LinkOptions {
@@ -100,19 +76,14 @@ impl Connection {
         let decoder = Decoder::new(max_message_bytes, self.purpose);
         let meter = decoder.meter.clone();
         (
-            Link { input, decoder, silence_timeout },
+            Link { reader, decoder, silence_timeout },
             LinkSender { messages: message_sender, queue: queue.clone(), max_queued_bytes },
-            LinkWriter { output, messages: message_receiver, queue, heartbeat_interval, meter },
+            LinkWriter { writer, messages: message_receiver, queue, heartbeat_interval, meter },
         )
     }
 }
 
 impl LinkSender {
-    /// Whether the socket has not yet accepted an earlier message.
-    pub fn is_blocked(&self) -> bool {
-        self.queue.batch_bytes.load(Ordering::Relaxed) > 0
-    }
-
     /// Returns the bytes of all messages that the socket has not yet accepted.
     pub fn get_unsent_bytes(&self) -> usize {
         let QueueState { queued_bytes, batch_bytes, .. } = &*self.queue;
@@ -168,43 +139,16 @@ impl LinkWriter {
             batch.extend_from_slice(&(message.len() as u32).to_le_bytes());
             batch.extend_from_slice(&message);
             self.queue.queued_bytes.fetch_sub(message.len(), Ordering::Relaxed);
-            let has_space =
-                matches!(self.output, Output::Tcp(_)) && batch.len() < WRITE_BATCH_BYTES;
+            let has_space = batch.len() < WRITE_BATCH_BYTES;
             next_message = if has_space { self.messages.try_recv().ok() } else { None };
         }
         self.queue.batch_bytes.store(batch.len(), Ordering::Relaxed);
-        match &mut self.output {
-            Output::Tcp(writer) => {
-                for chunk in batch.chunks(self.meter.get_max_chunk_bytes()) {
-                    self.meter.charge_bytes(chunk.len(), Direction::Send).await;
-                    writer.write_all(chunk).await?;
-                }
-                writer.flush().await?;
-            }
-            Output::Quic(connection, streams) => {
-                self.meter.charge_bytes(batch.len(), Direction::Send).await;
-                let write = write_next_stream(connection, streams, batch);
-                timeout(QUIC_WRITE_TIMEOUT, write)
-                    .await
-                    .map_err(|_| TransportError::Timeout(QUIC_WRITE_TIMEOUT))??;
-            }
+        for chunk in batch.chunks(self.meter.get_max_chunk_bytes()) {
+            self.meter.charge_bytes(chunk.len(), Direction::Send).await;
+            self.writer.write_all(chunk).await?;
         }
+        self.writer.flush().await?;
         self.queue.batch_bytes.store(0, Ordering::Relaxed);
         Ok(())
     }
-}
-
-async fn write_next_stream(
-    connection: &quinn::Connection,
-    streams: &mut VecDeque<quinn::SendStream>,
-    bytes: Vec<u8>,
-) -> io::Result<()> {
-    if streams.len() < STREAM_COUNT as usize {
-        streams.push_front(connection.open_uni().await?);
-    }
-    // The write blocks unless it can leave at once, so a slow link builds no backlog.
-    connection.set_send_window(connection.congestion_state().window());
-    streams[0].write_chunk(bytes.into()).await?;
-    streams.rotate_left(1);
-    Ok(())
 }

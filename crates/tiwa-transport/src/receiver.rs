@@ -2,10 +2,6 @@
 
 use std::{io, time::Duration};
 
-use futures_util::{
-    StreamExt,
-    stream::{self, BoxStream, SelectAll},
-};
 use tiwa_protocol::link::LinkPurpose;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, ReadHalf},
@@ -22,14 +18,9 @@ type MessageResult = Result<Vec<u8>, TransportError>;
 
 /// The receiving side of a link.
 pub struct Link {
-    pub(crate) input: Input,
+    pub(crate) reader: ReadHalf<TlsStream<Box<dyn ByteStream>>>,
     pub(crate) decoder: Decoder,
     pub(crate) silence_timeout: Duration,
-}
-
-pub(crate) enum Input {
-    Tcp(ReadHalf<TlsStream<Box<dyn ByteStream>>>),
-    Quic(quinn::Connection, SelectAll<BoxStream<'static, MessageResult>>),
 }
 
 /// Splits a byte stream into messages.
@@ -40,7 +31,7 @@ pub struct Decoder {
 }
 
 impl Link {
-    /// Returns the next message that is not a heartbeat. Only ring and entry links reorder messages.
+    /// Returns the next message that is not a heartbeat.
     /// Cancelling the future loses bytes, so the link must then be dropped.
     pub async fn receive_message(&mut self) -> MessageResult {
         loop {
@@ -53,14 +44,7 @@ impl Link {
 
     /// Like [`Self::receive_message`], but returns a heartbeat as an empty message.
     pub async fn receive_message_or_heartbeat(&mut self) -> MessageResult {
-        let Self { input, decoder, silence_timeout } = self;
-        match input {
-            Input::Tcp(reader) => decoder.read_message(reader, Some(*silence_timeout)).await,
-            Input::Quic(connection, streams) => {
-                limit_time(Some(*silence_timeout), decoder.read_any_stream(connection, streams))
-                    .await?
-            }
-        }
+        self.decoder.read_message(&mut self.reader, Some(self.silence_timeout)).await
     }
 
     /// Replaces [`crate::LinkOptions::silence_timeout`].
@@ -73,25 +57,6 @@ impl Decoder {
     /// Creates the decoder of a link that has `purpose`.
     pub fn new(max_message_bytes: usize, purpose: LinkPurpose) -> Self {
         Self { max_message_bytes, meter: LinkMeter::new(purpose) }
-    }
-
-    async fn read_any_stream(
-        &self,
-        connection: &quinn::Connection,
-        streams: &mut SelectAll<BoxStream<'static, MessageResult>>,
-    ) -> MessageResult {
-        loop {
-            let reader = tokio::select! {
-                biased;
-                Some(result) = streams.next() => return result,
-                reader = connection.accept_uni() => reader.map_err(io::Error::from)?,
-            };
-            let messages =
-                stream::unfold((self.clone(), reader), |(decoder, mut reader)| async move {
-                    Some((decoder.read_message(&mut reader, None).await, (decoder, reader)))
-                });
-            streams.push(messages.boxed());
-        }
     }
 
     /// Reads one message, which is empty for a heartbeat.

@@ -45,7 +45,7 @@ pub(crate) enum Direction {
 
 /// A higher priority may overdraw the bucket further, so a lower one never delays it.
 #[derive(Clone, Copy)]
-enum Priority {
+pub(crate) enum Priority {
     Bulk,
     Entry,
     /// Frames and votes. Their timing must not depend on any other traffic.
@@ -99,13 +99,17 @@ impl Throttle {
         queue_head
     }
 
-    fn try_consume(&self, byte_count: usize, priority: Priority, now: MonotonicTime) -> bool {
+    fn get_limit(&self, priority: Priority) -> RateLimit {
         let burst = Duration::from_millis(match priority {
             Priority::Bulk => 100,
             Priority::Entry => 250,
             Priority::Control => 1000,
         });
-        let limit = RateLimit { bytes_per_s: self.bytes_per_s, burst };
+        RateLimit { bytes_per_s: self.bytes_per_s, burst }
+    }
+
+    fn try_consume(&self, byte_count: usize, priority: Priority, now: MonotonicTime) -> bool {
+        let limit = self.get_limit(priority);
         let mut bucket = self.bucket.lock().expect("no holder of the lock panics");
         let has_tokens = !bucket.is_empty(limit, now);
         if has_tokens {
@@ -115,7 +119,24 @@ impl Throttle {
     }
 }
 
-/// Counts and limits the traffic of one link.
+/// Whether the process's cap allows further traffic of `priority`, for a link that cannot wait.
+pub(crate) fn has_tokens(direction: Direction, priority: Priority) -> bool {
+    PROCESS_THROTTLES.get().is_none_or(|throttles| {
+        let throttle = &throttles[direction as usize];
+        throttle.try_consume(0, priority, throttle.clock.now())
+    })
+}
+
+/// Counts the traffic of such a link. It may overdraw the bucket up to the highest priority's burst.
+pub(crate) fn charge_bytes(byte_count: usize, direction: Direction) {
+    count_transferred_bytes(byte_count);
+    if let Some(throttles) = PROCESS_THROTTLES.get() {
+        let throttle = &throttles[direction as usize];
+        throttle.try_consume(byte_count, Priority::Control, throttle.clock.now());
+    }
+}
+
+/// Counts and limits the traffic of one TCP link.
 #[derive(Clone)]
 pub(crate) struct LinkMeter {
     priority: Priority,
@@ -128,9 +149,8 @@ impl LinkMeter {
         let source_throttle = SOURCE_THROTTLE.try_with(Arc::clone).ok();
         let priority = match purpose {
             _ if source_throttle.is_some() => Priority::Bulk,
-            _ if purpose.is_padded() => Priority::Control,
             LinkPurpose::Direct(DirectChannel::Directory) => Priority::Control,
-            LinkPurpose::Entry | LinkPurpose::Direct(DirectChannel::Handoff) => Priority::Entry,
+            LinkPurpose::Direct(DirectChannel::Handoff) => Priority::Entry,
             _ => Priority::Bulk,
         };
         let is_directory_traffic =

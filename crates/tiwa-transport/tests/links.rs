@@ -75,35 +75,6 @@ async fn messages_arrive_in_order_up_to_the_limit() {
 }
 
 #[tokio::test]
-async fn ring_link_proves_both_keys_and_carries_more_messages_than_it_has_streams() {
-    let acceptor = Acceptor::new(NETWORK_ID, &build_key(SERVER_SEED));
-    let listener = acceptor.bind_quic((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
-    let connector = Connector::for_peer(NETWORK_ID, &build_key(2), Ipv4Addr::LOCALHOST.into());
-    let connect_to = async |seed| {
-        let (address, key) = (listener.get_address().unwrap(), build_key(seed).verifying_key());
-        let client = connector.connect(address, Some(key), LinkPurpose::Ring { ring_index: 0 });
-        tokio::join!(client, async { acceptor.accept_quic(listener.accept().await.0).await })
-    };
-    assert!(connect_to(SERVER_SEED + 1).await.0.is_err());
-    let (client, server) = connect_to(SERVER_SEED).await;
-    let server = server.unwrap();
-    assert_eq!(server.remote_key, Some(build_key(2).verifying_key()));
-    let (_client_link, sender, writer) = client.unwrap().into_link(OPTIONS);
-    let (mut link, _sender, _writer) = server.into_link(OPTIONS);
-    tokio::spawn(writer.run());
-    let expected: Vec<_> = (0..100).map(|byte| vec![byte; 5000]).collect();
-    expected.iter().for_each(|message| sender.send_message(message.clone()));
-    let mut actual = Vec::new();
-    for _ in &expected {
-        actual.push(link.receive_message().await.unwrap());
-    }
-    actual.sort();
-    assert_eq!(actual, expected);
-    sender.send_message(vec![0; 100_001]);
-    assert!(matches!(link.receive_message().await, Err(TransportError::MessageTooLarge(_))));
-}
-
-#[tokio::test]
 async fn queue_overflow_closes_the_link() {
     let (client, _server) = connect_client().await;
     let (_link, sender, writer) = client.into_link(OPTIONS);

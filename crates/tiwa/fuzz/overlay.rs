@@ -1,4 +1,4 @@
-//! Hellos, access messages, cells, onion layers and frame trailers, along one circuit.
+//! Hellos, access messages, cells, onion layers and packet headers, along one circuit.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -63,7 +63,7 @@ pub fn build_cases() -> Vec<Case> {
     let hello = Hello::new(FIXTURE.genesis.network_id(), LinkPurpose::Ring { ring_index: 1 });
     cases
         .into_values()
-        .chain([build_trailer_case(frames), Case::from_value("hello", &hello, Some)])
+        .chain([build_packet_case(frames), Case::from_value("hello", &hello, Some)])
         .collect()
 }
 
@@ -101,8 +101,8 @@ fn run_circuit(
         });
         in_flight.extend(messages.into_iter().map(|(link_id, bytes)| (GUARD_ID, link_id, bytes)));
         for (sender, relay) in iter_peer_ids().zip(&mut *relays) {
-            let outputs =
-                relay.run_step(move |relay, rng| relay.handle_tick(now, |_| Some(0), rng));
+            let outputs = relay
+                .run_step(move |relay, rng| relay.handle_tick(now, |_| Default::default(), rng));
             for RelayOutput { link_id, bytes, .. } in outputs {
                 in_flight.extend((bytes[0] != 0).then_some((sender, link_id, bytes)));
             }
@@ -163,18 +163,35 @@ fn add_layer_case(relay: &mut Recorder<Relay>, peer_id: PeerId, frame: Vec<u8>) 
     });
 }
 
-/// The input is the trailers of all `frames`, which one link receives.
-fn build_trailer_case(frames: Vec<Vec<u8>>) -> Case {
-    let (mut encoder, mut trailers) = (FrameEncoder::default(), Vec::new());
-    for cells in &frames {
-        let mut frame = cells.clone();
-        encoder.finish_frame(&mut frame, 1);
-        trailers.push(frame.split_off(cells.len()));
+/// The input is the headers of the packets that one link receives, while it sends the same `frames`.
+fn build_packet_case(frames: Vec<Vec<u8>>) -> Case {
+    let encode_frame = |codec: &mut FrameCodec, frame: &[u8]| {
+        let mut packets = Vec::new();
+        codec.encode_frame(frame, 1, MonotonicTime::default(), |bytes| packets.extend(bytes));
+        packets
+    };
+    let (mut codecs, mut headers, mut cells) = (<[FrameCodec; 2]>::default(), vec![], vec![]);
+    for frame in &frames {
+        for packet in encode_frame(&mut codecs[0], frame).chunks(PACKET_BYTES) {
+            codecs[1].decode_packet(packet, MonotonicTime::default(), |_| {}).unwrap();
+        }
+        for packet in encode_frame(&mut codecs[1], frame).chunks(PACKET_BYTES) {
+            let (header, cell) = packet.split_at(PACKET_BYTES - CELL_BYTES);
+            headers.extend(header);
+            cells.push(cell.to_vec());
+        }
     }
-    Case::from_value("trailers", &trailers, move |trailers| {
-        let mut decoder = FrameDecoder::default();
-        (frames.iter().cycle().zip(trailers)).try_for_each(|(cells, trailer)| {
-            decoder.receive_frame(&[&cells[..], &trailer].concat()).map(drop)
-        })
+    Case::new("packet-headers", headers, move |headers| {
+        let (mut codec, mut cell_count) = (FrameCodec::default(), 0);
+        let packets = headers.chunks(PACKET_BYTES - CELL_BYTES).zip(cells.iter().cycle());
+        for (index, (header, cell)) in packets.enumerate() {
+            let frame = &frames[index % frames.len()];
+            let sent_bytes = encode_frame(&mut codec, frame).len();
+            assert_eq!(sent_bytes, frame.len() / CELL_BYTES * PACKET_BYTES);
+            let packet = [header, cell].concat();
+            codec.decode_packet(&packet, MonotonicTime::default(), |_| cell_count += 1).ok()?;
+            assert!(cell_count <= index + 1);
+        }
+        Some(())
     })
 }

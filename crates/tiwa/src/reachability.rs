@@ -12,7 +12,7 @@ use tiwa_protocol::{
     directory::{Directory, PeerInfo},
     link::LinkPurpose,
 };
-use tiwa_transport::{Acceptor, Connection, Connector, TransportError};
+use tiwa_transport::{Acceptor, Connection, Connector, QuicProbe, TransportError};
 use tokio::{net::TcpListener, time::timeout};
 
 use crate::directory_client::{DirectoryClient, NetworkUnavailable};
@@ -33,12 +33,12 @@ impl DirectoryClient {
         let listener = (TcpListener::bind(listen_address).await)
             .with_context(|| format!("cannot listen on {listen_address}"))?;
         let acceptor = Acceptor::new(directory.network_id(), identity_key);
-        let quic_listener = acceptor
-            .bind_quic(listen_address)
+        let connector =
+            Connector::for_peer(directory.network_id(), identity_key, listen_address.ip());
+        let mut quic_probe = QuicProbe::bind(&connector, listen_address)
             .with_context(|| format!("cannot listen on UDP {listen_address}"))?;
-        let ask_peer = async |peer: &PeerInfo| {
-            let connector =
-                Connector::for_peer(directory.network_id(), identity_key, listen_address.ip());
+        let mut ask_peer = async |peer: &PeerInfo| {
+            let connector = connector.clone();
             let purpose = LinkPurpose::DialBack { port: advertised_address.port() };
             let reply = self
                 .exchange_message(connector, peer.address, Some(peer.identity_key), purpose, None)
@@ -60,9 +60,7 @@ impl DirectoryClient {
                 acceptor.accept(listener.accept().await?.0).await
             });
             timeout(self.exchange_timeout, tcp).await.map_err(|_| describe_timeout("TCP"))?;
-            let quic = accept_peer(peer.identity_key, async || {
-                acceptor.accept_quic(quic_listener.accept().await.0).await
-            });
+            let quic = quic_probe.wait_for_peer(peer.identity_key);
             timeout(self.exchange_timeout, quic).await.map_err(|_| describe_timeout("UDP"))
         };
         let mut peers: Vec<_> = (directory.iter_peers().map(|(_, peer)| peer))

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use quinn::udp::{RecvMeta, Transmit, UdpSocketState};
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use tokio::{
     io::Interest,
     net::UdpSocket,

@@ -1,6 +1,6 @@
 //! The layout of cells and frames.
 //!
-//! A cell is a kind (1 byte), a circuit ID (4) and a body (1,195). A frame is a fixed number of
+//! A cell is a kind (1 byte), a circuit ID (4) and a body (1,175). A frame is a fixed number of
 //! cells. The layer of hop `i` covers a prefix of the body that is shorter for each further hop,
 //! and every hop zeroes the rest, so no unauthenticated byte passes an honest relay.
 
@@ -11,7 +11,7 @@ use serde_bytes::ByteArray;
 use tiwa_crypto::{aead::TAG_BYTES, onion::HPKE_OVERHEAD_BYTES};
 
 /// Length of a cell.
-pub const CELL_BYTES: usize = 1200;
+pub const CELL_BYTES: usize = 1180;
 /// Longest request or reply that a circuit carries.
 pub const MAX_MESSAGE_BYTES: usize =
     CREATE_PAYLOAD_BYTES + (MAX_CELLS_PER_MESSAGE - 1) * DATA_PAYLOAD_BYTES - LENGTH_PREFIX_BYTES;
@@ -20,7 +20,7 @@ pub const MAX_MESSAGE_BYTES: usize =
 pub(super) const MIN_HOP_COUNT: usize = 4;
 pub(super) const MAX_HOP_COUNT: usize = 5;
 /// Most cells in each direction of a circuit.
-pub const MAX_CELLS_PER_MESSAGE: usize = 15;
+pub const MAX_CELLS_PER_MESSAGE: usize = 16;
 pub(super) const BODY_BYTES: usize = CELL_BYTES - HEADER_BYTES;
 /// Message bytes in a circuit's first cell.
 pub(super) const CREATE_PAYLOAD_BYTES: usize = get_create_layer_bytes(MAX_HOP_COUNT);
@@ -47,7 +47,7 @@ pub(super) const fn get_data_layer_bytes(hop_index: usize) -> usize {
 /// Tells the client which length a hop saw declared, so a relay that marks a reply with a wrong one
 /// breaks the circuit.
 pub(super) fn get_reply_status(cell_count: usize) -> u8 {
-    (cell_count as u8) << 4
+    0x10 + cell_count as u8
 }
 
 /// Names a circuit on one link. The side that is nearer to the client draws it at random.
@@ -121,7 +121,7 @@ impl CellKind {
             1 => Some(Self::Create),
             2 => Some(Self::Forward),
             0x11 => Some(Self::LastBackward),
-            0x12..=0x1f => Some(Self::Backward(usize::from(byte - 0x10))),
+            0x12..=0x20 => Some(Self::Backward(usize::from(byte - 0x10))),
             _ => None,
         }
     }

@@ -1,4 +1,4 @@
-//! The cells that wait for one ring link: shortest message first, then oldest circuit first.
+//! The cells that wait for one padded link: shortest message first, then oldest circuit first.
 //!
 //! Small operations then never wait behind large ones. Messages of one length are sent one after
 //! another, which completes all but the last sooner than taking turns would. A flood of short
@@ -70,19 +70,20 @@ impl CellQueue {
         }
     }
 
-    /// Removes the cells of one frame: those of short messages, and the others. The latter leave
+    /// Removes up to `max_count` cells: those of short messages, and the others. The latter leave
     /// `repeat_count` dummies, unless the queue is long. The circuits are shuffled, so the batch does
     /// not reveal their order of arrival.
     pub fn pop_batch(
         &mut self,
         link_rate: LinkRate,
+        max_count: usize,
         repeat_count: usize,
         rng: &mut impl CryptoRng,
     ) -> [Vec<Cell>; 2] {
         let has_backlog =
             link_rate.compute_transmission_time(self.cells.len()) > MAX_DELAY_WITH_REPEATS;
         let mut circuits = BTreeMap::<_, Vec<Cell>>::new();
-        for free_count in (1..=usize::from(link_rate.cells_per_frame)).rev() {
+        for free_count in (1..=max_count).rev() {
             let Some(key @ (message_cell_count, circuit, _)) = self.select_cell(link_rate) else {
                 break;
             };
@@ -150,7 +151,7 @@ mod tests {
             let mut queue = CellQueue::default();
             (0..queued_count)
                 .for_each(|_| push_cell(&mut queue, message_cell_count, CellKind::Forward));
-            let batch = queue.pop_batch(link_rate, 1, &mut ChaCha8Rng::seed_from_u64(1));
+            let batch = queue.pop_batch(link_rate, 2, 1, &mut ChaCha8Rng::seed_from_u64(1));
             assert_eq!(batch.map(|cells| cells.len()), expected);
         }
     }
@@ -167,7 +168,8 @@ mod tests {
                 assert!(queue.has_capacity(15, true, link_rate));
                 (0..15).for_each(|_| push_cell(&mut queue, 15, CellKind::Forward));
             }
-            let [_, long_cells] = queue.pop_batch(link_rate, 0, &mut ChaCha8Rng::seed_from_u64(1));
+            let [_, long_cells] =
+                queue.pop_batch(link_rate, 1, 0, &mut ChaCha8Rng::seed_from_u64(1));
             long_cell_times.extend(long_cells.iter().map(|_| time));
         }
         assert_eq!(long_cell_times, (62..92).step_by(2).collect::<Vec<_>>());

@@ -38,23 +38,29 @@ impl PaddedLink {
     }
 }
 
+/// A late frame also has the cells of this many missed ticks at most. That holds the rate through a
+/// scheduler's delays, while an overloaded peer still has time for its input.
+const MAX_MADE_UP_TICKS: u64 = 2;
+
 /// Expires at each multiple of a period since the clock's origin, so timers whose periods divide
-/// each other share their wake-ups. A late poll does not shift the phase, and skips missed ticks.
+/// each other share their wake-ups. A late poll does not shift the phase.
 #[derive(Clone, Copy, Default)]
 pub(super) struct TickTimer {
-    pub next_tick_at: MonotonicTime,
+    /// `None` until the first poll.
+    pub next_tick_at: Option<MonotonicTime>,
 }
 
 impl TickTimer {
-    /// Returns whether a tick of `rate` is due at `now`, and consumes it.
-    pub fn poll_tick(&mut self, rate: LinkRate, now: MonotonicTime) -> bool {
-        let is_due = now >= self.next_tick_at;
-        if is_due {
-            let tick_ms = u64::from(rate.tick_ms);
-            let tick_index = now.0.as_millis() as u64 / tick_ms;
-            self.next_tick_at = MonotonicTime(Duration::from_millis((tick_index + 1) * tick_ms));
+    /// Consumes the ticks of `rate` that are due at `now`, and returns how many of them count.
+    pub fn poll_ticks(&mut self, rate: LinkRate, now: MonotonicTime) -> usize {
+        let (tick_ms, due_at) = (u64::from(rate.tick_ms), self.next_tick_at.unwrap_or(now));
+        if now < due_at {
+            return 0;
         }
-        is_due
+        let tick_index = now.0.as_millis() as u64 / tick_ms;
+        self.next_tick_at = Some(MonotonicTime(Duration::from_millis((tick_index + 1) * tick_ms)));
+        let missed_count = now.duration_since(due_at).as_millis() as u64 / tick_ms;
+        1 + missed_count.min(MAX_MADE_UP_TICKS) as usize
     }
 }
 
@@ -63,12 +69,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn late_poll_keeps_the_phase_and_skips_missed_ticks() {
-        let (mut timer, rate) =
-            (TickTimer::default(), LinkRate { tick_ms: 10, cells_per_frame: 1 });
+    fn late_poll_keeps_the_phase_and_makes_up_at_most_two_ticks() {
+        let mut timer = TickTimer::default();
+        let rate = LinkRate { tick_ms: 10, cells_per_frame: 1 };
         let poll_at =
-            |time_ms| timer.poll_tick(rate, MonotonicTime(Duration::from_millis(time_ms)));
-        let expected = [true, false, true, true, true, false, true];
-        assert_eq!([3, 9, 14, 20, 75, 79, 80].map(poll_at), expected);
+            |time_ms| timer.poll_ticks(rate, MonotonicTime(Duration::from_millis(time_ms)));
+        assert_eq!([3, 9, 14, 20, 41, 175, 179, 180].map(poll_at), [1, 0, 1, 1, 2, 3, 0, 1]);
     }
 }

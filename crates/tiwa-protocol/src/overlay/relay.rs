@@ -11,11 +11,12 @@ use tiwa_crypto::{
 use super::{
     access::{AccessEvent, AccessMessage},
     cell::{
-        Cell, CellBody, CellKind, CircuitId, DATA_PAYLOAD_BYTES, FailureReason, decode_frame,
-        encode_frame, extract_message,
+        CELL_BYTES, Cell, CellBody, CellKind, CircuitId, DATA_PAYLOAD_BYTES, FailureReason,
+        decode_frame, encode_frame, extract_message,
     },
     cell_queue::CellQueue,
     cover::build_cover_reply,
+    frame_sender::ReservedCells,
     hop::{Hop, Instruction, split_reply},
     link_monitor::{LinkMonitor, LinkReport},
     observer::{CircuitEvent, CircuitObserver},
@@ -67,7 +68,7 @@ pub struct Relay {
 pub struct RelayOutput {
     /// Its link.
     pub link_id: LinkId,
-    /// A frame without its trailer, or an encoded [`AccessMessage`].
+    /// The cells of a frame, dummies last, or an encoded [`AccessMessage`].
     pub bytes: Vec<u8>,
     /// The number of cells of short messages, with which a frame starts.
     pub short_cell_count: usize,
@@ -141,8 +142,11 @@ impl Relay {
         match self.links.get_mut(&link_id).map(|link| &mut link.output) {
             Some(LinkOutput::Padded { link: current, .. }) => *current = link,
             _ => {
-                let (timer, queue) = (self.level_timer, CellQueue::default());
-                self.add_link(link_id, LinkOutput::Padded { link, timer, queue });
+                let (timer, queue) = (TickTimer::default(), CellQueue::default());
+                self.add_link(
+                    link_id,
+                    LinkOutput::Padded { link, timer, queue, received_cell_count: 0 },
+                );
             }
         }
     }
@@ -150,10 +154,10 @@ impl Relay {
     /// Returns when [`Self::handle_tick`] is next due.
     pub fn get_next_tick_time(&self) -> MonotonicTime {
         let times = self.links.values().filter_map(|link| match link.output {
-            LinkOutput::Padded { timer, .. } => Some(timer.next_tick_at),
+            LinkOutput::Padded { timer, .. } => timer.next_tick_at,
             LinkOutput::Guard { .. } => None,
         });
-        times.fold(self.level_timer.next_tick_at, MonotonicTime::min)
+        times.fold(self.level_timer.next_tick_at.unwrap_or_default(), MonotonicTime::min)
     }
 
     /// Starts accepting circuits on an authenticated link to a guard.
@@ -177,7 +181,7 @@ impl Relay {
         }
     }
 
-    /// Handles a frame from a padded link, or an encoded [`AccessMessage`] from a guard.
+    /// Handles cells from a padded link, or an encoded [`AccessMessage`] from a guard.
     pub fn handle_message(
         &mut self,
         link_id: LinkId,
@@ -185,9 +189,15 @@ impl Relay {
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) {
-        match self.links.get(&link_id).map(|link| &link.output) {
-            Some(LinkOutput::Padded { link, .. }) => {
-                self.monitor.count_received_frame(link_id, link.receive_rate);
+        match self.links.get_mut(&link_id).map(|link| &mut link.output) {
+            Some(LinkOutput::Padded { link, received_cell_count, .. }) => {
+                *received_cell_count += message.len() / CELL_BYTES;
+                while let Some(remainder) =
+                    received_cell_count.checked_sub(link.receive_rate.cells_per_frame.max(1).into())
+                {
+                    *received_cell_count = remainder;
+                    self.monitor.count_received_frame(link_id, link.receive_rate);
+                }
                 for cell in decode_frame(message) {
                     self.handle_cell(link_id, cell, now, rng);
                 }
@@ -231,13 +241,11 @@ impl Relay {
 
     /// Returns one frame for every padded link whose tick is due, and the due replies for guards.
     ///
-    /// `get_repeat_count` returns how many dummies a link needs for repeats, or `None` if it has not
-    /// yet sent its previous frame. It then skips the tick, so that its cells wait here, where short
-    /// messages go first, instead of behind a backlog of dummies.
+    /// `get_reserved_cells` returns how many dummies a link needs for cells that it has sent before.
     pub fn handle_tick(
         &mut self,
         now: MonotonicTime,
-        get_repeat_count: impl Fn(LinkId) -> Option<usize>,
+        get_reserved_cells: impl Fn(LinkId) -> ReservedCells,
         rng: &mut impl CryptoRng,
     ) -> Vec<RelayOutput> {
         while let Some((&handle, circuit)) = self.circuits.first_key_value()
@@ -248,21 +256,24 @@ impl Relay {
         let mut messages = Vec::new();
         for (&link_id, link) in &mut self.links {
             match &mut link.output {
-                LinkOutput::Padded { link, timer, queue } => {
-                    if !timer.poll_tick(link.send_rate, now) {
+                LinkOutput::Padded { link, timer, queue, .. } => {
+                    let tick_count = timer.poll_ticks(link.send_rate, now);
+                    if tick_count == 0 {
                         continue;
                     }
-                    let cells_per_frame = usize::from(link.send_rate.cells_per_frame);
-                    let mut cell_count = queue.cell_count().min(cells_per_frame);
-                    if let Some(repeat_count) = get_repeat_count(link_id) {
-                        let [short, long] = queue.pop_batch(link.send_rate, repeat_count, rng);
-                        let short_cell_count = short.len();
-                        cell_count = short_cell_count + long.len();
-                        crate::probe::record_frame(cell_count, cells_per_frame);
-                        let bytes = encode_frame(short.into_iter().chain(long), cells_per_frame);
-                        messages.push(RelayOutput { link_id, bytes, short_cell_count });
+                    let capacity = tick_count * usize::from(link.send_rate.cells_per_frame);
+                    let ReservedCells { required_count, repeat_count } =
+                        get_reserved_cells(link_id);
+                    let max_count = capacity.saturating_sub(required_count);
+                    let [short, long] =
+                        queue.pop_batch(link.send_rate, max_count, repeat_count, rng);
+                    let (short_cell_count, cell_count) = (short.len(), short.len() + long.len());
+                    crate::probe::record_frame(cell_count, capacity);
+                    let bytes = encode_frame(short.into_iter().chain(long), capacity);
+                    messages.push(RelayOutput { link_id, bytes, short_cell_count });
+                    for _ in 0..tick_count {
+                        self.monitor.count_sent_frame(link_id, link, cell_count / tick_count);
                     }
-                    self.monitor.count_sent_frame(link_id, link, cell_count);
                 }
                 LinkOutput::Guard { replies } => {
                     let mut due: Vec<_> = replies
@@ -280,7 +291,7 @@ impl Relay {
                 }
             }
         }
-        if self.level_timer.poll_tick(self.link_rate, now) {
+        for _ in 0..self.level_timer.poll_ticks(self.link_rate, now) {
             self.report = self.monitor.handle_tick(self.link_rate).or(self.report.take());
         }
         messages

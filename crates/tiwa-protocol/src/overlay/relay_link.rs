@@ -23,8 +23,16 @@ pub(super) struct Link {
 }
 
 pub(super) enum LinkOutput {
-    Padded { link: PaddedLink, timer: TickTimer, queue: CellQueue },
-    Guard { replies: Vec<HeldReply> },
+    Padded {
+        link: PaddedLink,
+        timer: TickTimer,
+        queue: CellQueue,
+        /// Those since the last whole frame.
+        received_cell_count: usize,
+    },
+    Guard {
+        replies: Vec<HeldReply>,
+    },
 }
 
 /// A complete reply that waits at the entry relay for its slot.

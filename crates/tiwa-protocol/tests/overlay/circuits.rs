@@ -18,7 +18,7 @@ const CREATE_CELL_KIND: u8 = 1;
 #[test]
 fn messages_of_every_boundary_length_round_trip() {
     let mut network = TestNetwork::new(16, 1);
-    for length in [0, 1, 927, 928, 1108, 1109, MAX_MESSAGE_BYTES] {
+    for length in [0, 1, 907, 908, 1088, 1089, MAX_MESSAGE_BYTES] {
         let message: Vec<u8> = (0..length).map(|index| index as u8).collect();
         let tokens = network.send_requests(&network.list_members(), &message);
         network.run_ticks(25, |_| {});
@@ -164,7 +164,7 @@ fn short_message_overtakes_a_backlog_of_long_ones() {
 #[test]
 fn wire_format_matches_snapshot() {
     let mut network = TestNetwork::new(16, 7);
-    network.send_requests(&network.list_members()[..1], &[1; 2000]);
+    network.send_requests(&network.list_members()[..1], &[1; 1900]);
     let mut cells = Vec::new();
     network.run_ticks(12, |frames| {
         let all_cells = frames.iter().flat_map(|frame| frame.bytes.chunks(CELL_BYTES));
@@ -174,7 +174,7 @@ fn wire_format_matches_snapshot() {
     let hash = hash_value("snapshot", &(cells, &network.client_messages));
     assert_eq!(
         format!("{hash:?}"),
-        "b078cf8f1f933da42363bb25f5c946fcad38a086d327b917cfb9e3f33e0dbeaf"
+        "4793b1361f56fc9ba0c8dd2c85014cc4004f0434082ac8b222b8a227022b92ac"
     );
 }
 

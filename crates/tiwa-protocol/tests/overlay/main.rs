@@ -3,6 +3,7 @@
 mod circuits;
 mod directory_updates;
 mod fairness;
+mod frame_codec;
 mod known_issues;
 mod network;
 mod padded_links;

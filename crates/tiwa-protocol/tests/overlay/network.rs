@@ -180,7 +180,7 @@ impl TestNetwork {
                     self.delivered_count += 1;
                 }
                 for RelayOutput { link_id, bytes, .. } in
-                    relay.handle_tick(self.now, |_| Some(0), &mut self.rng)
+                    relay.handle_tick(self.now, |_| Default::default(), &mut self.rng)
                 {
                     match self.links[link_id.0 as usize]
                         .into_iter()

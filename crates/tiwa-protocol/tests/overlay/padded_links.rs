@@ -25,7 +25,7 @@ fn each_link_sends_at_its_own_rate_with_one_wake_up_a_tick() {
     let (mut cell_counts, mut wake_up_count) = (BTreeMap::<_, usize>::new(), 0);
     while relay.get_next_tick_time() < MonotonicTime(Duration::from_secs(1)) {
         wake_up_count += 1;
-        for output in relay.handle_tick(relay.get_next_tick_time(), |_| Some(0), rng) {
+        for output in relay.handle_tick(relay.get_next_tick_time(), |_| Default::default(), rng) {
             *cell_counts.entry(output.link_id).or_default() += output.bytes.len() / CELL_BYTES;
         }
     }

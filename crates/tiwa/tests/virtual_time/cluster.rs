@@ -144,6 +144,7 @@ impl Cluster {
             write_network_file(&path.join("network.toml"), &network_file).unwrap();
             let host = EmbeddedHost {
                 dialer: Arc::new(self.network.create_dialer(address.ip())),
+                socket: Box::new(self.network.datagrams.bind_socket(address)),
                 incoming: self.network.bind_listener(address),
                 start_time_ms: (self.time_origin.0 + self.time_origin.1.elapsed()).as_millis()
                     as u64,

@@ -18,15 +18,20 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
+use crate::datagram_network::DatagramNetwork;
+
 /// Half of the reference network's round trip.
-const DEFAULT_DELAY: Duration = Duration::from_millis(40);
+pub const DEFAULT_DELAY: Duration = Duration::from_millis(40);
 const BUFFER_BYTES: usize = 1 << 20;
 
 type Listener = mpsc::UnboundedSender<(Box<dyn ByteStream>, SocketAddr)>;
 
 /// An address without a listener is silent, like a machine that is gone.
 #[derive(Clone, Debug, Default)]
-pub struct VirtualNetwork(Arc<Mutex<State>>);
+pub struct VirtualNetwork {
+    state: Arc<Mutex<State>>,
+    pub datagrams: DatagramNetwork,
+}
 
 #[derive(Debug, Default)]
 struct State {
@@ -47,7 +52,8 @@ pub struct VirtualDialer {
 
 impl VirtualNetwork {
     pub fn bind_listener(&self, address: SocketAddr) -> IncomingStreams {
-        let ((sender, receiver), mut state) = (mpsc::unbounded_channel(), self.0.lock().unwrap());
+        let ((sender, receiver), mut state) =
+            (mpsc::unbounded_channel(), self.state.lock().unwrap());
         state.listeners.insert(address, sender);
         state.isolated_hosts.remove(&address.ip());
         receiver
@@ -60,13 +66,14 @@ impl VirtualNetwork {
 
     /// Closes the listener and the streams of a host, which opens none until it listens again.
     pub fn isolate_host(&self, address: SocketAddr) {
-        self.0.lock().unwrap().listeners.remove(&address);
+        self.state.lock().unwrap().listeners.remove(&address);
         self.block_outgoing_streams(address);
     }
 
-    /// Like [`Self::isolate_host`], but the host still accepts new streams.
+    /// Like [`Self::isolate_host`], but the host still accepts new streams. It gets no datagram.
     pub fn block_outgoing_streams(&self, address: SocketAddr) {
-        let mut state = self.0.lock().unwrap();
+        let mut state = self.state.lock().unwrap();
+        self.datagrams.disconnect_socket(address);
         state.isolated_hosts.insert(address.ip());
         let streams = state.streams.extract_if(.., |(hosts, _)| hosts.contains(&address.ip()));
         streams.for_each(|(_, task)| task.abort());
@@ -90,7 +97,7 @@ impl Dialer for VirtualDialer {
 
 impl VirtualDialer {
     fn try_open_stream(&self, address: SocketAddr) -> Option<Box<dyn ByteStream>> {
-        let mut state = self.network.0.lock().unwrap();
+        let mut state = self.network.state.lock().unwrap();
         let is_isolated = state.isolated_hosts.contains(&self.source_ip);
         let listener = state.listeners.get(&address).filter(|_| !is_isolated)?;
         let [(client, client_side), (server, server_side)] = [(); 2].map(|()| duplex(BUFFER_BYTES));

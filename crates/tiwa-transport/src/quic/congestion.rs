@@ -1,8 +1,11 @@
-//! Congestion control for QUIC links: additive increase and multiplicative decrease, in which a loss
+//! Congestion control for entry links: additive increase and multiplicative decrease, in which a loss
 //! counts only if losses are frequent.
 //!
 //! quinn's CUBIC treats random loss as congestion. Its BBR never leaves start-up on a link that
 //! sends less than the path could carry, so its window grows without limit.
+//!
+//! The window is only reported as a metric, and limits the unacknowledged bytes of a link's streams.
+//! quinn itself gets an unlimited one, so that it neither paces a link by timers nor delays a frame.
 
 use std::{
     any::Any,
@@ -10,13 +13,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use quinn::congestion::{Controller, ControllerFactory};
-use quinn_proto::RttEstimator;
+use quinn_proto::{
+    RttEstimator,
+    congestion::{Controller, ControllerFactory, ControllerMetrics},
+};
 
 /// Also the initial window. The link rate and the guard's window bound what a link offers.
 const MAX_WINDOW_BYTES: u64 = 1 << 20;
+/// quinn paces no window above `u32::MAX`.
+const UNLIMITED_WINDOW_BYTES: u64 = 1 << 33;
 const PACKET_BYTES: u64 = 1452;
-/// In packets of the path's MTU. quinn sends nothing unless the window exceeds one such packet.
+/// In packets of the path's MTU.
 const MIN_WINDOW_PACKETS: u64 = 4;
 const DECREASE_PERCENT: u64 = 70;
 /// A round trip that is this much above the minimum shows a queue, which slows the growth. It does not
@@ -112,7 +119,13 @@ impl Controller for LossTolerantController {
     }
 
     fn window(&self) -> u64 {
-        self.window_bytes
+        UNLIMITED_WINDOW_BYTES
+    }
+
+    fn metrics(&self) -> ControllerMetrics {
+        let mut metrics = ControllerMetrics::default();
+        metrics.congestion_window = self.window_bytes;
+        metrics
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
@@ -120,7 +133,7 @@ impl Controller for LossTolerantController {
     }
 
     fn initial_window(&self) -> u64 {
-        MAX_WINDOW_BYTES
+        UNLIMITED_WINDOW_BYTES
     }
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {
@@ -177,7 +190,11 @@ mod tests {
             }
             let expected =
                 if is_congested { 0..=25_000 } else { MAX_WINDOW_BYTES..=MAX_WINDOW_BYTES };
-            assert!(expected.contains(&controller.window()), "{}", controller.window());
+            assert!(
+                expected.contains(&controller.metrics().congestion_window),
+                "{}",
+                controller.metrics().congestion_window
+            );
         }
     }
 
@@ -186,12 +203,12 @@ mod tests {
         let start = Instant::now();
         let mut controller = Arc::new(LossTolerantController::new()).build(start, 8952);
         controller.on_congestion_event(start, start, true, 1);
-        assert_eq!(controller.window(), 4 * 8952);
+        assert_eq!(controller.metrics().congestion_window, 4 * 8952);
         controller.on_mtu_update(1200);
         let later = start + Duration::from_secs(1);
         controller.on_congestion_event(later, later, true, 1);
-        assert_eq!(controller.window(), 4 * PACKET_BYTES);
+        assert_eq!(controller.metrics().congestion_window, 4 * PACKET_BYTES);
         controller.on_mtu_update(8952);
-        assert_eq!(controller.window(), 4 * 8952);
+        assert_eq!(controller.metrics().congestion_window, 4 * 8952);
     }
 }

@@ -1,0 +1,187 @@
+//! Numbers the cells of a padded link, and keeps each until a packet with it is acknowledged.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use super::{
+    cell::{CELL_BYTES, CircuitId, get_circuit_id},
+    frame_codec::FrameError,
+    packet::{
+        ACK_WINDOW_PACKETS, Acknowledgement, MAX_CELLS_IN_FLIGHT, PacketPosition, expand_number,
+    },
+};
+use crate::time::MonotonicTime;
+
+/// After this many frames a repeat would arrive no sooner than the retransmission of a lost cell.
+const MAX_REPEAT_AGE: u64 = 8;
+/// A packet on which no acknowledgement has reported counts as lost after this long.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The cells of a link's next frame that earlier cells need.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReservedCells {
+    /// No new cell may take these.
+    pub required_count: usize,
+    /// Only short messages, or a backlog, may take these. They repeat cells of short messages.
+    pub repeat_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct FrameSender {
+    frame_count: u64,
+    packet_count: u64,
+    /// The index of the first of `cells`.
+    first_index: u64,
+    /// `None` once acknowledged.
+    cells: VecDeque<Option<SentCell>>,
+    /// The packets with a cell that are neither acknowledged nor lost, by number.
+    transmissions: BTreeMap<u64, Transmission>,
+    lost_indexes: BTreeSet<u64>,
+    /// The frame and the index of each cell that was sent once: of short messages, and of others.
+    repeats: [VecDeque<(u64, u64)>; 2],
+    /// The index of the last cell of each recent circuit.
+    last_indexes: BTreeMap<CircuitId, u64>,
+}
+
+struct SentCell {
+    bytes: Box<[u8]>,
+    previous_distance: u16,
+    last_packet_number: u64,
+}
+
+struct Transmission {
+    cell_index: u64,
+    /// The number of the next frame's first packet.
+    frame_end: u64,
+    sent_at: MonotonicTime,
+}
+
+impl FrameSender {
+    pub fn get_reserved_cells(&self) -> ReservedCells {
+        // The margin exceeds the longest frame.
+        let is_window_full = self.cells.len() >= MAX_CELLS_IN_FLIGHT - 256;
+        ReservedCells {
+            required_count: if is_window_full { usize::MAX } else { self.lost_indexes.len() },
+            repeat_count: self.repeats[0].len(),
+        }
+    }
+
+    /// Calls `send_packet` once for each cell of `frame`.
+    pub fn send_frame(
+        &mut self,
+        frame: &[u8],
+        short_cell_count: usize,
+        now: MonotonicTime,
+        mut send_packet: impl FnMut(PacketPosition, &[u8]),
+    ) {
+        let frame_end = self.packet_count + (frame.len() / CELL_BYTES) as u64;
+        for (offset, bytes) in frame.chunks_exact(CELL_BYTES).enumerate() {
+            let cell_index = match get_circuit_id(bytes) {
+                Some(circuit_id) => {
+                    Some(self.add_cell(circuit_id, bytes, offset < short_cell_count))
+                }
+                None => self.lost_indexes.pop_first().or_else(|| self.pop_repeat()),
+            };
+            let packet_number = self.packet_count;
+            self.packet_count += 1;
+            let mut position = PacketPosition {
+                packet_number: packet_number as u16,
+                cell_index: 0,
+                previous_distance: 0,
+            };
+            if let Some(cell_index) = cell_index
+                && let Some(cell) = &mut self.cells[(cell_index - self.first_index) as usize]
+            {
+                cell.last_packet_number = packet_number;
+                (position.cell_index, position.previous_distance) =
+                    (cell_index as u16, cell.previous_distance);
+                send_packet(position, &cell.bytes);
+                let transmission = Transmission { cell_index, frame_end, sent_at: now };
+                self.transmissions.insert(packet_number, transmission);
+            } else {
+                send_packet(position, bytes);
+            }
+        }
+        self.frame_count += 1;
+        for repeats in &mut self.repeats {
+            let is_expired = |&mut (frame, _): &mut _| frame + MAX_REPEAT_AGE < self.frame_count;
+            while repeats.pop_front_if(is_expired).is_some() {}
+        }
+        while let Some(entry) = self.transmissions.first_entry()
+            && entry.get().sent_at + RETRANSMISSION_TIMEOUT <= now
+        {
+            let (packet_number, transmission) = entry.remove_entry();
+            self.record_outcome(packet_number, transmission.cell_index, false);
+        }
+    }
+
+    /// A packet is lost if it is missing although one of a later frame has arrived.
+    pub fn handle_acknowledgement(
+        &mut self,
+        Acknowledgement { end_number, window_index, bitmap }: Acknowledgement,
+    ) -> Result<(), FrameError> {
+        let end_number = expand_number(end_number, self.packet_count)
+            .filter(|&number| number <= self.packet_count)
+            .ok_or(FrameError::Malformed)?;
+        let window_end = end_number.saturating_sub(u64::from(window_index) * ACK_WINDOW_PACKETS);
+        let mut next_number = window_end.saturating_sub(ACK_WINDOW_PACKETS);
+        while let Some((&number, &Transmission { cell_index, frame_end, .. })) =
+            self.transmissions.range(next_number..window_end).next()
+        {
+            next_number = number + 1;
+            let has_arrived = bitmap >> (window_end - 1 - number) & 1 == 1;
+            if has_arrived || end_number > frame_end {
+                self.transmissions.remove(&number);
+                self.record_outcome(number, cell_index, has_arrived);
+            }
+        }
+        Ok(())
+    }
+
+    fn record_outcome(&mut self, packet_number: u64, cell_index: u64, has_arrived: bool) {
+        let Some(offset) = cell_index.checked_sub(self.first_index) else { return };
+        let cell = &mut self.cells[offset as usize];
+        if has_arrived {
+            *cell = None;
+            self.lost_indexes.remove(&cell_index);
+            while self.cells.pop_front_if(|cell| cell.is_none()).is_some() {
+                self.first_index += 1;
+            }
+        } else if cell.as_ref().is_some_and(|cell| cell.last_packet_number == packet_number) {
+            self.lost_indexes.insert(cell_index);
+        }
+    }
+
+    /// Returns the cell's index.
+    fn add_cell(&mut self, circuit_id: CircuitId, bytes: &[u8], is_short: bool) -> u64 {
+        let cell_index = self.first_index + self.cells.len() as u64;
+        if cell_index.is_multiple_of(1024) {
+            self.last_indexes.retain(|_, index| *index >= self.first_index);
+        }
+        // The other side has passed on every cell before the first that is unacknowledged.
+        let previous_index = (self.last_indexes.insert(circuit_id, cell_index))
+            .filter(|&index| index >= self.first_index);
+        let previous_distance = previous_index.map_or(0, |index| (cell_index - index) as u16);
+        let cell = SentCell { bytes: bytes.into(), previous_distance, last_packet_number: 0 };
+        self.cells.push_back(Some(cell));
+        self.repeats[usize::from(!is_short)].push_back((self.frame_count, cell_index));
+        cell_index
+    }
+
+    /// A repeat in the original's frame would be lost with it.
+    fn pop_repeat(&mut self) -> Option<u64> {
+        for repeats in &mut self.repeats {
+            while let Some((_, index)) =
+                repeats.pop_front_if(|(frame, _)| *frame < self.frame_count)
+            {
+                let offset = index.checked_sub(self.first_index);
+                if offset.is_some_and(|offset| self.cells[offset as usize].is_some()) {
+                    return Some(index);
+                }
+            }
+        }
+        None
+    }
+}

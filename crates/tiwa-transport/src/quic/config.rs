@@ -1,0 +1,111 @@
+//! The QUIC parameters of padded links and of entry links.
+
+use std::{sync::Arc, time::Duration};
+
+use quinn_proto::{
+    AckFrequencyConfig, ClientConfig, ConnectionId, EndpointConfig, MtuDiscoveryConfig,
+    RandomConnectionIdGenerator, ServerConfig, TransportConfig, VarInt,
+    crypto::rustls::{QuicClientConfig, QuicServerConfig},
+};
+
+use super::congestion::LossTolerantController;
+use crate::datagram_socket::SOCKET_BUFFER_BYTES;
+
+/// A link closes when no authentic packet arrives for this long.
+pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
+/// The window until the connection becomes a link, which bounds what a stranger can make a peer hold.
+const HANDSHAKE_WINDOW_BYTES: u32 = 16 << 10;
+/// The UDP payload of a 1,280-byte IPv6 packet. Padded links send nothing longer.
+const PADDED_DATAGRAM_BYTES: u16 = 1232;
+/// Entry links probe for up to this length, because jumbo frames save CPU time.
+const MAX_DATAGRAM_BYTES: u16 = 8952;
+/// Leaves room for a cell in [`PADDED_DATAGRAM_BYTES`].
+const CONNECTION_ID_BYTES: usize = 4;
+/// Above the longest frame, with the ticks that it makes up.
+const DATAGRAM_BUFFER_BYTES: usize = 256 << 10;
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// Messages that one entry link may have in flight.
+const MAX_STREAM_COUNT: u32 = 256;
+/// Above the packets of one message.
+const MAX_UNACKNOWLEDGED_PACKETS: u32 = 20;
+/// Frames acknowledge their own packets, so QUIC's acknowledgements only free its state. It lowers
+/// this to the round trip.
+const MAX_PADDED_ACK_DELAY: Duration = Duration::from_millis(200);
+
+pub fn build_endpoint_config() -> EndpointConfig {
+    let mut config = EndpointConfig::default();
+    config
+        .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)))
+        .max_udp_payload_size(MAX_DATAGRAM_BYTES)
+        .expect("QUIC allows this length");
+    config
+}
+
+/// Returns the configurations of an entry link and of a padded link.
+pub fn build_server_configs(tls: Arc<rustls::ServerConfig>) -> [Arc<ServerConfig>; 2] {
+    let tls = QuicServerConfig::try_from(tls).expect("the provider has QUIC's initial cipher");
+    let mut config = ServerConfig::with_crypto(Arc::new(tls));
+    // Migration keeps the link of a peer whose NAT assigns it another port or address.
+    config.migration(true).incoming_buffer_size_total(SOCKET_BUFFER_BYTES as u64);
+    [false, true].map(|is_padded| {
+        config.transport_config(build_transport_config(is_padded));
+        Arc::new(config.clone())
+    })
+}
+
+pub fn build_client_config(tls: Arc<rustls::ClientConfig>, is_padded: bool) -> ClientConfig {
+    let tls = QuicClientConfig::try_from(tls).expect("the provider has QUIC's initial cipher");
+    let mut config = ClientConfig::new(Arc::new(tls));
+    config.transport_config(build_transport_config(is_padded));
+    config.initial_dst_cid_provider(Arc::new(move || {
+        let mut bytes: [u8; 20] = rand::random();
+        bytes[0] = bytes[0] & !1 | u8::from(is_padded);
+        ConnectionId::new(&bytes)
+    }));
+    config
+}
+
+/// The accepting side needs its parameters before the hello, so the first connection ID names them.
+pub fn is_padded_attempt(first_connection_id: &ConnectionId) -> bool {
+    first_connection_id.first().is_some_and(|byte| byte & 1 == 1)
+}
+
+fn build_transport_config(is_padded: bool) -> Arc<TransportConfig> {
+    let (mut config, mut ack_frequency) =
+        (TransportConfig::default(), AckFrequencyConfig::default());
+    if is_padded {
+        ack_frequency
+            .ack_eliciting_threshold(u16::MAX.into())
+            .reordering_threshold(VarInt::from_u32(0))
+            .max_ack_delay(Some(MAX_PADDED_ACK_DELAY));
+        config
+            // The only stream carries the hello.
+            .max_concurrent_uni_streams(VarInt::from_u32(1))
+            .datagram_receive_buffer_size(Some(DATAGRAM_BUFFER_BYTES))
+            .datagram_send_buffer_size(DATAGRAM_BUFFER_BYTES)
+            .initial_mtu(PADDED_DATAGRAM_BYTES)
+            .min_mtu(PADDED_DATAGRAM_BYTES)
+            .mtu_discovery_config(None);
+    } else {
+        ack_frequency.ack_eliciting_threshold(MAX_UNACKNOWLEDGED_PACKETS.into());
+        let mut mtu_discovery = MtuDiscoveryConfig::default();
+        mtu_discovery.upper_bound(MAX_DATAGRAM_BYTES);
+        config
+            .max_concurrent_uni_streams(MAX_STREAM_COUNT.into())
+            .datagram_receive_buffer_size(None)
+            .keep_alive_interval(Some(HEARTBEAT_INTERVAL))
+            .mtu_discovery_config(Some(mtu_discovery));
+    }
+    config
+        .max_concurrent_bidi_streams(VarInt::from_u32(0))
+        .max_idle_timeout(SILENCE_TIMEOUT.try_into().ok())
+        .receive_window(HANDSHAKE_WINDOW_BYTES.into())
+        .send_fairness(false)
+        .allow_spin(false)
+        .initial_rtt(INITIAL_ROUND_TRIP)
+        .ack_frequency_config(Some(ack_frequency))
+        .congestion_controller_factory(Arc::new(LossTolerantController::new()));
+    Arc::new(config)
+}

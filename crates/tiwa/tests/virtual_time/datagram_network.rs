@@ -1,0 +1,145 @@
+//! In-memory datagrams between hosts, with a delay and optional faults.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::SocketAddr,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use tiwa_transport::{DatagramBatch, DatagramSocket};
+use tokio::time::Instant;
+
+use crate::network::DEFAULT_DELAY;
+
+/// A socket that is not read drops further batches.
+const MAX_QUEUED_BATCHES: usize = 4096;
+
+#[derive(Clone, Debug, Default)]
+pub struct DatagramNetwork(Arc<Mutex<State>>);
+
+#[derive(Debug, Default)]
+struct State {
+    /// By bound address.
+    hosts: BTreeMap<SocketAddr, Host>,
+    /// The time, length and flow of each batch, while it is `Some`.
+    trace: Option<Vec<SentBatch>>,
+}
+
+#[derive(Debug, Default)]
+struct Host {
+    path: PathConditions,
+    inbox: VecDeque<(Instant, SocketAddr, usize, Vec<u8>)>,
+}
+
+/// What happens to the datagrams from and to one host.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PathConditions {
+    /// Of the datagrams that it sends.
+    pub loss_probability: f64,
+    /// Longer UDP payloads are dropped without an ICMP message.
+    pub max_datagram_bytes: Option<usize>,
+    /// The port that a NAT gives to the flows that the host starts.
+    pub mapped_port: Option<u16>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct SentBatch {
+    pub source: SocketAddr,
+    pub destination: SocketAddr,
+    pub sent_at: Instant,
+    pub byte_count: usize,
+    pub datagram_bytes: usize,
+    /// Whether it starts with a long QUIC header.
+    pub is_handshake: bool,
+}
+
+pub struct VirtualSocket {
+    network: DatagramNetwork,
+    address: SocketAddr,
+    /// Whether the other side started the flow, which a port forwarding then carries unchanged.
+    forwarded_remotes: BTreeMap<SocketAddr, bool>,
+}
+
+impl DatagramNetwork {
+    pub fn bind_socket(&self, address: SocketAddr) -> VirtualSocket {
+        self.lock_state().hosts.insert(address, Host::default());
+        VirtualSocket { network: self.clone(), address, forwarded_remotes: BTreeMap::new() }
+    }
+
+    /// The socket sends and receives nothing until its address is bound again.
+    pub fn disconnect_socket(&self, address: SocketAddr) {
+        self.lock_state().hosts.remove(&address);
+    }
+
+    pub fn set_path(&self, address: SocketAddr, path: PathConditions) {
+        self.lock_state().hosts.get_mut(&address).expect("the address is bound").path = path;
+    }
+
+    /// Returns the batches that were sent since the previous call.
+    pub fn take_trace(&self) -> Vec<SentBatch> {
+        self.lock_state().trace.replace(Vec::new()).unwrap_or_default()
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap()
+    }
+}
+
+impl DatagramSocket for VirtualSocket {
+    fn send_batch(&mut self, batch: DatagramBatch) {
+        let DatagramBatch { remote_address: destination, bytes, datagram_bytes, .. } = batch;
+        let (State { hosts, trace }, now) = (&mut *self.network.lock_state(), Instant::now());
+        let Some(path) = hosts.get(&self.address).map(|host| host.path) else { return };
+        let mut source = self.address;
+        if let Some(trace) = trace {
+            let (byte_count, is_handshake) = (bytes.len(), bytes[0] & 0x80 != 0);
+            trace.push(SentBatch {
+                source,
+                destination,
+                sent_at: now,
+                byte_count,
+                datagram_bytes,
+                is_handshake,
+            });
+        }
+        if !*self.forwarded_remotes.entry(destination).or_insert(false) {
+            source.set_port(path.mapped_port.unwrap_or(source.port()));
+        }
+        let mut hosts = hosts.range_mut(
+            SocketAddr::new(destination.ip(), 0)..SocketAddr::new(destination.ip(), u16::MAX),
+        );
+        let Some((_, target)) = hosts.find(|(address, host)| {
+            **address == destination || host.path.mapped_port == Some(destination.port())
+        }) else {
+            return;
+        };
+        let limits = [path, target.path].map(|path| path.max_datagram_bytes.unwrap_or(usize::MAX));
+        let mut delivered = Vec::with_capacity(bytes.len());
+        for datagram in bytes.chunks(datagram_bytes) {
+            let is_lost = path.loss_probability > 0.0 && rand::random_bool(path.loss_probability);
+            if !is_lost && datagram.len() <= limits[0].min(limits[1]) {
+                delivered.extend_from_slice(datagram);
+            }
+        }
+        if target.inbox.len() < MAX_QUEUED_BATCHES {
+            target.inbox.push_back((now + DEFAULT_DELAY, source, datagram_bytes, delivered));
+        }
+    }
+
+    fn receive_batches(&mut self, handle_batch: &mut dyn FnMut(DatagramBatch)) -> bool {
+        let (mut state, now) = (self.network.lock_state(), Instant::now());
+        let Some(host) = state.hosts.get_mut(&self.address) else { return false };
+        while let Some((_, remote_address, datagram_bytes, bytes)) =
+            host.inbox.pop_front_if(|(arrives_at, ..)| *arrives_at <= now)
+        {
+            self.forwarded_remotes.entry(remote_address).or_insert(true);
+            handle_batch(DatagramBatch {
+                remote_address,
+                local_ip: None,
+                bytes: &bytes,
+                datagram_bytes,
+            });
+        }
+        false
+    }
+}

@@ -1,0 +1,133 @@
+//! What the link loop sends on paths that lose packets, rebind or have a small MTU.
+
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+
+use tiwa_protocol::{directory::Role, overlay::PACKET_BYTES};
+
+use crate::{
+    cluster::{Cluster, run_scenario, sleep_s},
+    datagram_network::{PathConditions, SentBatch},
+    owner::{read_text, save_text},
+};
+
+/// A multiple of every tick.
+const PERIOD_S: u64 = 20;
+/// The UDP payload of a 1,280-byte IPv6 packet.
+const MIN_PATH_DATAGRAM_BYTES: usize = 1232;
+
+/// For each direction between two storage peers, the packets of its frames at each offset in a period.
+type FrameTrace = BTreeMap<(SocketAddr, SocketAddr, Duration), usize>;
+
+fn list_storage_addresses(cluster: &Cluster) -> Vec<SocketAddr> {
+    let indexes = cluster.list_peers_with_role(Role::Storage).into_iter();
+    indexes.map(|index| cluster.peers[index].listing.address).collect()
+}
+
+fn set_all_paths(cluster: &Cluster, path: PathConditions) {
+    for peer in &cluster.peers {
+        cluster.network.datagrams.set_path(peer.listing.address, path);
+    }
+}
+
+/// Runs `task`, and returns the batches of the period that starts with it.
+async fn trace_period(cluster: &Cluster, task: impl Future<Output = ()>) -> Vec<SentBatch> {
+    cluster.network.datagrams.take_trace();
+    let trace = async {
+        sleep_s(PERIOD_S).await;
+        cluster.network.datagrams.take_trace()
+    };
+    tokio::join!(trace, task).0
+}
+
+fn count_handshake_batches(trace: &[SentBatch]) -> usize {
+    trace.iter().filter(|batch| batch.is_handshake).count()
+}
+
+fn list_frames(cluster: &Cluster, trace: &[SentBatch]) -> FrameTrace {
+    let (addresses, mut frames) = (list_storage_addresses(cluster), FrameTrace::new());
+    let is_frame = |batch: &&SentBatch| {
+        batch.datagram_bytes > PACKET_BYTES
+            && [batch.source, batch.destination].iter().all(|address| addresses.contains(address))
+    };
+    let start = trace.iter().find(is_frame).expect("peers send frames").sent_at;
+    for batch in trace.iter().filter(is_frame) {
+        *frames.entry((batch.source, batch.destination, batch.sent_at - start)).or_default() +=
+            batch.byte_count.div_ceil(batch.datagram_bytes);
+    }
+    frames
+}
+
+async fn save_and_read(cluster: &Cluster) {
+    let (text, (_, vault)) = ("0123456789".repeat(10_000), cluster.create_owner());
+    save_text(&vault, "notes", &text).await;
+    assert_eq!(read_text(&vault, "notes").await, text);
+}
+
+#[test]
+fn frames_have_the_same_times_and_lengths_under_load_and_5_percent_loss() {
+    run_scenario(13, 1, async |cluster| {
+        let idle_trace = trace_period(cluster, async {}).await;
+        set_all_paths(cluster, PathConditions { loss_probability: 0.05, ..Default::default() });
+        let lossy_trace = trace_period(cluster, save_and_read(cluster)).await;
+        assert_eq!(count_handshake_batches(&lossy_trace), 0);
+        let idle_frames = list_frames(cluster, &idle_trace);
+        assert!(idle_frames.len() > 1000);
+        assert!(idle_frames == list_frames(cluster, &lossy_trace));
+    });
+}
+
+#[test]
+fn links_open_and_carry_records_at_a_path_mtu_of_1280_without_icmp() {
+    run_scenario(13, 1, async |cluster| {
+        let indexes = cluster.list_running_peers();
+        cluster.kill_peers(&indexes).await;
+        cluster.start_peers(&indexes);
+        let max_datagram_bytes = Some(MIN_PATH_DATAGRAM_BYTES);
+        set_all_paths(cluster, PathConditions { max_datagram_bytes, ..Default::default() });
+        cluster.wait_until_settled().await;
+        let trace = trace_period(cluster, save_and_read(cluster)).await;
+        let addresses = list_storage_addresses(cluster);
+        for batch in trace.iter().filter(|batch| batch.datagram_bytes > MIN_PATH_DATAGRAM_BYTES) {
+            // Only entry links probe for a larger MTU.
+            assert!(!addresses.contains(&batch.source) || !addresses.contains(&batch.destination));
+        }
+    });
+}
+
+#[test]
+fn links_survive_a_rebinding_of_a_nat() {
+    run_scenario(13, 1, async |cluster| {
+        for mapped_port in [Some(40_000), Some(40_001)] {
+            let trace = trace_period(cluster, async {
+                set_all_paths(cluster, PathConditions { mapped_port, ..Default::default() });
+                save_and_read(cluster).await;
+            });
+            let trace = trace.await;
+            assert_eq!(count_handshake_batches(&trace), 0);
+            let last_batches = &trace[trace.len() - 500..];
+            assert!(last_batches.iter().any(|batch| Some(batch.destination.port()) == mapped_port));
+        }
+    });
+}
+
+#[test]
+fn lasting_heavy_loss_ends_a_link_and_a_short_one_does_not() {
+    run_scenario(13, 1, async |cluster| {
+        let address = *list_storage_addresses(cluster).last().unwrap();
+        let datagrams = &cluster.network.datagrams;
+        for (duration_s, is_ended) in [(12, false), (26, true)] {
+            datagrams.take_trace();
+            datagrams
+                .set_path(address, PathConditions { loss_probability: 0.4, ..Default::default() });
+            sleep_s(duration_s).await;
+            datagrams.set_path(address, PathConditions::default());
+            sleep_s(15).await;
+            let mut trace = datagrams.take_trace();
+            let addresses = list_storage_addresses(cluster);
+            trace
+                .retain(|it| addresses.contains(&it.source) && addresses.contains(&it.destination));
+            assert_eq!(count_handshake_batches(&trace) > 0, is_ended, "after {duration_s} s");
+        }
+        cluster.wait_until_settled().await;
+    });
+}
