@@ -25,4 +25,4 @@ fires nothing until their links return. Its grace period starts when they retrac
 
 **Still open,** as a regression from this fix. A model tester dropped the UDP packets of 6 of 16 storage peers for 16 s in every 120 s, and 5 of 6 releases were pending 639 s after their deadline.
 By reading, the limit counts each member's own time in its seat, and seats that alternate between two peers reach it late. Passing that time on to new members was not attempted.
-The fix stays, because a release that fires during a check-in is worse than a late one. `release_fires_within_10_minutes_although_3_members_lose_their_links_every_2_minutes` is expected to fail.
+The fix stays, because a release that fires during a check-in is worse than a late one. [One budget](one-grace-budget.md) later bounded the delay.

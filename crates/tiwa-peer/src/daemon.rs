@@ -14,7 +14,7 @@ use std::{
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tiwa_crypto::signature::SigningKey;
 use tiwa_protocol::{
-    directory::{BootstrapPeer, PeerId, PeerKeys},
+    directory::{BootstrapPeer, PeerKeys},
     overlay::CircuitObserver,
 };
 use tiwa_transport::{Clock, Connector};
@@ -67,8 +67,8 @@ pub(crate) struct PeerContext {
     pub accepts_clients: AtomicBool,
     /// Set to make the storage thread seal its configurations and return.
     pub is_shutting_down: AtomicBool,
-    /// Changes with each message or heartbeat on an entry link, to the guard that sent it.
-    pub guard_heartbeats: watch::Sender<PeerId>,
+    /// Set when a circuit ends at this peer, and cleared by the storage thread.
+    pub has_circuit_arrived: AtomicBool,
     pub circuit_observer: CircuitObserver,
 }
 
@@ -173,7 +173,7 @@ pub(crate) async fn run_tasks(
         directory_commands,
         accepts_clients: AtomicBool::new(false),
         is_shutting_down: AtomicBool::new(false),
-        guard_heartbeats: watch::Sender::new(PeerId(0)),
+        has_circuit_arrived: AtomicBool::new(false),
         circuit_observer,
     });
 

@@ -3,11 +3,16 @@
 //! At each tick it sends frames that it has already encrypted, so their time shows no real work.
 //! It processes input and prepares those frames shortly before, and stops in time for the tick.
 
-use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    net::IpAddr,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use bytes::BytesMut;
 use tiwa_protocol::{
-    link::{LinkId, LinkPurpose},
+    link::LinkId,
     overlay::{
         AssignedLink, CircuitHandle, FailureReason, FrameCodec, FrameError, PACKET_BYTES, Relay,
         RelayOutput, ReservedCells,
@@ -163,6 +168,9 @@ impl LinkLoop {
                 break false;
             }
         };
+        if self.relay.poll_circuit_arrival() {
+            self.context.has_circuit_arrived.store(true, Ordering::Relaxed);
+        }
         for (handle, request) in self.relay.poll_requests() {
             let is_queued = (self.member.issuer_queue.offer_request(handle, &request.message))
                 .unwrap_or_else(|| self.member.requests.try_send((handle, request)).is_ok());
@@ -308,7 +316,7 @@ impl LinkLoop {
             }
             let is_connected = !is_withdrawn && self.links.is_connected(&self.view.borrow());
             self.context.status.update_status(|status| status.is_connected = is_connected);
-            self.report_links(now);
+            self.report_links();
         }
         let has_open_link = self.links.iter_open_links().next().is_some();
         self.outage_reporter.check_links(&self.context, has_open_link, now);
@@ -326,16 +334,7 @@ impl LinkLoop {
         }
     }
 
-    fn report_links(&mut self, now: MonotonicTime) {
-        for (link_id, link) in self.links.iter_open_links() {
-            if link.purpose == LinkPurpose::Entry
-                && !link.is_outgoing
-                && (self.endpoint.get_last_received_time(link_id))
-                    .is_some_and(|time| now < time + MAINTENANCE_INTERVAL)
-            {
-                self.context.guard_heartbeats.send_replace(link.remote_id);
-            }
-        }
+    fn report_links(&mut self) {
         let received_times = self.links.iter_open_links().filter_map(|(link_id, link)| {
             Some((link.remote_id, self.endpoint.get_last_received_time(link_id)?))
         });

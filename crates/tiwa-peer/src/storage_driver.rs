@@ -10,13 +10,12 @@ use std::{
 use rand::rngs::ThreadRng;
 use tiwa_crypto::encoding::encode;
 use tiwa_protocol::{
-    directory::{Entry, EntryError, Membership, PeerId, Role},
+    directory::{Entry, EntryError, Membership, Role},
     handoff::{HostAction, ShardHost},
     link::DirectChannel,
     overlay::CircuitHandle,
     placement::ConfigurationId,
     register::{RecordStore, StoreError},
-    release::encode_guard_heartbeat,
     time::MonotonicTime,
 };
 use tiwa_storage::{Checkpointer, DiskStore};
@@ -86,7 +85,6 @@ struct StorageDriver {
     views: watch::Receiver<PeerView>,
     view: PeerView,
     timer: Interval,
-    guard_heartbeats: watch::Receiver<PeerId>,
     overdue_releases: OverdueReleaseMonitor,
     /// When the handoff inbox was last empty.
     inbox_empty_at: MonotonicTime,
@@ -161,7 +159,6 @@ impl StorageDriver {
             views: context.view.clone(),
             view,
             timer,
-            guard_heartbeats: context.guard_heartbeats.subscribe(),
             overdue_releases: OverdueReleaseMonitor::default(),
             inbox_empty_at: context.clock.now(),
             sync_duration: Duration::ZERO,
@@ -252,9 +249,8 @@ impl StorageDriver {
         let clock = self.context.clock;
         self.update_capacity().await;
         let Self { host, store, rng, view, .. } = self;
-        if self.guard_heartbeats.has_changed().unwrap_or(false) {
-            let guard_id = *self.guard_heartbeats.borrow_and_update();
-            host.handle_peer_message(store, guard_id, &encode_guard_heartbeat(), clock.now(), rng);
+        if self.context.has_circuit_arrived.swap(false, Ordering::Relaxed) {
+            host.handle_circuit_arrival(clock.now());
         }
         host.handle_timeout(store, clock.now(), rng);
         self.overdue_releases.handle_tick(store, &view.directory, clock.now());

@@ -26,6 +26,12 @@ impl ShardHost {
         self.releases.handle_feed_request(directory, request, may_wait, now)
     }
 
+    /// Records that a circuit has ended at this peer, which shows that owners can reach it. The driver
+    /// calls this before each tick that follows one, for cover circuits too.
+    pub fn handle_circuit_arrival(&mut self, now: MonotonicTime) {
+        self.releases.guard_heartbeats.record_heartbeat(now);
+    }
+
     pub(super) fn handle_release_batch(
         &mut self,
         store: &mut dyn RecordStore,

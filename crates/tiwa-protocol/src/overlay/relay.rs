@@ -60,6 +60,7 @@ pub struct Relay {
     circuits: BTreeMap<CircuitHandle, Circuit>,
     next_handle: CircuitHandle,
     requests: Vec<(CircuitHandle, IncomingRequest)>,
+    has_circuit_arrived: bool,
     reply_schedule: ReplySchedule,
     observer: CircuitObserver,
 }
@@ -106,6 +107,7 @@ impl Relay {
             circuits: BTreeMap::new(),
             next_handle: CircuitHandle(0),
             requests: Vec::new(),
+            has_circuit_arrived: false,
             reply_schedule: ReplySchedule::default(),
             observer: |_, _| {},
         }
@@ -213,6 +215,11 @@ impl Relay {
             }
             None => {}
         }
+    }
+
+    /// Returns whether a request, cover included, has ended at this peer since the last call.
+    pub fn poll_circuit_arrival(&mut self) -> bool {
+        std::mem::take(&mut self.has_circuit_arrived)
     }
 
     /// Returns the complete requests for this peer's seats.
@@ -448,6 +455,7 @@ impl Relay {
                 binding: circuit.hop.binding().clone(),
             };
             circuit.next = NextHop::None;
+            self.has_circuit_arrived = true;
             match build_cover_reply(&request.message) {
                 Some(reply) => self.send_reply(handle, &reply),
                 None => self.requests.push((handle, request)),

@@ -31,6 +31,8 @@ const HISTORY_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Reachability {
     Reachable,
+    /// A quorum needs members that have stated a link outage, which may have ended since.
+    Degraded,
     /// It lists no live guard or under 7 live members, or its guards send no heartbeats.
     Unreachable,
     /// It is stalled, or this member is cut off from it.
@@ -125,15 +127,17 @@ impl OutageTracker {
             reachability == Reachability::Unreachable || interval > MAX_OBSERVATION_INTERVAL;
         let is_unknown = reachability == Reachability::Unknown;
         let has_recovered = self.possible_downtime.is_outage() && !is_unknown;
-        let was_interrupted =
-            std::mem::replace(&mut self.is_interrupted, reachability != Reachability::Reachable);
+        let is_served = matches!(reachability, Reachability::Reachable | Reachability::Degraded);
+        let was_interrupted = std::mem::replace(&mut self.is_interrupted, !is_served);
         self.confirmed_downtime.add_interval(interval, is_down);
         self.possible_downtime.add_interval(interval, is_down || is_unknown);
         if self.is_interrupted && !was_interrupted {
             self.possible_downtime.add_interval(DETECTION_DELAY, true);
         }
-        if reachability == Reachability::Reachable || (is_unknown && time_ms < self.grace_end_ms) {
-            self.service_history.add_service(interval.min(OUTAGE_THRESHOLD), time_ms);
+        if is_served || (is_unknown && time_ms < self.grace_end_ms) {
+            // Members that are still cut off must not take this member's guess for service.
+            let is_certain = reachability == Reachability::Reachable;
+            self.service_history.add_service(interval.min(OUTAGE_THRESHOLD), time_ms, is_certain);
         }
         let end_ms = time_ms.saturating_add(GRACE_PERIOD_MS);
         if has_recovered || self.confirmed_downtime.is_outage() {
@@ -149,7 +153,7 @@ impl OutageTracker {
 
     /// Records that no guard's heartbeat has arrived for `silence`.
     pub fn observe_guard_silence(&mut self, silence: Duration, time_ms: u64) {
-        // After that the reachability decides, since owners may reach this member through other relays.
+        // After that the reachability decides, since owners may reach the other members.
         let is_recent = silence < OUTAGE_THRESHOLD + 2 * DETECTION_DELAY;
         self.guard_heartbeat_ms =
             is_recent.then(|| time_ms.saturating_sub(silence.as_millis() as u64));

@@ -1,6 +1,10 @@
-//! Passes a running grace period to the restarted and new members of a configuration.
+//! Passes a running grace period, and the budget that is already used, to the members of a
+//! configuration that are new, have restarted or were paused.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tiwa_crypto::vss::{MemberIndex, SHARE_COUNT};
 
@@ -8,12 +12,16 @@ use super::{
     ReleaseMessage,
     context::{Context, Position},
     grace::OutageTracker,
+    service_history::BUDGET_SAMPLE_COUNT,
 };
 use crate::{placement::QUORUM, time::MonotonicTime};
 
 /// A seat repeats its report, since a member drops those that arrive before it serves.
 const REPORT_COUNT: u32 = 5;
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// A member believes what this many others report. They could block every check-in, or withhold the
+/// quorum, so liars gain nothing.
+const WITNESS_COUNT: usize = SHARE_COUNT - QUORUM + 1;
 
 #[derive(Default)]
 pub(super) struct GraceExchange {
@@ -21,6 +29,9 @@ pub(super) struct GraceExchange {
     next_report_at: MonotonicTime,
     /// The latest report of each other member.
     reported_ends_ms: BTreeMap<MemberIndex, u64>,
+    next_service_report_at: MonotonicTime,
+    /// The latest service samples of each other member.
+    reported_samples: BTreeMap<MemberIndex, BTreeSet<u64>>,
 }
 
 impl GraceExchange {
@@ -40,13 +51,37 @@ impl GraceExchange {
         position.broadcast_message(context.outbox, ReleaseMessage::GraceEnd(end_ms));
     }
 
-    /// Returns the latest end that 3 members have reported. They can withhold the quorum until then
-    /// anyway, so liars gain nothing.
+    /// Returns the latest end that 3 members have reported.
     pub fn add_report(&mut self, from: MemberIndex, end_ms: u64) -> Option<u64> {
         self.reported_ends_ms.insert(from, end_ms);
         let mut ends_ms = Vec::from_iter(self.reported_ends_ms.values().copied());
         ends_ms.sort_unstable();
-        ends_ms.into_iter().nth_back(SHARE_COUNT - QUORUM)
+        ends_ms.into_iter().nth_back(WITNESS_COUNT - 1)
+    }
+
+    /// Reports when the shard has served. The seat calls this while it has an overdue release.
+    pub fn report_service(
+        &mut self,
+        context: &mut Context,
+        position: &Position,
+        outages: &OutageTracker,
+    ) {
+        if context.now >= self.next_service_report_at {
+            self.next_service_report_at = context.now + REPORT_INTERVAL;
+            let samples = outages.service_history.list_certain_samples();
+            position.broadcast_message(context.outbox, ReleaseMessage::Service(samples));
+        }
+    }
+
+    /// Returns those of `times_ms` that 3 members have reported.
+    pub fn add_service_report(&mut self, from: MemberIndex, times_ms: Vec<u64>) -> BTreeSet<u64> {
+        let mut times_ms = BTreeSet::from_iter(times_ms.into_iter().take(BUDGET_SAMPLE_COUNT));
+        self.reported_samples.insert(from, times_ms.clone());
+        times_ms.retain(|time_ms| {
+            let reports = self.reported_samples.values();
+            reports.filter(|samples| samples.contains(time_ms)).count() >= WITNESS_COUNT
+        });
+        times_ms
     }
 }
 
@@ -61,5 +96,15 @@ mod tests {
         let ends_ms =
             reports.map(|(index, end_ms)| exchange.add_report(MemberIndex::ALL[index], end_ms));
         assert_eq!(ends_ms, [None, None, None, Some(7), Some(7)]);
+    }
+
+    #[test]
+    fn two_members_can_neither_use_up_the_budget_nor_hide_service() {
+        let mut exchange = GraceExchange::default();
+        let reports = [(0, vec![1, 1, 2]), (0, vec![1, 2]), (1, vec![1, 2]), (2, vec![2, 3])];
+        let samples = reports.map(|(index, times_ms)| {
+            Vec::from_iter(exchange.add_service_report(MemberIndex::ALL[index], times_ms))
+        });
+        assert_eq!(samples, [vec![], vec![], vec![], vec![2]]);
     }
 }

@@ -2,8 +2,6 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tiwa_crypto::encoding::encode;
-
 use super::{
     ReleaseBatch, ReleaseMessage,
     context::{Context, MAX_BATCH_MESSAGES, Outbox, Position},
@@ -20,7 +18,6 @@ use super::{
 };
 use crate::{
     directory::{Directory, PeerId, Role},
-    handoff::{Envelope, Message},
     placement::{ConfigurationId, ShardId},
     rate_limit::{RateLimit, TokenBucket},
     register::{Member, RecordStore, StoreError},
@@ -43,7 +40,7 @@ pub(crate) struct ReleaseHost {
     outages: BTreeMap<ShardId, OutageTracker>,
     /// The histories of former seats and processes. `None` until the first tick loads them.
     inactive_histories: Option<BTreeMap<ShardId, ServiceHistory>>,
-    guard_heartbeats: GuardHeartbeats,
+    pub guard_heartbeats: GuardHeartbeats,
     pub link_outages: LinkOutageHistory,
     deliveries: Deliveries,
     feed_cache: FeedCache,
@@ -57,13 +54,6 @@ pub(crate) struct ReleaseHost {
     abandonment_ms: u64,
     /// The network time at the latest tick.
     tick_time_ms: u64,
-}
-
-/// Encodes the empty batch that the driver passes to
-/// [`crate::handoff::ShardHost::handle_peer_message`] when a guard's entry link has carried bytes.
-pub fn encode_guard_heartbeat() -> Vec<u8> {
-    let active = ConfigurationId { shard: ShardId(0), number: 0 };
-    encode(&Envelope::V1 { active, skipped: Vec::new(), message: Message::Release(Vec::new()) })
 }
 
 impl ReleaseHost {
@@ -113,10 +103,6 @@ impl ReleaseHost {
         let (time_ms, outbox) = (member.get_network_time_ms(now), &mut self.outbox);
         let context = &mut Context { member, store, directory, outbox, now, time_ms };
         let is_guard = directory.get_peer(from).is_some_and(|peer| peer.role == Role::Guard);
-        if is_guard && batch.is_empty() {
-            self.guard_heartbeats.record_heartbeat(from, now);
-            return Ok(());
-        }
         let bucket = self.sender_buckets.entry(from).or_default();
         let (mut used_seats, mut result) = (Vec::new(), Ok(()));
         for (about, message) in batch.into_iter().take(MAX_BATCH_MESSAGES) {
@@ -148,6 +134,15 @@ impl ReleaseHost {
                             .entry(about.shard)
                             .or_default()
                             .adopt_grace_period(end_ms, time_ms);
+                    }
+                }
+                (ReleaseMessage::Service(times_ms), Some(seat)) => {
+                    if let Some(sender) = seat.position.configuration.find_member_index(from) {
+                        let samples = seat.grace_exchange.add_service_report(sender, times_ms);
+                        let outages = self.outages.entry(about.shard).or_default();
+                        outages
+                            .service_history
+                            .add_samples(samples.range(..=time_ms).copied(), true);
                     }
                 }
                 (ReleaseMessage::GuardQuery, Some(_)) => {
@@ -200,7 +195,7 @@ impl ReleaseHost {
         }
         let is_advancing =
             self.latest_epoch.is_some_and(|(_, time)| now < time + DIRECTORY_STALL_TIMEOUT);
-        let is_cut_off = self.guard_heartbeats.is_cut_off(directory, peer_id, now);
+        let is_cut_off = self.guard_heartbeats.is_cut_off(now);
         let is_query_due = is_cut_off && self.guard_heartbeats.take_due_query(now);
         let is_guard_outage = is_cut_off && !self.guard_heartbeats.has_recent_answer(now);
         // A stated outage outlasts the real one by up to a minute. Only the members that are still
@@ -217,7 +212,10 @@ impl ReleaseHost {
             if is_query_due {
                 seat.position.broadcast_message(context.outbox, ReleaseMessage::GuardQuery);
             }
-            let has_quorum = has_live_quorum(directory, &seat.position.configuration, lacks_links);
+            let configuration = &seat.position.configuration;
+            let has_linked_quorum = has_live_quorum(directory, configuration, true);
+            let has_quorum = has_linked_quorum
+                || (!lacks_links && has_live_quorum(directory, configuration, false));
             // A handoff resolves split votes. It only delays a round that waits for an overload or
             // a partition to end.
             if is_backlogged || !has_quorum || !is_advancing {
@@ -227,6 +225,7 @@ impl ReleaseHost {
                 _ if is_guard_outage => Reachability::Unreachable,
                 (false, _) => Reachability::Unknown,
                 (true, false) => Reachability::Unreachable,
+                (true, true) if !has_linked_quorum => Reachability::Degraded,
                 (true, true) => Reachability::Reachable,
             };
             if let Some(history) = histories.remove(&id.shard) {

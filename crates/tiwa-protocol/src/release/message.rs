@@ -53,6 +53,8 @@ pub enum ReleaseMessage {
     GuardQuery,
     /// The sender has just received a guard's heartbeat.
     GuardHeard,
+    /// From a member with an overdue release: the latest network times at which the shard served.
+    Service(Vec<u64>),
 }
 
 /// How far one envelope's delivery to one feed member has advanced.

@@ -33,7 +33,6 @@ pub(crate) use evidence::{
     ReleaseManifest, ReleaseState, list_evidence,
 };
 pub(crate) use host::ReleaseHost;
-pub use host::encode_guard_heartbeat;
 pub use message::{EntryState, ReleaseBatch, ReleaseMessage, RoundMessage};
 pub use overdue::count_overdue_releases;
 pub(crate) use policy::open_note;

@@ -9,9 +9,10 @@ use super::{
     context::{Context, Position},
     delivery::Deliveries,
     feed::{FeedSet, PERIOD_MS},
-    grace::OutageTracker,
+    grace::{OUTAGE_THRESHOLD, OutageTracker},
     grace_exchange::GraceExchange,
     round::{Progress, Round, list_sync_messages, sign_firing},
+    service_history::SAMPLE_INTERVAL_MS,
 };
 use crate::{
     placement::ConfigurationId,
@@ -190,8 +191,19 @@ impl ReleaseSeat {
             outages.record_late_quorum(deadline_ms, context.time_ms);
         }
         let start_ms = get_start_ms(&state, outages);
-        if let Some(start_ms) = start_ms.filter(|&start_ms| start_ms > context.time_ms) {
-            context.member.schedule_release(&key, start_ms);
+        if let Some((start_ms, deadline_ms)) = start_ms.zip(state.get_deadline_ms()) {
+            if start_ms > context.time_ms {
+                // The budget can end during a grace period. A visit just before `start_ms` would
+                // open the round early, and its quorum would then seem late.
+                let sample_ms = deadline_ms.max(context.time_ms).saturating_add(SAMPLE_INTERVAL_MS);
+                let is_sample_due = sample_ms < start_ms.saturating_sub(2 * MAX_CLOCK_LEAD_MS);
+                context
+                    .member
+                    .schedule_release(&key, if is_sample_due { sample_ms } else { start_ms });
+            }
+            if context.time_ms.saturating_sub(deadline_ms) > OUTAGE_THRESHOLD.as_millis() as u64 {
+                self.grace_exchange.report_service(context, &self.position, outages);
+            }
         }
         if !needs_round(&state, outages, context.time_ms + MAX_CLOCK_LEAD_MS) {
             self.rounds.remove(&record_id);

@@ -44,6 +44,18 @@ fn grace_period_covers_an_outage_of_all_guards_from_its_start() {
 }
 
 #[test]
+fn outage_of_all_guards_but_one_delays_no_release() {
+    run_scenario(12, 1, async |cluster| {
+        let (_, vault) = cluster.create_owner();
+        save_text(&vault, "notes", "content").await;
+        set_release(&vault, "notes", Duration::from_secs(30)).await;
+        cluster.kill_peers(&cluster.list_peers_with_role(Role::Guard)[1..]).await;
+        sleep_s(40).await;
+        assert_eq!(count_received_releases(&vault).await, 1);
+    });
+}
+
+#[test]
 fn release_during_a_directory_stall_is_dated_after_its_deadline() {
     run_scenario(12, 1, async |cluster| {
         let (owner, vault) = cluster.create_owner();

@@ -1,8 +1,8 @@
 //! The grace period after outages.
 
-use tiwa_protocol::{directory::Role, release::ReleaseDraft};
+use tiwa_protocol::release::ReleaseDraft;
 
-use super::network::{GUARD, Network};
+use super::network::Network;
 
 fn set_release(network: &mut Network, first_interval_s: u64) -> ReleaseDraft {
     let mut draft = network.draft_release(first_interval_s);
@@ -131,57 +131,40 @@ fn heartbeat_that_left_its_guard_before_the_deadline_does_not_end_the_wait() {
     // The last heartbeat arrives 100 ms after the deadline.
     while network.get_time_ms() <= draft.policy.first_deadline_ms {
         network.run_until(network.get_time_ms() + 100);
-        for member in network.list_members() {
-            network.inject_batch(GUARD, member, network.get_configuration().id, Vec::new());
-        }
+        network.deliver_cover_circuits(&network.list_members());
     }
-    network.run_seconds(125);
+    network.run_seconds(15);
+    run_with_heartbeats(&mut network, 110);
     assert!(network.collect(&draft).is_err(), "the release fired within the grace period");
-    network.run_seconds(30);
+    run_with_heartbeats(&mut network, 30);
     network.assert_released(&draft, Some("notes"));
 }
 
-/// Returns whether a release fires while `guard_count` guards, the only ones that the members have
-/// heard, are silent from 200 s before its deadline until 500 s after it.
-fn fires_during_guard_silence(guard_count: usize) -> bool {
-    let mut network = Network::start(6);
-    let draft = set_release(&mut network, 205);
-    let guards = network.directory.iter_peers_with_role(Role::Guard).map(|(peer_id, _)| peer_id);
-    let guard_ids = Vec::from_iter(guards.take(guard_count));
-    let run_with_heartbeats = |network: &mut Network, duration_s| {
-        for _ in 0..duration_s {
-            let id = network.get_configuration().id;
-            for member in network.list_members() {
-                guard_ids.iter().for_each(|&it| network.inject_batch(it, member, id, Vec::new()));
-            }
-            network.run_seconds(1);
-        }
-    };
-    run_with_heartbeats(&mut network, 5);
-    network.run_seconds(700);
-    run_with_heartbeats(&mut network, 115);
-    let is_fired = network.collect(&draft).is_ok();
-    run_with_heartbeats(&mut network, 15);
-    network.assert_released(&draft, Some("notes"));
-    is_fired
+fn run_with_heartbeats(network: &mut Network, duration_s: u64) {
+    for _ in 0..duration_s {
+        network.deliver_cover_circuits(&network.list_members());
+        network.run_seconds(1);
+    }
 }
 
 #[test]
-fn long_silence_of_all_guards_ends_with_a_grace_period_and_that_of_one_delays_nothing() {
-    assert_eq!([3, 1].map(fires_during_guard_silence), [false, true]);
+fn long_silence_of_all_guards_ends_with_a_grace_period() {
+    let mut network = Network::start(6);
+    let draft = set_release(&mut network, 205);
+    run_with_heartbeats(&mut network, 5);
+    network.run_seconds(700);
+    run_with_heartbeats(&mut network, 115);
+    assert!(network.collect(&draft).is_err(), "the release fired within the grace period");
+    run_with_heartbeats(&mut network, 15);
+    network.assert_released(&draft, Some("notes"));
 }
 
 #[test]
 fn members_that_hear_no_guard_vote_if_another_member_hears_one() {
     let mut network = Network::start(7);
     let draft = set_release(&mut network, 200);
-    let guards = network.directory.iter_peers_with_role(Role::Guard);
-    let guard_ids = Vec::from_iter(guards.map(|(peer_id, _)| peer_id));
     for second in 0..205 {
-        let id = network.get_configuration().id;
-        for &member in &network.list_members()[..if second == 0 { 9 } else { 1 }] {
-            guard_ids.iter().for_each(|&it| network.inject_batch(it, member, id, Vec::new()));
-        }
+        network.deliver_cover_circuits(&network.list_members()[..if second == 0 { 9 } else { 1 }]);
         network.run_seconds(1);
     }
     network.assert_released(&draft, Some("notes"));
@@ -232,9 +215,7 @@ fn stated_link_outages_of_members_that_hear_a_guard_delay_a_release_by_under_ten
     network.state_link_outages(&members[..3], true);
     while network.collect(&draft).is_err() {
         assert!(network.get_time_ms() < draft.policy.first_deadline_ms + 500_000);
-        for member in members {
-            network.inject_batch(GUARD, member, network.get_configuration().id, Vec::new());
-        }
+        network.deliver_cover_circuits(&members);
         network.run_seconds(1);
     }
 }
@@ -258,4 +239,55 @@ fn replacement_of_a_silent_member_beside_2_link_outages_gives_a_grace_period() {
     assert!(network.collect(&draft).is_err(), "the release fired within the grace period");
     network.run_seconds(80);
     network.assert_released(&draft, Some("notes"));
+}
+
+#[test]
+fn release_fires_within_10_minutes_although_3_members_lose_their_links_every_2_minutes() {
+    let mut network = Network::start_with_size(8, 20, 1);
+    let (draft, members) = (network.set_release("notes", 25), network.list_members());
+    network.run_seconds(5);
+    while network.get_time_ms() < draft.policy.first_deadline_ms + 600_000 {
+        // A stated outage lasts a minute, however short the real one was.
+        for has_outage in [true, false] {
+            network.state_link_outages(&members[..3], has_outage);
+            for _ in 0..55 {
+                network.deliver_cover_circuits(&network.list_members());
+                network.run_seconds(1);
+            }
+            network.run_seconds(if has_outage { 6 } else { 0 });
+        }
+    }
+    assert!(network.collect(&draft).is_ok(), "the release is still pending");
+}
+
+#[test]
+fn handoffs_that_alternate_seats_neither_renew_nor_shorten_the_budget() {
+    for cut_count in [3, 6] {
+        let mut network = Network::start_with_size(8, 20, 1);
+        let (draft, members) = (set_release(&mut network, 25), network.list_members());
+        let deadline_ms = draft.policy.first_deadline_ms;
+        network.run_seconds(5);
+        for has_outage in [true, false].into_iter().cycle() {
+            network.state_link_outages(&members[..cut_count], has_outage);
+            run_with_heartbeats(&mut network, if has_outage { 61 } else { 55 });
+            let delay_s = (network.get_time_ms() - deadline_ms) / 1000;
+            assert!(delay_s < 500, "cut_count is {cut_count}");
+            if network.collect(&draft).is_ok() {
+                assert!(delay_s > 390, "cut_count is {cut_count}, and delay_s is {delay_s}");
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn member_that_restarts_in_a_long_link_outage_takes_no_budget_from_the_others() {
+    assert_grace_period(|network| {
+        let members = network.list_members();
+        network.state_link_outages(&members[..3], true);
+        network.run_seconds(500);
+        network.restart_peers(&members[..1]);
+        network.run_seconds(20);
+        network.state_link_outages(&members[..3], false);
+    });
 }

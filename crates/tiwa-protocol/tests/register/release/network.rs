@@ -247,6 +247,13 @@ impl Network {
         }
     }
 
+    /// Gives each of `peer_ids` a guard's heartbeat.
+    pub fn deliver_cover_circuits(&mut self, peer_ids: &[PeerId]) {
+        for peer_id in peer_ids {
+            self.peers[peer_id.0 as usize].host.handle_circuit_arrival(self.now);
+        }
+    }
+
     /// Delivers `message` about the record's configuration as if `from` had sent it.
     pub fn inject_message(&mut self, from: PeerId, to: PeerId, message: ReleaseMessage) {
         self.inject_batch(from, to, self.get_configuration().id, vec![message]);

@@ -10,7 +10,7 @@ use tiwa_protocol::{
 
 use crate::release::{
     feed_capacity::{generate_envelopes, inject_entry},
-    network::{GUARD, Network},
+    network::Network,
     split_votes::{FIRING_TIMEOUT_S, restart_members_during_stall},
 };
 
@@ -43,9 +43,7 @@ fn guards_that_send_heartbeats_but_serve_no_owner_cause_a_grace_period() {
     network.set_release("notes", 15);
     network.request_filter = Box::new(|_, _| false);
     for _ in 0..30 {
-        for member in network.list_members() {
-            network.inject_batch(GUARD, member, network.get_configuration().id, Vec::new());
-        }
+        network.deliver_cover_circuits(&network.list_members());
         network.run_seconds(1);
     }
     network.request_filter = Box::new(|_, _| true);
@@ -129,26 +127,4 @@ fn envelope_of_a_lost_feed_is_delivered_again_without_an_abandonment() {
         .iter()
         .any(|(_, message)| matches!(message, ReleaseMessage::Deliver(..)));
     assert!(is_delivered, "known issue: no member sent the envelope again");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the release is still pending")]
-fn release_fires_within_10_minutes_although_3_members_lose_their_links_every_2_minutes() {
-    let mut network = Network::start_with_size(8, 20, 1);
-    let (draft, members) = (network.set_release("notes", 25), network.list_members());
-    network.run_seconds(5);
-    while network.get_time_ms() < draft.policy.first_deadline_ms + 600_000 {
-        // A stated outage lasts a minute, however short the real one was.
-        for has_outage in [true, false] {
-            network.state_link_outages(&members[..3], has_outage);
-            for _ in 0..55 {
-                for member in network.list_members() {
-                    network.inject_batch(GUARD, member, network.get_configuration().id, Vec::new());
-                }
-                network.run_seconds(1);
-            }
-            network.run_seconds(if has_outage { 6 } else { 0 });
-        }
-    }
-    assert!(network.collect(&draft).is_ok(), "known issue: the release is still pending");
 }
