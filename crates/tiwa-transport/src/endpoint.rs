@@ -36,6 +36,8 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROXIED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Time allowed for a proxy to connect. Tor tries for this long.
 const PROXY_TIMEOUT: Duration = Duration::from_secs(120);
+/// Fits IPv6's minimum MTU of 1,280. A tunnel may drop larger packets without an ICMP message.
+const MAX_SEGMENT_BYTES: u32 = 1220;
 
 /// Why a link did not open, or closed. No variant contains an address.
 #[derive(Debug, thiserror::Error)]
@@ -185,12 +187,19 @@ impl Connector {
         if let Some(dialer) = &self.dialer {
             return dialer.open_stream(address).await;
         }
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let socket = create_tcp_socket(address)?;
         if let Some(source_ip) = self.get_source_ip(address) {
             socket.bind(SocketAddr::new(source_ip, 0))?;
         }
         configure_socket(socket.connect(address).await?)
     }
+}
+
+/// The segment size is announced in the handshake, so it limits both directions.
+fn create_tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    SockRef::from(&socket).set_tcp_mss(MAX_SEGMENT_BYTES)?;
+    Ok(socket)
 }
 
 /// Offers random credentials, because Tor shares a circuit only between equal credentials.
@@ -199,11 +208,15 @@ async fn connect_through_proxy(
     address: SocketAddr,
 ) -> Result<TcpStream, TransportError> {
     let [username, password] = rand::random::<[u64; 2]>().map(|value| format!("{value:016x}"));
+    let open_stream = async || create_tcp_socket(proxy)?.connect(proxy).await;
     let connection = async {
-        match Socks5Stream::connect_with_password(proxy, address, &username, &password).await {
+        let stream = open_stream().await?;
+        match Socks5Stream::connect_with_password_and_socket(stream, address, &username, &password)
+            .await
+        {
             // Tor accepts any credentials. Another proxy may verify them although it requires none.
             Err(tokio_socks::Error::PasswordAuthFailure(_)) => {
-                Socks5Stream::connect(proxy, address).await
+                Socks5Stream::connect_with_socket(open_stream().await?, address).await
             }
             result => result,
         }

@@ -48,6 +48,23 @@ async fn peer_proves_its_key_and_client_stays_anonymous() {
 }
 
 #[tokio::test]
+async fn tcp_segments_fit_an_mtu_of_1280() {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let address = listener.local_addr().unwrap();
+    for connector in [
+        Connector::for_client(NETWORK_ID),
+        Connector::for_client(NETWORK_ID).with_proxy(Some(address)),
+        Connector::for_peer(NETWORK_ID, &build_key(2), address.ip()),
+    ] {
+        let (_, segment_bytes) =
+            tokio::join!(connector.connect(address, None, LinkPurpose::Bootstrap), async {
+                socket2::SockRef::from(&listener.accept().await.unwrap().0).tcp_mss().unwrap()
+            });
+        assert!(segment_bytes <= 1220, "segment_bytes is {segment_bytes}");
+    }
+}
+
+#[tokio::test]
 async fn server_with_another_key_is_rejected() {
     let (client, _) = connect_pair(Connector::for_client(NETWORK_ID), SERVER_SEED + 1).await;
     assert!(matches!(client, Err(TransportError::Io(_))));
