@@ -146,6 +146,8 @@ impl PeerSearch {
                 _ => "IPv4 or IPv6",
             };
             message = format!("this device has no {ip_versions} route to the guards ({message})");
+        } else if cause == FailureCause::Proxy {
+            message = format!("the proxy is down or cannot connect ({message})");
         }
         ConnectionFailure { cause, message }
     }

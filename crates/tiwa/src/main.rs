@@ -196,3 +196,37 @@ fn main() -> ExitCode {
     let result = run_command(arguments.command, &mut session);
     print_outcome(result, &session)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, path::Path};
+
+    use super::*;
+
+    /// Returns the text between each "`tiwa " and the next backtick, in the files below `path`.
+    fn list_quoted_commands(path: &Path) -> Vec<String> {
+        if let Ok(entries) = fs::read_dir(path) {
+            return entries
+                .flat_map(|entry| list_quoted_commands(&entry.unwrap().path()))
+                .collect();
+        }
+        let text = fs::read_to_string(path).unwrap();
+        let quotes = text.split("`tiwa ").skip(1).filter_map(|rest| rest.split_once('`'));
+        quotes.map(|(command, _)| command.replace("\\\n", "")).collect()
+    }
+
+    #[test]
+    fn every_suggested_command_with_a_placeholder_parses() {
+        let mut commands = list_quoted_commands(Path::new("src/commands"));
+        commands.retain(|command| command.contains(char::is_uppercase));
+        assert!(commands.len() > 10);
+        for command in commands {
+            let words = command.split_whitespace().map(|word| word.replace("DURATION", "1h"));
+            if let Err(error) =
+                Arguments::try_parse_from(["tiwa".to_owned()].into_iter().chain(words))
+            {
+                panic!("`{command}` does not parse: {error}");
+            }
+        }
+    }
+}

@@ -237,6 +237,7 @@ impl RecordInfo {
             version: Version::start_generation(0),
             proof: None,
             has_release: false,
+            is_fired: false,
             loss: None,
         }
     }

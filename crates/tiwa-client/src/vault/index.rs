@@ -189,6 +189,7 @@ impl CachedRecord {
             version: self.version,
             proof: self.proof.clone(),
             has_release: self.as_release().is_some(),
+            is_fired: self.is_fired(),
             loss: None,
         })
     }

@@ -162,6 +162,8 @@ pub struct RecordInfo {
     pub proof: Option<StoredProof>,
     /// Whether the version has a release, fired or not.
     pub has_release: bool,
+    /// Whether this device has seen that the release has fired.
+    pub is_fired: bool,
     /// Set by a listing if the network may have lost the latest version. The other fields then
     /// describe the best known version, and are zero if there is none.
     pub loss: Option<RecordLoss>,

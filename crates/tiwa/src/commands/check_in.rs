@@ -81,7 +81,8 @@ fn print_check_in_progress(progress: CheckInProgress, options: CheckInOptions, i
             "Reading every record, because the release index is incomplete or unreadable.",
         ),
         CheckInProgress::StillTrying { last_error } => print_progress(&format!(
-            "Still trying, for up to {} after a failure. Only a release that is shown as saved is postponed.{}",
+            "Still trying, for up to {} after a failure. Only a release that is shown as saved is postponed. \
+             Check the network connection and any proxy, or check in from another network or device.{}",
             format_duration(options.retry_timeout.as_millis() as u64),
             last_error.map_or(String::new(), |error| format!(" Last error: {error}")),
         )),

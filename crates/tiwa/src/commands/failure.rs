@@ -1,6 +1,8 @@
 //! The exit code and the next step for each error.
 
-use tiwa_client::{ClientError, OperationError, TokenError, Uncertainty, vault::VaultError};
+use tiwa_client::{
+    ClientError, FailureCause, OperationError, TokenError, Uncertainty, vault::VaultError,
+};
 use tiwa_peer::PeerError;
 
 use crate::directory_client::NetworkUnavailable;
@@ -37,6 +39,28 @@ fn is_release_suspended(error: &VaultError) -> bool {
     )
 }
 
+fn get_connection_hint(cause: FailureCause) -> &'static str {
+    match cause {
+        FailureCause::Proxy => {
+            "check that the proxy, such as Tor, is running and online, and run the same command \
+             again; retrying is safe. If the guards have left, get a current network.toml and run \
+             `tiwa init --network FILE --update`"
+        }
+        FailureCause::NoRoute => {
+            "connect to a network that has this IP version, or pass --proxy with a proxy that has \
+             it, and run the same command again; retrying is safe"
+        }
+        FailureCause::LocalGuards => {
+            "start the local cluster with `tiwa cluster up --dir DIR`, and run the same command \
+             again; retrying is safe"
+        }
+        _ => {
+            "check the network connection and run the same command again; retrying is safe. If the \
+             guards have left, get a current network.toml and run `tiwa init --network FILE --update`"
+        }
+    }
+}
+
 pub fn classify_error(error: &anyhow::Error) -> Failure {
     let (exit_code, kind, hint) = match error.downcast_ref::<VaultError>() {
         Some(VaultError::Unconfirmed) => (
@@ -49,8 +73,8 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
         Some(error) if is_release_suspended(error) => (
             EXIT_RETRYABLE,
             "lost",
-            "the release is suspended, and does not fire; renew it with `tiwa release set NAME`, or \
-             end it with `tiwa release cancel NAME`",
+            "the release is suspended, and does not fire; renew it with \
+             `tiwa release set NAME --after DURATION`, or end it with `tiwa release cancel NAME`",
         ),
         Some(VaultError::Client(ClientError::Operation {
             error: OperationError::UnconfirmedRelease(uncertainty),
@@ -72,7 +96,8 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             EXIT_RETRYABLE,
             "lost",
             "read the surviving version with `tiwa get --accept-unconfirmed NAME`; then save it with \
-             `tiwa put --overwrite FILE`, or renew its release with `tiwa release set NAME`",
+             `tiwa put --overwrite FILE`, or renew its release with \
+             `tiwa release set NAME --after DURATION`",
         ),
         Some(VaultError::LostChunk) => (
             EXIT_RETRYABLE,
@@ -103,13 +128,9 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             "retry later, in case the members return; or list what survives with \
              `tiwa ls --accept-unconfirmed`, and keep that list with `tiwa ls --repair`",
         ),
-        Some(VaultError::Client(ClientError::GuardUnreachable(_))) => (
-            EXIT_RETRYABLE,
-            "unavailable",
-            "check the network connection and run the same command again; retrying is safe. \
-             Start a local cluster with `tiwa cluster up`. If these peers have left, get a current \
-             network.toml and run `tiwa init --network FILE --update`",
-        ),
+        Some(VaultError::Client(ClientError::GuardUnreachable(failure))) => {
+            (EXIT_RETRYABLE, "unavailable", get_connection_hint(failure.cause))
+        }
         Some(VaultError::IncompleteDirectory { .. }) => (
             EXIT_RETRYABLE,
             "incomplete",

@@ -177,8 +177,9 @@ impl Collector<'_> {
                     if let Some(&time_ms) = release_times_ms.get(&id) {
                         json["released_by"] = json!(format_utc(time_ms));
                         json["released_by_unix_ms"] = json!(time_ms);
+                        let verb = if json["rehearsal"] == true { "sent" } else { "released" };
                         text +=
-                            &format!("; released in the 24 hours before {}", format_time(time_ms));
+                            &format!("; {verb} in the 24 hours before {}", format_time(time_ms));
                     }
                     report.text += &(escape_controls(&text, &[]) + "\n");
                     if json["state"] == "deferred" {

@@ -78,6 +78,14 @@ impl Profile {
         last_result.into_inner()
     }
 
+    /// Names the contact that has, or had, the address `recipient`.
+    pub fn describe_recipient(&self, recipient: &Recipient) -> String {
+        match self.former_addresses.get(recipient) {
+            Some(name) => format!("the FORMER address of {name} ({recipient})"),
+            None => self.contacts.describe_recipient(recipient),
+        }
+    }
+
     fn record_former_addresses(&mut self, previous_contacts: &ContactList) {
         self.former_addresses.extend(previous_contacts.iter_addresses());
         for (address, _) in self.contacts.iter_addresses() {

@@ -98,7 +98,8 @@ pub async fn put_record(arguments: PutArguments, session: &mut Session) -> Resul
         );
     } else if cached_records.iter().any(|cached| cached.name == record.name && cached.has_release) {
         print_progress(
-            "warning: this record no longer has a release; set one with `tiwa release set`",
+            "warning: this record no longer has a release; set one with \
+             `tiwa release set NAME --to RECIPIENT --after DURATION`",
         );
     }
     delete_unused_chunks(vault).await;
@@ -198,7 +199,16 @@ pub async fn list_records(arguments: ListArguments, session: &mut Session) -> Re
             None if record.is_directory => "  (directory)",
             None => "",
         };
-        format!("{:>7}  {}{suffix}\n", record.size_bytes, escape_controls(&record.name, &[]))
+        let release = match record {
+            RecordInfo { is_fired: true, .. } => "  (FIRED)",
+            RecordInfo { has_release: true, .. } => "  (release set)",
+            _ => "",
+        };
+        format!(
+            "{:>7}  {}{suffix}{release}\n",
+            record.size_bytes,
+            escape_controls(&record.name, &[])
+        )
     };
     Ok(Report {
         text: records.iter().map(format_row).collect(),
@@ -283,6 +293,7 @@ pub fn describe_record(record: &RecordInfo) -> Value {
         "size_bytes": record.size_bytes,
         "is_directory": record.is_directory,
         "has_release": record.has_release,
+        "is_fired": record.is_fired,
         "loss": record.loss,
         "version": {
             "generation": version.generation(),

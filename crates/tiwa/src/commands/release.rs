@@ -12,6 +12,7 @@ use super::{
     deadline::{format_duration, format_time, format_utc},
     failure::UsageError,
     output::{PartialReport, Report, escape_controls, print_progress},
+    profile::Profile,
     records::explain_trailing_slash,
     release_terms::{SetArguments, set_release},
     session::Session,
@@ -119,7 +120,11 @@ pub fn report_releases(
     }
     let shown_terms = (!is_check_in).then(|| report.list_terms());
     let fired_names = if is_check_in { report.list_reportable_firings() } else { Vec::new() };
+    let text = describe_listing(&report, &Profile::load(&vault).unwrap_or_default());
     let mut outcome = describe_releases(report, is_check_in);
+    if !is_check_in {
+        outcome.report.text = text;
+    }
     outcome.report.json["changes"] = describe_external_changes(&changes);
     session.on_printed = Some(Box::new(move || {
         vault.mark_cancellations_seen(&changes);
@@ -129,6 +134,22 @@ pub fn report_releases(
     }));
     session.shows_deadlines = outcome.error.is_none();
     outcome
+}
+
+/// A listing marks every term as seen, so it prints them all.
+fn describe_listing(report: &ReleaseReport, profile: &Profile) -> String {
+    let mut text = String::new();
+    for release in &report.releases {
+        text += &describe_release(release, false).0;
+        let Some((policy, note)) = &release.terms else { continue };
+        let sender = if note.is_anonymous { "anonymous" } else { "signed by you" };
+        text += &format!("  {sender}; interval {}\n", format_duration(policy.interval_ms));
+        for recipient in &note.recipients {
+            text +=
+                &format!("  to {}\n", escape_controls(&profile.describe_recipient(recipient), &[]));
+        }
+    }
+    text
 }
 
 pub fn warn_of_outdated_index(error: &VaultError) {
@@ -150,10 +171,12 @@ async fn rehearse_release(arguments: RehearseArguments, session: &mut Session) -
     let result = vault.rehearse_release(&note.recipients, is_anonymous).await;
     let (id, addresses) =
         (result.context("cannot send the rehearsal")?, list_addresses(&note.recipients));
+    let profile = Profile::load(vault).unwrap_or_default();
+    let names = Vec::from_iter(note.recipients.iter().map(|it| profile.describe_recipient(it)));
     print_progress(&format!(
         "Sent rehearsal {id}, which holds no name and no content, to:\n  {}\n\
          In a minute, ask each recipient to run `tiwa inbox`.",
-        addresses.join("\n  ")
+        names.join("\n  ")
     ));
     Ok(Report::from_json(json!({ "id": id, "recipients": addresses, "anonymous": is_anonymous })))
 }
@@ -236,25 +259,19 @@ pub fn describe_release(release: &ReleaseInfo, is_check_in: bool) -> (String, Va
         }
         Err(ref error) => {
             json["error"] = json!(error.to_string());
-            (if is_check_in { "not_saved" } else { "unknown" }, error.to_string())
+            let is_suspended = matches!(error, VaultError::Unconfirmed | VaultError::Lost { .. });
+            let effect = if is_suspended { "; its release cannot fire meanwhile" } else { "" };
+            (if is_check_in { "not_saved" } else { "unknown" }, format!("{error}{effect}"))
         }
     };
     json["state"] = json!(state);
     let (name, label) =
         (escape_controls(&release.name, &[]), state.replace("not_saved", "NOT SAVED"));
-    let mut text = format!("{name}: {label}; {}\n", escape_controls(&detail, &[]));
+    let text = format!("{name}: {label}; {}\n", escape_controls(&detail, &[]));
     if let Some((policy, note)) = &release.terms {
         json["recipients"] = json!(list_addresses(&note.recipients));
         json["anonymous"] = json!(note.is_anonymous);
         json["interval_ms"] = json!(policy.interval_ms);
-        // A listing marks every term as seen, so it prints them all.
-        if !is_check_in {
-            let sender = if note.is_anonymous { "anonymous" } else { "signed by you" };
-            text += &format!("  {sender}; interval {}\n", format_duration(policy.interval_ms));
-            for recipient in &note.recipients {
-                text += &format!("  to {recipient}\n");
-            }
-        }
     }
     (text, json)
 }

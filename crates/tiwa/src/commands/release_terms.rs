@@ -85,7 +85,7 @@ pub async fn set_release(arguments: SetArguments, session: &mut Session) -> Resu
     if result.as_ref().is_err_and(VaultError::is_retryable) {
         print_progress(
             "warning: the release may be set although this command failed; \
-             repeat it, or run `tiwa release cancel` until that succeeds",
+             repeat it, or run `tiwa release cancel NAME` until that succeeds",
         );
     }
     result.with_context(describe_error)?;

@@ -2,7 +2,10 @@
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
-use futures_util::{FutureExt, future::BoxFuture};
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, ready},
+};
 use tiwa_client::{Plaintext, Precondition, RecordKeys, ReleaseDraft, Vault};
 use tiwa_protocol::directory::Role;
 use tiwa_transport::{ByteStream, Dialer};
@@ -28,6 +31,24 @@ impl Dialer for InterruptedDialer {
     fn open_stream(&self, address: SocketAddr) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
         sleep_until(self.restored_at).then(move |()| self.dialer.open_stream(address)).boxed()
     }
+}
+
+#[derive(Debug)]
+struct UnroutedDialer;
+
+impl Dialer for UnroutedDialer {
+    fn open_stream(&self, _: SocketAddr) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
+        ready(Err(io::ErrorKind::NetworkUnreachable.into())).boxed()
+    }
+}
+
+#[test]
+fn device_without_a_route_is_told_the_ip_version_without_a_retry() {
+    run_scenario(12, 1, async |cluster| {
+        let vault = cluster.create_owner().1.with_dialer(Arc::new(UnroutedDialer));
+        let error = timeout(Duration::from_secs(5), vault.list()).await.unwrap().unwrap_err();
+        assert!(error.to_string().contains("this device has no IPv4 route"), "{error}");
+    });
 }
 
 async fn read_across_outage(cluster: &Cluster, owner: &Owner, vault: Vault) -> Vault {

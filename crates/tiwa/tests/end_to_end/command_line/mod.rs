@@ -2,6 +2,7 @@
 
 mod check_in_cost;
 mod cluster;
+mod connection_errors;
 mod devices;
 mod faults;
 mod full_disk;

@@ -118,6 +118,19 @@ fn check_in_beside_an_old_firing(network: &TestNetwork, owner: &Device, phrase: 
         blank_device.build_command("check-in --ephemeral").set_input(phrase).expect_json(0);
     assert_eq!(list_states(&result), [("../evidence", "fired"), ("will", "saved")]);
 
+    let read_output = |arguments| {
+        String::from_utf8(owner.build_command(arguments).expect_exit(0).stdout).unwrap()
+    };
+    let listing = read_output("ls --long");
+    assert!(
+        listing.contains("evidence  (FIRED)") && listing.contains("will  (release set)"),
+        "{listing}"
+    );
+    owner.build_command("contact add Bisi --address").arg(get_address(owner)).expect_exit(0);
+    assert!(read_output("release list").contains("to Bisi (age1"));
+    owner.build_command("contact rm Bisi").expect_exit(0);
+    assert!(read_output("release list").contains("to the FORMER address of Bisi (age1"));
+
     compile_clock_library(&owner.get_path("clock_offset.so"));
     let run_with_fast_clock = |arguments| {
         let mut command = owner.build_command(arguments);
