@@ -10,7 +10,7 @@ use tiwa_client::{
 
 use super::{
     check_in::{dismiss_outcome, run_check_in},
-    consent::{attach_consent, request_missing_consent},
+    consent::{ReleaseWarning, attach_consent, request_missing_consent},
     desktop::open_with_default_application,
     inbox::mark_read,
     releases::{describe_cached_releases, dismiss_change, publish_report, remove_change},
@@ -75,6 +75,8 @@ pub enum Listing {
 pub struct RecordRequest {
     name: String,
     #[serde(default)]
+    is_release_shown: bool,
+    #[serde(default)]
     accepted_warnings: Vec<String>,
 }
 
@@ -121,7 +123,15 @@ async fn dispatch_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Valu
         VaultCall::ListRecords { listing } => return list_records(vault, listing).await,
         VaultCall::HasNewNames => return Ok(json!(vault.has_new_names().await?)),
         VaultCall::ReadText { source } => return read_text(vault, &source).await,
-        VaultCall::RemoveRecord(RecordRequest { name, accepted_warnings }) => {
+        VaultCall::RemoveRecord(RecordRequest { name, is_release_shown, accepted_warnings }) => {
+            let warning = ReleaseWarning {
+                text: "this record has a release, which would be cancelled too",
+                is_shown: is_release_shown,
+                accepted_warnings: &accepted_warnings,
+            };
+            if let Some(response) = warning.request_consent(vault, &name)? {
+                return Ok(response);
+            }
             attach_consent(vault, accepted_warnings).remove(&name).await?;
             dismiss_change(unlocked, &name);
             unlocked.cleanup_request.notify_one();
@@ -157,7 +167,7 @@ async fn dispatch_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Valu
         VaultCall::AcknowledgeFiring { name } => vault.acknowledge_firing(&name)?,
         VaultCall::PlanRelease(request) => return plan_release(unlocked, request).await,
         VaultCall::SetRelease { plan_id } => set_release(unlocked, plan_id).await?,
-        VaultCall::CancelRelease(RecordRequest { name, accepted_warnings }) => {
+        VaultCall::CancelRelease(RecordRequest { name, accepted_warnings, .. }) => {
             cancel_release(&attach_consent(vault, accepted_warnings), &name).await?;
             dismiss_change(unlocked, &name);
         }

@@ -19,7 +19,7 @@ use tiwa_client::{
 };
 
 use super::{
-    consent::{attach_consent, request_missing_consent},
+    consent::{ReleaseWarning, attach_consent, request_missing_consent},
     inbox::{find_release, mark_read},
     unlocked::UnlockedVault,
 };
@@ -56,6 +56,8 @@ pub struct UploadHeader {
     entries: Option<Vec<DirectoryEntry>>,
     #[serde(default)]
     accepted_warnings: Vec<String>,
+    #[serde(default)]
+    is_release_shown: bool,
 }
 
 /// One line with an [`UploadHeader`], and then the content twice, because a browser does not
@@ -145,8 +147,23 @@ impl ContentSource {
 
 pub async fn upload_content(unlocked: &UnlockedVault, body: &mut UploadBody) -> Result<Value> {
     let (header, first_bytes) = body.read_header().await?;
-    let UploadHeader { transfer_id, name, overwrite, size_bytes, entries, accepted_warnings } =
-        header;
+    let UploadHeader {
+        transfer_id,
+        name,
+        overwrite,
+        size_bytes,
+        entries,
+        accepted_warnings,
+        is_release_shown,
+    } = header;
+    let warning = ReleaseWarning {
+        text: "this record has a release, whose recipients would get the new content",
+        is_shown: is_release_shown,
+        accepted_warnings: &accepted_warnings,
+    };
+    if overwrite && let Some(response) = warning.request_consent(&unlocked.vault, &name)? {
+        return Ok(response);
+    }
     let vault = attach_consent(&unlocked.vault, accepted_warnings);
     let (transfer, registration) = ActiveTransfer::register(unlocked, transfer_id)?;
     let remainder = (&mut body.0).map_ok(Vec::from).map_err(io::Error::other);

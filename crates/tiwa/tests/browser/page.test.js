@@ -226,6 +226,7 @@ defineStep("the recipient is notified, and sees released HTML only as text", asy
   assert.ok(owner.notifications.includes("A deadline is approaching. Check in."));
   for (const [title, expected] of [
     ["Rehearsal", "Nothing was released"],
+    ["Rehearsal", "Sent in the 24 hours before"],
     [DIRECTORY_NAME, `From ${OWNER_NAME}, verified`],
     [PAGE_NAME, "Anonymous sender"],
     [PAGE_NAME, "Released in the 24 hours before"],
@@ -324,6 +325,8 @@ defineStep("unlocking reads each record separately, and then confirms the deadli
 defineStep("replacing a fired record is refused, without a dialog", async () => {
   await owner.dropPaths(writeInput(PAGE_NAME, "replacement"));
   await owner.waitForText("the record can no longer be changed or removed");
+  await owner.findButton(`Dismiss: ${PAGE_NAME}`).waitFor();
+  assert.equal(await owner.findButton(`Retry: ${PAGE_NAME}`).count(), 0);
 });
 
 defineStep("another device's cancellation is reported until it is dismissed", async () => {
@@ -384,7 +387,7 @@ defineStep("an outage is never shown as a saved check-in or a complete inbox", a
     .waitFor();
   owner.page.once("dialog", (dialog) => dialog.accept());
   await owner.page.reload();
-  await owner.waitForText(/NOT.*Still trying/);
+  await owner.waitForText(/NOT.*Still trying.*Check your internet connection/);
   await owner.dropPaths(writeInput("first", MARKER), writeInput("second", MARKER));
   await owner.waitForText("1 waiting for the connection, 1 queued");
   const report = await owner.callApi("vault", { method: "refresh_record", name: "will.txt" });

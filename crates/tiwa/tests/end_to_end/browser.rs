@@ -60,11 +60,13 @@ fn page_passes_its_browser_tests() {
     device.build_command("tokens add").arg(&*invitation).expect_exit(0);
     let (committee, mut results) = thread::scope(|scope| {
         let page_test = scope.spawn(|| run_test_file(&network, &device, "page"));
+        let devices_test = scope.spawn(|| run_test_file(&network, &device, "devices"));
         let committee = save_damaged_records(&device, &phrase);
         let has_passed = run_test_file(&network, &device, "failures");
+        let have_devices_passed = devices_test.join().unwrap();
         // `page.test.js` waits for this file, and then stops the cluster.
         fs::write(device.get_path("outage-permit"), "").unwrap();
-        (committee, vec![page_test.join().unwrap(), has_passed])
+        (committee, vec![page_test.join().unwrap(), has_passed, have_devices_passed])
     });
 
     // Only 6 members seal, and all of them have restarted.
@@ -75,5 +77,5 @@ fn page_passes_its_browser_tests() {
     network.cluster.start().unwrap();
     results.push(run_test_file(&network, &device, "unconfirmed"));
     results.push(run_test_file(&network, &device, "tabs"));
-    assert_eq!(results, [true; 4]);
+    assert_eq!(results, [true; 5]);
 }

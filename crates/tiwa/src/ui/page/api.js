@@ -1,7 +1,7 @@
 // Requests to the local server. Names and secrets go in request bodies, never in URLs.
 
 import { sleep } from "./clock.js";
-import { runActiveTask } from "./store.js";
+import { cacheRevision, runActiveTask } from "./store.js";
 
 /** @import { Failure, Status } from "./types.js" */
 
@@ -26,6 +26,8 @@ const LOCAL_METHODS = [
   "dismiss_check_in",
   "list_cached_releases",
 ];
+/** Any other method, and any transfer, may change the device's cache of the records. */
+const LISTING_METHODS = ["list_records", "list_indexed_names", "has_new_names"];
 /** A browser has a separate pool of 6 connections for requests without credentials. */
 const LOCAL_POOL = /** @type {const} */ ({ credentials: "omit" });
 /** Together these exceed the time for which the server waits for a disconnected page. */
@@ -151,18 +153,24 @@ export function announceClosing() {
   );
 }
 
+function announceCacheChange() {
+  cacheRevision.setValue(cacheRevision.value + 1);
+}
+
 /**
  * @param {string} method
  * @param {object} [parameters]
  */
-export function callVault(method, parameters) {
+export function callVault(method, parameters = {}) {
   const sendCall = async (options = {}) =>
     (await sendRequest("vault", { method, ...parameters }, options)).json();
-  if (LOCAL_METHODS.includes(method)) return sendCall(LOCAL_POOL);
+  const isCachedListing = "listing" in parameters && parameters.listing === "cached";
+  if (isCachedListing || LOCAL_METHODS.includes(method)) return sendCall(LOCAL_POOL);
   const limitUrgentRequests = URGENT_METHOD_LIMITERS.get(method);
-  return limitUrgentRequests
+  const result = limitUrgentRequests
     ? runActiveTask(() => limitUrgentRequests(() => sendCall(LOCAL_POOL)))
     : limitOrdinaryRequests(sendCall);
+  return LISTING_METHODS.includes(method) ? result : result.finally(announceCacheChange);
 }
 
 /**
@@ -170,7 +178,8 @@ export function callVault(method, parameters) {
  * @param {object} body
  */
 export function sendTransfer(route, body) {
-  return limitOrdinaryRequests(async () => (await sendRequest(route, body)).json());
+  const sendBody = async () => (await sendRequest(route, body)).json();
+  return limitOrdinaryRequests(sendBody).finally(announceCacheChange);
 }
 
 /**

@@ -27,6 +27,8 @@ function createProgressNotices(progress) {
     is_scanning && "Reading every record, to find the releases of your other devices.",
     saved_names.length && `Saved so far: ${formatNames(saved_names)}.`,
     last_error && formatFailure({ kind: "error", message: last_error }),
+    is_still_trying &&
+      "Check your internet connection and any proxy, or check in from another network or device.",
   ];
   const text = sentences.filter(Boolean).join(" ");
   return text ? [createNotice(last_error ? "danger" : "neutral", text)] : [];

@@ -11,7 +11,8 @@ const UNIT_SECONDS = [
 ];
 const SIZE_UNITS = ["kB", "MB", "GB", "TB"];
 const MAX_LISTED_NAMES = 5;
-const UNREACHABLE_PATTERN = /no guard is reachable.*/;
+/** Its group is the cause that all guards' failures have in common, if that is on the user's side. */
+const UNREACHABLE_PATTERN = /no guard is reachable(: (?:this device|the proxy) [^(]*[^ (])?.*/;
 
 /**
  * The next step for each `Failure.kind`.
@@ -111,7 +112,7 @@ export function formatRecipients(addresses, { contacts, former_addresses }) {
 /** @param {Failure} failure */
 export function formatFailure({ kind, message }) {
   // The address and the socket error of each guard would not help this page's users.
-  const text = message.replace(UNREACHABLE_PATTERN, "the network is unreachable");
+  const text = message.replace(UNREACHABLE_PATTERN, "the network is unreachable$1");
   const sentence = text.charAt(0).toUpperCase() + text.slice(1).replace(/\.$/, "");
   return `${sentence}. ${HINTS[kind] ?? ""}`.trim();
 }

@@ -50,7 +50,7 @@ function createInboxRow(release) {
       ),
       createHint(
         releaseTimeMs
-          ? `Released in the 24 hours before ${formatTime(releaseTimeMs)}`
+          ? `${is_rehearsal ? "Sent" : "Released"} in the 24 hours before ${formatTime(releaseTimeMs)}`
           : `First seen ${formatTime(release.received_unix_ms)}`,
       ),
       !contact && !is_rehearsal && createHint("Anyone can send you a file. Open it with care."),

@@ -22,7 +22,7 @@ import { describeContent, formatFailure, formatName } from "./format.js";
 import { refreshAfterChange, refreshRecords } from "./refresh.js";
 import { editRelease } from "./release-dialogs.js";
 import { createTokenNotice } from "./settings.js";
-import { hasReleaseFired, invitationFailure, profile, records, releases, Store } from "./store.js";
+import { invitationFailure, profile, records, Store } from "./store.js";
 import { createUploadButton } from "./uploads.js";
 
 /** @import { Failure, StoredRecord } from "./types.js" */
@@ -42,20 +42,19 @@ function removeRecord({ name, has_release }) {
     isDestructive: true,
     onSubmit: () =>
       runWithConsent(name, (accepted_warnings) =>
-        callVault("remove_record", { name, accepted_warnings }),
+        callVault("remove_record", { name, is_release_shown: has_release, accepted_warnings }),
       ).finally(() => refreshAfterChange(name)),
   });
 }
 
 /** @param {StoredRecord} record */
 function createRecordRow(record) {
-  const { name, has_release } = record;
-  const isFired = hasReleaseFired(name);
+  const { name, has_release, is_fired } = record;
   return createRow({
     icon: record.is_directory ? "directory" : "file",
     title: formatName(name),
     badges: [
-      isFired
+      is_fired
         ? createBadge("neutral", "Released")
         : has_release && createBadge("success", "Release set"),
       record.unconfirmed && createBadge("warning", "Unconfirmed"),
@@ -64,7 +63,7 @@ function createRecordRow(record) {
     buttons: [
       ...createContentButtons({ record: name }, record),
       !has_release && createButton("Set release", () => editRelease(name)),
-      !isFired && createButton("Delete", () => removeRecord(record), "destructive"),
+      !is_fired && createButton("Delete", () => removeRecord(record), "destructive"),
     ],
   });
 }
@@ -84,7 +83,7 @@ export function createRecordsView() {
   const searchInput = createElement("input", { type: "search" });
   searchInput.oninput = () => query.setValue(searchInput.value.trim().normalize().toLowerCase());
   const searchField = createField("Search by name", searchInput);
-  const content = createDynamicContent([records, releases, query], () => {
+  const content = createDynamicContent([records, query], () => {
     const { items, failure, isLoading } = records.value;
     searchField.hidden = items.length < MIN_SEARCHABLE_COUNT && !query.value;
     const matches = items.filter((record) => record.name.toLowerCase().includes(query.value));

@@ -5,9 +5,9 @@ import { callVault, toFailure } from "./api.js";
 import { readClockMs, sleep } from "./clock.js";
 import { getRemainingMs, MAX_CURRENT_AGE_MS } from "./deadline-summary.js";
 import { isNetworkUnreachable } from "./format.js";
-import { checkInOutcome, records, releases } from "./store.js";
+import { cacheRevision, checkInOutcome, records, releases } from "./store.js";
 
-/** @import { ReleaseReport } from "./types.js" */
+/** @import { ReleaseReport, StoredRecord } from "./types.js" */
 
 /** While a release is overdue or unreadable, retries follow at random, doubling delays. */
 const MIN_RETRY_DELAY_MS = 10_000;
@@ -23,15 +23,37 @@ const latestRequestIds = { records: 0, releases: 0 };
 const recordRequestIds = new Map();
 let gradualRefreshTimeMs = 0;
 
+/** @param {StoredRecord[]} items */
+function mapReleaseStates(items) {
+  const released = items.filter((record) => record.has_release);
+  return new Map(released.map(({ name, is_fired }) => [name, is_fired ? "fired" : "pending"]));
+}
+
+/**
+ * Shows `items`, and passes each release that has appeared, fired or ended on to the list of releases.
+ * @param {StoredRecord[]} items
+ */
+function showRecords(items) {
+  const [oldStates, newStates] = [records.value.items, items].map(mapReleaseStates);
+  records.updateFields({ items });
+  for (const name of new Set([...oldStates.keys(), ...newStates.keys()])) {
+    const state = newStates.get(name);
+    if (state === oldStates.get(name)) continue;
+    const listed = releases.value.items.find((release) => release.name === name);
+    const listedState = listed && (listed.state === "fired" ? "fired" : "pending");
+    if (state !== listedState) showCachedReleases(name);
+  }
+}
+
 /** @param {"cached" | "cached_and_new" | "confirmed" | "surviving"} listing */
 export async function refreshRecords(listing = "confirmed") {
   const requestId = ++latestRequestIds.records;
   if (listing !== "cached") records.updateFields({ isLoading: true });
   try {
     const items = await callVault("list_records", { listing });
-    if (requestId === latestRequestIds.records) records.updateFields({ items });
+    if (requestId === latestRequestIds.records || listing === "surviving") showRecords(items);
     // The cache holds this result, merged with the changes since the request.
-    else if (["confirmed", "cached_and_new"].includes(listing)) await refreshRecords("cached");
+    else if (listing !== "cached") await refreshRecords("cached");
     if (listing !== "cached") records.updateFields({ failure: null, isLoading: false });
   } catch (error) {
     records.updateFields({ failure: toFailure(error), isLoading: false });
@@ -106,8 +128,6 @@ async function refreshRecord(name) {
     const failure = report.failure ?? releases.value.failure;
     releases.updateFields({ items: mergeReport(report, requestTimeMs, name), failure });
   }
-  // The cached listing would replace a listing of surviving versions.
-  if (!records.value.items.some((record) => record.unconfirmed)) await refreshRecords("cached");
 }
 
 /**
@@ -133,7 +153,8 @@ export async function acknowledgeFirings(names) {
 async function refreshGradually() {
   const requestId = latestRequestIds.releases;
   gradualRefreshTimeMs = readClockMs();
-  await Promise.all([showCachedReleases(), refreshRecords("cached")]);
+  await showCachedReleases();
+  await refreshRecords("cached");
   if (requestId === latestRequestIds.releases) releases.updateFields({ isLoading: false });
   await refreshRecords("cached_and_new");
   const refreshes = records.value.items.map(async ({ name, has_release }) => {
@@ -185,6 +206,11 @@ function schedulePolls() {
 
 export function startRefresh() {
   refreshGradually();
+  cacheRevision.subscribe(() => {
+    // The cached listing would replace a listing of surviving versions.
+    const isSurviving = records.value.items.some((record) => record.unconfirmed);
+    if (cacheRevision.value > 0 && !isSurviving) refreshRecords("cached");
+  });
   addEventListener("focus", () => {
     const isOutdated = readClockMs() - gradualRefreshTimeMs > MAX_CURRENT_AGE_MS;
     if (isOutdated && !releases.value.isLoading) refreshGradually();

@@ -63,6 +63,9 @@ export const releases = new Store(
   /** @type {ReleaseList} */ ({ items: [], failure: null, isLoading: true, checkedUnixMs: null }),
 );
 
+/** Rises after each request that may have changed what the device knows of a record. */
+export const cacheRevision = new Store(0);
+
 /** The transfers, check-ins and changes that locking or closing the page would interrupt. */
 export const activeTaskCount = new Store(0);
 
@@ -91,11 +94,4 @@ export function resetStores() {
     received_releases: [],
     approaching_names: [],
   });
-}
-
-/** @param {string} name */
-export function hasReleaseFired(name) {
-  const isFired = (/** @type {{name: string, state: string}} */ item) =>
-    item.name === name.normalize("NFC") && item.state === "fired";
-  return releases.value.items.some(isFired);
 }

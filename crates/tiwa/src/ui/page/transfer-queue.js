@@ -21,7 +21,8 @@ import { runActiveTask } from "./store.js";
 
 /**
  * @typedef {TransferTask & {
- *   id: string, state: TransferState, isCancelled: boolean, result?: TransferResult
+ *   id: string, state: TransferState, isCancelled: boolean, isFinal?: boolean,
+ *   result?: TransferResult
  * }} Transfer
  */
 
@@ -33,6 +34,8 @@ const STATE_LABELS = {
   retrying: "waiting for the connection",
   queued: "queued",
 };
+/** No retry cures these kinds of failure. */
+const FINAL_FAILURE_KINDS = ["fired", "not_found"];
 const RETRY_DELAY_MS = 2000;
 /** After an outage of this length, each transfer that is still queued gets only one attempt. */
 const OUTAGE_TIMEOUT_MS = 600_000;
@@ -120,7 +123,9 @@ export class TransferQueue {
       this.#setState(transfer, "succeeded", await this.#retryThroughOutage(transfer));
       this.#outageStartMs = undefined;
     } catch (error) {
-      this.#setState(transfer, "failed", { text: formatFailure(toFailure(error)) });
+      const failure = toFailure(error);
+      transfer.isFinal = FINAL_FAILURE_KINDS.includes(failure.kind);
+      this.#setState(transfer, "failed", { text: formatFailure(failure) });
     }
   }
 

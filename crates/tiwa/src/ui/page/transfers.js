@@ -62,7 +62,7 @@ function createButtons(transfers, labels) {
   /** @type {[Transfer[], (transfer: Transfer) => unknown][]} */
   const actions = [
     [
-      transfers.filter(({ state }) => state === "failed"),
+      transfers.filter(({ state, isFinal }) => state === "failed" && !isFinal),
       (item) => void transferQueue.retryTransfer(item),
     ],
     [transfers.filter(isActive), (item) => transferQueue.cancelTransfer(item)],

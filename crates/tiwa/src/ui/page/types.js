@@ -4,7 +4,11 @@
 
 /** @typedef {{name: string, size_bytes: number, is_directory: boolean}} ContentSummary */
 
-/** @typedef {ContentSummary & {has_release: boolean, unconfirmed?: boolean}} StoredRecord */
+/**
+ * @typedef {ContentSummary & {
+ *   has_release: boolean, is_fired: boolean, unconfirmed?: boolean
+ * }} StoredRecord
+ */
 
 /**
  * @typedef {object} ReceivedFields

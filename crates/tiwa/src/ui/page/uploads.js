@@ -7,7 +7,7 @@ import { createElement, createNotice, createParagraph } from "./dom.js";
 import { formatFailure, formatName, formatNames } from "./format.js";
 import { refreshRecords } from "./refresh.js";
 import { getChosenPath, listDroppedItem } from "./selection.js";
-import { hasReleaseFired, records } from "./store.js";
+import { records } from "./store.js";
 import { transferQueue } from "./transfers.js";
 
 /** @import { UploadEntry } from "./selection.js" */
@@ -48,7 +48,7 @@ function showOverwriteDialog(names) {
  */
 function confirmOverwrite(name) {
   // The server refuses to replace such a record, and says why.
-  if (hasReleaseFired(name)) return true;
+  if (findRecord(name)?.is_fired) return true;
   if (!overwriteQuestion) {
     /** @type {string[]} */
     const names = [];
@@ -91,12 +91,13 @@ function uploadRecord(name, entries, { answers, warning }) {
   const listing = entries
     .filter(({ path }) => path.length > 1)
     .map(({ path, file }) => ({ path: path.slice(1).join("/"), size_bytes: file?.size }));
-  let [overwrite, hasConflicted] = [false, false];
+  let [overwrite, hasConflicted, is_release_shown] = [false, false, false];
 
   async function confirmStart() {
     // A retry asks again, since the user may have declined.
     answers?.clear();
     overwrite = hasConflicted || findRecord(name) !== undefined;
+    is_release_shown = findRecord(name)?.has_release ?? false;
     return !overwrite || confirmOverwrite(name);
   }
 
@@ -107,6 +108,7 @@ function uploadRecord(name, entries, { answers, warning }) {
       transfer_id,
       name,
       overwrite,
+      is_release_shown,
       size_bytes,
       entries: is_directory ? listing : null,
     };
