@@ -52,11 +52,23 @@ pub struct RecordKeys {
     pub read_key: SigningKey,
 }
 
+/// Returns the seed of a record's owner key, and its record secret.
+fn derive_secrets(seed: &Secret, network_id: &Digest, record_index: u64) -> (Secret, Secret) {
+    let record_secret = seed.derive_secret("tiwa/1/record", &(network_id, record_index));
+    (record_secret.derive_secret("tiwa/1/owner-key", &()), record_secret)
+}
+
 impl RecordKeys {
     /// Derives the keys of record number `record_index` of the owner of `seed` on one network.
     pub fn derive(seed: &Secret, network_id: &Digest, record_index: u64) -> Self {
-        let record_secret = seed.derive_secret("tiwa/1/record", &(network_id, record_index));
-        Self::for_writer(&record_secret.derive_secret("tiwa/1/owner-key", &()), record_secret)
+        let (owner_seed, record_secret) = derive_secrets(seed, network_id, record_index);
+        Self::for_writer(&owner_seed, record_secret)
+    }
+
+    /// Returns the record ID of [`Self::derive`], in half its time.
+    pub fn derive_record_id(seed: &Secret, network_id: &Digest, record_index: u64) -> RecordId {
+        let (owner_seed, _) = derive_secrets(seed, network_id, record_index);
+        RecordId::from_owner_key(&SigningKey::from_secret(&owner_seed).verifying_key())
     }
 
     /// Builds the keys of a record whose `record_secret` grants reading without `owner_seed`.

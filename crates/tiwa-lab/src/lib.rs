@@ -14,5 +14,6 @@ pub mod report;
 pub mod run;
 pub mod schedule;
 pub mod simulator;
+pub mod table;
 pub mod time_breakdown;
 pub mod workload;

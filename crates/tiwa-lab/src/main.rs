@@ -18,6 +18,7 @@ use tiwa_lab::{
     history::read_history,
     run::{HostsCommand, RunOptions, run_command, start_probes, start_traffic_log},
     simulator::{ChurnScenario, simulate_seeds},
+    table::{TableOptions, run_table_command},
 };
 
 /// Tests Tiwa's promises. Every command exits non-zero on a broken promise.
@@ -35,6 +36,8 @@ enum Command {
     /// Runs peers and a workload on several machines, over their real network.
     #[command(subcommand)]
     Hosts(HostsCommand),
+    /// Shows where the time went in the reports of earlier runs.
+    Table(TableOptions),
     /// Measures what observers and curious peers learn from a run. Fails if a control does.
     Adversary(AdversaryOptions),
     /// Measures the same from the traces of earlier runs.
@@ -74,6 +77,7 @@ fn main() -> ExitCode {
     let result = match Arguments::parse().command {
         Command::Run(options) => run_command(&options),
         Command::Hosts(command) => command.execute_command(),
+        Command::Table(options) => run_table_command(&options),
         Command::Adversary(options) => run_adversary_command(&options),
         Command::Score(options) => run_score_command(&options),
         Command::Peer(PeerCommand::Run { config }) => run_child_peer(&config),

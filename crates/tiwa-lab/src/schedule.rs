@@ -18,6 +18,19 @@ const MAX_CHECK_IN_RELEASE_COUNT: usize = 256;
 /// A storm adds one release that is never due for this many of its own, to time their preload.
 const STORM_RELEASES_PER_CALIBRATION: usize = 20;
 
+/// The number of a share's Zipf weights that are added one by one. The others are integrated.
+const SUMMED_WEIGHT_COUNT: usize = 1000;
+
+/// The records of one of several schedules that together have one ranking. Its record of rank `k`,
+/// from 0, has the overall rank `index + count * k`.
+#[derive(Clone, Copy, Debug)]
+pub struct RankShare {
+    /// Below `count`.
+    pub index: usize,
+    /// The number of schedules.
+    pub count: usize,
+}
+
 /// Every operation of a run, fixed before it starts, so that slow replies never reduce the load.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Schedule {
@@ -84,6 +97,9 @@ pub enum OperationKind {
 
 struct Generator<'a> {
     workload: &'a Workload,
+    share: RankShare,
+    /// Of this schedule's writes.
+    overwrite_fraction: f64,
     rng: ChaCha8Rng,
     schedule: Schedule,
     /// The records that are not deleted, most popular first.
@@ -101,8 +117,18 @@ struct RankedRecord {
 impl Schedule {
     /// Draws the schedule of a validated `workload` from its seed.
     pub fn from_workload(workload: &Workload) -> Self {
+        Self::for_share(workload, RankShare { index: 0, count: 1 })
+    }
+
+    /// Like [`Self::from_workload`], for a `workload` that has the mean rates of `share.count`
+    /// schedules. The operations on existing records follow the popularity of those of `share`.
+    pub fn for_share(workload: &Workload, share: RankShare) -> Self {
+        let popularity = share.compute_popularity(workload);
+        let write_factor = 1.0 + workload.overwrite_fraction * (popularity - 1.0);
         let mut generator = Generator {
             workload,
+            share,
+            overwrite_fraction: (workload.overwrite_fraction * popularity / write_factor).min(1.0),
             rng: ChaCha8Rng::seed_from_u64(workload.seed),
             schedule: Self::default(),
             ranking: Vec::new(),
@@ -114,6 +140,7 @@ impl Schedule {
             generator.schedule.preload_sizes.push(content_bytes);
         }
         let Rates { read, write, delete, .. } = workload.rate_per_s;
+        let (read, write, delete) = (read * popularity, write * write_factor, delete * popularity);
         let rates = [
             (OperationKind::Read, read),
             (OperationKind::Write, write),
@@ -128,6 +155,42 @@ impl Schedule {
         generator.add_check_ins();
         generator.add_storm();
         generator.schedule
+    }
+}
+
+impl RankShare {
+    /// Returns the overall rank, from 1, of the record at `rank`.
+    fn convert_rank(self, rank: f64) -> f64 {
+        (self.index + 1) as f64 + self.count as f64 * rank
+    }
+
+    fn compute_weight(self, rank: usize, exponent: f64) -> f64 {
+        self.convert_rank(rank as f64).powf(-exponent)
+    }
+
+    /// Returns the total weight of the first `record_count` records.
+    fn sum_weights(self, record_count: usize, exponent: f64) -> f64 {
+        let summed_count = record_count.min(SUMMED_WEIGHT_COUNT);
+        let sum: f64 = (0..summed_count).map(|rank| self.compute_weight(rank, exponent)).sum();
+        if summed_count == record_count {
+            return sum;
+        }
+        let [low, high] = [summed_count, record_count].map(|it| self.convert_rank(it as f64 - 0.5));
+        let integral = match 1.0 - exponent {
+            power if power.abs() < 1e-9 => (high / low).ln(),
+            power => (high.powf(power) - low.powf(power)) / power,
+        };
+        sum + integral / self.count as f64
+    }
+
+    /// Returns the weight of this share's preloaded records, over the mean of all shares.
+    fn compute_popularity(self, workload: &Workload) -> f64 {
+        let (record_count, exponent) = (workload.preload_records, workload.key_zipf_exponent);
+        if record_count == 0 {
+            return 1.0;
+        }
+        let total = Self { index: 0, count: 1 }.sum_weights(record_count * self.count, exponent);
+        self.sum_weights(record_count, exponent) * self.count as f64 / total
     }
 }
 
@@ -210,8 +273,8 @@ impl Generator<'_> {
 
     fn add_arrival(&mut self, offset: Duration, kind: OperationKind) {
         let is_write = kind == OperationKind::Write;
-        let is_new = self.ranking.is_empty()
-            || (is_write && !self.rng.random_bool(self.workload.overwrite_fraction));
+        let is_new =
+            self.ranking.is_empty() || (is_write && !self.rng.random_bool(self.overwrite_fraction));
         let rank = if is_new { self.add_record() } else { self.draw_rank() };
         if is_write {
             self.resize_record(rank);
@@ -227,7 +290,7 @@ impl Generator<'_> {
     fn add_record(&mut self) -> usize {
         let record_index = self.schedule.record_owners.len();
         self.schedule.record_owners.push(self.rng.random_range(0..self.workload.users));
-        let weight = ((record_index + 1) as f64).powf(-self.workload.key_zipf_exponent);
+        let weight = self.share.compute_weight(record_index, self.workload.key_zipf_exponent);
         self.cumulative_weights.push(self.cumulative_weights.last().unwrap_or(&0.0) + weight);
         self.ranking.push(RankedRecord { record_index, content_bytes: 0 });
         self.ranking.len() - 1

@@ -11,6 +11,8 @@ const MAX_FILE_BYTES: usize = 1 << 20;
 const MAX_LIST_LENGTH: usize = 1000;
 /// The schedule and the history are held in memory.
 const MAX_OPERATION_COUNT: usize = 5_000_000;
+/// Of all hosts together. One process owns at most [`MAX_OPERATION_COUNT`].
+const MAX_PRELOAD_COUNT: usize = 50_000_000;
 const TIME_RANGE_S: RangeInclusive<f64> = 0.0..=86_400.0;
 const DURATION_RANGE_S: RangeInclusive<f64> = 0.001..=86_400.0;
 const FRACTION_RANGE: RangeInclusive<f64> = 0.0..=1.0;
@@ -257,11 +259,16 @@ impl Workload {
         (count.round() as usize).max(usize::from(count > 0.0))
     }
 
+    /// Fails unless one process can own all the preloaded records.
+    pub fn check_process_limits(&self) -> Result<()> {
+        check_range("preload_records of one machine", self.preload_records, 0..=MAX_OPERATION_COUNT)
+    }
+
     fn check_limits(&self) -> Result<()> {
         check_range("the length of name", self.name.len(), 1..=100)?;
         check_range("duration_s", self.duration_s, DURATION_RANGE_S)?;
         check_range("users", self.users, 1..=1_000_000)?;
-        check_range("preload_records", self.preload_records, 0..=MAX_OPERATION_COUNT)?;
+        check_range("preload_records", self.preload_records, 0..=MAX_PRELOAD_COUNT)?;
         let Rates { read, write, check_in, delete } = self.rate_per_s;
         for (name, rate) in
             [("read", read), ("write", write), ("check_in", check_in), ("delete", delete)]

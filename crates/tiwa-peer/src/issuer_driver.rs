@@ -47,10 +47,15 @@ impl PeerConfig {
     pub fn export_issuer(&self) -> Result<IssuerInfo, PeerError> {
         let (identity_key, path) = (self.read_identity_key()?, self.get_issuer_key_path());
         if !path.exists() {
-            let keys = EncodedKeys::V1(IssuerKeys::generate(&mut rand::rng()));
-            create_private_file(&path, &Zeroizing::new(encode(&keys)))?;
+            self.import_issuer(IssuerKeys::generate(&mut rand::rng()))?;
         }
         Ok(self.read_issuer_keys()?.to_info(identity_key.verifying_key()))
+    }
+
+    /// Creates the peer's key file as an issuer, with `keys`. It fails if that file exists.
+    pub fn import_issuer(&self, keys: IssuerKeys) -> Result<(), PeerError> {
+        let content = Zeroizing::new(encode(&EncodedKeys::V1(keys)));
+        create_private_file(&self.get_issuer_key_path(), &content)
     }
 
     fn read_issuer_keys(&self) -> Result<IssuerKeys, PeerError> {

@@ -92,7 +92,10 @@ fn write_plan(directory: &Path) -> Option<Vec<u8>> {
     let mut names = hosts.lines().filter_map(|line| line.split_whitespace().next());
     // Any other name would be sent to the resolver.
     names.all(|name| name.starts_with('#') || name.parse::<IpAddr>().is_ok()).then_some(())?;
-    run_hosts_command(directory, "plan @workload --hosts @hosts --output @output --shards 1")
+    run_hosts_command(
+        directory,
+        "plan @workload --hosts @hosts --output @output --shards 1 --no-tokens",
+    )
 }
 
 fn merge_results(directory: &Path) -> Option<Vec<u8>> {

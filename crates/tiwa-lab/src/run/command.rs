@@ -113,7 +113,8 @@ impl RunOptions {
         workload.duration_s = self.duration_s.unwrap_or(workload.duration_s);
         workload.users = self.users.unwrap_or(workload.users);
         let scale = self.scale.unwrap_or(peer_count as f64 / WORKLOAD_PEER_COUNT);
-        Ok((workload.apply_scale(scale)?, scale))
+        let workload = workload.apply_scale(scale)?;
+        workload.check_process_limits().map(|()| (workload, scale))
     }
 
     pub(crate) fn check_output_paths(&self) -> Result<()> {

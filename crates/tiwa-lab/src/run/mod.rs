@@ -35,6 +35,7 @@ pub(crate) use command::{check_output_paths, execute_run, write_report};
 pub use disk_faults::corrupt_files;
 use faults::find_skip_reason;
 pub use hosts::{HostsCommand, start_traffic_log};
+pub(crate) use hosts::{MachineReport, MachineSpread, Phase};
 use load::{Sample, SampleLog, run_arrivals};
 pub use probes::start_probes;
 use setup::{connect_users, preload_records, start_peers, wait_for_planned_start};
@@ -181,7 +182,8 @@ async fn run_workload(
     {
         eprintln!("warning: {error:#}");
     }
-    let final_read_duration = read_all_records(&users, record_owners.len()).await?;
+    let final_read_duration =
+        read_back_records(&users, Vec::from_iter(0..record_owners.len())).await?;
     let OperationLog { history, member_fault_counts, saved_versions, .. } = users.take_log();
     let samples = sample_log.lock_samples().clone();
     let class_members = testbed.iter().flat_map(|it| it.classes.list_members()).collect();
@@ -300,12 +302,13 @@ fn print_not_applied(items: &[String]) {
     }
 }
 
-/// Collects every release that has fired, reads every other record, and returns the time that this took.
-async fn read_all_records(users: &Arc<Users>, record_count: usize) -> Result<Duration> {
+/// Collects every release that has fired, reads every other record of `record_indexes`, and returns
+/// the time that this took.
+async fn read_back_records(users: &Arc<Users>, record_indexes: Vec<usize>) -> Result<Duration> {
     users.wait_for_receipts().await;
-    eprintln!("reading back {record_count} records");
+    eprintln!("reading back {} records", record_indexes.len());
     let start = Instant::now();
-    let sizes = (0..record_count).map(|index| (index, users.get_cached_size(index)));
+    let sizes = record_indexes.into_iter().map(|index| (index, users.get_cached_size(index)));
     let read_record = |users: Arc<Users>, item: BatchItem| async move {
         let result = users.collect_release(item.index, true).await;
         if result != Ok(true) {

@@ -30,8 +30,7 @@ pub async fn preload_records(
     storm: &Storm,
     storm_setup_s: Option<u16>,
 ) -> Result<Option<u64>> {
-    let preloader =
-        testbed.map(|testbed| Preloader::open(&testbed.cluster, users.clone(), Vec::new()));
+    let preloader = testbed.map(|testbed| Preloader::open(&testbed.cluster, users.clone(), &[]));
     let preloader = preloader.transpose()?.map(Arc::new);
     let records: Vec<_> = sizes.into_iter().enumerate().chain(storm.plan_releases(None)).collect();
     let (record_count, start) = (records.len(), Instant::now());
@@ -59,7 +58,7 @@ pub async fn write_records(
     records: Vec<(usize, usize)>,
 ) -> Result<()> {
     if let Some(preloader) = preloader {
-        let writes = preload_stores(preloader, records).await?;
+        let writes = preload_stores(preloader, preloader.list_records(users, &records)).await?;
         writes.into_iter().for_each(|write| users.add_preloaded_write(write));
         return Ok(());
     }

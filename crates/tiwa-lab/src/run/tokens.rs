@@ -3,10 +3,12 @@
 use anyhow::{Context, Result, ensure};
 use tiwa::cluster::LocalCluster;
 use tiwa_client::Invitation;
-use tiwa_protocol::directory::{MAX_ISSUER_COUNT, Role};
+use tiwa_protocol::directory::Role;
 
 use super::users::Users;
 use crate::schedule::Arrival;
+
+pub const ISSUER_COUNT: usize = 4;
 
 /// New records have the indexes that follow those of the `preload_count` preloaded ones.
 pub fn count_new_records(arrivals: &[Arrival], preload_count: usize) -> usize {
@@ -14,14 +16,14 @@ pub fn count_new_records(arrivals: &[Arrival], preload_count: usize) -> usize {
     record_count.unwrap_or(0).saturating_sub(preload_count)
 }
 
-/// Names the first storage peers as the issuer and its standbys. Faults and churn do not spare them.
+/// Names the first storage peers as issuers. Faults and churn do not spare them.
 pub async fn require_tokens(
     cluster: &LocalCluster,
     users: &Users,
     token_count: usize,
 ) -> Result<()> {
     let peers = cluster.list_peers()?.into_iter().filter(|peer| peer.role == Role::Storage);
-    let indexes: Vec<_> = peers.map(|peer| peer.index).take(MAX_ISSUER_COUNT).collect();
+    let indexes: Vec<_> = peers.map(|peer| peer.index).take(ISSUER_COUNT).collect();
     eprintln!("naming peers {indexes:?} as issuers, and withdrawing {token_count} vouchers");
     cluster.set_issuers(&indexes).await?;
     // The client's guard may be an epoch behind the authorities.

@@ -32,6 +32,8 @@ pub struct Users {
     network: Arc<NetworkView>,
     users: Vec<User>,
     pub records: Vec<Record>,
+    /// Shared by all users.
+    pub wallet_store: Arc<MemoryWalletStore>,
     /// The zero of all recorded times.
     pub origin: Instant,
     log: Mutex<OperationLog>,
@@ -99,7 +101,14 @@ impl Users {
             .collect();
         let records =
             record_owners.iter().map(|&user_index| Record { user_index, ..Record::default() });
-        Self { network, users, records: records.collect(), origin, log: Mutex::default() }
+        Self {
+            network,
+            users,
+            records: records.collect(),
+            wallet_store,
+            origin,
+            log: Mutex::default(),
+        }
     }
 
     pub fn count_users(&self) -> usize {

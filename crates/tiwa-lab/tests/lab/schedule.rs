@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
 use tiwa_lab::{
-    schedule::{Arrival, OperationKind, Schedule},
+    schedule::{Arrival, OperationKind, RankShare, Schedule},
     workload::Workload,
 };
 
@@ -53,6 +53,30 @@ fn phases_multiply_the_rates() {
         let count =
             count_arrivals(&schedule, |arrival| seconds.contains(&arrival.offset.as_secs()));
         assert_count_near(count, expected);
+    }
+}
+
+#[test]
+fn shares_together_follow_one_ranking() {
+    const SHARE_COUNT: usize = 4;
+    for exponent in [0.8, 1.0] {
+        let total_weight: f64 = (1..=8000).map(|rank| f64::from(rank).powf(-exponent)).sum();
+        let mut read_count = 0;
+        for index in 0..SHARE_COUNT {
+            let workload = build_workload_json(json!({
+                "seed": index, "preload_records": 2000, "key_zipf_exponent": exponent,
+                "rate_per_s": {"read": 100, "write": 0, "check_in": 0, "delete": 0},
+            }));
+            let share = RankShare { index, count: SHARE_COUNT };
+            let schedule = Schedule::for_share(&Workload::from_json(&workload).unwrap(), share);
+            read_count += schedule.arrivals.len();
+            for record_index in [0, 1, 20] {
+                let weight = ((1 + index + SHARE_COUNT * record_index) as f64).powf(-exponent);
+                let count = count_arrivals(&schedule, |it| it.record_index == record_index);
+                assert_count_near(count, 400.0 * 180.0 * weight / total_weight);
+            }
+        }
+        assert_count_near(read_count, 400.0 * 180.0);
     }
 }
 

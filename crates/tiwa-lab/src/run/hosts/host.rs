@@ -1,28 +1,24 @@
 //! `tiwa-lab hosts run`: creates and preloads one host's peers, and runs them and its users.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use rand_chacha::ChaCha8Rng;
 use tiwa::cluster::{LocalCluster, PeerAddress};
-use tiwa_client::RecordKeys;
-use tiwa_crypto::hash::Digest;
 use tokio::{runtime::Runtime, sync::watch, time::Instant};
 
 use super::{
-    host_load::run_users, peer_usage::enable_traffic_log, plan::Plan, results::ResultWriter,
+    audit::{ShardDigests, StoreResults, audit_stores},
+    host_load::run_users,
+    host_preload::preload_host,
+    issuers::install_issuer_keys,
+    peer_usage::enable_traffic_log,
+    plan::Plan,
+    results::ResultWriter,
     supervisor::supervise_peers,
 };
-use crate::{
-    run::{
-        check_output_paths,
-        command::listen_for_stop_signal,
-        preload::{PreloadedWrite, Preloader, RecordSource, preload_stores},
-        probes::enable_probes,
-        user_releases::get_unix_time_ms,
-        users::derive_user_seed,
-    },
-    schedule::Schedule,
+use crate::run::{
+    check_output_paths, command::listen_for_stop_signal, preload::PreloadedWrite,
+    probes::enable_probes, user_releases::get_unix_time_ms,
 };
 
 const MAX_START_DISTANCE_MS: u64 = 2 * 86_400_000;
@@ -76,7 +72,7 @@ pub fn run_host(options: &HostOptions) -> Result<()> {
     let runtime = Runtime::new().context("cannot start the async runtime")?;
     let executable = std::env::current_exe().context("cannot find this executable")?;
     let (start, is_restart) = (Instant::now(), LocalCluster::exists(&options.dir));
-    let (mut cluster, writes) = if is_restart {
+    let (mut cluster, writes, expected) = if is_restart {
         let cluster = LocalCluster::open(&options.dir, &executable)?;
         ensure!(
             !has_users
@@ -85,11 +81,13 @@ pub fn run_host(options: &HostOptions) -> Result<()> {
              name a new --dir",
             options.dir
         );
-        (cluster, Vec::new())
+        (cluster, Vec::new(), ShardDigests::new())
     } else {
         runtime.block_on(create_peers(context, options, executable))?
     };
     let preload_duration = (!is_restart).then(|| start.elapsed());
+    let mut stores = StoreResults { expected, ..StoreResults::default() };
+    context.writer.write_results(&stores)?;
     enable_traffic_log(&cluster.get_config_path(0))?;
     enable_probes(&cluster.get_config_path(0))?;
     let (directory_sender, directory) = watch::channel(cluster.genesis().verify()?);
@@ -107,7 +105,13 @@ pub fn run_host(options: &HostOptions) -> Result<()> {
             supervise_peers(context, &mut cluster, preload_duration, directory_sender, peer_signal);
         let result = runtime.block_on(supervisor);
         drop(cluster);
-        result.and(user_thread.map_or(Ok(()), |thread| thread.join().expect("a user panicked")))
+        let user_result = user_thread.map(|thread| thread.join().expect("a user panicked"));
+        let config_paths = result?;
+        if context.plan.untouched_sample.is_some() {
+            stores.stored = audit_stores(&config_paths);
+            context.writer.write_results(&stores)?;
+        }
+        user_result.unwrap_or(Ok(()))
     })
 }
 
@@ -127,12 +131,12 @@ fn create_context(options: &HostOptions) -> Result<HostContext> {
     Ok(HostContext { plan, host_index, origin, origin_ms, writer, history_path })
 }
 
-/// Returns the preloaded peers, and the writes of the records that this host's users own.
+/// Returns the preloaded peers, and the results of [`preload_host`].
 async fn create_peers(
     HostContext { plan, origin, .. }: &HostContext,
     options: &HostOptions,
     executable: PathBuf,
-) -> Result<(LocalCluster, Vec<PreloadedWrite>)> {
+) -> Result<(LocalCluster, Vec<PreloadedWrite>, ShardDigests)> {
     let (start, network) = (Instant::now(), plan.generate_network());
     let peers: Vec<_> = (plan.locate_peers().into_iter().enumerate())
         .filter(|&(_, (host_index, _))| host_index == options.host)
@@ -140,56 +144,12 @@ async fn create_peers(
         .map(|(position, listen)| (position, PeerAddress { listen, advertised: listen }))
         .collect();
     let cluster = LocalCluster::create_subset(&options.dir, &executable, network.clone(), &peers)?;
-    let (mut records, mut sizes) = (Vec::new(), Vec::new());
-    for host_index in (0..plan.hosts.len()).filter(|&index| plan.hosts[index].has_users) {
-        let schedule = Schedule::from_workload(&plan.get_host_workload(host_index)?);
-        for (record_index, content_bytes) in schedule.preload_sizes.into_iter().enumerate() {
-            sizes.push((records.len(), content_bytes));
-            let user_index = schedule.record_owners[record_index];
-            records.push(PlannedRecord { host_index, user_index, record_index });
-        }
-    }
-    let network_id = network.genesis.genesis.compute_network_id();
-    let source =
-        PlannedRecords { plan: plan.clone(), host_index: options.host, network_id, records };
-    let preloader = Preloader::open(&cluster, Arc::new(source), network.peer_seeds)?;
-    let writes = preload_stores(&Arc::new(preloader), sizes).await?;
+    install_issuer_keys(plan, options.host, &cluster)?;
+    let (writes, expected) =
+        preload_host(plan, options.host, &cluster, &network.peer_seeds).await?;
     eprintln!("preloaded {} peers in {:.1?}", peers.len(), start.elapsed());
     if let lag_s @ 1.. = origin.elapsed().as_secs() {
         eprintln!("warning: the preload ended {lag_s} s after --start-at; choose a later time");
     }
-    Ok((cluster, writes))
-}
-
-/// The preloaded records of all hosts. Every host derives the same keys and shares.
-struct PlannedRecords {
-    plan: Plan,
-    host_index: usize,
-    network_id: Digest,
-    records: Vec<PlannedRecord>,
-}
-
-/// A record's owner, and its index on the owner's host.
-#[derive(Clone, Copy)]
-struct PlannedRecord {
-    host_index: usize,
-    user_index: usize,
-    record_index: usize,
-}
-
-impl RecordSource for PlannedRecords {
-    fn derive_keys(&self, index: usize) -> RecordKeys {
-        let PlannedRecord { host_index, user_index, record_index } = self.records[index];
-        let seed = derive_user_seed(&self.plan.derive_host_seed(host_index), user_index);
-        RecordKeys::derive(&seed, &self.network_id, record_index as u64)
-    }
-
-    fn create_rng(&self, index: usize) -> ChaCha8Rng {
-        self.plan.create_rng("tiwa-lab/record", index)
-    }
-
-    fn find_local_index(&self, index: usize) -> Option<usize> {
-        let record = self.records[index];
-        (record.host_index == self.host_index).then_some(record.record_index)
-    }
+    Ok((cluster, writes, expected))
 }

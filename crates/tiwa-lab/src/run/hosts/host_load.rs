@@ -4,19 +4,21 @@ use std::{cell::RefCell, fs::File, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use tiwa::{cluster::is_directory_settled, directory_client::DirectoryClient};
-use tiwa_client::NetworkView;
+use tiwa_client::{NetworkView, WalletStore};
 use tiwa_crypto::signature::SigningKey;
 use tiwa_protocol::directory::{
     Directory, Entry, GroupDecision, GroupId, ParameterChange, PeerStatus,
 };
 use tokio::{
     sync::watch,
-    task::JoinSet,
+    task::{JoinSet, spawn_blocking},
     time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::{
     host::HostContext,
+    host_preload::HostSchedule,
+    issuers::{list_issuers, withdraw_vouchers},
     machines::Phase,
     results::{SAVE_INTERVAL, UserResults},
 };
@@ -27,7 +29,7 @@ use crate::{
     run::{
         load::{SampleLog, run_arrivals},
         preload::PreloadedWrite,
-        read_all_records, reserve_open_files,
+        read_back_records, reserve_open_files,
         setup::{connect_users, write_records},
         storm::Storm,
         user_releases::get_unix_time_ms,
@@ -35,6 +37,8 @@ use crate::{
     },
     schedule::{Arrival, Schedule, count_recipients},
 };
+
+const SPARE_VOUCHER_COUNT: usize = 16;
 
 struct HostLoad<'a> {
     context: &'a HostContext,
@@ -54,8 +58,9 @@ pub async fn run_users(
     let &HostContext { ref plan, host_index, origin, .. } = context;
     let workload = plan.get_host_workload(host_index)?;
     reserve_open_files(&workload, None)?;
+    let HostSchedule { schedule, is_read_back } = HostSchedule::generate(plan, host_index)?;
     let Schedule { mut record_owners, mut arrivals, releases, check_ins, cancellations, .. } =
-        Schedule::from_workload(&workload);
+        schedule;
     record_owners.extend(releases.iter().map(|release| release.user_index));
     arrivals.extend(cancellations.into_iter().chain(check_ins));
     arrivals.sort_by_key(|arrival| arrival.offset);
@@ -69,14 +74,15 @@ pub async fn run_users(
     let seed = plan.derive_host_seed(host_index);
     let users = Arc::new(Users::new(network, &seed, workload.users, &record_owners, origin));
     let phases = [(Phase::PeerStart, origin.elapsed())].into();
-    let results = UserResults { preloaded_count: writes.len(), phases, ..UserResults::default() };
+    let results =
+        UserResults { preloaded_count: is_read_back.len(), phases, ..UserResults::default() };
     writes.into_iter().for_each(|write| users.add_preloaded_write(write));
     let storm =
         Arc::new(Storm::new(users.clone(), releases, &workload, count_recipients(&workload)));
     let load =
         HostLoad { context, users, storm, results: results.into(), samples: SampleLog::default() };
     let result = tokio::select! {
-        result = load.run_operations(arrivals, directory) => result,
+        result = load.run_operations(arrivals, &is_read_back, directory) => result,
         result = load.save_results_repeatedly() => result,
         () = stop_signal => Ok(()),
     };
@@ -97,7 +103,8 @@ async fn wait_for_directory(
     }
 }
 
-/// Waits until every peer is announced or silent. The first host with users fixes the link rate.
+/// Waits until every peer is announced or silent. The first host with users then fixes the link
+/// rate and names the issuers.
 async fn wait_for_network(
     HostContext { plan, host_index, .. }: &HostContext,
     receiver: &mut watch::Receiver<Directory>,
@@ -107,18 +114,25 @@ async fn wait_for_network(
         let mut peers = directory.iter_peers();
         peers.all(|(_, peer)| peer.is_reachable() || peer.status != PeerStatus::Active)
     });
-    let directory = directory.await?;
-    if plan.is_link_rate_fixed
-        && plan.hosts.iter().position(|host| host.has_users) == Some(*host_index)
+    let mut directory = directory.await?;
+    let issuers = list_issuers(plan, &network.genesis.genesis);
+    let requires_tokens = !issuers.is_empty();
+    let changes = [
+        plan.is_link_rate_fixed.then_some(ParameterChange::SetMaxLinkRate(plan.link_rate)),
+        requires_tokens.then_some(ParameterChange::SetIssuers(issuers)),
+    ];
+    for change in
+        changes.into_iter().flatten().filter(|_| plan.get_rank_share(*host_index).index == 0)
     {
-        let change = ParameterChange::SetMaxLinkRate(plan.link_rate);
         let mut decision = GroupDecision::new(&directory, change);
         for (group, seed) in (0..).map(GroupId).zip(&network.group_seeds) {
             decision.add_signature(directory.network_id(), group, &SigningKey::from_secret(seed));
         }
         let entry = Entry::GroupDecision(decision);
-        DirectoryClient::default().submit_entry(directory.clone(), &entry).await?;
+        directory = DirectoryClient::default().submit_entry(directory, &entry).await?;
     }
+    let directory =
+        wait_for_directory(receiver, |it| it.requires_tokens() == requires_tokens).await?;
     Ok(NetworkView::from_checkpoint(&network.genesis, directory).with_shared_epochs())
 }
 
@@ -126,12 +140,18 @@ impl HostLoad<'_> {
     async fn run_operations(
         &self,
         arrivals: Vec<Arrival>,
+        is_read_back: &[bool],
         mut directory: watch::Receiver<Directory>,
     ) -> Result<()> {
         let Self { context, users, storm, results, samples } = self;
         let plan = &context.plan;
         let timed_part = plan.get_timed_part();
         let [start, end] = [timed_part.start, timed_part.end].map(|time| context.origin + time);
+        if !plan.issuer_keys.is_empty() {
+            let (record_count, latest) = (users.records.len(), directory.borrow().clone());
+            let withdrawal = self.fill_wallet(latest, record_count - is_read_back.len());
+            self.time_phase(Phase::Vouchers, withdrawal).await?;
+        }
         self.time_phase(Phase::UserConnection, connect_users(users, 0..users.count_users()))
             .await?;
         // An envelope is randomized, so releases cannot be preloaded on each host.
@@ -154,8 +174,23 @@ impl HostLoad<'_> {
             results.borrow_mut().recovery = Some(result.map(|_| end.elapsed())?);
         }
         storm.stop_recipients(recipient_tasks, get_unix_time_ms()).await;
-        self.time_phase(Phase::FinalReads, read_all_records(users, users.records.len())).await?;
+        let indexes = (0..users.records.len()).filter(|&it| is_read_back.get(it) != Some(&false));
+        self.time_phase(Phase::FinalReads, read_back_records(users, indexes.collect())).await?;
         results.borrow_mut().is_complete = true;
+        Ok(())
+    }
+
+    async fn fill_wallet(&self, directory: Directory, new_record_count: usize) -> Result<()> {
+        let plan = self.context.plan.clone();
+        // A write whose issuer does not answer uses another voucher.
+        let voucher_count =
+            u32::try_from(new_record_count + new_record_count / 4 + SPARE_VOUCHER_COUNT)?;
+        let wallet = spawn_blocking(move || {
+            let group_seed = &plan.generate_network().group_seeds[0];
+            withdraw_vouchers(&plan.issuer_keys, group_seed, &directory, voucher_count)
+        });
+        let wallet = wallet.await??;
+        self.users.wallet_store.update_wallet(&|stored| stored.clone_from(&wallet))?;
         Ok(())
     }
 

@@ -23,8 +23,9 @@ use crate::{
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
     Preload,
-    /// Until the directory lists every peer as announced or silent.
+    /// Until the directory lists every peer as announced or silent, and the issuers.
     PeerStart,
+    Vouchers,
     UserConnection,
     ReleaseWrites,
     /// From the end of the timed part until its last operation has ended.

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use tiwa_protocol::directory::Role;
 
 use super::{
+    audit::{StoreResults, UnreadRecords, compare_digests},
     churn::merge_churn,
     machines::{Phase, PhaseDurations, compute_spread, summarize_machine, summarize_phases},
     peer_usage::{PeerUsage, summarize_usage},
@@ -64,7 +65,9 @@ pub fn merge_results(options: &MergeOptions) -> Result<()> {
         users.iter().all(|results| results.len() <= 1),
         "{directory:?} holds the results of several runs of the plan; keep those of one"
     );
-    let report = build_report(plan, &peers, users, options);
+    let stores: Vec<Vec<StoreResults>> = read_results(directory, &plan)?;
+    let unread_records = plan.untouched_sample.map(|_| compare_digests(stores.iter().flatten()));
+    let report = build_report(plan, &peers, users, unread_records, options);
     write_report(&report, &options.report, options.json)?;
     ensure!(
         report.violation_counts.is_empty(),
@@ -75,6 +78,12 @@ pub fn merge_results(options: &MergeOptions) -> Result<()> {
         report.incomplete_hosts.is_empty(),
         "the results of hosts {:?} are missing or incomplete",
         report.incomplete_hosts
+    );
+    let unconfirmed_count = report.unread_records.map_or(0, |records| records.unconfirmed_count);
+    ensure!(
+        unconfirmed_count == 0,
+        "{unconfirmed_count} unread records are in shards with under 5 complete members; a host \
+         checks its stores only once it has been stopped"
     );
     Ok(())
 }
@@ -105,6 +114,7 @@ fn build_report(
     plan: Plan,
     peers: &[Vec<PeerResults>],
     users: Vec<Vec<UserResults>>,
+    unread_records: Option<UnreadRecords>,
     &MergeOptions { from_s, until_s, .. }: &MergeOptions,
 ) -> MergedReport {
     let is_incomplete = |&index: &usize| {
@@ -174,6 +184,7 @@ fn build_report(
         violation_examples: examples.take(MAX_PRINTED_VIOLATIONS).collect(),
         lost_records: users.iter().map(|results| results.lost_record_count).sum(),
         exited_peers: peers.iter().flatten().map(|results| results.exited_count).sum(),
+        unread_records,
         incomplete_hosts,
         churn: merge_churn(&plan, peers, versions, &period),
         workload: plan.workload,

@@ -3,10 +3,13 @@
 //! The hosts share only a plan and a start time. Each record has its owner on one host, so each host's
 //! history is complete for its records, and no check compares the clocks of two hosts.
 
+mod audit;
 mod churn;
 mod host;
 mod host_list;
 mod host_load;
+mod host_preload;
+mod issuers;
 mod machines;
 mod merge;
 mod peer_usage;
@@ -16,6 +19,7 @@ mod results;
 mod supervisor;
 
 use anyhow::Result;
+pub use machines::{MachineReport, MachineSpread, Phase};
 pub use peer_usage::start_traffic_log;
 
 /// The steps of a run on several machines.

@@ -1,6 +1,7 @@
 //! The plan file, and what every host derives from it.
 
 use std::{
+    io::{self, Write},
     net::SocketAddr,
     ops::Range,
     path::{Path, PathBuf},
@@ -14,17 +15,26 @@ use serde::{Deserialize, Serialize};
 use tiwa::cluster::generate_network;
 use tiwa_client::{Secret, vault::write_private_file};
 use tiwa_peer::read_text_file;
-use tiwa_protocol::directory::{Directory, LinkRate, LocalNetwork, PeerClass, PeerId};
+use tiwa_protocol::{
+    directory::{LinkRate, LocalNetwork, PeerClass, PeerId, SignedGenesis},
+    token::IssuerKeys,
+};
 
-use super::host_list::{Host, check_designated_count, count_peers, locate_peers, parse_hosts};
+use super::{
+    host_list::{Host, check_designated_count, count_peers, locate_peers, parse_hosts},
+    issuers::iter_issuers,
+};
 use crate::{
     emulator::AccessLimits,
+    parallel::map_indexes,
     run::{
         check_output_paths,
         classes::{Machine, assign_machines, count_designated_peers},
         command::WORKLOAD_PEER_COUNT,
         find_storm_skip_reason, print_not_applied, select_link_rate,
+        tokens::ISSUER_COUNT,
     },
+    schedule::RankShare,
     workload::{FaultKind, Workload},
 };
 
@@ -64,6 +74,13 @@ pub struct PlanOptions {
     /// The longest wait for handoffs between the timed part and the final reads.
     #[arg(long, value_name = "SECONDS", default_value_t = 180)]
     recovery_s: u16,
+    /// Gives the preloaded records that no operation touches 4 KiB, and reads back only this many of
+    /// them. The members' stores are checked for the others.
+    #[arg(long, value_name = "COUNT")]
+    sample_untouched: Option<usize>,
+    /// Names no issuer, so new records need no storage token.
+    #[arg(long)]
+    no_tokens: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -80,6 +97,9 @@ pub struct Plan {
     pub first_port: u16,
     pub setup_s: u16,
     pub recovery_s: u16,
+    pub untouched_sample: Option<usize>,
+    /// Empty if new records need no token.
+    pub issuer_keys: Vec<IssuerKeys>,
 }
 
 pub fn write_plan(options: &PlanOptions) -> Result<()> {
@@ -98,6 +118,7 @@ pub fn write_plan(options: &PlanOptions) -> Result<()> {
         workload.release_storm = None;
     }
     let step = select_link_rate(&workload, peer_count);
+    let issuer_count = if options.no_tokens { 0 } else { ISSUER_COUNT };
     let plan = Plan {
         seed: Secret::generate(&mut rand::rng()),
         hosts,
@@ -111,15 +132,19 @@ pub fn write_plan(options: &PlanOptions) -> Result<()> {
         first_port: options.first_port,
         setup_s: options.setup_s,
         recovery_s: options.recovery_s,
+        untouched_sample: options.sample_untouched,
+        issuer_keys: map_indexes(issuer_count, |_| IssuerKeys::generate(&mut rand::rng())),
     };
-    print_roles(&plan, &plan.generate_network().genesis.verify()?);
+    plan.get_host_workload(0)?;
+    print_roles(&plan, &plan.generate_network().genesis)?;
     write_private_file(&options.output, &serde_json::to_vec_pretty(&plan)?)
         .with_context(|| format!("cannot write {:?}", options.output))
 }
 
 /// Prints how many founding peers of each special role every host has.
-fn print_roles(plan: &Plan, directory: &Directory) {
-    let mut rows = vec![[0; 4]; plan.hosts.len()];
+fn print_roles(plan: &Plan, genesis: &SignedGenesis) -> Result<()> {
+    let (directory, mut rows) = (genesis.verify()?, vec![[0; 5]; plan.hosts.len()]);
+    let issuers: Vec<_> = iter_issuers(plan, &genesis.genesis).map(|((id, _), _)| id).collect();
     for (peer_id, (host_index, _)) in (0..).map(PeerId).zip(plan.locate_peers()) {
         let role = directory.get_peer_class(peer_id);
         let is_designated = (peer_id.0 as usize) < plan.count_designated_peers();
@@ -128,13 +153,20 @@ fn print_roles(plan: &Plan, directory: &Directory) {
             directory.get_authorities().contains(peer_id),
             role == Some(PeerClass::Guard),
             role == Some(PeerClass::Relay),
+            issuers.contains(&(peer_id.0 as usize)),
         ];
         rows[host_index].iter_mut().zip(flags).for_each(|(count, flag)| *count += u32::from(flag));
     }
-    println!("host  designated  authorities  guards  relays");
-    for (index, [designated, authorities, guards, relays]) in rows.into_iter().enumerate() {
-        println!("{index:4}{designated:12}{authorities:13}{guards:8}{relays:8}");
+    let mut output = io::stdout();
+    writeln!(output, "host  designated  authorities  guards  relays  issuers")?;
+    for (index, [designated, authorities, guards, relays, issuers]) in rows.into_iter().enumerate()
+    {
+        writeln!(
+            output,
+            "{index:4}{designated:12}{authorities:13}{guards:8}{relays:8}{issuers:9}"
+        )?;
     }
+    Ok(())
 }
 
 fn list_not_applied(workload: &Workload) -> Vec<String> {
@@ -159,8 +191,8 @@ impl Plan {
         Ok(plan)
     }
 
-    pub fn create_rng(&self, domain: &str, index: usize) -> ChaCha8Rng {
-        ChaCha8Rng::from_seed(*self.seed.derive_secret(domain, &index).expose_bytes())
+    pub fn create_rng(&self, domain: &str, index: &impl Serialize) -> ChaCha8Rng {
+        ChaCha8Rng::from_seed(*self.seed.derive_secret(domain, index).expose_bytes())
     }
 
     pub fn count_designated_peers(&self) -> usize {
@@ -194,15 +226,22 @@ impl Plan {
     pub fn generate_network(&self) -> LocalNetwork {
         let locations = self.locate_peers().into_iter();
         let addresses: Vec<_> = locations.map(|location| self.get_address(location)).collect();
-        let mut rng = self.create_rng("tiwa-lab/network", 0);
+        let mut rng = self.create_rng("tiwa-lab/network", &0usize);
         generate_network(&addresses, self.link_rate, self.shard_count, &mut rng)
     }
 
-    /// Returns the equal share of the workload that a host with users runs.
+    /// Returns the records of a host with users, in the one ranking of all records.
+    pub fn get_rank_share(&self, host_index: usize) -> RankShare {
+        let count_hosts = |hosts: &[Host]| hosts.iter().filter(|host| host.has_users).count();
+        RankShare { index: count_hosts(&self.hosts[..host_index]), count: count_hosts(&self.hosts) }
+    }
+
+    /// Returns the mean share of the workload that a host with users runs.
     pub fn get_host_workload(&self, host_index: usize) -> Result<Workload> {
-        let host_count = self.hosts.iter().filter(|host| host.has_users).count();
         let seed = self.workload.seed ^ ((host_index as u64) << 32);
-        Workload { seed, ..self.workload.clone() }.apply_scale(1.0 / host_count as f64)
+        let scale = 1.0 / self.get_rank_share(host_index).count as f64;
+        let workload = Workload { seed, ..self.workload.clone() }.apply_scale(scale)?;
+        workload.check_process_limits().map(|()| workload)
     }
 
     pub fn derive_host_seed(&self, host_index: usize) -> Secret {

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use serde::Serialize;
 
 use super::{
+    audit::UnreadRecords,
     churn::MergedChurn,
     machines::{MachineReport, MachineSpread, Phase},
     peer_usage::{MeanAndMax, UsageSummary},
@@ -53,6 +54,8 @@ pub struct MergedReport {
     pub violation_counts: BTreeMap<String, usize>,
     pub violation_examples: Vec<String>,
     pub lost_records: usize,
+    /// With `--sample-untouched`.
+    pub unread_records: Option<UnreadRecords>,
     pub exited_peers: usize,
     /// The hosts whose results are missing, or whose users did not read every record back.
     pub incomplete_hosts: Vec<usize>,
@@ -105,6 +108,11 @@ impl fmt::Display for MergedReport {
             rates.collect::<Vec<_>>(),
             churn.directory_event_counts,
         )?;
+        if let Some(UnreadRecords { count, shards_by_holder_count: counts, .. }) =
+            &self.unread_records
+        {
+            writeln!(formatter, "unread records: {count}, shards by complete members: {counts:?}")?;
+        }
         self.violation_examples.iter().try_for_each(|text| writeln!(formatter, "{text}"))?;
         write!(
             formatter,

@@ -1,7 +1,7 @@
 //! The files that a host writes for `tiwa-lab hosts merge`.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
     time::Duration,
@@ -19,7 +19,7 @@ use tiwa_protocol::{
     placement::ConfigurationId,
 };
 
-use super::{machines::PhaseDurations, peer_usage::PeerUsage, plan::Plan};
+use super::{audit::StoreResults, machines::PhaseDurations, peer_usage::PeerUsage, plan::Plan};
 use crate::{
     live_shares::{SavedVersion, ShareTimeline},
     report::{Departure, DirectoryEvent},
@@ -84,6 +84,10 @@ impl HostResult for PeerResults {
     const EXTENSION: &str = "peers";
 }
 
+impl HostResult for StoreResults {
+    const EXTENSION: &str = "stores";
+}
+
 impl HostResult for UserResults {
     const EXTENSION: &str = "users";
 }
@@ -113,11 +117,13 @@ impl ResultWriter {
     }
 }
 
-/// Reads every file of one kind in `directory`, by host index.
+/// Reads every file of one kind in `directory`, by host index and then in order of time.
 pub fn read_results<T: HostResult>(directory: &Path, plan: &Plan) -> Result<Vec<Vec<T>>> {
     let mut results: Vec<_> = plan.hosts.iter().map(|_| Vec::new()).collect();
-    for entry in fs::read_dir(directory).with_context(|| format!("cannot read {directory:?}"))? {
-        let path = entry?.path();
+    let paths: BTreeSet<_> = fs::read_dir(directory)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
+        .with_context(|| format!("cannot read {directory:?}"))?;
+    for path in paths {
         if path.extension().is_some_and(|extension| extension == T::EXTENSION) {
             let bytes = fs::read(&path).with_context(|| format!("cannot read {path:?}"))?;
             let ((plan_hash, host_index), content): ((Digest, usize), T) = decode(&bytes)

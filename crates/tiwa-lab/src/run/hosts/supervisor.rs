@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    path::PathBuf,
     time::Duration,
 };
 
@@ -51,13 +52,14 @@ struct Supervisor<'a> {
 }
 
 /// Runs until `stop_signal` or [`SHUTDOWN_TIMEOUT`], and sends each new epoch to `directory`.
+/// Returns the ID and the configuration file of each peer that has not departed.
 pub async fn supervise_peers(
     context: &HostContext,
     cluster: &mut LocalCluster,
     preload_duration: Option<Duration>,
     directory: watch::Sender<Directory>,
     stop_signal: impl Future<Output = ()>,
-) -> Result<()> {
+) -> Result<Vec<(PeerId, PathBuf)>> {
     let HostContext { plan, origin, host_index, .. } = context;
     let mut monitor = Monitor::new(directory.borrow().clone(), *origin);
     monitor.start = *origin + plan.convert_offset(0.0);
@@ -79,7 +81,9 @@ pub async fn supervise_peers(
         () = stop_signal => {}
         () = sleep_until(deadline) => {}
     }
-    supervisor.save_results()
+    supervisor.save_results()?;
+    let peers = supervisor.monitor.peer_ids.iter().filter(|&(&it, _)| !supervisor.has_departed(it));
+    Ok(peers.map(|(&index, &id)| (id, supervisor.cluster.get_config_path(index))).collect())
 }
 
 impl Supervisor<'_> {
