@@ -6,17 +6,22 @@
 //! - A record is created only after this device holds 7 receipts for its catalog entry. Reading
 //!   the entry back is not enough, because a concurrent claim can still replace an unsaved entry.
 
-use std::{fs::TryLockError, time::Duration};
+use std::{
+    fs::TryLockError,
+    ops::ControlFlow::{Break, Continue},
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::encoding::{decode, encode};
 
 use super::{
-    MAX_WRITE_ATTEMPTS, Vault, VaultError,
+    Vault, VaultError,
     catalog_repair::MAX_LOST_RUN,
     index::{CachedRecord, CachedValue, Index},
     remote::MAX_CONCURRENT_READS,
+    retry::retry_on_conflict,
 };
 use crate::{Plaintext, Version};
 
@@ -73,7 +78,7 @@ impl Vault {
         name: &str,
         base_version: Option<Version>,
     ) -> Result<(), VaultError> {
-        let value = CachedValue::CatalogEntry { name: name.to_owned(), base_version };
+        let value = &CachedValue::CatalogEntry { name: name.to_owned(), base_version };
         let lock_file = self.state.open_lock_file(CLAIM_LOCK_FILE_NAME)?;
         let _ = tokio::time::timeout(CLAIM_LOCK_TIMEOUT, async {
             while matches!(lock_file.try_lock(), Err(TryLockError::WouldBlock)) {
@@ -81,20 +86,21 @@ impl Vault {
             }
         })
         .await;
-        let mut index = self.state.load_index()?;
+        let index = self.state.load_index()?;
         let saved_entries = index
             .iter_catalog()
-            .filter(|(_, record)| record.proof.is_some() && record.value == value);
+            .filter(|(_, record)| record.proof.is_some() && record.value == *value);
         // A poll finds a reused entry only through the marker. Without that, the name gets a second
         // entry at the end.
-        let mut may_reuse = match saved_entries.map(|(_, it)| it.version.sequence()).min() {
+        let may_reuse = match saved_entries.map(|(_, it)| it.version.sequence()).min() {
             None => true,
             Some(sequence) if sequence == 1 || self.announce_entry_reuse().await => return Ok(()),
             Some(_) => false,
         };
         // An index and its unreadable version, which a claim must replace.
-        let mut lost_version = None;
-        for _ in 0..MAX_WRITE_ATTEMPTS {
+        let lost_version: Option<(u64, Version)> = None;
+        let state = (index, may_reuse, lost_version);
+        retry_on_conflict(state, |(mut index, may_reuse, mut lost_version)| async move {
             if self.is_in_abandoned_shard(index.find_catalog_end()) {
                 index = Box::pin(self.mark_lost_catalog_end()).await?;
             }
@@ -104,19 +110,18 @@ impl Vault {
             let lost = lost_version.filter(|&(lost_index, _)| lost_index == record_index);
             let replaced_version = replaced.map(|entry| entry.version).max(lost.map(|lost| lost.1));
             let claim =
-                self.write_record(record_index, encode_catalog_entry(&value), replaced_version);
+                self.write_record(record_index, encode_catalog_entry(value), replaced_version);
             let Err(error) = claim.await else {
                 if free_index.is_some() {
                     if !self.announce_entry_reuse().await {
-                        may_reuse = false;
-                        continue;
+                        return Ok(Continue((index, false, lost_version)));
                     }
                 } else if let Some(end_marker) = replaced {
                     // If this fails and the next index is unconfirmed, the next listing says so.
                     let marker = encode_catalog_entry(&end_marker.value);
                     let _ = self.write_record(record_index + 1, marker, None).await;
                 }
-                return Ok(());
+                return Ok(Break(()));
             };
             if !error.may_be_contention() {
                 return Err(error);
@@ -128,9 +133,9 @@ impl Vault {
             if matches!(latest, Err(VaultError::Lost { .. })) {
                 lost_version = Some(record_index).zip(error.get_conflicting_version());
             }
-            index = scan?;
-        }
-        Err(VaultError::Contention)
+            Ok(Continue((scan?, may_reuse, lost_version)))
+        })
+        .await
     }
 
     /// Raises the `base_version` of the entries of `name` to `version`, which is about to be deleted.

@@ -1,14 +1,19 @@
 //! Listing and repair of a catalog that has unconfirmed entries.
 
-use std::{collections::BTreeSet, pin::pin};
+use std::{
+    collections::BTreeSet,
+    ops::ControlFlow::{Break, Continue},
+    pin::pin,
+};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::{
-    MAX_WRITE_ATTEMPTS, RecordInfo, Vault, VaultError,
+    RecordInfo, Vault, VaultError,
     catalog::encode_catalog_entry,
     index::{CachedRecord, CachedValue, Index, derive_record_index},
     remote::MAX_CONCURRENT_READS,
+    retry::retry_on_conflict,
 };
 
 /// A scan ends after this many consecutive unconfirmed indexes of which nothing survives.
@@ -201,18 +206,17 @@ impl Vault {
         entry: &Survivor,
         value: &CachedValue,
     ) -> Result<(), VaultError> {
-        let mut base_version = entry.record.as_ref().map(|record| record.version);
-        for _ in 0..MAX_WRITE_ATTEMPTS {
+        let base_version = entry.record.as_ref().map(|record| record.version);
+        retry_on_conflict(base_version, |base_version| async move {
             let write =
                 self.write_record(entry.record_index, encode_catalog_entry(value), base_version);
-            let Err(error) = write.await else { return Ok(()) };
+            let Err(error) = write.await else { return Ok(Break(())) };
             // Members that have no version refuse an old base, so the next attempt is a creation.
-            base_version =
+            let base_version =
                 error.is_conflict().then(|| error.get_conflicting_version()).ok_or(error)?;
-            if !self.read_survivor(index, entry.record_index).await?.is_unconfirmed {
-                return Ok(());
-            }
-        }
-        Err(VaultError::Contention)
+            let survivor = self.read_survivor(index, entry.record_index).await?;
+            Ok(if survivor.is_unconfirmed { Continue(base_version) } else { Break(()) })
+        })
+        .await
     }
 }

@@ -10,9 +10,9 @@ use rand::seq::SliceRandom;
 
 use super::{
     ProgressCallback, Vault, VaultError,
-    chunk_ledger::ChunkLedger,
+    chunk_ledger::{ChunkLedger, LatestVersion, Upload},
     index::CachedRecord,
-    root::CHUNK_BYTES,
+    root::{CHUNK_BYTES, Root},
     state::StateDirectory,
     transfer::{ChunkJob, Transfer},
 };
@@ -74,6 +74,32 @@ pub fn lock_linked_file(file: &File) -> Result<bool, VaultError> {
 }
 
 impl LedgerFile<'_> {
+    /// Stores that a write over `latest` starts, whose content is `root` if it is chunked. Returns the
+    /// upload for [`Self::revert_write`]. Fails if the upload of `root` has ended.
+    pub fn begin_write(
+        &mut self,
+        latest: &LatestVersion,
+        root: Option<&Root>,
+    ) -> Result<Option<Upload>, VaultError> {
+        self.ledger.prepare_write(latest);
+        let previous_upload = self.ledger.get_upload();
+        let is_outdated = root.is_some_and(|root| !self.ledger.publish_upload(latest, root));
+        self.store_ledger()?;
+        if is_outdated { Err(VaultError::Contention) } else { Ok(previous_upload) }
+    }
+
+    /// Undoes [`Self::begin_write`] after the write of a root that took no effect.
+    pub fn revert_write(&mut self, previous_upload: Option<Upload>) -> Result<(), VaultError> {
+        self.ledger.withdraw_root(previous_upload);
+        self.store_ledger()
+    }
+
+    /// Ignores a full disk, which must not hide the saved write and leaves the same state as a crash.
+    pub fn complete_write(&mut self, root: Option<&Root>) {
+        self.ledger.record_saved_write(root);
+        let _ = self.store_ledger();
+    }
+
     pub fn store_ledger(&self) -> Result<(), VaultError> {
         if self.ledger.chunks.is_empty() {
             self.state.remove_file(&self.file_name)

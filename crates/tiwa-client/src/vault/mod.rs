@@ -100,8 +100,6 @@ pub use transfer::{Progress, ProgressCallback, TransferState};
 
 use crate::{Client, MemberFault, NetworkView, SaveProof, Secret, Version};
 
-/// Most writes that one call starts while concurrent writers cause conflicts.
-const MAX_WRITE_ATTEMPTS: usize = 16;
 /// Most chunked releases that download at once, which bounds memory. One that is retrying does not count.
 const MAX_CONCURRENT_EXPORTS: usize = 3;
 

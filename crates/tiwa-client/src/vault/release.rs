@@ -1,15 +1,18 @@
 //! Setting and cancelling the release of a named record.
 
-use std::time::Duration;
+use std::{
+    ops::ControlFlow::{Break, Continue},
+    time::Duration,
+};
 
 use tiwa_crypto::{envelope::MAX_RECIPIENTS, signature::SigningKey};
 
 use super::{
-    Hazard, MAX_WRITE_ATTEMPTS, RecordInfo, ReleasePlan, ReleaseTerms, Vault, VaultError,
-    check_name,
+    Hazard, RecordInfo, ReleasePlan, ReleaseTerms, Vault, VaultError, check_name,
     export::format_release_id,
     index::{CachedRecord, CachedRelease, derive_record_index, normalize_name},
     release_index::ReleaseEntry,
+    retry::retry_on_conflict,
     root::StructuredContent,
 };
 use crate::{
@@ -93,8 +96,7 @@ impl Vault {
     /// Saves the content of `name` again without a release, and returns whether it had one. It
     /// writes even if it sees none, so that an interrupted [`Self::set_release`] cannot surface.
     pub async fn cancel_release(&self, name: &str) -> Result<bool, VaultError> {
-        let mut conflicting_version = None;
-        for _ in 0..MAX_WRITE_ATTEMPTS {
+        retry_on_conflict(None, |conflicting_version| async move {
             let UnfiredContent { record_index, record, plaintext, hazard } =
                 self.read_unfired_content(name).await?;
             // If the record is still unconfirmed after a conflict, that version is unreadable.
@@ -104,18 +106,16 @@ impl Vault {
             let is_seen = record.as_content().is_some_and(|summary| summary.is_seen);
             let (name, content) = (plaintext.name.clone(), Some((plaintext, None)));
             match self.write_version(record_index, content, base_version, is_seen).await {
-                Err(error) if error.is_conflict() => {
-                    conflicting_version = error.get_conflicting_version()
-                }
-                Err(error) => return Err(error),
+                Err(error) if error.is_conflict() => Ok(Continue(error.get_conflicting_version())),
+                Err(error) => Err(error),
                 Ok(cancellation) => {
                     self.remove_seen_terms(record_index);
                     self.remove_release_entry(&name, &cancellation).await;
-                    return Ok(record.as_release().is_some());
+                    Ok(Break(record.as_release().is_some()))
                 }
             }
-        }
-        Err(VaultError::Contention)
+        })
+        .await
     }
 
     /// Sends `recipients` a marked test through a real release, which fires after about 10 s. It has

@@ -7,12 +7,15 @@
 //! - An entry is removed only if a version above its `base_version` is saved without a release. That
 //!   version makes every such write conflict. A version that was only read can still be replaced.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    ops::ControlFlow::{Break, Continue},
+};
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::encoding::{decode, encode};
 
-use super::{MAX_WRITE_ATTEMPTS, Vault, VaultError, index::CachedRecord};
+use super::{Vault, VaultError, index::CachedRecord, retry::retry_on_conflict};
 use crate::{OperationError, Plaintext, ReadHint, ReadValue, RecordKeys, Version};
 
 /// Most releases of one owner, fired ones included. With the longest names they fill 1.2 MB.
@@ -107,25 +110,25 @@ impl Vault {
         &self,
         update: impl Fn(&mut ReleaseIndex) -> Result<bool, VaultError>,
     ) -> Result<(), VaultError> {
-        let (keys, mut conflicting_version) = (self.derive_release_index_keys(), None);
-        for _ in 0..MAX_WRITE_ATTEMPTS {
+        let (keys, update) = (&self.derive_release_index_keys(), &update);
+        retry_on_conflict(None, |conflicting_version: Option<Version>| async move {
             let StoredIndex { mut index, version, is_confirmed } =
                 self.read_release_index().await?;
             if !update(&mut index)? {
-                return Ok(());
+                return Ok(Break(()));
             }
             // If the index is still unconfirmed after a conflict, that version is unreadable.
             let base_version = version.max(conflicting_version.filter(|_| !is_confirmed));
             let content = encode(&EncodedIndex::V1(index));
             let content = Some((Plaintext { name: String::new(), content }, None));
-            match self.save_version(&keys, content, base_version).await {
+            match self.save_version(keys, content, base_version).await {
                 Err(error) if error.may_be_contention() => {
-                    conflicting_version = error.get_conflicting_version();
+                    Ok(Continue(error.get_conflicting_version()))
                 }
-                result => return result.map(drop),
+                result => result.map(|_| Break(())),
             }
-        }
-        Err(VaultError::Contention)
+        })
+        .await
     }
 
     /// An unconfirmed index gives its surviving entries, as an incomplete index of a new generation.

@@ -1,14 +1,35 @@
 //! The path of all of a vault's conditional writes, which repeats one whose outcome is unknown.
 
-use std::future::ready;
+use std::{future::ready, ops::ControlFlow};
 
 use futures_util::{FutureExt, TryFutureExt};
 
-use super::{MAX_WRITE_ATTEMPTS, Vault, VaultError};
+use super::{Vault, VaultError};
 use crate::{
     ClientError, CompletedRead, OperationError, Plaintext, Precondition, ReadHint, ReadValue,
     RecordKeys, ReleaseDraft, SavedWrite, Version, client::WriteOptions,
 };
+
+/// Most writes that one call starts while concurrent writers cause conflicts.
+const MAX_WRITE_ATTEMPTS: usize = 16;
+
+/// Calls `attempt` until it fails or breaks with an output. After a conflict, it continues with the
+/// `state` of the next call. Fails with [`VaultError::Contention`] after [`MAX_WRITE_ATTEMPTS`].
+pub async fn retry_on_conflict<State, Output, Attempt>(
+    mut state: State,
+    mut attempt: impl FnMut(State) -> Attempt,
+) -> Result<Output, VaultError>
+where
+    Attempt: Future<Output = Result<ControlFlow<Output, State>, VaultError>>,
+{
+    for _ in 0..MAX_WRITE_ATTEMPTS {
+        match attempt(state).await? {
+            ControlFlow::Break(output) => return Ok(output),
+            ControlFlow::Continue(next_state) => state = next_state,
+        }
+    }
+    Err(VaultError::Contention)
+}
 
 /// The versions of one call's attempts that may have taken effect.
 #[derive(Default)]

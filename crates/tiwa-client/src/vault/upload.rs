@@ -4,7 +4,10 @@ use std::{
     collections::VecDeque,
     fs::File,
     io::{self, Read},
-    ops::Range,
+    ops::{
+        ControlFlow::{Break, Continue},
+        Range,
+    },
     path::Path,
 };
 
@@ -12,14 +15,13 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
 use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
 
 use super::{
-    DirectoryEntry, MAX_WRITE_ATTEMPTS, Progress, ProgressCallback, PutMode, RecordInfo, Vault,
-    VaultError,
+    DirectoryEntry, Progress, ProgressCallback, PutMode, RecordInfo, Vault, VaultError,
     chunk_ledger::{ChunkState, LatestVersion},
     index::{CachedRecord, derive_record_index, hash_content, normalize_name},
     ledger_file::LedgerFile,
     listing::{encode_listing, sum_file_sizes},
     outage::Outage,
-    retry::UnknownOutcomes,
+    retry::{UnknownOutcomes, retry_on_conflict},
     root::{
         CHUNK_BYTES, ChunkSecret, MAX_TOTAL_BYTES, Root, STRUCTURED_PREFIX, locate_listing_copy,
     },
@@ -262,25 +264,25 @@ impl Vault {
         let (copy_range, total_bytes) = chunker.estimate_layout();
         let chunk_count = copy_range.end.div_ceil(CHUNK_BYTES as u64);
         let report_state =
-            |progress| on_progress(Progress { completed_bytes: 0, total_bytes, ..progress });
-        for _ in 0..MAX_WRITE_ATTEMPTS {
+            &|progress| on_progress(Progress { completed_bytes: 0, total_bytes, ..progress });
+        retry_on_conflict((file, chunker), |(file, chunker)| async move {
             let latest = self.check_upload(name, mode, kind).await?;
-            self.end_incomplete_upload(file, &report_state).await?;
+            self.end_incomplete_upload(file, report_state).await?;
             file.ledger.end_saved_upload(&latest, |root| chunker.may_equal_root(root));
             let upload_secret = file.ledger.begin_upload(&latest);
             let started_chunks = (file.ledger.chunks.values())
                 .filter(|(_, state)| matches!(state, ChunkState::Started(_) | ChunkState::Saved));
             self.check_token_balance(chunk_count.saturating_sub(started_chunks.count() as u64))?;
-            match self.save_base_marker(record_index, &latest, &report_state).await {
-                Err(error) if error.is_conflict() => {}
-                Err(error) => return Err(error),
-                Ok(None) => return Ok(upload_secret),
+            match self.save_base_marker(record_index, &latest, report_state).await {
+                Err(error) if error.is_conflict() => Ok(Continue((file, chunker))),
+                Err(error) => Err(error),
+                Ok(None) => Ok(Break(upload_secret)),
                 Ok(version) => {
-                    return Ok(file.ledger.begin_upload(&LatestVersion { version, ..latest }));
+                    Ok(Break(file.ledger.begin_upload(&LatestVersion { version, ..latest })))
                 }
             }
-        }
-        Err(VaultError::Contention)
+        })
+        .await
     }
 
     /// Writes a permanent marker over `latest` through an outage, and returns its version. Returns

@@ -1,12 +1,15 @@
 //! Conditional writes of a named record, which never discard content that the owner has not seen.
 
-use std::time::Duration;
+use std::{
+    ops::ControlFlow::{self, Break, Continue},
+    time::Duration,
+};
 
 use futures_util::{FutureExt, future::join};
 use tokio::time::timeout;
 
 use super::{
-    Hazard, MAX_WRITE_ATTEMPTS, PutMode, Vault, VaultError, check_name,
+    Hazard, PutMode, Vault, VaultError, check_name,
     chunk_ledger::{ChunkLedger, LatestVersion},
     index::{
         CachedRecord, ContentSummary, Index, Intent, derive_record_index, hash_content,
@@ -14,9 +17,10 @@ use super::{
     },
     ledger_file::LedgerFile,
     outage::is_transient,
+    retry::retry_on_conflict,
     root::Root,
 };
-use crate::{ClientError, OperationError, Plaintext, ReadHint, TokenError};
+use crate::{ClientError, OperationError, Plaintext, ReadHint, ReleaseDraft, TokenError, Version};
 
 /// The removal of a record with a release waits for the write of its catalog entry for 1% of the time
 /// until its deadline, within these limits.
@@ -29,6 +33,22 @@ pub enum Change<'a> {
     Inline(&'a [u8]),
     Chunked(&'a Root),
     Deletion,
+}
+
+/// The arguments of one call that changes a named record.
+#[derive(Clone, Copy)]
+pub struct NamedWrite<'a> {
+    pub name: &'a str,
+    pub change: Change<'a>,
+    pub mode: PutMode,
+    pub intent: Intent,
+}
+
+/// The state that a write replaces.
+pub struct WriteBase {
+    /// Has the record's version, if there is one.
+    pub index: Index,
+    pub is_confirmed: bool,
 }
 
 /// What is known of new content before it is uploaded.
@@ -124,114 +144,139 @@ impl Vault {
         mode: PutMode,
         ledger_file: &mut Option<LedgerFile<'a>>,
     ) -> Result<CachedRecord, VaultError> {
-        let index = &self.state.load_index()?;
-        let catalog_scan = Box::pin(self.scan_catalog_before_claim(name, index)).shared();
+        let intent = change.to_intent(derive_record_index(&self.seed, name));
+        let (write, index) = (NamedWrite { name, change, mode, intent }, &self.state.load_index()?);
+        let catalog_scan = &Box::pin(self.scan_catalog_before_claim(name, index)).shared();
         let prefetch = join(self.prefetch_token(name, index), catalog_scan.clone());
+        // The change may be allowed over the conflicting version too.
+        let attempts = retry_on_conflict(
+            (ledger_file, None),
+            |(ledger_file, conflicting_version)| async move {
+                let base =
+                    self.read_write_base(name, mode, intent.content_digest.is_some()).await?;
+                let attempt = self.attempt_change(
+                    write,
+                    base,
+                    conflicting_version,
+                    ledger_file,
+                    catalog_scan.clone(),
+                );
+                Ok(attempt.await?.map_continue(|version| (ledger_file, version)))
+            },
+        );
         tokio::select! {
             biased;
             (never, ()) = prefetch, if !matches!(change, Change::Deletion) => match never {},
-            result = Box::pin(self.run_attempts(name, change, mode, ledger_file, catalog_scan)) => result,
+            result = Box::pin(attempts) => result,
         }
     }
 
-    /// Starts again after each conflict, since the change may be allowed over the newer version too.
-    async fn run_attempts<'a>(
+    /// Writes over `base`. After a conflict it continues with the conflicting version, if that is known.
+    async fn attempt_change<'a>(
         &'a self,
-        name: &str,
-        change: Change<'_>,
-        mode: PutMode,
+        write: NamedWrite<'_>,
+        base: WriteBase,
+        conflicting_version: Option<Version>,
         ledger_file: &mut Option<LedgerFile<'a>>,
-        catalog_scan: impl Future<Output = ()> + Clone,
-    ) -> Result<CachedRecord, VaultError> {
-        let record_index = derive_record_index(&self.seed, name);
-        let intent = change.to_intent(record_index);
-        let (has_content, mut conflicting_version) = (intent.content_digest.is_some(), None);
-        for _ in 0..MAX_WRITE_ATTEMPTS {
-            let (index, is_confirmed) = self.read_write_base(name, mode, has_content).await?;
-            let latest = index.records.get(&record_index);
-            let existing = latest.and_then(CachedRecord::as_content);
-            self.authorize_write(&index, intent, mode, change.to_kind(), is_confirmed)?;
-            let base_version = latest.map(|record| record.version);
-            if ledger_file.is_none()
-                && (latest.is_some_and(CachedRecord::is_chunked)
-                    || !self.state.load_ledger(record_index)?.chunks.is_empty())
-            {
-                *ledger_file = Some(self.state.lock_ledger(record_index)?);
-            }
-            let mut previous_upload = None;
-            if let Some(file) = ledger_file {
-                let latest = match self.read_root(record_index, latest, is_confirmed).await {
-                    Err(VaultError::Contention) => continue,
-                    result => result?,
-                };
-                file.ledger.prepare_write(&latest);
-                previous_upload = file.ledger.get_upload();
-                let is_outdated =
-                    change.as_root().is_some_and(|root| !file.ledger.publish_upload(&latest, root));
-                file.store_ledger()?;
-                if is_outdated {
-                    return Err(VaultError::Contention);
-                }
-            }
-            self.update_index(|index| index.add_intent(intent))?;
-            // An upload over an unconfirmed record has no marker as its base.
-            let mut keeps_marker = !is_confirmed && ledger_file.is_some();
-            // Without the marker, other devices would take a remaining entry as proof of a rollback.
-            if let Some(latest) = latest.filter(|_| !has_content) {
-                keeps_marker |=
-                    !is_confirmed || !self.announce_removal(name, latest, &index).await?;
-            }
-            // If the record is still unconfirmed after a conflict, that version is unreadable.
-            let replaced_version = base_version.max(conflicting_version.filter(|_| !is_confirmed));
-            let release = latest.and_then(CachedRecord::as_release).filter(|_| is_confirmed);
-            let draft = release.map(|release| self.redraft_release(record_index, release));
-            let content = change.to_plaintext(name, draft.is_some()).zip(Some(draft.transpose()?));
-            let result = match content {
-                Some((plaintext, None)) if existing.is_none() => {
-                    catalog_scan.clone().await;
-                    self.create_record(plaintext, base_version, replaced_version).await
-                }
-                None if keeps_marker => {
-                    self.write_permanent_marker(record_index, replaced_version).await
-                }
-                content => self.write_version(record_index, content, replaced_version, true).await,
-            };
-            if let (Some(file), Some(_), Err(error)) =
-                (&mut *ledger_file, change.as_root(), &result)
-                && error.has_changed_nothing()
-            {
-                file.ledger.withdraw_root(previous_upload);
-                file.store_ledger()?;
-                // The caller checks the chunks again, since a copy of this device may have deleted them.
-                if error.as_operation_error() == Some(&OperationError::Reclaimed) {
-                    return result;
-                }
-            }
-            let record = match result {
-                Ok(record) => record,
-                Err(error) if error.is_conflict() => {
-                    conflicting_version = error.get_conflicting_version();
-                    continue;
-                }
-                Err(error) => return Err(error),
-            };
-            // A full disk must not hide the saved write. It leaves the same state as a crash.
-            if let Some(file) = ledger_file {
-                file.ledger.record_saved_write(change.as_root());
-                let _ = file.store_ledger();
-            }
-            if has_content {
-                let _ = self.update_index(|index| index.intents.retain(|other| *other != intent));
-            }
-            self.store_seen_terms(release.map(|release| (name, release.to_terms())));
-            let may_have_had_release =
-                latest.map_or(!is_confirmed && !has_content, |it| it.as_release().is_some());
-            if may_have_had_release && record.as_release().is_none() {
-                self.remove_release_entry(name, &record).await;
-            }
-            return Ok(record);
+        catalog_scan: impl Future<Output = ()>,
+    ) -> Result<ControlFlow<CachedRecord, Option<Version>>, VaultError> {
+        let NamedWrite { name, change, mode, intent } = write;
+        let (record_index, is_confirmed) = (intent.record_index, base.is_confirmed);
+        let latest = base.index.records.get(&record_index);
+        self.authorize_write(&base.index, intent, mode, change.to_kind(), is_confirmed)?;
+        if ledger_file.is_none() && self.involves_chunks(record_index, latest)? {
+            *ledger_file = Some(self.state.lock_ledger(record_index)?);
         }
-        Err(VaultError::Contention)
+        let mut previous_upload = None;
+        if let Some(file) = ledger_file {
+            previous_upload = match self.read_root(record_index, latest, is_confirmed).await {
+                Err(VaultError::Contention) => return Ok(Continue(conflicting_version)),
+                latest => file.begin_write(&latest?, change.as_root())?,
+            };
+        }
+        self.update_index(|index| index.add_intent(intent))?;
+        // An upload over an unconfirmed record has no marker as its base.
+        let mut keeps_marker = !is_confirmed && ledger_file.is_some();
+        // Without the marker, other devices would take a remaining entry as proof of a rollback.
+        if let Some(latest) = latest.filter(|_| matches!(change, Change::Deletion)) {
+            keeps_marker |=
+                !is_confirmed || !self.announce_removal(name, latest, &base.index).await?;
+        }
+        let base_version = latest.map(|record| record.version);
+        // If the record is still unconfirmed after a conflict, that version is unreadable.
+        let replaced_version = base_version.max(conflicting_version.filter(|_| !is_confirmed));
+        let result = match self.build_content(write, latest.filter(|_| is_confirmed))? {
+            Some((plaintext, None)) if latest.and_then(CachedRecord::as_content).is_none() => {
+                catalog_scan.await;
+                self.create_record(plaintext, base_version, replaced_version).await
+            }
+            None if keeps_marker => {
+                self.write_permanent_marker(record_index, replaced_version).await
+            }
+            content => self.write_version(record_index, content, replaced_version, true).await,
+        };
+        if let (Some(file), Some(_), Err(error)) = (&mut *ledger_file, change.as_root(), &result)
+            && error.has_changed_nothing()
+        {
+            file.revert_write(previous_upload)?;
+            // The caller checks the chunks again, since a copy of this device may have deleted them.
+            if error.as_operation_error() == Some(&OperationError::Reclaimed) {
+                return result.map(Break);
+            }
+        }
+        let record = match result {
+            Err(error) if error.is_conflict() => {
+                return Ok(Continue(error.get_conflicting_version()));
+            }
+            result => result?,
+        };
+        ledger_file.iter_mut().for_each(|file| file.complete_write(change.as_root()));
+        self.complete_change(write, &base, &record).await;
+        Ok(Break(record))
+    }
+
+    /// Whether a write over `latest` needs the record's ledger.
+    pub(super) fn involves_chunks(
+        &self,
+        record_index: u64,
+        latest: Option<&CachedRecord>,
+    ) -> Result<bool, VaultError> {
+        Ok(latest.is_some_and(CachedRecord::is_chunked)
+            || !self.state.load_ledger(record_index)?.chunks.is_empty())
+    }
+
+    /// Returns the content of `write` with the release of `confirmed`, or `None` for a deletion.
+    pub(super) fn build_content(
+        &self,
+        write: NamedWrite<'_>,
+        confirmed: Option<&CachedRecord>,
+    ) -> Result<Option<(Plaintext, Option<ReleaseDraft>)>, VaultError> {
+        let release = confirmed.and_then(CachedRecord::as_release);
+        let draft = release.map(|release| self.redraft_release(write.intent.record_index, release));
+        Ok(write.change.to_plaintext(write.name, draft.is_some()).zip(Some(draft.transpose()?)))
+    }
+
+    /// Updates the intents and the releases after `record` has replaced `base`. It ignores errors,
+    /// which must not hide the saved write.
+    pub(super) async fn complete_change(
+        &self,
+        write: NamedWrite<'_>,
+        base: &WriteBase,
+        record: &CachedRecord,
+    ) {
+        let NamedWrite { name, intent, .. } = write;
+        let has_content = intent.content_digest.is_some();
+        if has_content {
+            let _ = self.update_index(|index| index.intents.retain(|other| *other != intent));
+        }
+        let latest = base.index.records.get(&intent.record_index);
+        let release = latest.and_then(CachedRecord::as_release).filter(|_| base.is_confirmed);
+        self.store_seen_terms(release.map(|release| (name, release.to_terms())));
+        let may_have_had_release =
+            latest.map_or(!base.is_confirmed && !has_content, |it| it.as_release().is_some());
+        if may_have_had_release && record.as_release().is_none() {
+            self.remove_release_entry(name, record).await;
+        }
     }
 
     /// Invalidates the catalog entries of `name` before the deletion of `latest`, its version in
@@ -265,8 +310,8 @@ impl Vault {
         kind: ContentKind,
     ) -> Result<LatestVersion, VaultError> {
         let record_index = derive_record_index(&self.seed, name);
-        for _ in 0..MAX_WRITE_ATTEMPTS {
-            let (index, is_confirmed) = self.read_write_base(name, mode, true).await?;
+        retry_on_conflict((), |()| async move {
+            let WriteBase { index, is_confirmed } = self.read_write_base(name, mode, true).await?;
             let latest = index.records.get(&record_index);
             if let Some(existing) = latest.and_then(CachedRecord::as_content) {
                 // The digest is not known yet. Only a creation is assumed to repeat the same content.
@@ -275,11 +320,11 @@ impl Vault {
                 self.authorize_write(&index, intent, mode, Some(kind), is_confirmed)?;
             }
             match self.read_root(record_index, latest, is_confirmed).await {
-                Err(VaultError::Contention) => {}
-                result => return result,
+                Err(VaultError::Contention) => Ok(Continue(())),
+                result => result.map(Break),
             }
-        }
-        Err(VaultError::Contention)
+        })
+        .await
     }
 
     /// Fails unless `intent` may replace the version in `index`. `kind` is `None` for a deletion.
@@ -322,15 +367,14 @@ impl Vault {
         self.require_consent(record_index, hazards)
     }
 
-    /// Returns an index with the version of `name` that a write replaces, and whether that version
-    /// is confirmed. Only an overwrite that `has_content` may replace one that missing members
-    /// can still confirm.
-    async fn read_write_base(
+    /// Reads the version of `name` that a write replaces. Only an overwrite that `has_content` may
+    /// replace one that missing members can still confirm.
+    pub(super) async fn read_write_base(
         &self,
         name: &str,
         mode: PutMode,
         has_content: bool,
-    ) -> Result<(Index, bool), VaultError> {
+    ) -> Result<WriteBase, VaultError> {
         let record_index = derive_record_index(&self.seed, name);
         let (index, is_confirmed) = match self.refresh_records(vec![record_index]).await {
             Err(error)
@@ -355,7 +399,7 @@ impl Vault {
         if mode == PutMode::Overwrite && latest.is_some_and(CachedRecord::is_fired) {
             return Err(VaultError::Fired);
         }
-        Ok((index, is_confirmed))
+        Ok(WriteBase { index, is_confirmed })
     }
 
     /// Downloads the root of exactly the version `latest`, if that is chunked and confirmed. It fails
