@@ -279,6 +279,8 @@ impl Client {
             true => operation.keep_marker(&mut rand::rng()),
             false => operation,
         });
+        // The caller may drop this future while members stage the version.
+        activity.set_last_staged_version(operation.version());
         driver.run_until(&mut *operation, WriteOperation::is_staged).await;
         if operation.is_staged() {
             activity.set_last_staged_version(operation.version());

@@ -31,7 +31,7 @@ pub struct RecordActivity {
 
 #[derive(Default)]
 struct SharedState {
-    /// The latest version that 7 members staged, which may have no commit.
+    /// The latest version that members may have staged, which may have no commit.
     last_staged_version: Option<Version>,
     last_commit: Option<Commit>,
     /// The result of a large read that started after `last_commit`.

@@ -19,7 +19,7 @@ use crate::{Plaintext, Version, client::WriteOptions};
 
 /// Larger content is staged after the catalog entry is saved. On a slow link, the entry's requests
 /// would otherwise queue behind it until they time out.
-const MAX_OVERLAPPED_BYTES: usize = 64 << 10;
+pub const MAX_OVERLAPPED_BYTES: usize = 64 << 10;
 /// The content is staged again if the catalog entry takes longer, because its commit must reach the
 /// members before a concurrent writer stops waiting for it.
 const MAX_COMMIT_DELAY: Duration = CONTENTION_TIMEOUT.saturating_sub(Duration::from_secs(3));

@@ -14,6 +14,7 @@ mod checkpoint;
 #[doc(hidden)]
 pub mod chunk_ledger;
 mod clock_offset;
+mod commit_gate;
 mod consent;
 mod creation;
 mod data_loss;
@@ -35,6 +36,7 @@ mod ledger_file;
 pub mod listing;
 mod loss_history;
 mod names;
+mod optimistic_write;
 mod outage;
 #[doc(hidden)]
 pub mod partial_file;

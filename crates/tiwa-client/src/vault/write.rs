@@ -59,7 +59,7 @@ pub struct ContentKind {
 }
 
 impl<'a> Change<'a> {
-    fn to_kind(self) -> Option<ContentKind> {
+    pub fn to_kind(self) -> Option<ContentKind> {
         let (is_empty, is_directory) = match self {
             Self::Inline(content) => (content.is_empty(), false),
             Self::Chunked(root) => (root.size_bytes == 0, root.listing_bytes.is_some()),
@@ -146,14 +146,28 @@ impl Vault {
     ) -> Result<CachedRecord, VaultError> {
         let intent = change.to_intent(derive_record_index(&self.seed, name));
         let (write, index) = (NamedWrite { name, change, mode, intent }, &self.state.load_index()?);
+        // Remembers an abandoned version, so that the next write does not wait for its commit.
+        let record_id = self.derive_keys(intent.record_index).record_id();
+        let _activity = self.client.active_records.open_record(record_id);
+        let mut first_base = None;
+        if self.may_write_optimistically(write, index) {
+            match Box::pin(self.write_optimistically(write, index)).await? {
+                Break(record) => return Ok(record),
+                Continue(base) => first_base = base,
+            }
+        }
         let catalog_scan = &Box::pin(self.scan_catalog_before_claim(name, index)).shared();
         let prefetch = join(self.prefetch_token(name, index), catalog_scan.clone());
         // The change may be allowed over the conflicting version too.
-        let attempts = retry_on_conflict(
-            (ledger_file, None),
-            |(ledger_file, conflicting_version)| async move {
-                let base =
-                    self.read_write_base(name, mode, intent.content_digest.is_some()).await?;
+        let state = (ledger_file, first_base, None);
+        let attempts =
+            retry_on_conflict(state, |(ledger_file, base, conflicting_version)| async move {
+                let base = match base {
+                    Some(base) => base,
+                    None => {
+                        self.read_write_base(name, mode, intent.content_digest.is_some()).await?
+                    }
+                };
                 let attempt = self.attempt_change(
                     write,
                     base,
@@ -161,9 +175,8 @@ impl Vault {
                     ledger_file,
                     catalog_scan.clone(),
                 );
-                Ok(attempt.await?.map_continue(|version| (ledger_file, version)))
-            },
-        );
+                Ok(attempt.await?.map_continue(|version| (ledger_file, None, version)))
+            });
         tokio::select! {
             biased;
             (never, ()) = prefetch, if !matches!(change, Change::Deletion) => match never {},
@@ -328,7 +341,7 @@ impl Vault {
     }
 
     /// Fails unless `intent` may replace the version in `index`. `kind` is `None` for a deletion.
-    fn authorize_write(
+    pub(super) fn authorize_write(
         &self,
         index: &Index,
         intent: Intent,

@@ -6,6 +6,7 @@
 mod address_exposure;
 mod branch_choice;
 mod cluster;
+mod command_costs;
 mod concurrent_uploads;
 mod damaged_state;
 mod datagram_network;
