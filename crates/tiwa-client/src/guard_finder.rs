@@ -1,22 +1,19 @@
 //! Finds a working guard, and brings the client's directory up to date on the way.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
 
-use tiwa_crypto::{encoding::encode, secret::Secret};
+use tiwa_crypto::secret::Secret;
 use tiwa_protocol::{
-    directory::{PeerId, PeerStatus, SyncRequest},
+    directory::{PeerId, PeerStatus},
     link::LinkPurpose,
-    overlay::{AccessMessage, select_guards},
+    overlay::select_guards,
 };
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep},
 };
 
 use crate::{
@@ -26,10 +23,6 @@ use crate::{
     peer_search::{Candidate, PeerSearch},
 };
 
-/// Covers the whole first update, because heartbeats or single bytes reset the silence timeout.
-const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(120);
-const ROLLBACK_POLL_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_ROLLBACK_POLL_COUNT: usize = 40;
 /// A client that knows this many guards' addresses never shows its address to a storage peer.
 const SUFFICIENT_GUARD_COUNT: usize = 16;
 /// Guards whose machines respond get this long to restart before their successors are asked.
@@ -149,42 +142,5 @@ impl GuardFinder {
             (guard.status != PeerStatus::Active, failure_index)
         });
         guards.into_iter().map(|(_, guard)| (guard.address, Some(guard.identity_key))).collect()
-    }
-
-    /// Fetches, verifies and publishes the first update of `link`.
-    pub async fn sync_directory(&self, link: &mut GuardLink) -> Result<(), String> {
-        if self.has_rejected_update.load(Ordering::Relaxed) {
-            link.sender.send_message(encode(&AccessMessage::Subscribe(SyncRequest::default())));
-        } else {
-            link.request_update(&self.get_network());
-        }
-        let response = timeout(SUBSCRIPTION_TIMEOUT, link.receive_update()).await;
-        let result = self.apply_update(&response.ok().flatten().ok_or("it sent no directory")?);
-        self.has_rejected_update.store(result.is_err(), Ordering::Relaxed);
-        result
-    }
-
-    /// No operation starts before the log has recorded a rollback that this client can prove, since
-    /// members would confirm old versions until then.
-    async fn report_rollback(&self, link: &mut GuardLink) -> Result<(), String> {
-        let Some(proof) = self.get_network().rollback_proof.clone() else { return Ok(()) };
-        link.sender.send_message(encode(&AccessMessage::Rollback(proof)));
-        for _ in 0..MAX_ROLLBACK_POLL_COUNT {
-            link.request_update(&self.get_network());
-            if let Ok(response) = timeout(ROLLBACK_POLL_INTERVAL, link.receive_update()).await {
-                self.apply_update(&response.ok_or("it closed the connection")?)?;
-            }
-            if self.get_network().rollback_proof.is_none() {
-                return Ok(());
-            }
-        }
-        Err("the network was rolled back to an earlier state, and has not yet recorded that".into())
-    }
-
-    fn apply_update(&self, response: &[u8]) -> Result<(), String> {
-        if let Some(network) = self.get_network().apply_update(response)? {
-            self.network.send_replace(Arc::new(network));
-        }
-        Ok(())
     }
 }

@@ -7,8 +7,6 @@ use tiwa_protocol::{directory::MAX_SYNC_RESPONSE_BYTES, overlay::AccessMessage};
 use tiwa_transport::{Connection, LinkOptions, LinkSender};
 use tokio::{sync::mpsc, task::JoinSet};
 
-use crate::NetworkView;
-
 const MAX_QUEUED_MESSAGES: usize = 64;
 /// Applies, in addition to the link's delay, until the first directory update has arrived.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -53,20 +51,16 @@ impl GuardLink {
         Self { sender, messages, delay, _task: task }
     }
 
-    /// Asks for the changes after the epoch of `network`.
-    pub fn request_update(&self, network: &NetworkView) {
-        self.sender.send_message(encode(&AccessMessage::Subscribe(
-            network.directory().create_sync_request(),
-        )));
+    /// Asks the guard to push updates for 2 minutes.
+    pub fn renew_subscription(&self) {
+        self.sender.send_message(encode(&AccessMessage::RenewSubscription));
     }
 
-    /// Returns the next encoded sync response, on a link that has no circuit.
-    pub async fn receive_update(&mut self) -> Option<Vec<u8>> {
+    /// Returns the next encoded part of an update, on a link that has no circuit.
+    pub async fn receive_view_part(&mut self) -> Option<Vec<u8>> {
         loop {
-            if let AccessMessage::DirectoryUpdate(response) =
-                decode(&self.messages.recv().await?).ok()?
-            {
-                return Some(response);
+            if let AccessMessage::ViewPart(part) = decode(&self.messages.recv().await?).ok()? {
+                return Some(part);
             }
         }
     }

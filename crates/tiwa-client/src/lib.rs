@@ -26,6 +26,11 @@ mod stale_guard;
 mod stopwatch;
 mod tokens;
 pub mod vault;
+mod view_age;
+mod view_download;
+#[cfg(test)]
+mod view_tests;
+mod view_tracker;
 
 pub use client::{Client, CompletedRead, SavedWrite};
 pub use error::{ClientError, ConnectionFailure, FailureCause};

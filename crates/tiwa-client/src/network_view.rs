@@ -1,16 +1,15 @@
 //! What a client knows about a network.
 
 use std::{
-    collections::VecDeque,
     net::SocketAddr,
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use tiwa_crypto::{encoding::decode, hash::Digest, keys::RecordId};
+use tiwa_crypto::keys::RecordId;
 use tiwa_protocol::{
     directory::{
         BootstrapPeer, Directory, GenesisError, LogOutage, RollbackProof, SignedGenesis,
-        SyncResponse,
+        ViewDownload,
     },
     overlay::Topology,
     placement::{Configuration, ConfigurationId, get_shard},
@@ -18,13 +17,7 @@ use tiwa_protocol::{
 use tiwa_transport::{Connector, Dialer};
 use tokio::time::Instant;
 
-use crate::exposure::Exposure;
-
-/// More than the guards of one network are apart.
-const MAX_SHARED_EPOCHS: usize = 32;
-
-/// Verified epochs with their hashes, newest first.
-type SharedEpochs = VecDeque<(Digest, Directory, Arc<Topology>)>;
+use crate::{exposure::Exposure, view_age::ViewAge};
 
 /// Gives the proxy for each new connection.
 pub(crate) trait ProxySource: std::fmt::Debug + Send + Sync {
@@ -41,9 +34,10 @@ impl ProxySource for Option<SocketAddr> {
 #[derive(Clone, Debug)]
 pub struct NetworkView {
     directory: Directory,
-    created_at: Instant,
+    pub(crate) age: ViewAge,
+    /// The parts of an interrupted update of `directory`. Clones share them.
+    download: Arc<Mutex<ViewDownload>>,
     pub(crate) proxy: Arc<dyn ProxySource>,
-    shared_epochs: Option<Arc<Mutex<SharedEpochs>>>,
     pub(crate) topology: Arc<Topology>,
     pub(crate) network_file: Arc<SignedGenesis>,
     /// Replaces the list in `network_file`. Clones share it.
@@ -85,7 +79,7 @@ impl DataLoss {
 impl NetworkView {
     /// Verifies the content of `network.toml`, and starts from its genesis epoch.
     pub fn from_genesis(network: &SignedGenesis) -> Result<Self, GenesisError> {
-        Ok(Self::from_checkpoint(network, network.verify()?))
+        Ok(Self::from_checkpoint(network, network.verify_compact()?))
     }
 
     /// Starts from `checkpoint`, an epoch of `network` that an earlier client verified.
@@ -94,8 +88,8 @@ impl NetworkView {
             topology: Arc::new(Topology::new(&checkpoint)),
             directory: checkpoint,
             proxy: Arc::new(None),
-            shared_epochs: None,
-            created_at: Instant::now(),
+            age: ViewAge::new(Instant::now()),
+            download: Arc::default(),
             network_file: Arc::new(network.clone()),
             bootstrap_peers: Arc::new(network.bootstrap_peers.clone().into()),
             dialer: None,
@@ -118,13 +112,6 @@ impl NetworkView {
     /// Makes the clients of the returned view open their connections with `dialer`, unless they have a proxy.
     pub fn with_dialer(&self, dialer: Arc<dyn Dialer>) -> Self {
         Self { dialer: Some(dialer), ..self.clone() }
-    }
-
-    /// Makes the clients of the returned view apply each epoch once between them. Each still downloads
-    /// its own updates. It is off by default because a device has one client, and is for a load
-    /// generator with hundreds, which otherwise runs out of CPU time. See `journal/scale.md`.
-    pub fn with_shared_epochs(self) -> Self {
-        Self { shared_epochs: Some(Arc::default()), ..self }
     }
 
     /// The SOCKS5 server, or `None` if clients connect directly.
@@ -165,7 +152,7 @@ impl NetworkView {
 
     /// Extrapolates the epoch's signed time. A guard can serve an old epoch, so it may be far behind.
     pub(crate) fn estimate_time_ms(&self) -> u64 {
-        self.directory.time_ms() + self.created_at.elapsed().as_millis() as u64
+        self.directory.time_ms() + self.age.received_at().elapsed().as_millis() as u64
     }
 
     /// Returns the committee that holds `record_id`.
@@ -184,67 +171,45 @@ impl NetworkView {
         self.directory.has_abandoned_since(ConfigurationId { shard, number: 0 })
     }
 
-    /// Verifies an encoded sync response. Returns `None` unless it holds a later epoch.
-    pub(crate) fn apply_update(&self, response: &[u8]) -> Result<Option<Self>, String> {
-        let response: SyncResponse =
-            decode(response).map_err(|error| format!("invalid directory update: {error}"))?;
-        if let Some(view) = self.find_shared_epoch(&response) {
-            return Ok(Some(view));
-        }
-        let directory = match self.directory.apply_sync_response(&response) {
+    /// Verifies consecutive updates, of which the last began to arrive at `received_at`. Returns `None`
+    /// unless they hold a later epoch.
+    pub fn apply_updates(
+        &self,
+        updates: &ViewDownload,
+        received_at: Instant,
+    ) -> Result<Option<Self>, String> {
+        let get_genesis = || self.network_file.verify_compact().ok();
+        let directory = match self.directory.apply_view(updates.iter_parts()) {
             Ok(Some(directory)) => Some(directory),
-            result => match self.switch_branch(&response) {
+            result => match self.directory.switch_view_branch(get_genesis, updates.iter_parts()) {
                 None => result.map_err(|error| error.to_string())?,
                 branch => branch,
             },
         };
-        Ok(directory.map(|directory| {
-            let has_same_peers = directory.get_peers_hash() == self.directory.get_peers_hash();
-            let topology = if has_same_peers {
-                self.topology.clone()
-            } else {
-                Arc::new(Topology::new(&directory))
-            };
-            if let Some(mut epochs) = self.lock_shared_epochs() {
-                epochs.push_front((
-                    directory.compute_epoch_hash(),
-                    directory.clone(),
-                    topology.clone(),
-                ));
-                epochs.truncate(MAX_SHARED_EPOCHS);
-            }
-            self.with_epoch(directory, topology)
-        }))
+        Ok(directory.map(|directory| self.with_epoch(directory, received_at)))
     }
 
-    fn find_shared_epoch(&self, response: &SyncResponse) -> Option<Self> {
-        let (epochs, epoch_hash) = (self.lock_shared_epochs()?, response.compute_epoch_hash()?);
-        let (_, directory, topology) = epochs.iter().find(|(hash, ..)| *hash == epoch_hash)?;
-        (directory.epoch() > self.directory.epoch())
-            .then(|| self.with_epoch(directory.clone(), topology.clone()))
-    }
-
-    fn with_epoch(&self, directory: Directory, topology: Arc<Topology>) -> Self {
+    fn with_epoch(&self, directory: Directory, received_at: Instant) -> Self {
+        let topology = match directory.get_peers_hash() == self.directory.get_peers_hash() {
+            true => self.topology.clone(),
+            false => Arc::new(Topology::new(&directory)),
+        };
         let lost_period =
             directory.find_lost_period(&self.directory).or(self.lost_period.as_ref()).cloned();
         let is_valid = |entry| directory.validate_entry(&entry).is_ok();
         let rollback_proof = (self.rollback_proof.clone())
             .filter(|proof| is_valid(proof.clone().into()))
             .or_else(|| directory.find_rollback_proof(&self.directory));
-        let created_at = Instant::now();
-        Self { directory, topology, created_at, lost_period, rollback_proof, ..self.clone() }
+        let step_ms = directory.time_ms().wrapping_sub(self.directory.time_ms()).cast_signed();
+        let (age, download) = (self.age.advance(step_ms, received_at), Arc::default());
+        Self { directory, topology, age, download, lost_period, rollback_proof, ..self.clone() }
     }
 
-    fn switch_branch(&self, response: &SyncResponse) -> Option<Directory> {
-        let genesis = response.starts_at_genesis().then(|| self.network_file.verify().ok())??;
-        self.directory.switch_branch(&genesis, response)
+    pub(crate) fn lock_download(&self) -> MutexGuard<'_, ViewDownload> {
+        self.download.lock().expect("no holder of the lock panics")
     }
 
     pub(crate) fn lock_bootstrap_peers(&self) -> MutexGuard<'_, Vec<BootstrapPeer>> {
         self.bootstrap_peers.lock().expect("no holder of the lock panics")
-    }
-
-    fn lock_shared_epochs(&self) -> Option<MutexGuard<'_, SharedEpochs>> {
-        Some(self.shared_epochs.as_ref()?.lock().expect("no holder of the lock panics"))
     }
 }

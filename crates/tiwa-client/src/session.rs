@@ -1,14 +1,15 @@
 //! The task that keeps a client's guard connection and carries its circuits.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, time::Duration};
 
 use tiwa_crypto::{
     encoding::{decode, encode},
+    hash::Digest,
     keys::RecordId,
 };
 use tiwa_protocol::{
     directory::PeerId,
-    overlay::{AccessMessage, Originator, UpdatePacer, select_entry_relays},
+    overlay::{AccessMessage, Originator, select_entry_relays},
     register::{OutgoingRequest, RequestEvent, RequestId},
     time::MonotonicTime,
 };
@@ -20,18 +21,16 @@ use crate::{
     cover::{SessionRequest, draw_cover_interval, generate_cover_read},
     guard_finder::GuardFinder,
     guard_link::GuardLink,
+    view_tracker::{UpdateTimeout, ViewTracker},
 };
 
-/// A guard that ends a connection sooner has failed. Otherwise it could bypass the [`UpdatePacer`]
+/// A guard that ends a connection sooner has failed. Otherwise it could bypass the update pacer
 /// with the first updates of many connections.
 const MIN_CONNECTION_DURATION: Duration = Duration::from_secs(60);
 
 /// A guard must acknowledge the first request on an idle link within this time, or within 3 times the
 /// time that connecting took.
 const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// Operations wait this long for an announced directory update, and then start without it.
-const UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A connection closes at most this long after its proxy has changed, even if it is idle.
 const PROXY_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -68,11 +67,12 @@ struct Connection {
     /// The proxy from before the connection was opened.
     proxy: Option<SocketAddr>,
     originator: Originator<Token, SessionRequest>,
-    /// Whether the guard has announced an update that has not arrived. An operation that started
-    /// now would restart only if its own shard had changed, and the link would show that.
-    is_outdated: bool,
-    /// The operations that have yet to start, each with its deadline. `None` is a cover read.
-    pending_starts: Vec<(MonotonicTime, Option<ConnectSender>)>,
+    /// A start of `None` is a cover read.
+    view: ViewTracker<Option<ConnectSender>>,
+    /// Of the directory that `originator` has last been given.
+    peers_hash: Digest,
+    /// The operations that have sent requests, and may still run.
+    operations: Vec<EventSender>,
     observer: Option<LinkObserver>,
     opened_at: MonotonicTime,
     /// Whether a [`Command::ReplaceGuard`] has ended the connection.
@@ -103,30 +103,41 @@ impl Session {
     pub async fn run(mut self) {
         // Since the last connection that did not fail, the latest last.
         let mut failed_guards = Vec::new();
-        while let Some(command) = self.commands.recv().await {
+        // The operations that were waiting for an update when their connection ended.
+        let mut interrupted_starts = Vec::<ConnectSender>::new();
+        loop {
+            let command = if interrupted_starts.is_empty() {
+                let Some(command) = self.commands.recv().await else { return };
+                Some(command)
+            } else {
+                None
+            };
             let proxy = self.finder.get_network().proxy();
-            match self.finder.connect_to_guard(&failed_guards).await {
+            let result = self.finder.connect_to_guard(&failed_guards).await;
+            for sender in interrupted_starts.drain(..) {
+                let _ = sender.send(result.as_ref().map(drop).map_err(ClientError::clone));
+            }
+            match result {
                 Ok((guard_id, link)) => {
-                    let entry_relays = list_entry_relays(&self.finder.get_network(), guard_id);
+                    let network = self.finder.get_network();
+                    let entry_relays = list_entry_relays(&network, guard_id);
                     let mut connection = Connection {
                         guard_id,
+                        view: ViewTracker::new(&network, guard_id, link.delay, self.clock),
+                        peers_hash: network.directory().get_peers_hash(),
                         link,
                         proxy,
                         originator: Originator::new(entry_relays),
-                        is_outdated: false,
-                        pending_starts: Vec::new(),
+                        operations: Vec::new(),
                         observer: None,
                         opened_at: self.clock.now(),
                         is_guard_replaced: false,
                     };
-                    self.handle_command(&mut connection, command);
+                    drop(network);
+                    command.into_iter().for_each(|it| self.handle_command(&mut connection, it));
                     let stable_at = self.clock.now() + MIN_CONNECTION_DURATION;
                     let has_new_proxy = self.serve_connection(&mut connection).await.is_some();
-                    // Their first requests open the next connection.
-                    for sender in connection.pending_starts.into_iter().filter_map(|start| start.1)
-                    {
-                        let _ = sender.send(Ok(()));
-                    }
+                    interrupted_starts.extend(connection.view.close().flatten());
                     let is_blocking = connection.is_guard_replaced
                         || connection.originator.get_guard_deadline().is_some();
                     let events = connection.originator.close();
@@ -143,7 +154,8 @@ impl Session {
                 Err(error) => {
                     // The commands that arrived during the attempt share its result.
                     let waiting = std::iter::from_fn(|| self.commands.try_recv().ok());
-                    std::iter::once(command)
+                    command
+                        .into_iter()
                         .chain(waiting)
                         .for_each(|command| fail_command(command, &error));
                 }
@@ -156,18 +168,17 @@ impl Session {
     async fn serve_connection(&mut self, connection: &mut Connection) -> Option<()> {
         let link_delay = connection.link.delay;
         let acknowledgement_timeout = MIN_ACKNOWLEDGEMENT_TIMEOUT.max(3 * link_delay);
-        let log_time_ms = self.finder.get_network().directory().log_time_ms();
         let mut acknowledgement_deadline = None;
         let mut cover_at = self.clock.now() + draw_cover_interval();
-        let mut pacer = UpdatePacer::new(log_time_ms, self.clock.now());
         let mut proxy_poll_at = self.clock.now();
         loop {
-            if !connection.pending_starts.is_empty() || self.clock.now() >= proxy_poll_at {
+            if connection.view.has_starts() || self.clock.now() >= proxy_poll_at {
                 if connection.proxy != self.finder.get_network().proxy() {
                     return Some(());
                 }
                 proxy_poll_at = self.clock.now() + PROXY_POLL_INTERVAL;
             }
+            self.update_view(connection)?;
             self.start_operations(connection);
             while let Some(message) =
                 { connection.originator.poll_message(self.clock.now(), &mut rand::rng()) }
@@ -177,8 +188,7 @@ impl Session {
                 // Lets the link send this circuit while the next one is built.
                 tokio::task::yield_now().await;
             }
-            let start_deadline = connection.pending_starts.first().map(|&(deadline, _)| deadline);
-            let Connection { originator, link, .. } = connection;
+            let Connection { originator, link, view, .. } = connection;
             deliver_events(originator.poll_events(self.clock.now()));
             let report_deadline = originator.get_guard_deadline().map(|time| time + link_delay);
             let guard_deadline = acknowledgement_deadline.into_iter().chain(report_deadline).min();
@@ -191,7 +201,7 @@ impl Session {
                 biased;
                 message = link.messages.recv() => {
                     acknowledgement_deadline = None;
-                    self.handle_message(connection, &mut pacer, &message?)?;
+                    self.handle_message(connection, &message?)?;
                 }
                 command = self.commands.recv() => {
                     if !matches!(command, Some(Command::Observe(_) | Command::ReplaceGuard { .. })) {
@@ -207,7 +217,13 @@ impl Session {
                     cover_at = self.clock.now() + draw_cover_interval();
                     self.queue_start(connection, None);
                 }
-                () = self.clock.sleep_until(start_deadline) => connection.is_outdated = false,
+                timeout = view.wait_for_timeout(&self.finder) => {
+                    // On a busy link, the guard's update may be queued behind replies.
+                    if timeout == UpdateTimeout::GuardIsBehind && guard_deadline.is_none() {
+                        connection.is_guard_replaced = true;
+                        return None;
+                    }
+                }
                 () = self.clock.sleep_until(originator.poll_timeout()) => {}
                 () = self.clock.sleep_until(guard_deadline) => return None,
                 () = self.clock.sleep_until(Some(proxy_poll_at)) => {}
@@ -216,15 +232,25 @@ impl Session {
     }
 
     fn queue_start(&self, connection: &mut Connection, sender: Option<ConnectSender>) {
-        connection.link.request_update(&self.finder.get_network());
-        connection.pending_starts.push((self.clock.now() + UPDATE_TIMEOUT, sender));
+        connection.link.renew_subscription();
+        connection.view.queue_start(sender);
+    }
+
+    /// Returns `None` if the client must leave the guard.
+    fn update_view(&self, connection: &mut Connection) -> Option<()> {
+        let is_running = || connection.operations.iter().any(|events| !events.is_closed());
+        connection.view.verify_updates(&self.finder, is_running)?;
+        let network = self.finder.get_network();
+        let peers_hash = network.directory().get_peers_hash();
+        if std::mem::replace(&mut connection.peers_hash, peers_hash) != peers_hash {
+            let entry_relays = list_entry_relays(&network, connection.guard_id);
+            connection.originator.handle_membership(network.directory(), entry_relays);
+        }
+        Some(())
     }
 
     fn start_operations(&self, connection: &mut Connection) {
-        if connection.is_outdated {
-            return;
-        }
-        for (_, sender) in std::mem::take(&mut connection.pending_starts) {
+        for sender in connection.view.take_ready_starts(&self.finder.get_network()) {
             if let Some(sender) = sender {
                 let _ = sender.send(Ok(()));
             } else {
@@ -234,12 +260,8 @@ impl Session {
         }
     }
 
-    fn handle_message(
-        &self,
-        connection: &mut Connection,
-        pacer: &mut UpdatePacer,
-        message: &[u8],
-    ) -> Option<()> {
+    fn handle_message(&self, connection: &mut Connection, message: &[u8]) -> Option<()> {
+        connection.view.record_message(message.len());
         let message = decode(message).ok()?;
         connection.notify_observer(&message);
         let originator = &mut connection.originator;
@@ -247,24 +269,8 @@ impl Session {
             AccessMessage::Event { circuit_id, event } => {
                 originator.handle_event(circuit_id, event, self.clock.now(), &mut rand::rng())
             }
-            AccessMessage::DirectoryOutdated => connection.is_outdated = true,
-            AccessMessage::DirectoryUpdate(response) => {
-                connection.is_outdated = false;
-                let previous = self.finder.get_network();
-                let Some(network) = previous.apply_update(&response).ok()?.map(Arc::new) else {
-                    return Some(());
-                };
-                if !pacer.admit_update(network.directory().log_time_ms(), self.clock.now()) {
-                    return None;
-                }
-                self.finder.network.send_replace(network.clone());
-                if network.directory().get_peers_hash() != previous.directory().get_peers_hash() {
-                    originator.handle_membership(
-                        network.directory(),
-                        list_entry_relays(&network, connection.guard_id),
-                    );
-                }
-            }
+            AccessMessage::DirectoryOutdated => connection.view.handle_outdated_notice(),
+            AccessMessage::ViewPart(part) => connection.view.handle_part(&part)?,
             AccessMessage::Acknowledgement => {}
             _ => return None,
         }
@@ -275,6 +281,8 @@ impl Session {
         match command {
             Command::Connect(sender) => self.queue_start(connection, Some(sender)),
             Command::Send(events, requests) => {
+                connection.operations.retain(|it| !it.is_closed() && !it.same_channel(&events));
+                connection.operations.push(events.clone());
                 (connection.originator)
                     .retain_queued(|token| token.iter().all(|(events, ..)| !events.is_closed()));
                 let is_observed = connection.observer.is_some();
@@ -298,8 +306,7 @@ impl Session {
         requests: impl Iterator<Item = (Token, SessionRequest)>,
     ) {
         let network = self.finder.get_network();
-        // Every batch asks, so the request says nothing about which shard has changed.
-        link.request_update(&network);
+        link.renew_subscription();
         let (now, mut rng) = (self.clock.now(), rand::rng());
         originator.queue_requests(
             requests.collect(),

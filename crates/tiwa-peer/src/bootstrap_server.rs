@@ -12,22 +12,30 @@ use tiwa_transport::{Connection, LinkOptions};
 use crate::daemon::PeerContext;
 
 const BOOTSTRAP_LINK: LinkOptions = LinkOptions {
-    max_message_bytes: 64,
+    max_message_bytes: 512,
     max_queued_bytes: MAX_SYNC_RESPONSE_BYTES,
     silence_timeout: Duration::from_secs(120),
     heartbeat_interval: None,
 };
 
-/// Answers one request, and waits for the other side to close the connection.
+/// A client asks again if the parts of its interrupted update prove to be false.
+const MAX_REQUEST_COUNT: usize = 2;
+
+/// Answers the requests, and waits for the other side to close the connection.
 pub async fn serve_bootstrap(context: &PeerContext, connection: Connection) {
     let (mut link, sender, writer) = connection.into_link(BOOTSTRAP_LINK);
     let answer_request = async {
-        if let Ok(Ok(request)) = link.receive_message().await.as_deref().map(decode)
-            && let Some(reply) = create_reply(context, request)
-        {
-            sender.send_message(encode(&reply));
-            let _ = link.receive_message().await;
+        for _ in 0..MAX_REQUEST_COUNT {
+            let messages = match decode(&link.receive_message().await.ok()?).ok()? {
+                AccessMessage::Subscribe(request) => {
+                    let directory = context.view.borrow().directory.clone();
+                    AccessMessage::encode_view_parts(&directory.serve_view(&request))
+                }
+                request => vec![encode(&create_reply(context, request)?)],
+            };
+            messages.into_iter().for_each(|message| sender.send_message(message));
         }
+        link.receive_message().await.ok()
     };
     tokio::select! {
         _ = writer.run() => {}
@@ -41,7 +49,7 @@ fn create_reply(context: &PeerContext, request: AccessMessage) -> Option<AccessM
         AccessMessage::DirectoryUpdate(encode(&directory.serve_tables(request, scope)))
     };
     Some(match request {
-        AccessMessage::Subscribe(request) => serve_tables(request, Scope::Client),
+        AccessMessage::FetchPublicTables(request) => serve_tables(request, Scope::Client),
         AccessMessage::FetchPeerTables(request) => serve_tables(request, Scope::Peer),
         AccessMessage::GetHealth => {
             let (status, view) = (context.status.get_status(), context.view.borrow().clone());

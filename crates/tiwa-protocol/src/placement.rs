@@ -70,7 +70,7 @@ impl Configuration {
 
 /// Returns the shard of `record_id`.
 pub fn get_shard(directory: &Directory, record_id: &RecordId) -> ShardId {
-    compute_shard(directory.shard_count(), record_id)
+    directory.find_active_shard(compute_shard(directory.shard_count(), record_id))
 }
 
 /// Returns the shard of `record_id` among `shard_count` shards.
@@ -181,12 +181,17 @@ impl Candidate {
     }
 }
 
+/// Returns the key of [`compute_score`] by which `shard` ranks the peers.
+pub(crate) fn derive_committee_key(shard: ShardId) -> u64 {
+    hash_value("tiwa/1/committee", &shard).to_u64()
+}
+
 /// Selects up to 9 of `candidates` in rank order, in one pass.
 pub(crate) fn select_committee(
     shard: ShardId,
     candidates: impl Iterator<Item = Candidate>,
 ) -> Vec<Candidate> {
-    let key = hash_value("tiwa/1/committee", &shard).to_u64();
+    let key = derive_committee_key(shard);
     let mut committee = Vec::<Candidate>::with_capacity(SHARE_COUNT + 1);
     let mut max_score = u64::MAX;
     for candidate in candidates {

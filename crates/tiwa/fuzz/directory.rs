@@ -19,6 +19,10 @@ pub fn build_cases() -> Vec<Case> {
     let (mut cases, epochs, records) = record_nodes();
     let latest = epochs.last().unwrap();
     for base in [FIXTURE.genesis.clone(), epochs[0].clone()] {
+        let (parts, client) = (latest.serve_view(&base.compute_view_base().into()), base.clone());
+        cases.push(Case::from_value("view-parts", &parts, move |parts| {
+            Some(client.apply_view(&parts).ok()??.get_configuration(ShardId(0)))
+        }));
         let response = latest.serve_sync_request(base.create_sync_request());
         cases.push(Case::from_value("sync-response", &response, move |response| {
             let next = base.apply_sync_response(&response).ok()??;

@@ -89,7 +89,7 @@ fn run_circuit(
     let (mut frames, mut now) = (Vec::new(), MonotonicTime::default());
     let request =
         client.run_step(move |originator, rng| originator.poll_message(now, rng).unwrap());
-    let subscription = AccessMessage::Subscribe(FIXTURE.genesis.create_sync_request());
+    let subscription = AccessMessage::Subscribe(FIXTURE.genesis.compute_view_base().into());
     let mut in_flight = VecDeque::from(
         [subscription, request].map(|message| (CLIENT_ID, get_link_id(GUARD_ID), encode(&message))),
     );

@@ -110,7 +110,7 @@ impl DirectoryClient {
         scope: Scope,
     ) -> impl Future<Output = Result<Directory>> + use<> {
         let request = match scope {
-            Scope::Client => AccessMessage::Subscribe(base.create_sync_request()),
+            Scope::Client => AccessMessage::FetchPublicTables(base.create_sync_request()),
             Scope::Peer => AccessMessage::FetchPeerTables(base.create_sync_request()),
         };
         let (reply, base) = (self.query_peer(base, address, identity_key, &request), base.clone());

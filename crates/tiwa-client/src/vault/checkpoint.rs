@@ -14,6 +14,8 @@ use crate::NetworkView;
 
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
 const EXPOSURE_FILE_NAME: &str = "exposure";
+/// Has the hash of an epoch, and the parts of its interrupted update.
+const DOWNLOAD_FILE_NAME: &str = "directory-download";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Checkpoint {
@@ -26,6 +28,7 @@ struct Checkpoint {
 struct StoredDirectory {
     epoch: u64,
     public_hash: Digest,
+    #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
 }
 
@@ -50,11 +53,16 @@ impl StateDirectory {
         network.bootstrap_peers = bootstrap_peers.unwrap_or(network.bootstrap_peers);
         let decoded = directory.map(|stored| Directory::from_bytes(&stored.bytes)).transpose();
         let is_unreadable = is_file_unreadable || decoded.is_err();
-        let directory = decoded.unwrap_or_default().map_or_else(|| network.verify(), Ok)?;
+        let directory = decoded.unwrap_or_default().map_or_else(|| network.verify_compact(), Ok)?;
         let mut view = NetworkView::from_checkpoint(&network, directory);
         view.is_checkpoint_unreadable = is_unreadable;
         if let Ok(StoredExposure { addresses, end_time }) = self.load_cache(EXPOSURE_FILE_NAME) {
             view.exposure.set_state(addresses, end_time.saturating_sub(get_unix_time()));
+        }
+        if let Ok(Some((epoch_hash, download))) = self.load_optional_cache(DOWNLOAD_FILE_NAME)
+            && view.directory().compute_epoch_hash() == epoch_hash
+        {
+            *view.lock_download() = download;
         }
         Ok(view)
     }
@@ -68,10 +76,14 @@ impl StateDirectory {
             self.update_or_replace_cache(EXPOSURE_FILE_NAME, |stored| *stored = exposure.clone())?;
         }
         if network.rollback_proof.is_some() {
-            Ok(())
-        } else {
-            self.save_directory(network.directory())
+            return Ok(());
         }
+        self.save_directory(network.directory())?;
+        let download = network.lock_download().clone();
+        if download.byte_count() == 0 {
+            return self.remove_file(DOWNLOAD_FILE_NAME);
+        }
+        self.store_cache(DOWNLOAD_FILE_NAME, &(network.directory().compute_epoch_hash(), download))
     }
 
     /// Stores `directory` if it is later than the checkpoint. Only the latest epoch proves a rollback.
@@ -98,7 +110,7 @@ impl Vault {
     /// Stores the bootstrap peers of `network`, a newer `network.toml` of the vault's own network.
     /// This vault uses them at once, and other processes from their next [`Self::open`].
     pub fn update_bootstrap_peers(&self, network: &SignedGenesis) -> Result<(), VaultError> {
-        if network.verify()?.network_id() != self.network().directory().network_id() {
+        if network.verify_compact()?.network_id() != self.network().directory().network_id() {
             return Err(VaultError::OtherNetwork);
         } else if network.bootstrap_peers.is_empty()
             && !self.network().lock_bootstrap_peers().is_empty()

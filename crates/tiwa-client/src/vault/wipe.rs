@@ -33,6 +33,7 @@ const STATE_FILE_STEMS: &[&str] = &[
     "check-in",
     "checkpoint",
     "clock",
+    "directory-download",
     "exposure",
     "identity",
     "inbox",

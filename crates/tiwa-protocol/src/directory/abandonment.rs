@@ -42,7 +42,7 @@ impl Directory {
         &self,
         configuration: ConfigurationId,
     ) -> Option<ConfigurationId> {
-        let number = self.shards.get(configuration.shard.0)?.number;
+        let number = self.get_configuration_number(configuration.shard)?;
         (number >= configuration.number).then_some(ConfigurationId { number, ..configuration })
     }
 

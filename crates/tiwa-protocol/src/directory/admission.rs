@@ -16,6 +16,8 @@ use super::{
 const VOLUNTEER_DOMAIN: &str = "tiwa/1/credential";
 const DESIGNATED_DOMAIN: &str = "tiwa/2/designated-credential";
 
+/// Every rank uses only this many bytes of a placement seed, so clients download no others.
+pub(super) const SHORT_SEED_BYTES: usize = 8;
 const HOUR_MS: u64 = 3_600_000;
 /// A group can replace 12.5% of its quota an hour.
 const QUOTA_PER_HOURLY_JOIN: u32 = 8;
@@ -136,7 +138,11 @@ impl Directory {
 
     /// The incomplete header covers the previous epoch and this one's time, but none of its entries.
     pub(super) fn derive_placement_seed(&self, identity_key: VerifyingKey) -> Digest {
-        hash_value("tiwa/1/placement-seed", &(&self.header, identity_key))
+        let mut seed = hash_value("tiwa/1/placement-seed", &(&self.header, identity_key));
+        if self.has_rules_v5() {
+            seed.0[SHORT_SEED_BYTES..].fill(0);
+        }
+        seed
     }
 
     /// Returns the log time at which the bucket of `group` would be full after one more join.

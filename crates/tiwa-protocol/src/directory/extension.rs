@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::hash::Digest;
 
 use super::{
-    Directory, LogOutage,
+    Directory, LogOutage, PeerId,
     checkpoint::CheckpointRun,
     designation::DesignationRecord,
     recovery::RecoveryRecord,
@@ -52,6 +52,12 @@ pub(super) enum TableId {
     LinkOutages,
     /// Keyed in order of omission. No row is ever removed.
     RetiredIssuers,
+    /// Has no row. Its hash is that of the summaries, which follow from the shard table.
+    ShardSummaries,
+    /// Keyed by the ID of a listed peer.
+    SeatlessPeers,
+    /// Keyed by shard.
+    CommitteeExceptions,
 }
 
 /// One variant for each [`TableId`].
@@ -74,6 +80,8 @@ pub(super) enum ExtensionRow {
     AbandonmentEpoch { decision_epoch: u64 },
     LinkOutage { stated_ms: u64 },
     RetiredIssuer(Digest),
+    SeatlessPeer,
+    CommitteeException(Vec<PeerId>),
 }
 
 /// The changed tables.
@@ -94,6 +102,11 @@ impl Extensions {
         self.0.get(&table_id)?.get(key)
     }
 
+    /// Returns a clone, which shares the rows.
+    pub fn get_table(&self, table_id: TableId) -> Table<ExtensionRow> {
+        self.0.get(&table_id).cloned().unwrap_or_default()
+    }
+
     pub fn iter_rows(&self, table_id: TableId) -> impl Iterator<Item = (u32, &ExtensionRow)> {
         self.0.get(&table_id).into_iter().flat_map(Table::iter)
     }
@@ -110,8 +123,13 @@ impl Extensions {
         tables.map(|(&table_id, table)| (table_id, table.compute_hash())).collect()
     }
 
-    pub fn compute_delta(&self, base_epoch: u64) -> ExtensionDelta {
-        let deltas = self.0.iter().map(|(&id, table)| (id, table.compute_delta(base_epoch)));
+    pub fn compute_delta(
+        &self,
+        base_epoch: u64,
+        is_included: fn(&TableId) -> bool,
+    ) -> ExtensionDelta {
+        let tables = self.0.iter().filter(|(table_id, _)| is_included(table_id));
+        let deltas = tables.map(|(&id, table)| (id, table.compute_delta(base_epoch)));
         deltas.filter(|(_, delta)| !delta.is_empty()).collect()
     }
 

@@ -18,7 +18,7 @@ use crate::placement::{Candidate, can_seat_committee};
 pub const MAX_NETWORK_FILE_BYTES: usize = 32 << 20;
 
 const FORMAT_VERSION: u32 = 1;
-const MAX_SHARD_COUNT: u32 = 1 << 20;
+pub(super) const MAX_SHARD_COUNT: u32 = 1 << 20;
 const GENESIS_DOMAIN: &str = "tiwa/1/genesis";
 
 /// A founding peer.
@@ -198,6 +198,14 @@ impl SignedGenesis {
 
     /// Checks every group's signature and the requirements on the membership.
     pub fn verify(&self) -> Result<Directory, GenesisError> {
+        let mut directory = self.verify_compact()?;
+        directory.seat_founders();
+        Ok(directory)
+    }
+
+    /// Like [`Self::verify`], for a client. It does not compute the shard table, and so lacks the
+    /// genesis epoch's hashes.
+    pub fn verify_compact(&self) -> Result<Directory, GenesisError> {
         let genesis = &self.genesis;
         let network_id = genesis.compute_network_id();
         for (index, group) in genesis.groups.iter().enumerate() {

@@ -66,6 +66,7 @@ impl Directory {
             next.assign_roles_v1();
         }
         next.delist_removed_peers();
+        next.describe_committees(self);
         next.header.history_hash =
             hash_value("tiwa/1/history", &(next.header.history_hash, entries));
         next.complete_header();

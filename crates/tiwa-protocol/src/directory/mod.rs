@@ -39,6 +39,7 @@ mod sync;
 mod table;
 mod trust;
 mod validation;
+mod view;
 
 pub use abandonment::MAX_ABANDONED_CONFIGURATIONS;
 pub use admission::Credential;
@@ -80,3 +81,4 @@ pub use sync::{
 };
 pub use trust::AuthorityProof;
 pub use validation::{EntryError, MAX_ENTRY_AGE_EPOCHS};
+pub use view::{ViewBase, ViewDownload, ViewPart, ViewRequest};

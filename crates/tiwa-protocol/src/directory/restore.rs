@@ -123,7 +123,7 @@ impl Directory {
     pub(super) fn get_restore_epoch(&self, shard: ShardId) -> Option<u64> {
         match self.extensions.get_row(TableId::RestoredShards, shard.0)? {
             &ExtensionRow::RestoredShard { number, verdict_epoch } => {
-                (number == self.shards.get(shard.0)?.number).then_some(verdict_epoch)
+                (number == self.get_configuration_number(shard)?).then_some(verdict_epoch)
             }
             _ => None,
         }

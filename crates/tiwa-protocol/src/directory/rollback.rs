@@ -144,7 +144,7 @@ impl Directory {
     pub(super) fn get_rollback_epoch(&self, shard: ShardId) -> Option<u64> {
         match self.extensions.get_row(TableId::RolledBackShards, shard.0)? {
             &ExtensionRow::RolledBackShard { number, proof_epoch } => {
-                (number == self.shards.get(shard.0)?.number).then_some(proof_epoch)
+                (number == self.get_configuration_number(shard)?).then_some(proof_epoch)
             }
             _ => None,
         }

@@ -25,6 +25,14 @@ impl Directory {
         self.has_rules(5)
     }
 
+    /// Returns the first epoch of version 5.
+    pub(super) fn get_rules_v5_epoch(&self) -> Option<u64> {
+        match self.extensions.get_row(TableId::RuleVersions, 5)? {
+            &ExtensionRow::RuleVersion { first_epoch } => Some(first_epoch),
+            _ => None,
+        }
+    }
+
     pub(super) fn has_rules(&self, version: u32) -> bool {
         self.extensions.get_row(TableId::RuleVersions, version).is_some()
     }

@@ -20,6 +20,7 @@ use super::{
     extension::{Extensions, TableId},
     parameters::Parameters,
     table::Table,
+    view::{ShardSummaries, ShardSummary},
 };
 use crate::placement::{
     Candidate, Configuration, ConfigurationId, Seat, ShardId, select_committee,
@@ -68,6 +69,8 @@ impl PublicHashes {
 ///
 /// Clones and successive epochs share their unmodified rows. Store one with
 /// [`Directory::to_bytes`], which adds a format version and a checksum.
+///
+/// A client's directory is [compact](Directory::is_compact).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Directory {
     pub(super) network_id: Digest,
@@ -84,6 +87,7 @@ pub struct Directory {
     /// One row.
     pub(super) parameters: Table<Parameters>,
     pub(super) peers: Table<PeerInfo>,
+    /// Empty in a compact directory.
     pub(super) shards: Table<ShardRow>,
     /// In order of inclusion. No row is ever removed.
     pub(super) revocations: Table<(GroupId, VerifyingKey)>,
@@ -104,6 +108,14 @@ pub struct Directory {
     /// The log time from which the listed peers' states allow seal demands.
     #[serde(skip)]
     seal_demands_from_ms: Arc<OnceLock<u64>>,
+    /// In a compact directory, the certified hash of the shard table that it lacks.
+    #[serde(skip)]
+    pub(super) shards_hash: Option<Digest>,
+    /// Always set in a compact directory. Otherwise it follows from `shards`.
+    #[serde(skip)]
+    pub(super) summaries: OnceLock<ShardSummaries>,
+    #[serde(skip)]
+    ranked_peers: Arc<OnceLock<Vec<Candidate>>>,
 }
 
 impl Directory {
@@ -130,6 +142,13 @@ impl Directory {
     /// The number of shards, which genesis fixes.
     pub fn shard_count(&self) -> u32 {
         self.get_parameters().shard_count
+    }
+
+    /// Whether this directory computes its committees instead of holding the shard table. It then
+    /// knows no peer's seats, gives each seat its peer's latest incarnation, validates no activation
+    /// and serves no update.
+    pub fn is_compact(&self) -> bool {
+        self.shards_hash.is_some()
     }
 
     /// The rate of links between storage peers.
@@ -184,6 +203,10 @@ impl Directory {
 
     /// Looks up a listed peer by identity key.
     pub fn find_peer(&self, identity_key: &VerifyingKey) -> Option<(PeerId, &PeerInfo)> {
+        if self.is_compact() {
+            // A client's peers change more often than it looks one up.
+            return self.iter_peers().find(|(_, peer)| peer.identity_key == *identity_key);
+        }
         let build_index = || self.iter_peers().map(|(id, peer)| (peer.identity_key, id)).collect();
         let peer_id = *self.peer_ids.get_or_init(build_index).get(identity_key)?;
         Some((peer_id, self.get_listed_peer(peer_id)))
@@ -211,7 +234,13 @@ impl Directory {
     ///
     /// If `shard` is not below [`Directory::shard_count`].
     pub fn get_configuration(&self, shard: ShardId) -> Configuration {
-        let row = self.shards.get(shard.0).expect("the shard is below shard_count");
+        let compute_row = || {
+            let (number, members) = self.compute_members(shard)?;
+            let seats = members.map(|id| (id, self.get_listed_peer(id).incarnation.max(1)));
+            Some(ShardRow { number, seats })
+        };
+        let row = if self.is_compact() { compute_row() } else { self.shards.get(shard.0).copied() };
+        let row = row.expect("the shard is below shard_count");
         let seats = row.seats.map(|(peer_id, incarnation)| Seat {
             peer_id,
             incarnation,
@@ -222,7 +251,27 @@ impl Directory {
 
     /// Whether `configuration` exists and is the active one of its shard.
     pub fn is_active_configuration(&self, configuration: ConfigurationId) -> bool {
-        self.shards.get(configuration.shard.0).is_some_and(|row| row.number == configuration.number)
+        self.get_configuration_number(configuration.shard) == Some(configuration.number)
+    }
+
+    /// Returns the number of the active configuration of `shard`, if the shard exists.
+    pub(super) fn get_configuration_number(&self, shard: ShardId) -> Option<u64> {
+        match (self.is_compact(), self.epoch()) {
+            (false, _) => self.shards.get(shard.0).map(|row| row.number),
+            (true, 0) => (shard.0 < self.shard_count()).then_some(0),
+            (true, _) => self.get_summaries().get(shard).map(|summary| summary.number),
+        }
+    }
+
+    /// Returns the shard that holds the records of `shard`. When a count of `n` shards doubles, shard
+    /// `s + n` has no configuration until shard `s` has split.
+    pub(crate) fn find_active_shard(&self, mut shard: ShardId) -> ShardId {
+        let mut shard_count = self.shard_count();
+        while self.get_configuration_number(shard).is_none() && shard_count > 1 {
+            shard_count /= 2;
+            shard.0 %= shard_count;
+        }
+        shard
     }
 
     /// Returns the last activation of `shard`. `None` for configuration 0, and at a client.
@@ -270,6 +319,19 @@ impl Directory {
         })
     }
 
+    pub(super) fn get_summaries(&self) -> &ShardSummaries {
+        self.summaries.get_or_init(|| {
+            let mut summaries = ShardSummaries::default();
+            summaries.insert_rows(self.shards.iter().map(|(key, row)| (key, row.into())));
+            summaries
+        })
+    }
+
+    /// Returns the peers that hold a seat, in ID order.
+    pub(super) fn get_ranked_peers(&self) -> &[Candidate] {
+        self.ranked_peers.get_or_init(|| self.list_ranked_peers())
+    }
+
     /// Each removal starts further handoffs, so demands pause during a mass silence, and while 4
     /// peers, or 2% if that is more, are suspended. One handoff can need the removal of 4 liars.
     pub(super) fn may_demand_seals(&self) -> bool {
@@ -286,6 +348,7 @@ impl Directory {
         self.log_time_ms() >= *start_ms
     }
 
+    /// Returns the compact genesis epoch.
     pub(super) fn from_genesis(network_id: Digest, genesis: &Genesis) -> Self {
         let mut directory = Self {
             network_id,
@@ -312,6 +375,9 @@ impl Directory {
             peer_ids: Arc::default(),
             candidates: Arc::default(),
             seal_demands_from_ms: Arc::default(),
+            shards_hash: Some(Digest::default()),
+            summaries: ShardSummaries::default().into(),
+            ranked_peers: Arc::default(),
         };
         let parameters = Parameters {
             shard_count: genesis.shard_count,
@@ -329,19 +395,33 @@ impl Directory {
         for (peer_id, peer) in genesis.iter_peers() {
             directory.set_peer(peer_id, peer);
         }
-        for shard in (0..genesis.shard_count).map(ShardId) {
-            let committee = select_committee(shard, directory.get_candidates().iter().copied());
-            let seats = std::array::from_fn(|index| (committee[index].peer_id, 1));
-            directory.set_shard(shard, ShardRow { number: 0, seats });
-        }
         let mut authorities = AuthoritySet::default();
         for _ in 0..AUTHORITY_COUNT {
             authorities.add_member(&directory, |_, _, _| Some(0));
         }
         directory.authorities.insert(0, authorities.clone(), 0);
         directory.signers = authorities;
-        directory.complete_header();
         directory
+    }
+
+    /// Computes the shard table and the hashes of the compact genesis epoch.
+    pub(super) fn seat_founders(&mut self) {
+        (self.shards_hash, self.summaries) = (None, OnceLock::new());
+        for shard in (0..self.shard_count()).map(ShardId) {
+            let committee = select_committee(shard, self.get_candidates().iter().copied());
+            let seats = std::array::from_fn(|index| (committee[index].peer_id, 1));
+            self.set_shard(shard, ShardRow { number: 0, seats });
+        }
+        self.complete_header();
+    }
+
+    /// Makes the directory compact. The caller then sets `shards_hash`.
+    pub(super) fn discard_shard_table(&mut self) {
+        if !self.is_compact() {
+            self.get_summaries();
+            (self.shards, self.seat_counts) = Default::default();
+            self.shards_hash = Some(Digest::default());
+        }
     }
 
     pub(super) fn get_parameters(&self) -> &Parameters {
@@ -367,7 +447,14 @@ impl Directory {
         self.seal_demands_from_ms = Arc::default();
     }
 
+    pub(super) fn reset_ranked_peers(&mut self) {
+        self.ranked_peers = Arc::default();
+    }
+
     pub(super) fn set_shard(&mut self, shard: ShardId, row: ShardRow) {
+        if let Some(summaries) = self.summaries.get_mut() {
+            summaries.insert_rows([(shard.0, ShardSummary::from(&row))]);
+        }
         let seat_counts = Arc::make_mut(&mut self.seat_counts);
         for (peer_id, _) in row.seats {
             *seat_counts.entry(peer_id).or_default() += 1;
@@ -382,13 +469,17 @@ impl Directory {
     }
 
     pub(super) fn list_public_hashes(&self) -> PublicHashes {
+        let mut extensions = self.extensions.list_hashes();
+        if self.has_rules_v5() {
+            extensions.push((TableId::ShardSummaries, self.get_summaries().compute_hash()));
+        }
         PublicHashes {
             authorities: self.authorities.compute_hash(),
             parameters: self.parameters.compute_hash(),
             peers: self.peers.compute_hash(),
-            shards: self.shards.compute_hash(),
+            shards: self.shards_hash.unwrap_or_else(|| self.shards.compute_hash()),
             revocations: self.revocations.compute_hash(),
-            extensions: self.extensions.list_hashes(),
+            extensions,
         }
     }
 

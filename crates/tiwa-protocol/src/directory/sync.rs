@@ -1,7 +1,8 @@
 //! Verified transfer of the state from any older epoch, and its stored form.
 //!
-//! One format serves flooding, a peer's catch-up and a client's sync: the rows that changed, the
-//! newest header with its certificate, and proofs of the authority sets in between.
+//! One format serves flooding, a peer's catch-up and an operator's sync: the rows that changed, the
+//! newest header with its certificate, and proofs of the authority sets in between. A client's
+//! [`super::ViewPart`] wraps it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,6 +25,7 @@ use super::{
     state::ShardRow,
     table::{Table, TableDelta},
     trust::{Bridges, Trust},
+    view::{PACKED_TABLES, RowBatch},
 };
 use crate::placement::ShardId;
 
@@ -31,6 +33,8 @@ use crate::placement::ShardId;
 pub const MAX_SYNC_RESPONSE_BYTES: usize = 64 << 20;
 
 const FORMAT_VERSION: u8 = 2;
+/// Format 2, followed by the hash of the shard table and the shards' summaries.
+const COMPACT_FORMAT_VERSION: u8 = 3;
 const BRIDGE_TABLES: [TableId; 2] = [TableId::Checkpoints, TableId::Recoveries];
 
 /// A client's request for the changes after its epoch.
@@ -53,11 +57,6 @@ impl SyncResponse {
     pub fn starts_at_genesis(&self) -> bool {
         self.0.as_ref().is_some_and(|update| update.base_epoch == 0)
     }
-
-    /// Returns the unverified [`Directory::compute_epoch_hash`] of the epoch that it leads to.
-    pub fn compute_epoch_hash(&self) -> Option<Digest> {
-        self.0.as_ref().map(|update| update.header.compute_hash())
-    }
 }
 
 /// A sync response is invalid. The directory is unchanged, and another peer should be asked.
@@ -79,7 +78,7 @@ pub enum SyncError {
 pub enum DirectoryFormatError {
     /// The bytes have this format version.
     #[error(
-        "the stored directory has format version {0}, but this build reads 1 to {FORMAT_VERSION}"
+        "the stored directory has format version {0}, but this build reads 1 to {COMPACT_FORMAT_VERSION}"
     )]
     UnsupportedVersion(u8),
     /// The bytes describe a network with another genesis epoch.
@@ -122,6 +121,10 @@ impl Update {
         #[derive(Deserialize)]
         struct Received(#[serde(deserialize_with = "deserialize_within_limit")] Update);
         decode(bytes).ok().map(|Received(update)| update)
+    }
+
+    pub fn has_proofs(&self) -> bool {
+        !self.authority_proofs.is_empty()
     }
 
     fn to_proof(&self, signers: &AuthoritySet) -> AuthorityProof {
@@ -182,13 +185,24 @@ impl Directory {
 
     /// Encodes the directory for a client's cache or a peer's disk.
     pub fn to_bytes(&self) -> Vec<u8> {
-        encode_stored(self)
+        let Some(shards_hash) = self.shards_hash else { return encode_stored(self) };
+        let summaries = RowBatch::pack_summaries(&Vec::from_iter(self.get_summaries().iter()));
+        add_checksum(COMPACT_FORMAT_VERSION, &encode(&(self, shards_hash, summaries)))
     }
 
     /// Decodes the output of [`Directory::to_bytes`]. The checksum detects damage, not forgery, so
     /// `bytes` must come from trusted storage. The caller compares the network ID.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DirectoryFormatError> {
-        decode_stored(bytes)
+        if bytes.first() != Some(&COMPACT_FORMAT_VERSION) {
+            return decode_stored(bytes);
+        }
+        let decode_compact = |body| {
+            let (mut directory, shards_hash, summaries): (Self, _, RowBatch) = decode(body).ok()?;
+            directory.discard_shard_table();
+            directory.shards_hash = Some(shards_hash);
+            summaries.insert_rows(&mut directory).map(|()| directory)
+        };
+        decode_compact(verify_checksum(bytes)?.1).ok_or(DirectoryFormatError::Damaged)
     }
 
     /// Attaches the certificate of a derived epoch.
@@ -209,6 +223,20 @@ impl Directory {
     }
 
     pub(super) fn create_update(&self, base_epoch: u64, scope: Scope) -> Option<Update> {
+        let mut update = self.create_update_of_small_tables(base_epoch, scope)?;
+        update.peers = self.peers.compute_delta(base_epoch);
+        update.shards = self.shards.compute_delta(base_epoch).rows;
+        let is_packed = |table_id: &_| PACKED_TABLES.contains(table_id);
+        update.extensions.extend(self.extensions.compute_delta(base_epoch, is_packed));
+        Some(update)
+    }
+
+    /// Omits the peers, the shards and the [`PACKED_TABLES`].
+    pub(super) fn create_update_of_small_tables(
+        &self,
+        base_epoch: u64,
+        scope: Scope,
+    ) -> Option<Update> {
         let certificate = self.certificate.clone().filter(|_| base_epoch < self.epoch())?;
         let proofs = &self.authority_proofs;
         let known_count = proofs.partition_point(|proof| proof.signers.first_epoch <= base_epoch);
@@ -234,8 +262,8 @@ impl Directory {
             authority_proofs,
             authorities: self.authorities.compute_delta(base_epoch),
             parameters: self.parameters.compute_delta(base_epoch),
-            peers: self.peers.compute_delta(base_epoch),
-            shards: self.shards.compute_delta(base_epoch).rows,
+            peers: TableDelta::default(),
+            shards: BTreeMap::new(),
             revocations: self.revocations.compute_delta(base_epoch),
             peer_tables: (scope == Scope::Peer).then(|| {
                 (
@@ -243,19 +271,29 @@ impl Directory {
                     self.former_peers.compute_delta(base_epoch),
                 )
             }),
-            extensions: self.extensions.compute_delta(base_epoch),
+            extensions: self.extensions.compute_delta(base_epoch, |id| !PACKED_TABLES.contains(id)),
         })
     }
 
     /// Verifies and applies `update`, whose epoch must be later than this one.
     pub(super) fn apply_update(&self, update: &Update, scope: Scope) -> Result<Self, SyncError> {
+        self.verify_update(update, scope, || Some(self.stage_update(update, scope)))
+    }
+
+    /// Verifies the state that `stage_rows` returns against the header of `update`.
+    pub(super) fn verify_update(
+        &self,
+        update: &Update,
+        scope: Scope,
+        stage_rows: impl FnOnce() -> Option<Self>,
+    ) -> Result<Self, SyncError> {
         let is_known =
             |proof: &&Arc<AuthorityProof>| proof.signers.generation <= self.signers.generation;
         let known_count = update.authority_proofs.iter().take_while(is_known).count();
         let new_proofs = &update.authority_proofs[known_count..];
         let mut trust = Trust::new(self, update.list_bridges());
         trust.follow_proofs(new_proofs, scope)?;
-        let mut next = self.apply_rows(update, trust.signers, scope)?;
+        let mut next = self.verify_rows(update, trust.signers, scope, stage_rows)?;
         if !new_proofs.is_empty() {
             Arc::make_mut(&mut next.authority_proofs).extend_from_slice(new_proofs);
         }
@@ -270,6 +308,17 @@ impl Directory {
 
     /// The implementation of [`Self::switch_branch`]. The result has a client's tables.
     pub(super) fn verify_branch(&self, genesis: &Self, update: &Update) -> Option<Self> {
+        let stage_rows = || Some(genesis.stage_update(update, Scope::Client));
+        self.verify_staged_branch(genesis, update, stage_rows)
+    }
+
+    /// Like [`Self::verify_branch`], for the state that `stage_rows` derives from `genesis`.
+    pub(super) fn verify_staged_branch(
+        &self,
+        genesis: &Self,
+        update: &Update,
+        stage_rows: impl FnOnce() -> Option<Self>,
+    ) -> Option<Self> {
         let proofs = &update.authority_proofs;
         let signers = proofs.last().map_or(&genesis.signers, |proof| &proof.signers);
         let mut trust = Trust::new(self, update.list_bridges());
@@ -278,48 +327,62 @@ impl Directory {
             trust.accept_proof(&proofs[index]).ok()?;
             trust.follow_proofs(&proofs[index + 1..], Scope::Client).ok()?;
         }
-        let branch = genesis.apply_rows(update, signers, Scope::Client).ok()?;
+        let branch = genesis.verify_rows(update, signers, Scope::Client, stage_rows).ok()?;
         (branch.time_ms() > self.time_ms() && !self.has_corrected_time_of(&branch))
             .then_some(branch)
     }
 
-    /// Applies `update`, if the trusted `signers` certified the result.
-    fn apply_rows(
+    /// Returns the state that `stage_rows` derives from this one, if the trusted `signers` certified it.
+    fn verify_rows(
         &self,
         update: &Update,
         signers: &AuthoritySet,
         scope: Scope,
+        stage_rows: impl FnOnce() -> Option<Self>,
     ) -> Result<Self, SyncError> {
         update.to_proof(signers).verify(self.network_id)?;
-        let (old_epoch, new_epoch) = (self.epoch(), update.header.number);
-        let mut next = self.clone();
+        let mismatch = SyncError::StateMismatch(update.header.number);
+        let mut next = stage_rows().ok_or(mismatch)?;
         next.header = update.header.clone();
         next.certificate = Some(update.certificate.clone());
         next.signers = signers.clone();
-        next.authorities.apply_delta(&update.authorities, old_epoch, new_epoch);
-        next.parameters.apply_delta(&update.parameters, old_epoch, new_epoch);
-        next.revocations.apply_delta(&update.revocations, old_epoch, new_epoch);
-        next.extensions.apply_delta(&update.extensions, old_epoch, new_epoch);
-        next.peers.apply_delta(&update.peers, old_epoch, new_epoch);
-        if next.peers.compute_hash() != self.peers.compute_hash() {
-            next.reset_peer_indexes();
-        }
-        for (&shard, &row) in &update.shards {
-            next.set_shard(ShardId(shard), row);
-        }
-        if scope == Scope::Client {
-            next.activations = Table::default();
-            next.former_peers = Table::default();
-        } else if let Some((activations, former_peers)) = &update.peer_tables {
-            next.activations.apply_delta(activations, old_epoch, new_epoch);
-            next.former_peers.apply_delta(former_peers, old_epoch, new_epoch);
-        }
         if next.hash_public_tables() != next.header.public_tables_hash
             || (scope == Scope::Peer && next.hash_peer_tables() != next.header.peer_tables_hash)
         {
-            return Err(SyncError::StateMismatch(new_epoch));
+            return Err(mismatch);
         }
+        if next.get_peers_hash() != self.get_peers_hash() {
+            next.reset_peer_indexes();
+        }
+        next.reset_ranked_peers();
         Ok(next)
+    }
+
+    fn stage_update(&self, update: &Update, scope: Scope) -> Self {
+        let mut next = self.clone();
+        next.insert_update_rows(update, self.epoch(), scope);
+        next
+    }
+
+    /// Writes the unverified rows of `update` into a state whose last verified epoch is `old_epoch`.
+    pub(super) fn insert_update_rows(&mut self, update: &Update, old_epoch: u64, scope: Scope) {
+        let new_epoch = update.header.number;
+        self.header.number = new_epoch;
+        self.authorities.apply_delta(&update.authorities, old_epoch, new_epoch);
+        self.parameters.apply_delta(&update.parameters, old_epoch, new_epoch);
+        self.revocations.apply_delta(&update.revocations, old_epoch, new_epoch);
+        self.extensions.apply_delta(&update.extensions, old_epoch, new_epoch);
+        self.peers.apply_delta(&update.peers, old_epoch, new_epoch);
+        for (&shard, &row) in &update.shards {
+            self.set_shard(ShardId(shard), row);
+        }
+        if scope == Scope::Client {
+            self.activations = Table::default();
+            self.former_peers = Table::default();
+        } else if let Some((activations, former_peers)) = &update.peer_tables {
+            self.activations.apply_delta(activations, old_epoch, new_epoch);
+            self.former_peers.apply_delta(former_peers, old_epoch, new_epoch);
+        }
     }
 }
 
@@ -329,19 +392,26 @@ fn compute_checksum(version: u8, body: &[u8]) -> Digest {
 
 /// Encodes `value` after a format version and a checksum.
 pub(super) fn encode_stored(value: &impl Serialize) -> Vec<u8> {
-    let body = encode(value);
-    [&[FORMAT_VERSION][..], &compute_checksum(FORMAT_VERSION, &body).0, &body].concat()
+    add_checksum(FORMAT_VERSION, &encode(value))
+}
+
+fn add_checksum(version: u8, body: &[u8]) -> Vec<u8> {
+    [&[version][..], &compute_checksum(version, body).0, body].concat()
+}
+
+/// Returns the format version and the body.
+fn verify_checksum(bytes: &[u8]) -> Result<(u8, &[u8]), DirectoryFormatError> {
+    let (&[version, ref checksum @ ..], body) =
+        bytes.split_first_chunk::<33>().ok_or(DirectoryFormatError::Damaged)?;
+    let is_intact = compute_checksum(version, body).0 == *checksum;
+    is_intact.then_some((version, body)).ok_or(DirectoryFormatError::Damaged)
 }
 
 pub(super) fn decode_stored<T: serde::de::DeserializeOwned>(
     bytes: &[u8],
 ) -> Result<T, DirectoryFormatError> {
-    let ([version, checksum @ ..], body) =
-        bytes.split_first_chunk::<33>().ok_or(DirectoryFormatError::Damaged)?;
-    if compute_checksum(*version, body).0 != *checksum {
-        return Err(DirectoryFormatError::Damaged);
-    }
-    let result = match *version {
+    let (version, body) = verify_checksum(bytes)?;
+    let result = match version {
         // A directory or an update lacks its last field, an empty map. Other values are unchanged.
         1 => decode(body).or_else(|_| decode(&[body, &encode(&Extensions::default())].concat())),
         FORMAT_VERSION => decode(body),

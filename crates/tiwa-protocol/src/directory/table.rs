@@ -1,7 +1,7 @@
 //! A copy-on-write map with an incremental hash, which can list its changes since any epoch.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, OnceLock},
 };
 
@@ -91,10 +91,33 @@ impl<V: Clone + Serialize> Table<V> {
 
     /// Iterates over the rows that this replica learned in `first_epoch` or later.
     pub fn iter_modified(&self, first_epoch: u64) -> impl Iterator<Item = (u32, &V)> {
+        self.iter_modified_rows(first_epoch).map(|(key, _, value)| (key, value))
+    }
+
+    /// Like [`Self::iter_modified`], with each row's epoch after its key.
+    pub fn iter_modified_rows(&self, first_epoch: u64) -> impl Iterator<Item = (u32, u64, &V)> {
         (self.chunks.values().filter(move |chunk| chunk.modified_epoch >= first_epoch))
             .flat_map(|chunk| &chunk.rows)
             .filter(move |row| row.modified_epoch >= first_epoch)
-            .map(|row| (row.key, &row.value))
+            .map(|row| (row.key, row.modified_epoch, &row.value))
+    }
+
+    /// Lists, in ascending order, the absent keys that existed in `base_epoch` or later. Returns
+    /// `None` if the log of deletions does not reach back that far.
+    pub fn list_keys_removed_since(&self, base_epoch: u64) -> Option<Vec<u32>> {
+        let logged = self.deletion_log.deletions.iter().filter(|(epoch, _)| *epoch > base_epoch);
+        let keys = BTreeSet::from_iter(logged.map(|&(_, key)| key));
+        (base_epoch >= self.deletion_log.start_epoch)
+            .then(|| keys.into_iter().filter(|&key| self.get(key).is_none()).collect())
+    }
+
+    /// Lists, in ascending order, the keys of `base` that this table lacks.
+    pub fn list_keys_removed_from(&self, base: &Self) -> Vec<u32> {
+        let modified_chunks = base.chunks.iter().filter(|(index, base_chunk)| {
+            self.chunks.get(index).is_none_or(|chunk| !Arc::ptr_eq(chunk, base_chunk))
+        });
+        let keys = modified_chunks.flat_map(|(_, chunk)| &chunk.rows).map(|row| row.key);
+        keys.filter(|&key| self.get(key).is_none()).collect()
     }
 
     pub fn insert(&mut self, key: u32, value: V, epoch: u64) {

@@ -1,10 +1,11 @@
 //! Messages on the unpadded links: client to guard, and guard to entry relay.
 
 use serde::{Deserialize, Serialize};
+use tiwa_crypto::encoding::encode;
 
 use super::cell::{CELL_BYTES, CellBody, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE};
 use crate::{
-    directory::{PeerId, RollbackProof, SyncRequest},
+    directory::{PeerId, RollbackProof, SyncRequest, ViewPart, ViewRequest},
     placement::ShardId,
     token::IssuerFault,
 };
@@ -31,23 +32,35 @@ pub enum AccessMessage {
         /// What happened.
         event: AccessEvent,
     },
-    /// A client's epoch. It is the first message, and precedes every batch of circuits.
-    Subscribe(SyncRequest),
-    /// An encoded [`crate::directory::SyncResponse`]. The guard sends one for the first `Subscribe`,
-    /// and then whenever a client that subscribes or has open circuits is behind.
-    DirectoryUpdate(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// The immediate answer to each later `Subscribe`, which shows that the guard still runs.
+    /// Asks once for the changes after a client's epoch. It is a client's first message.
+    Subscribe(ViewRequest),
+    /// Starts every operation and every batch of circuits. The guard then pushes updates for 2 minutes.
+    RenewSubscription,
+    /// An encoded [`crate::directory::ViewPart`].
+    ViewPart(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// The immediate answer to each `RenewSubscription`, which shows that the guard still runs.
     Acknowledgement,
-    /// Tells an idle client, once, that its directory has fallen behind.
+    /// Tells a client that gets no pushed updates, once, that its directory has fallen behind.
     DirectoryOutdated,
     /// A client's certified epoch that the log has lost, for the peer to submit.
     Rollback(RollbackProof),
-    /// Like `Subscribe`, for all the tables of a peer. Only a bootstrap link answers it.
+    /// An operator's request for the public tables. Only a bootstrap link answers it.
+    FetchPublicTables(SyncRequest),
+    /// Like `FetchPublicTables`, for all the tables of a peer.
     FetchPeerTables(SyncRequest),
+    /// An encoded [`crate::directory::SyncResponse`], which answers either of those.
+    DirectoryUpdate(#[serde(with = "serde_bytes")] Vec<u8>),
     /// Asks for `Health`. Only a bootstrap link answers it.
     GetHealth,
     /// A peer's unverified statement on what the directory does not show.
     Health(PeerHealth),
+}
+
+impl AccessMessage {
+    /// Encodes one message for each of `parts`.
+    pub fn encode_view_parts(parts: &[ViewPart]) -> Vec<Vec<u8>> {
+        parts.iter().map(|part| encode(&Self::ViewPart(encode(part)))).collect()
+    }
 }
 
 /// What a peer tells any operator about itself.

@@ -91,17 +91,11 @@ impl Guard {
         }
     }
 
-    /// Applies a later epoch, and sends its changes to the clients that have open circuits. Each
-    /// other client is told once that it has fallen behind.
+    /// Applies a later epoch. Active clients get its changes at a tick.
     pub fn handle_directory(&mut self, directory: Arc<Directory>) {
         let previous = std::mem::replace(&mut self.directory, directory);
         self.cover.handle_directory(&previous, &self.directory);
-        self.subscriptions.handle_directory(
-            &previous,
-            &self.directory,
-            |link_id| self.clients.get(&link_id).is_some_and(|client| client.circuit_count > 0),
-            &mut self.messages,
-        );
+        self.subscriptions.handle_directory(&previous, &self.directory, &mut self.messages);
     }
 
     /// Returns a client's unverified proof of a rollback. The driver calls this after each message.

@@ -1,33 +1,54 @@
 //! Keeps the directories of a guard's clients up to date.
+//!
+//! A client is *active* for 2 minutes after it renews its subscription. All active clients get the
+//! same update, at most once a second, so an operation can start without a round trip.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tiwa_crypto::encoding::encode;
 
 use super::access::AccessMessage;
 use crate::{
-    directory::{Directory, RollbackProof, SyncRequest},
+    directory::{Directory, RollbackProof, ViewBase, ViewRequest},
     link::{LinkId, SourceId},
     rate_limit::{RateLimit, TokenBucket},
     time::MonotonicTime,
 };
 
-/// The first updates of the connections from one address. Further ones wait.
-const SUBSCRIPTION_RATE_LIMIT: RateLimit =
+/// Pushing to every connected device would cost each of them gigabytes a month.
+const ACTIVE_PERIOD: Duration = Duration::from_secs(120);
+const PUSH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The requested updates of the connections from one address. Further ones wait.
+const SOURCE_RATE_LIMIT: RateLimit =
     RateLimit { bytes_per_s: 8 << 20, burst: Duration::from_secs(1) };
-/// A shorter first update is charged as this many bytes, which allows 256 a second.
-const MIN_SUBSCRIPTION_BYTES: usize = 32 << 10;
+/// The requested updates of all clients that are over [`MAX_RECENT_EPOCHS`] behind. The thread that
+/// encodes them also forwards every circuit.
+const SNAPSHOT_RATE_LIMIT: RateLimit =
+    RateLimit { bytes_per_s: 12 << 20, burst: Duration::from_secs(1) };
+/// Every update is charged as at least this many bytes, which allows an address 256 a second.
+const MIN_CHARGED_BYTES: usize = 32 << 10;
+/// At 4,000 peers, the changes of this many epochs take about [`MIN_CHARGED_BYTES`].
+const MAX_RECENT_EPOCHS: u64 = 512;
+/// After this many bytes of snapshots, others wait for the next tick.
+const MAX_SNAPSHOT_BYTES_PER_TICK: usize = 256 << 10;
 
 /// The directory state of each client connection. Methods append encoded messages to `outbox`.
 pub(super) struct Subscriptions {
     rollback_proof: Option<RollbackProof>,
     /// The last epoch that changed a table that clients track.
     changed_epoch: u64,
+    /// The epoch of the last push.
+    pushed: Arc<Directory>,
+    /// When a changed table may be pushed, and when an epoch without a change may.
+    next_push_at: [MonotonicTime; 2],
     subscribers: BTreeMap<LinkId, Subscriber>,
-    /// The first subscriptions that wait for [`SUBSCRIPTION_RATE_LIMIT`].
-    waiting_subscriptions: BTreeMap<LinkId, SyncRequest>,
+    /// The requests that wait for a rate limit.
+    waiting_requests: BTreeMap<LinkId, ViewRequest>,
     /// Only the buckets that were not full at the latest tick.
-    buckets: BTreeMap<SourceId, TokenBucket>,
+    source_buckets: BTreeMap<SourceId, TokenBucket>,
+    snapshot_bucket: TokenBucket,
+    snapshot_bytes_in_tick: usize,
 }
 
 struct Subscriber {
@@ -35,38 +56,55 @@ struct Subscriber {
     has_sent_proof: bool,
     source_id: SourceId,
     /// The epoch that the client has, once it has subscribed.
-    epoch: Option<u64>,
+    base: Option<ViewBase>,
+    /// `None` once the client has had its last push.
+    active_until: Option<MonotonicTime>,
 }
 
 type Outbox = Vec<(LinkId, Vec<u8>)>;
 
+impl Subscriber {
+    /// Returns the client's epoch if that precedes `latest`, and then records `latest` as sent.
+    fn advance_base(&mut self, latest: ViewBase) -> Option<ViewBase> {
+        let base = self.base.as_mut()?;
+        (base.request.base_epoch < latest.request.base_epoch)
+            .then(|| std::mem::replace(base, latest))
+    }
+}
+
 impl Subscriptions {
-    pub fn new(directory: &Directory) -> Self {
+    pub fn new(directory: &Arc<Directory>) -> Self {
         Self {
             rollback_proof: None,
             changed_epoch: directory.epoch(),
+            pushed: directory.clone(),
+            next_push_at: Default::default(),
             subscribers: BTreeMap::new(),
-            waiting_subscriptions: BTreeMap::new(),
-            buckets: BTreeMap::new(),
+            waiting_requests: BTreeMap::new(),
+            source_buckets: BTreeMap::new(),
+            snapshot_bucket: TokenBucket::default(),
+            snapshot_bytes_in_tick: 0,
         }
     }
 
     pub fn add_client(&mut self, link_id: LinkId, source_id: SourceId) {
-        self.subscribers
-            .insert(link_id, Subscriber { has_sent_proof: false, source_id, epoch: None });
+        let active_until = None;
+        self.subscribers.insert(
+            link_id,
+            Subscriber { has_sent_proof: false, source_id, base: None, active_until },
+        );
     }
 
     pub fn remove_client(&mut self, link_id: LinkId) {
         self.subscribers.remove(&link_id);
+        self.waiting_requests.remove(&link_id);
     }
 
-    /// Sends the changes since `previous` to the clients that have open circuits. Each other client
-    /// is told once that it has fallen behind.
+    /// Tells each inactive client once that it has fallen behind.
     pub fn handle_directory(
         &mut self,
         previous: &Directory,
         directory: &Directory,
-        has_open_circuits: impl Fn(LinkId) -> bool,
         outbox: &mut Outbox,
     ) {
         if previous.get_public_hash() == directory.get_public_hash() {
@@ -74,15 +112,15 @@ impl Subscriptions {
         }
         let outdated_epochs = self.changed_epoch..directory.epoch();
         self.changed_epoch = outdated_epochs.end;
-        let mut active_links = Vec::new();
         for (&link_id, subscriber) in &self.subscribers {
-            if has_open_circuits(link_id) {
-                active_links.push(link_id);
-            } else if subscriber.epoch.is_some_and(|epoch| outdated_epochs.contains(&epoch)) {
+            if subscriber.active_until.is_none()
+                && subscriber
+                    .base
+                    .is_some_and(|it| outdated_epochs.contains(&it.request.base_epoch))
+            {
                 outbox.push((link_id, encode(&AccessMessage::DirectoryOutdated)));
             }
         }
-        active_links.into_iter().for_each(|link_id| self.update_client(link_id, directory, outbox));
     }
 
     /// Handles any message from `link_id` that is not about circuits.
@@ -94,26 +132,45 @@ impl Subscriptions {
         now: MonotonicTime,
         outbox: &mut Outbox,
     ) {
+        let Some(subscriber) = self.subscribers.get_mut(&link_id) else { return };
         match message {
             AccessMessage::Subscribe(request) => {
-                self.handle_subscription(link_id, request, directory, now, outbox)
+                self.answer_request(link_id, request, directory, now, outbox)
             }
-            AccessMessage::Rollback(proof) => {
-                if let Some(subscriber) = self.subscribers.get_mut(&link_id)
-                    && !std::mem::replace(&mut subscriber.has_sent_proof, true)
+            AccessMessage::RenewSubscription => {
+                outbox.push((link_id, encode(&AccessMessage::Acknowledgement)));
+                if subscriber.active_until.replace(now + ACTIVE_PERIOD).is_none()
+                    && let Some(base) = subscriber.advance_base(directory.compute_view_base())
                 {
-                    self.rollback_proof = Some(proof);
+                    let messages = encode_update(directory, &base.into());
+                    outbox.extend(messages.into_iter().map(|message| (link_id, message)));
                 }
+            }
+            AccessMessage::Rollback(proof) if !subscriber.has_sent_proof => {
+                (subscriber.has_sent_proof, self.rollback_proof) = (true, Some(proof));
             }
             _ => {}
         }
     }
 
-    /// Answers the waiting subscriptions.
-    pub fn handle_tick(&mut self, directory: &Directory, now: MonotonicTime, outbox: &mut Outbox) {
-        self.buckets.retain(|_, bucket| !bucket.is_full(now));
-        for (link_id, request) in std::mem::take(&mut self.waiting_subscriptions) {
-            self.handle_subscription(link_id, request, directory, now, outbox);
+    /// Answers the waiting requests, and pushes the update that is due.
+    pub fn handle_tick(
+        &mut self,
+        directory: &Arc<Directory>,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+    ) {
+        self.source_buckets.retain(|_, bucket| !bucket.is_full(now));
+        self.snapshot_bytes_in_tick = 0;
+        for (link_id, request) in std::mem::take(&mut self.waiting_requests) {
+            self.answer_request(link_id, request, directory, now, outbox);
+        }
+        // An epoch without a change only proves the time, and must not delay the next change.
+        let has_change = self.changed_epoch > self.pushed.epoch();
+        let next_push_at = &mut self.next_push_at[usize::from(!has_change)..];
+        if directory.epoch() > self.pushed.epoch() && now >= next_push_at[0] {
+            next_push_at.fill(now + PUSH_INTERVAL);
+            self.push_update(directory, now, outbox);
         }
     }
 
@@ -121,57 +178,65 @@ impl Subscriptions {
         self.rollback_proof.take()
     }
 
-    /// A repeated subscription asks only for what changed since the last update.
-    fn handle_subscription(
+    /// Updates the active clients. One whose period has ended gets this update as its last.
+    fn push_update(&mut self, directory: &Arc<Directory>, now: MonotonicTime, outbox: &mut Outbox) {
+        let previous = std::mem::replace(&mut self.pushed, directory.clone());
+        let (mut latest, mut shared_update) = (None, None);
+        for (&link_id, subscriber) in &mut self.subscribers {
+            if subscriber.active_until.is_none() {
+                continue;
+            }
+            subscriber.active_until.take_if(|time| *time <= now);
+            let latest = *latest.get_or_insert_with(|| directory.compute_view_base());
+            let Some(base) = subscriber.advance_base(latest) else { continue };
+            // A client that has just become active is between the two epochs.
+            let messages = if base.request == previous.create_sync_request() {
+                let encode_shared =
+                    || AccessMessage::encode_view_parts(&directory.serve_view_since(&previous));
+                shared_update.get_or_insert_with(encode_shared).clone()
+            } else {
+                encode_update(directory, &base.into())
+            };
+            outbox.extend(messages.into_iter().map(|message| (link_id, message)));
+        }
+    }
+
+    fn answer_request(
         &mut self,
         link_id: LinkId,
-        request: SyncRequest,
+        request: ViewRequest,
         directory: &Directory,
         now: MonotonicTime,
         outbox: &mut Outbox,
     ) {
-        match self.subscribers.get(&link_id) {
-            Some(&Subscriber { epoch: None, source_id, .. }) => {
-                let mut bucket = *self.buckets.entry(source_id).or_default();
-                if bucket.is_empty(SUBSCRIPTION_RATE_LIMIT, now) {
-                    self.waiting_subscriptions.insert(link_id, request);
-                    return;
-                }
-                self.waiting_subscriptions.remove(&link_id);
-                let byte_count = self.send_update(link_id, request, directory, outbox);
-                let charged_bytes = byte_count.max(MIN_SUBSCRIPTION_BYTES);
-                bucket.consume_bytes(charged_bytes, SUBSCRIPTION_RATE_LIMIT, now);
-                self.buckets.insert(source_id, bucket);
-            }
-            Some(_) => {
-                outbox.push((link_id, encode(&AccessMessage::Acknowledgement)));
-                self.update_client(link_id, directory, outbox);
-            }
-            None => {}
+        let Some(subscriber) = self.subscribers.get_mut(&link_id) else { return };
+        let base_epoch = directory.find_common_epoch(request.base.request);
+        let is_snapshot =
+            base_epoch == 0 || directory.epoch().saturating_sub(base_epoch) > MAX_RECENT_EPOCHS;
+        let source_bucket = self.source_buckets.entry(subscriber.source_id).or_default();
+        if source_bucket.is_empty(SOURCE_RATE_LIMIT, now)
+            || (is_snapshot
+                && (self.snapshot_bucket.is_empty(SNAPSHOT_RATE_LIMIT, now)
+                    || self.snapshot_bytes_in_tick >= MAX_SNAPSHOT_BYTES_PER_TICK))
+        {
+            self.waiting_requests.insert(link_id, request);
+            return;
         }
-    }
-
-    fn update_client(&mut self, link_id: LinkId, directory: &Directory, outbox: &mut Outbox) {
-        let epoch = self.subscribers.get(&link_id).and_then(|subscriber| subscriber.epoch);
-        if let Some(base_epoch) = epoch.filter(|&epoch| epoch < self.changed_epoch) {
-            let request = SyncRequest { base_epoch, base_time_ms: 0 };
-            self.send_update(link_id, request, directory, outbox);
+        self.waiting_requests.remove(&link_id);
+        let is_ahead = base_epoch > directory.epoch();
+        subscriber.base = Some(if is_ahead { request.base } else { directory.compute_view_base() });
+        let messages = encode_update(directory, &request);
+        let byte_count = messages.iter().map(Vec::len).sum::<usize>();
+        source_bucket.consume_bytes(byte_count.max(MIN_CHARGED_BYTES), SOURCE_RATE_LIMIT, now);
+        if is_snapshot {
+            let charged_bytes = byte_count.max(MIN_CHARGED_BYTES);
+            self.snapshot_bucket.consume_bytes(charged_bytes, SNAPSHOT_RATE_LIMIT, now);
+            self.snapshot_bytes_in_tick += byte_count;
         }
+        outbox.extend(messages.into_iter().map(|message| (link_id, message)));
     }
+}
 
-    /// Returns the length of the update.
-    fn send_update(
-        &mut self,
-        link_id: LinkId,
-        request: SyncRequest,
-        directory: &Directory,
-        outbox: &mut Outbox,
-    ) -> usize {
-        let epoch = directory.epoch().max(directory.find_common_epoch(request));
-        self.subscribers.entry(link_id).and_modify(|subscriber| subscriber.epoch = Some(epoch));
-        let response = encode(&directory.serve_sync_request(request));
-        let byte_count = response.len();
-        outbox.push((link_id, encode(&AccessMessage::DirectoryUpdate(response))));
-        byte_count
-    }
+fn encode_update(directory: &Directory, request: &ViewRequest) -> Vec<Vec<u8>> {
+    AccessMessage::encode_view_parts(&directory.serve_view(request))
 }

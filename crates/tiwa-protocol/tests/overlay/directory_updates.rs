@@ -1,4 +1,4 @@
-//! What a guard tells a new or an idle client about the directory.
+//! What a guard tells its clients about the directory.
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
@@ -11,7 +11,8 @@ use tiwa_crypto::{
 };
 use tiwa_protocol::{
     directory::{
-        Entry, LinkRate, PeerKeys, Statement, StatementKind, SyncRequest, generate_local_network,
+        Directory, Entry, LinkRate, PeerKeys, Statement, StatementKind, ViewDownload, ViewRequest,
+        generate_local_network,
     },
     link::{LinkId, SourceId},
     overlay::{AccessMessage, Guard},
@@ -21,10 +22,10 @@ use tiwa_protocol::{
 use crate::network::CLIENT_SOURCE;
 
 /// The handshakes that a peer accepts from clients in one second.
-pub const CONNECTION_COUNT: u64 = 512;
+const CONNECTION_COUNT: u64 = 512;
 
 /// Returns a guard from which [`CONNECTION_COUNT`] new connections have each requested a snapshot.
-pub fn request_snapshots(get_source_id: impl Fn(u64) -> SourceId) -> Guard {
+fn request_snapshots(get_source_id: impl Fn(u64) -> SourceId) -> Guard {
     let (address, rng) = (SocketAddr::from(([127, 0, 0, 1], 1)), &mut ChaCha8Rng::seed_from_u64(1));
     let network = generate_local_network(&[address; 12], LinkRate::default(), rng);
     let keys: Vec<SigningKey> =
@@ -32,7 +33,7 @@ pub fn request_snapshots(get_source_id: impl Fn(u64) -> SourceId) -> Guard {
     let mut directory = network.genesis.verify().unwrap().apply_entries(&[], 1).unwrap();
     directory.certify_epoch(|peer_id| &keys[peer_id.0 as usize]);
     let mut guard = Guard::new(directory.into());
-    let request = encode(&AccessMessage::Subscribe(SyncRequest::default()));
+    let request = encode(&AccessMessage::Subscribe(ViewRequest::default()));
     for link_id in (0..CONNECTION_COUNT).map(LinkId) {
         guard.add_client_link(link_id, get_source_id(link_id.0));
         guard.handle_message(link_id, &request, Default::default(), rng);
@@ -47,6 +48,16 @@ fn guard_limits_the_snapshots_that_it_encodes_for_one_address() {
     assert!(
         snapshot_count < CONNECTION_COUNT,
         "one address made the guard encode {snapshot_count} snapshots at once"
+    );
+}
+
+/// The thread that encodes the snapshots also forwards every circuit.
+#[test]
+fn guard_limits_the_snapshots_that_it_encodes_for_many_addresses() {
+    let snapshot_count = request_snapshots(SourceId).poll_messages().len() as u64;
+    assert!(
+        snapshot_count < CONNECTION_COUNT,
+        "many addresses made the guard encode {snapshot_count} snapshots at once"
     );
 }
 
@@ -75,7 +86,7 @@ fn idle_client_gets_one_notice_each_time_that_it_falls_behind() {
     let mut are_notices = Vec::new();
     for (seed, subscribes) in network.peer_seeds.iter().zip([false, true, false, true, false]) {
         if subscribes {
-            let request = encode(&AccessMessage::Subscribe(SyncRequest::default()));
+            let request = encode(&AccessMessage::Subscribe(ViewRequest::default()));
             guard.handle_message(LinkId(0), &request, Default::default(), rng);
         }
         let onion_key = OnionSecretKey::from_secret(seed).public_key();
@@ -87,11 +98,59 @@ fn idle_client_gets_one_notice_each_time_that_it_falls_behind() {
         guard.handle_directory(directory.clone());
         for (_, message) in guard.poll_messages() {
             match decode(&message).unwrap() {
-                AccessMessage::DirectoryUpdate(_) => are_notices.push(false),
+                AccessMessage::ViewPart(_) => are_notices.push(false),
                 AccessMessage::DirectoryOutdated => are_notices.push(true),
                 _ => {}
             }
         }
     }
     assert_eq!(are_notices, [false, true, false, true]);
+}
+
+#[test]
+fn active_clients_get_one_identical_update_a_second_for_2_minutes() {
+    let (address, rng) = (SocketAddr::from(([127, 0, 0, 1], 1)), &mut ChaCha8Rng::seed_from_u64(1));
+    let network = generate_local_network(&[address; 12], LinkRate::default(), rng);
+    let keys =
+        Vec::from_iter(network.peer_seeds.iter().map(|it| PeerKeys::from_seed(it).identity_key));
+    let onion_key = OnionSecretKey::from_secret(&network.peer_seeds[0]).public_key();
+    let advance_epoch = |directory: &Directory| {
+        let kind = StatementKind::Announce { onion_key, address, credential: None };
+        let entry = Entry::Statement(Statement::sign(directory, kind, &keys[11]));
+        let mut next = directory.apply_entries(&[entry], directory.time_ms() + 250).unwrap();
+        next.certify_epoch(|peer_id| &keys[peer_id.0 as usize]);
+        Arc::new(next)
+    };
+    let genesis = network.genesis.verify().unwrap();
+    let mut directory = advance_epoch(&genesis);
+    let (mut guard, mut received) = (Guard::new(directory.clone()), [const { Vec::new() }; 3]);
+    for step in 0..600 {
+        let now = MonotonicTime(step * Duration::from_millis(250));
+        // The second client connects between two pushes, and the third stays idle.
+        if let 0..3 = step {
+            let link_id = LinkId(step.into());
+            guard.add_client_link(link_id, CLIENT_SOURCE);
+            let renewal = (step < 2).then_some(AccessMessage::RenewSubscription);
+            for message in
+                [AccessMessage::Subscribe(ViewRequest::default())].into_iter().chain(renewal)
+            {
+                guard.handle_message(link_id, &encode(&message), now, rng);
+            }
+        }
+        directory = advance_epoch(&directory);
+        guard.handle_directory(directory.clone());
+        guard.handle_tick(now, rng);
+        for (link_id, message) in guard.poll_messages() {
+            if let AccessMessage::ViewPart(part) = decode(&message).unwrap() {
+                received[link_id.0 as usize].push((now.0.as_secs(), part));
+            }
+        }
+    }
+    assert!(received[0][1..].iter().map(|&(time_s, _)| time_s).eq(0..=120));
+    assert_eq!(received[0][3..], received[1][2..121]);
+    assert_eq!(received[2].len(), 1);
+    let mut download = ViewDownload::default();
+    received[1].iter().for_each(|(_, part)| assert!(download.add_part(part).unwrap()));
+    let view = genesis.apply_view(download.iter_parts()).unwrap().unwrap();
+    assert_eq!(view.epoch(), 2 + 4 * 121);
 }

@@ -1,25 +1,8 @@
 //! Expected failures. Only the assertion of a broken promise has a `known issue` message.
 
-use tiwa_protocol::{
-    link::{LinkId, SourceId},
-    register::RequestEvent,
-};
+use tiwa_protocol::{link::LinkId, register::RequestEvent};
 
-use crate::{
-    directory_updates::{CONNECTION_COUNT, request_snapshots},
-    network::TestNetwork,
-};
-
-/// The thread that encodes the snapshots also forwards every circuit.
-#[test]
-#[should_panic(expected = "known issue: many addresses made the guard encode")]
-fn guard_limits_the_snapshots_that_it_encodes_for_many_addresses() {
-    let snapshot_count = request_snapshots(SourceId).poll_messages().len() as u64;
-    assert!(
-        snapshot_count < CONNECTION_COUNT,
-        "known issue: many addresses made the guard encode {snapshot_count} snapshots at once"
-    );
-}
+use crate::network::TestNetwork;
 
 /// Closes all ring links of one member but `open_count`. Returns how many of 20 requests it answers.
 fn count_replies_of_member(open_count: usize) -> usize {

@@ -216,9 +216,12 @@ impl TestNetwork {
         for (link_id, bytes) in self.guard.poll_messages() {
             match decode(&bytes).unwrap() {
                 AccessMessage::Subscribe(_)
+                | AccessMessage::RenewSubscription
+                | AccessMessage::ViewPart(_)
                 | AccessMessage::Acknowledgement
                 | AccessMessage::DirectoryOutdated
                 | AccessMessage::Rollback(_)
+                | AccessMessage::FetchPublicTables(_)
                 | AccessMessage::FetchPeerTables(_)
                 | AccessMessage::GetHealth
                 | AccessMessage::Health(_)

@@ -8,7 +8,7 @@ use tiwa_client::{
 };
 use tiwa_crypto::{encoding::encode, hash::Digest};
 use tiwa_protocol::{
-    directory::{Directory, Role, SyncRequest},
+    directory::{Directory, Role, ViewRequest},
     link::LinkPurpose,
     overlay::AccessMessage,
     register::OperationError,
@@ -43,7 +43,7 @@ async fn assert_only_guards_serve_clients(directory: &Directory) {
             heartbeat_interval: None,
         });
         tokio::spawn(writer.run());
-        sender.send_message(encode(&AccessMessage::Subscribe(SyncRequest::default())));
+        sender.send_message(encode(&AccessMessage::Subscribe(ViewRequest::default())));
         assert_eq!(link.receive_message().await.is_ok(), peer.role == Role::Guard);
     }
 }

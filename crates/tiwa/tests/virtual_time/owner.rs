@@ -39,6 +39,12 @@ impl Cluster {
 
     pub async fn reopen_device(&self, owner: &Owner, vault: Vault) -> Vault {
         vault.close().await.unwrap();
+        self.crash_device(owner, vault)
+    }
+
+    /// Opens the device again without storing the epochs that `vault` has received.
+    pub fn crash_device(&self, owner: &Owner, vault: Vault) -> Vault {
+        drop(vault);
         let vault = Vault::open(&owner.state_path, PASSPHRASE).unwrap();
         vault.with_dialer(Arc::new(self.create_user_dialer()))
     }

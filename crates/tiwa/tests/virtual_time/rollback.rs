@@ -90,11 +90,12 @@ fn names_saved_after_an_unproven_rollback_are_listed_on_other_devices() {
     run_scenario(12, 2, async |cluster| {
         let (owner, vault) = cluster.create_owner();
         save_text(&vault, "edited", "old").await;
+        let vault = cluster.reopen_device(&owner, vault).await;
         cluster.take_snapshot();
-        // The open connection gets no further epoch, so the device has no proof for the log.
         save_text(&vault, "edited", "new").await;
         save_text(&vault, "lost", "new").await;
-        let vault = cluster.reopen_device(&owner, vault).await;
+        // The device stores no further epoch, so it has no proof for the log.
+        let vault = cluster.crash_device(&owner, vault);
         restore_peers(cluster, &cluster.list_running_peers()).await;
         cluster.wait_until_settled().await;
         // After a second handoff, an absent record could also be a reclaimed one.
@@ -166,11 +167,12 @@ fn lost_cancellation_does_not_hide_the_release_of_another_device() {
     run_scenario(12, 1, async |cluster| {
         let (owner, vault) = cluster.create_owner();
         save_text(&vault, "notes", "old").await;
+        let vault = cluster.reopen_device(&owner, vault).await;
         cluster.take_snapshot();
         for text in ["new", "newer"] {
             save_text(&vault, "notes", text).await;
         }
-        let vault = cluster.reopen_device(&owner, vault).await;
+        let vault = cluster.crash_device(&owner, vault);
         restore_peers(cluster, &cluster.list_running_peers()).await;
         cluster.wait_until_settled().await;
 
@@ -197,9 +199,10 @@ fn recorded_rollback_does_not_explain_a_later_stale_version() {
         assert_eq!(vault.list_recent_losses().len(), 1);
 
         save_text(&vault, "notes", "old").await;
+        let vault = cluster.reopen_device(&owner, vault).await;
         cluster.take_snapshot();
         save_text(&vault, "notes", "new").await;
-        let vault = cluster.reopen_device(&owner, vault).await;
+        let vault = cluster.crash_device(&owner, vault);
         restore_peers(cluster, &cluster.list_running_peers()).await;
         cluster.wait_until_settled().await;
         assert!(vault.get("notes").await.is_err_and(|error| error.is_data_loss()));

@@ -133,7 +133,7 @@ async fn wait_for_network(
     }
     let directory =
         wait_for_directory(receiver, |it| it.requires_tokens() == requires_tokens).await?;
-    Ok(NetworkView::from_checkpoint(&network.genesis, directory).with_shared_epochs())
+    Ok(NetworkView::from_checkpoint(&network.genesis, directory))
 }
 
 impl HostLoad<'_> {

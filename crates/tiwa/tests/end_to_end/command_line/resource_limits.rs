@@ -143,7 +143,7 @@ async fn measure_receive_rate(genesis: &SignedGenesis) -> f64 {
     for _ in 0..MESSAGE_COUNT {
         sender.send_message(vec![u8::MAX; MAX_ACCESS_MESSAGE_BYTES]);
     }
-    sender.send_message(encode(&AccessMessage::Subscribe(directory.create_sync_request())));
+    sender.send_message(encode(&AccessMessage::Subscribe(directory.compute_view_base().into())));
     link.receive_message().await.unwrap();
     writer_task.abort();
     let byte_count = (MESSAGE_COUNT * MAX_ACCESS_MESSAGE_BYTES) as f64;

@@ -1,0 +1,185 @@
+//! Follows the updates that a guard pushes, and starts operations only with a current view.
+//!
+//! An operation that started with an old view would restart only if its own shard had changed, and
+//! its link would show that.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::{FutureExt, future::BoxFuture};
+use tiwa_protocol::{
+    directory::{MAX_SYNC_RESPONSE_BYTES, PeerId, ViewDownload},
+    overlay::UpdatePacer,
+};
+use tiwa_transport::Clock;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::{NetworkView, guard_finder::GuardFinder, view_download::fetch_standby_view};
+
+/// An operation waits this long, and the link's delay, for an update on a link without long messages.
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
+/// On a slow link, an update waits behind the messages of over this length.
+const LONG_MESSAGE_BYTES: usize = 1024;
+/// Long messages extend an operation's wait for an update to at most this.
+const MAX_UPDATE_TIMEOUT: Duration = Duration::from_secs(20);
+/// In addition to the link's delay. It covers the first attempts at both standby guards.
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(3);
+/// An idle client verifies its updates once they exceed this. Two minutes bring about 150 kB.
+const MAX_UNVERIFIED_BYTES: usize = 512 << 10;
+
+/// The directory updates of one guard connection. `Start` identifies an operation that has yet to start.
+pub struct ViewTracker<Start> {
+    guard_id: PeerId,
+    link_delay: Duration,
+    clock: Clock,
+    pacer: UpdatePacer,
+    unverified: ViewDownload,
+    /// When the first part of the latest update arrived.
+    received_at: Instant,
+    /// Whether the guard has announced or begun an update that has not arrived.
+    is_update_due: bool,
+    starts: Vec<Start>,
+    /// When the oldest of `starts` was queued.
+    waiting_since: Instant,
+    long_message_at: Instant,
+    standby_query: Option<BoxFuture<'static, Option<Arc<NetworkView>>>>,
+}
+
+/// How a wait for the guard's update has ended without one.
+#[derive(PartialEq, Eq)]
+pub enum UpdateTimeout {
+    /// The client has published the later epoch of a standby guard.
+    GuardIsBehind,
+    /// The waiting operations may start with the client's epoch.
+    NoLaterEpoch,
+}
+
+impl<Start> ViewTracker<Start> {
+    /// Starts at `network`, which the first update of the connection has produced.
+    pub fn new(
+        network: &NetworkView,
+        guard_id: PeerId,
+        link_delay: Duration,
+        clock: Clock,
+    ) -> Self {
+        Self {
+            guard_id,
+            link_delay,
+            clock,
+            pacer: UpdatePacer::new(network.directory().log_time_ms(), clock.now()),
+            unverified: ViewDownload::default(),
+            received_at: Instant::now(),
+            is_update_due: false,
+            starts: Vec::new(),
+            waiting_since: Instant::now(),
+            long_message_at: Instant::now(),
+            standby_query: None,
+        }
+    }
+
+    /// The caller renews the subscription.
+    pub fn queue_start(&mut self, start: Start) {
+        if self.starts.is_empty() {
+            self.waiting_since = Instant::now();
+        }
+        self.starts.push(start);
+    }
+
+    pub fn has_starts(&self) -> bool {
+        !self.starts.is_empty()
+    }
+
+    /// Removes the operations that may start with `network`. It follows [`Self::verify_updates`].
+    pub fn take_ready_starts(&mut self, network: &NetworkView) -> Vec<Start> {
+        if self.is_update_due || !network.age.is_current(Instant::now()) {
+            return Vec::new();
+        }
+        self.standby_query = None;
+        std::mem::take(&mut self.starts)
+    }
+
+    /// Returns the operations that have not started.
+    pub fn close(self) -> impl Iterator<Item = Start> {
+        self.starts.into_iter()
+    }
+
+    /// Notes the arrival of any message.
+    pub fn record_message(&mut self, byte_count: usize) {
+        if byte_count > LONG_MESSAGE_BYTES {
+            self.long_message_at = Instant::now();
+        }
+    }
+
+    pub fn handle_outdated_notice(&mut self) {
+        self.is_update_due = true;
+    }
+
+    /// Keeps a part for [`Self::verify_updates`]. Returns `None` if the guard misbehaves.
+    pub fn handle_part(&mut self, part: &[u8]) -> Option<()> {
+        if self.unverified.is_complete() || self.unverified.byte_count() == 0 {
+            self.received_at = Instant::now();
+        }
+        self.is_update_due = !self.unverified.add_part(part).ok()?;
+        (self.unverified.byte_count() <= MAX_SYNC_RESPONSE_BYTES).then_some(())
+    }
+
+    /// Verifies and publishes the complete updates if an operation is waiting or `is_running`. Returns
+    /// `None` if the client must leave the guard.
+    pub fn verify_updates(
+        &mut self,
+        finder: &GuardFinder,
+        is_running: impl FnOnce() -> bool,
+    ) -> Option<()> {
+        if self.unverified.is_complete()
+            && (self.has_starts()
+                || self.unverified.byte_count() > MAX_UNVERIFIED_BYTES
+                || is_running())
+        {
+            let updates = std::mem::take(&mut self.unverified);
+            if let Some(network) =
+                finder.get_network().apply_updates(&updates, self.received_at).ok()?
+            {
+                let log_time_ms = network.directory().log_time_ms();
+                self.pacer.admit_update(log_time_ms, self.clock.now()).then_some(())?;
+                finder.network.send_replace(network.into());
+            }
+        }
+        // The next connection reports the rollback.
+        finder.get_network().rollback_proof.is_none().then_some(())
+    }
+
+    /// Completes once the guard has not updated the view in time, and a standby guard was asked if the
+    /// view is old. It is cancel-safe.
+    pub async fn wait_for_timeout(&mut self, finder: &GuardFinder) -> UpdateTimeout {
+        if self.starts.is_empty() {
+            return std::future::pending().await;
+        }
+        if self.standby_query.is_none() {
+            let deadline =
+                self.waiting_since.max(self.long_message_at) + UPDATE_TIMEOUT + self.link_delay;
+            sleep_until(deadline.min(self.waiting_since + MAX_UPDATE_TIMEOUT)).await;
+            self.is_update_due = false;
+            if finder.get_network().age.is_current(Instant::now()) {
+                return UpdateTimeout::NoLaterEpoch;
+            }
+        }
+        let query = self.standby_query.get_or_insert_with(|| {
+            let query =
+                fetch_standby_view(finder.get_network(), finder.seed.clone(), self.guard_id);
+            timeout(STANDBY_TIMEOUT + self.link_delay, query).map(|view| view.ok()?).boxed()
+        });
+        let (standby_view, guard_view) = (query.await, finder.get_network());
+        (self.standby_query, self.is_update_due) = (None, false);
+        let later_view =
+            standby_view.filter(|it| it.directory().is_later_than(guard_view.directory()));
+        let result = match later_view {
+            Some(_) => UpdateTimeout::GuardIsBehind,
+            None => UpdateTimeout::NoLaterEpoch,
+        };
+        let mut network = Arc::unwrap_or_clone(later_view.unwrap_or(guard_view));
+        if !network.age.is_current(Instant::now()) {
+            network.age = network.age.assume_stall(Instant::now());
+        }
+        finder.network.send_replace(network.into());
+        result
+    }
+}

@@ -1,0 +1,26 @@
+//! A client's compact view of the directory, and its transfer.
+//!
+//! A *compact* [`super::Directory`] has the peers and the extension tables, but no shard table. It
+//! computes a committee from the peers' placement seeds, the shard's certified *summary* and, for the
+//! few shards that have one, a certified *exception*. See `journal/compact-view.md`.
+
+#[cfg(test)]
+mod churn_model;
+mod column;
+mod committees;
+mod download;
+mod extension_rows;
+#[cfg(test)]
+mod measurements;
+mod peer_rows;
+mod row_batch;
+mod summary;
+#[cfg(test)]
+mod tests;
+mod transfer;
+
+pub use download::ViewDownload;
+pub(super) use extension_rows::PACKED_TABLES;
+pub(super) use row_batch::RowBatch;
+pub(super) use summary::{ShardSummaries, ShardSummary};
+pub use transfer::{ViewBase, ViewPart, ViewRequest};
