@@ -9,6 +9,7 @@ mod protocol;
 mod release;
 mod release_tests;
 mod restart;
+mod sealed_reads;
 mod seals;
 
 use std::{fmt::Debug, hash::Hash};
@@ -48,6 +49,7 @@ trait CheckedModel:
 
 impl CheckedModel for HandoffModel {}
 impl CheckedModel for release::ReleaseModel {}
+impl CheckedModel for sealed_reads::SealedReadModel {}
 
 fn assert_properties(model: impl CheckedModel) {
     let checker = model.checker().spawn_bfs().join();
