@@ -23,6 +23,7 @@ use tokio::{
 
 use crate::{
     ClientError, MemoryWalletStore, NetworkView, OperationObserver, WalletStore,
+    busy::BusyPolicy,
     download_queue::DownloadQueue,
     feed_scan::ScanClock,
     guard_finder::GuardFinder,
@@ -46,6 +47,7 @@ pub struct Client {
     pub(crate) clock: Clock,
     pub(crate) scan_clock: ScanClock,
     pub(crate) link_activity: LinkActivity,
+    pub(crate) busy_policy: BusyPolicy,
     /// Selects the guards.
     pub(crate) seed: Secret,
     pub(crate) wallet_store: Arc<dyn WalletStore>,
@@ -131,6 +133,7 @@ impl Client {
             wallet_store: Arc::new(MemoryWalletStore::default()),
             silent_issuers: SilentIssuers::default(),
             link_activity: LinkActivity::default(),
+            busy_policy: BusyPolicy::default(),
             seed: seed.clone(),
             download_queue: Arc::default(),
             operation_observer: None,

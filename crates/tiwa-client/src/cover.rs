@@ -5,7 +5,7 @@ use std::time::Duration;
 use tiwa_crypto::{keys::RecordId, onion::CircuitBinding};
 use tiwa_protocol::{
     directory::PeerId,
-    overlay::{CircuitRequest, CoverRequest, draw_interval, draw_size_class},
+    overlay::{BatchSize, CircuitRequest, CoverRequest, draw_interval, draw_size_class},
     register::{OutgoingRequest, count_requested_pieces},
 };
 
@@ -23,6 +23,13 @@ impl CircuitRequest for SessionRequest {
         match self {
             Self::Operation(request) => request.destination(),
             Self::Cover(request) => request.destination(),
+        }
+    }
+
+    fn estimate_size(&self) -> BatchSize {
+        match self {
+            Self::Operation(request) => request.estimate_size(),
+            Self::Cover(request) => request.estimate_size(),
         }
     }
 

@@ -1,5 +1,7 @@
 //! Errors of reads and writes.
 
+use std::time::Duration;
+
 use tiwa_crypto::record::SizeError;
 use tiwa_protocol::register::{MemberFault, OperationError};
 
@@ -14,6 +16,12 @@ pub enum ClientError {
     /// None of the client's guards accepted a connection, for this reason. Nothing was sent.
     #[error("no guard is reachable: {0}")]
     GuardUnreachable(ConnectionFailure),
+    /// The guard has no capacity for the operation. Nothing was changed.
+    #[error("the network is busy; nothing was changed; retry in {} s", .retry_after.as_millis().div_ceil(1000))]
+    Busy {
+        /// A retry on the same client after this time has priority.
+        retry_after: Duration,
+    },
     /// A storage token or a voucher is needed, and there is none. Nothing was written.
     #[error(transparent)]
     Token(#[from] TokenError),

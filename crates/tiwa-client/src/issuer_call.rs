@@ -103,7 +103,10 @@ impl Client {
                 if request_id == latest_id {
                     failure_count += usize::from(matches!(
                         event,
-                        RequestEvent::Reply(_) | RequestEvent::Overdue | RequestEvent::Failed
+                        RequestEvent::Reply(_)
+                            | RequestEvent::Overdue
+                            | RequestEvent::Failed
+                            | RequestEvent::Unreachable
                     ));
                     break;
                 }

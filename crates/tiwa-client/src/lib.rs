@@ -3,6 +3,7 @@
 //! [`Vault`] holds one owner's named records, and is the API for applications.
 //! [`Client`] reads and writes single records by their keys, through onion circuits.
 
+mod busy;
 mod client;
 mod cover;
 mod discovery;

@@ -14,6 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::{
     Client, ClientError, OperationStep, TokenError,
+    busy::BusyState,
     session::{Command, EventSender},
     stale_guard::StaleGuardDetector,
 };
@@ -31,6 +32,7 @@ pub(crate) struct OperationDriver {
     /// Reported only if members demand the token, because the record may exist.
     token_error: Option<TokenError>,
     substitution: Substitution,
+    busy: BusyState,
     next_restart_at: MonotonicTime,
     stale_guard: StaleGuardDetector,
     _permit: OwnedSemaphorePermit,
@@ -50,6 +52,7 @@ impl OperationDriver {
             admission: AdmissionTracker::default(),
             token_error: None,
             substitution: Substitution::default(),
+            busy: BusyState::default(),
             stale_guard: StaleGuardDetector::default(),
             _permit: permit,
         }
@@ -80,6 +83,11 @@ impl OperationDriver {
                 faults.retain(|it| !(is_token_demand(it) && self.admission.has_failed_admission()));
                 return match result {
                     Ok(output) => Ok((output, faults)),
+                    Err(OperationError::Refused)
+                        if let Some(retry_after) = self.busy.final_retry_after =>
+                    {
+                        Err(ClientError::Busy { retry_after })
+                    }
                     Err(error) => Err(ClientError::Operation { error, faults }),
                 };
             }
@@ -114,8 +122,9 @@ impl OperationDriver {
             () = clock.sleep_until(Some(deadline)) => {}
         }
         let epoch = self.client.network().directory().epoch();
-        for (request_id, event) in events {
+        for (request_id, mut event) in events {
             let now = clock.now();
+            self.busy.apply_policy(&self.client.busy_policy, &mut event, now);
             self.client.notify_observer(OperationStep::Received(request_id, &event));
             if let RequestEvent::Reply(message) = &event
                 && let Ok(reply) = decode::<Reply>(message)

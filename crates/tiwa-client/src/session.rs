@@ -32,6 +32,14 @@ const MIN_CONNECTION_DURATION: Duration = Duration::from_secs(60);
 /// time that connecting took.
 const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A guard sends a heartbeat every 400 ms while the client waits for a circuit. It may be silent for
+/// this long, or for [`SILENCE_TIMEOUT_FACTOR`] times the time that connecting took.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A full reply has about this many times the bytes of a handshake, so it arrives in time on any link.
+const SILENCE_TIMEOUT_FACTOR: u32 = 6;
+/// Applies in addition to the link's delay.
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+
 /// A connection closes at most this long after its proxy has changed, even if it is idle.
 const PROXY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -75,6 +83,7 @@ struct Connection {
     operations: Vec<EventSender>,
     observer: Option<LinkObserver>,
     opened_at: MonotonicTime,
+    silence_timeout: Duration,
     /// Whether a [`Command::ReplaceGuard`] has ended the connection.
     is_guard_replaced: bool,
 }
@@ -122,6 +131,7 @@ impl Session {
                     let network = self.finder.get_network();
                     let entry_relays = list_entry_relays(&network, guard_id);
                     let mut connection = Connection {
+                        silence_timeout: compute_silence_timeout(link.delay, &failed_guards),
                         guard_id,
                         view: ViewTracker::new(&network, guard_id, link.delay, self.clock),
                         peers_hash: network.directory().get_peers_hash(),
@@ -171,6 +181,7 @@ impl Session {
         let mut acknowledgement_deadline = None;
         let mut cover_at = self.clock.now() + draw_cover_interval();
         let mut proxy_poll_at = self.clock.now();
+        let mut silence_deadline = None;
         loop {
             if connection.view.has_starts() || self.clock.now() >= proxy_poll_at {
                 if connection.proxy != self.finder.get_network().proxy() {
@@ -188,10 +199,15 @@ impl Session {
                 // Lets the link send this circuit while the next one is built.
                 tokio::task::yield_now().await;
             }
-            let Connection { originator, link, view, .. } = connection;
+            let Connection { originator, link, view, silence_timeout, .. } = connection;
             deliver_events(originator.poll_events(self.clock.now()));
             let report_deadline = originator.get_guard_deadline().map(|time| time + link_delay);
-            let guard_deadline = acknowledgement_deadline.into_iter().chain(report_deadline).min();
+            silence_deadline = (originator.is_waiting())
+                .then(|| silence_deadline.unwrap_or(self.clock.now() + *silence_timeout));
+            let guard_deadline = [acknowledgement_deadline, report_deadline, silence_deadline]
+                .into_iter()
+                .flatten()
+                .min();
             // On a busy link, a request may wait behind a slow upload.
             let get_request_deadline = move |now| match guard_deadline {
                 None => Some(now + acknowledgement_timeout),
@@ -200,7 +216,7 @@ impl Session {
             tokio::select! {
                 biased;
                 message = link.messages.recv() => {
-                    acknowledgement_deadline = None;
+                    (acknowledgement_deadline, silence_deadline) = (None, None);
                     self.handle_message(connection, &message?)?;
                 }
                 command = self.commands.recv() => {
@@ -315,6 +331,15 @@ impl Session {
             now,
             &mut rng,
         );
+    }
+}
+
+/// After a guard has failed, the client's own link may be the cause, so it allows the next one more.
+fn compute_silence_timeout(link_delay: Duration, failed_guards: &[PeerId]) -> Duration {
+    let max_timeout = MAX_SILENCE_TIMEOUT + link_delay;
+    match failed_guards {
+        [] => (SILENCE_TIMEOUT_FACTOR * link_delay).clamp(MIN_SILENCE_TIMEOUT, max_timeout),
+        _ => max_timeout,
     }
 }
 

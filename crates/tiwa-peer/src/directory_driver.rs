@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tiwa_crypto::onion::OnionPublicKey;
 use tiwa_protocol::{
     directory::{
-        Directory, DirectoryAction, DirectoryNode, Entry, Membership, NodeConfig, PeerId,
+        Directory, DirectoryAction, DirectoryNode, Entry, LinkRate, Membership, NodeConfig, PeerId,
         encode_rejoin_record,
     },
     link::DirectChannel,
@@ -40,6 +40,8 @@ const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 pub enum DirectoryCommand {
     /// When each overlay link last received bytes, and the relay's measurement if it has a new one.
     ReportLinks(Vec<(PeerId, MonotonicTime)>, Option<LinkReport>),
+    /// The link rate that fits this guard's demand.
+    SetDemand(LinkRate),
     SubmitEntry(Box<Entry>),
     ExpireOnionKey(OnionPublicKey),
     /// The seals that the shard host lacks, and the time of that observation.
@@ -280,10 +282,13 @@ fn handle_command(
                 node.handle_bytes_received(peer_id, received_at);
             }
             if let Some(report) = report {
-                node.set_link_utilization(report.link_rate, report.utilization);
+                if report.is_missing_ticks {
+                    node.report_missed_ticks(report.link_rate, now);
+                }
                 node.set_slow_peers(report.slow_peers);
             }
         }
+        DirectoryCommand::SetDemand(link_rate) => node.set_demanded_link_rate(link_rate, now),
         DirectoryCommand::SubmitEntry(entry) => {
             // A client may have sent any other entry, and no line may date its connection.
             let is_activation = matches!(*entry, Entry::Activation(_));

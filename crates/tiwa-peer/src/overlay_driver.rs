@@ -22,6 +22,10 @@ pub async fn run_overlay(context: &PeerContext, mut links: GuardLinks) -> ! {
             () = clock.sleep_until(Some(tick_at)) => {
                 guard.handle_tick(clock.now(), &mut rand::rng());
                 guard.send_cover_circuits(clock.now(), &mut rand::rng());
+                if let Some(link_rate) = guard.poll_demanded_link_rate(clock.now()) {
+                    // The next value replaces one that a full queue drops.
+                    let _ = context.directory_commands.try_send(DirectoryCommand::SetDemand(link_rate));
+                }
                 let tick = Duration::from_millis(view.borrow().directory.link_rate().tick_ms.into());
                 tick_at = clock.now() + if guard.has_entry_link() { tick } else { IDLE_TICK };
                 if !guard.has_entry_link() {

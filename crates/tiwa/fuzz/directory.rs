@@ -141,6 +141,7 @@ fn list_alternatives(message: Message, sender: PeerId) -> Vec<Message> {
             Certificate { ballot, signatures },
         )),
         Message::Report(list_findings().into()),
+        Message::RateVote(Finding::HighDemand(100)),
         Message::Attest(vec![(
             finding,
             Attestation::sign(genesis, finding, FIXTURE.get_key(sender)),
@@ -151,7 +152,7 @@ fn list_alternatives(message: Message, sender: PeerId) -> Vec<Message> {
     ]
 }
 
-fn list_findings() -> [Finding; 4] {
+fn list_findings() -> [Finding; 7] {
     let configuration = FIXTURE.genesis.get_configuration(ShardId(0));
     let member = configuration.seats[0].peer_id;
     [
@@ -159,6 +160,9 @@ fn list_findings() -> [Finding; 4] {
         Finding::Slow(member),
         Finding::SealWithheld(member, configuration.id),
         Finding::Utilization(FIXTURE.genesis.link_rate(), Utilization::High),
+        Finding::HighDemand(100),
+        Finding::LowDemand(0),
+        Finding::MissedTicks(FIXTURE.genesis.link_rate()),
     ]
 }
 

@@ -87,11 +87,13 @@ fn run_circuit(
     relays: &mut [Recorder<Relay>],
 ) -> Vec<Vec<u8>> {
     let (mut frames, mut now) = (Vec::new(), MonotonicTime::default());
-    let request =
-        client.run_step(move |originator, rng| originator.poll_message(now, rng).unwrap());
+    let [batch, request] = [(); 2].map(|()| {
+        client.run_step(move |originator, rng| originator.poll_message(now, rng).unwrap())
+    });
     let subscription = AccessMessage::Subscribe(FIXTURE.genesis.compute_view_base().into());
     let mut in_flight = VecDeque::from(
-        [subscription, request].map(|message| (CLIENT_ID, get_link_id(GUARD_ID), encode(&message))),
+        [subscription, batch, request]
+            .map(|message| (CLIENT_ID, get_link_id(GUARD_ID), encode(&message))),
     );
     for _ in 0..100 {
         now = now + Duration::from_millis(50);

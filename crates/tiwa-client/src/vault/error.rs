@@ -285,7 +285,11 @@ impl VaultError {
         self.is_conflict()
             || matches!(
                 self,
-                Self::Client(ClientError::GuardUnreachable(_) | ClientError::Token(_))
+                Self::Client(
+                    ClientError::GuardUnreachable(_)
+                        | ClientError::Busy { .. }
+                        | ClientError::Token(_)
+                )
             )
             || self.as_operation_error() == Some(&OperationError::Refused)
     }

@@ -100,7 +100,10 @@ pub use tiwa_protocol::directory::SignedGenesis;
 use tiwa_protocol::{directory::PeerId, placement::Configuration};
 pub use transfer::{Progress, ProgressCallback, TransferState};
 
-use crate::{Client, MemberFault, NetworkView, SaveProof, Secret, Version};
+use crate::{
+    Client, MemberFault, NetworkView, SaveProof, Secret, Version,
+    busy::{BusyPolicy, LONG_BUSY_TIMEOUT},
+};
 
 /// Most chunked releases that download at once, which bounds memory. One that is retrying does not count.
 const MAX_CONCURRENT_EXPORTS: usize = 3;
@@ -126,6 +129,7 @@ struct SharedState {
     /// Bounded by the number of peers, member indexes and fault kinds.
     faults: Mutex<BTreeSet<MemberFault>>,
     pause: transfer::SharedPause,
+    busy_policy: BusyPolicy,
 }
 
 impl Default for SharedState {
@@ -134,6 +138,7 @@ impl Default for SharedState {
             export_permits: tokio::sync::Semaphore::new(MAX_CONCURRENT_EXPORTS),
             faults: Mutex::default(),
             pause: Mutex::default(),
+            busy_policy: BusyPolicy::with_timeout(LONG_BUSY_TIMEOUT),
         }
     }
 }
@@ -277,8 +282,14 @@ impl Vault {
         network: Arc<NetworkView>,
         shared: Arc<SharedState>,
     ) -> Self {
-        let client = Client::new(network, &seed).with_wallet_store(state.clone());
+        let client = Client::new(network, &seed)
+            .with_wallet_store(state.clone())
+            .with_busy_policy(shared.busy_policy.clone());
         Self { seed, state, client, shared, consent_handler: None }
+    }
+
+    pub(crate) fn get_busy_policy(&self) -> &BusyPolicy {
+        &self.shared.busy_policy
     }
 
     /// Returns a clone that has its own guard connection.

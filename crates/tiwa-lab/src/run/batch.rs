@@ -23,6 +23,8 @@ const MIN_WINDOW_BYTES: usize = 1 << 20;
 const MAX_WINDOW_BYTES: usize = 192 << 20;
 /// An operation counts as stalled after this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// For this long, a guard's refusal asks no member, and does not count as an attempt.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 /// This many stalled operations leave the window, so an unavailable shard does not stop the rest.
 /// Further ones stay in it, so an overloaded cluster gets no more load.
 const MIN_EXEMPT_COUNT: usize = 8;
@@ -108,13 +110,22 @@ where
         {
             let (users, item) = (users.clone(), BatchItem { index, content_bytes });
             let mut task = tokio::spawn(async move {
-                for attempt_count in 1..MAX_ATTEMPT_COUNT {
-                    if operation(users.clone(), item).await.is_ok() {
-                        return Ok(());
-                    }
-                    sleep(RETRY_DELAY_STEP * attempt_count).await;
+                let (mut attempt_count, busy_deadline) = (1, Instant::now() + BUSY_TIMEOUT);
+                loop {
+                    let delay = match operation(users.clone(), item).await {
+                        Err(ClientError::Busy { retry_after })
+                            if Instant::now() < busy_deadline =>
+                        {
+                            retry_after
+                        }
+                        Err(_) if attempt_count < MAX_ATTEMPT_COUNT => {
+                            attempt_count += 1;
+                            RETRY_DELAY_STEP * (attempt_count - 1)
+                        }
+                        result => return result.map(drop),
+                    };
+                    sleep(delay).await;
                 }
-                operation(users, item).await.map(drop)
             });
             let cost_bytes = content_bytes + OPERATION_OVERHEAD_BYTES;
             window.occupied_bytes += cost_bytes;

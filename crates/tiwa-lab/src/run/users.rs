@@ -193,7 +193,10 @@ impl Users {
                 WriteResult::from_error(error, configuration_number)
             }
             Err(
-                ClientError::TooLarge(_) | ClientError::Token(_) | ClientError::GuardUnreachable(_),
+                ClientError::TooLarge(_)
+                | ClientError::Busy { .. }
+                | ClientError::Token(_)
+                | ClientError::GuardUnreachable(_),
             ) => WriteResult::Refused,
         };
         let faults = result.as_ref().map_or_else(get_error_faults, |saved| &saved.faults);

@@ -175,12 +175,18 @@ pub enum Finding {
     Slow(PeerId),
     /// The peer supplies no seal for this active configuration.
     SealWithheld(PeerId, ConfigurationId),
-    /// The links have this utilization at this rate.
+    /// The links have this utilization at this rate. It has no effect from version 5 of the rules.
     Utilization(LinkRate, Utilization),
     /// The authorities' disks lacked the last epochs before the outage with this key.
     Restore(u32),
     /// The same, counted from one epoch earlier. They may have decided the last one after the outage.
     EarlierRestore(u32),
+    /// Most guards need a link rate of at least this many cells a second.
+    HighDemand(u32),
+    /// Most guards need a link rate of at most this many cells a second.
+    LowDemand(u32),
+    /// Most relays miss ticks at this rate.
+    MissedTicks(LinkRate),
 }
 
 /// One authority's confirmation of a finding.
@@ -215,7 +221,7 @@ pub struct Verdict {
 pub enum ParameterChange {
     /// Replaces a group, or adds one with the next ID. With a quota of 0, its peers depart.
     SetGroup(GroupId, Group),
-    /// Sets the link rate, and the minimum to which low utilization returns it. It raises a lower
+    /// Sets the link rate, and the minimum to which low demand returns it. It raises a lower
     /// maximum.
     SetLinkRate(LinkRate),
     /// Refuses statements from peers with a lower protocol version.

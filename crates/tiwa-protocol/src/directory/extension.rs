@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::hash::Digest;
 
 use super::{
-    Directory, LogOutage, PeerId,
+    Directory, LinkRate, LogOutage, PeerId,
     checkpoint::CheckpointRun,
     designation::DesignationRecord,
     recovery::RecoveryRecord,
@@ -58,6 +58,8 @@ pub(super) enum TableId {
     SeatlessPeers,
     /// Keyed by shard.
     CommitteeExceptions,
+    /// Has at most the key 0.
+    LinkRateCeiling,
 }
 
 /// One variant for each [`TableId`].
@@ -82,6 +84,7 @@ pub(super) enum ExtensionRow {
     RetiredIssuer(Digest),
     SeatlessPeer,
     CommitteeException(Vec<PeerId>),
+    LinkRateCeiling { link_rate: LinkRate, lowered_ms: u64 },
 }
 
 /// The changed tables.

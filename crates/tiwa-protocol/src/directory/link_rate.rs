@@ -21,8 +21,6 @@ const STEPS: [(u16, u16); 13] = [
     (10, 6),
     (10, 9),
 ];
-/// The load of saturated links is unknown, so their rate doubles, and rises by at least this much.
-const MIN_SATURATION_INCREASE: u32 = 150;
 
 /// The traffic on every link between storage peers, in each direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,7 +32,7 @@ pub struct LinkRate {
     pub cells_per_frame: u16,
 }
 
-/// A use of the links that calls for another rate.
+/// A use of the links that called for another rate, before version 5 of the rules.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Utilization {
     /// The next lower step would carry the load.
@@ -51,9 +49,18 @@ impl LinkRate {
 
     /// Returns the lowest step that has `cells_per_s`, or else the highest step.
     pub fn select_step(cells_per_s: u32) -> Self {
-        let index = iter_steps().position(|step| step.cells_per_s() >= cells_per_s);
+        Self::find_step(|step| step.cells_per_s() >= cells_per_s)
+    }
+
+    /// Returns the lowest step for which `is_sufficient` is true, or else the highest step.
+    pub(crate) fn find_step(is_sufficient: impl Fn(Self) -> bool) -> Self {
+        let index = Self::iter_steps().position(is_sufficient);
         let (tick_ms, cells_per_frame) = STEPS[index.unwrap_or(STEPS.len() - 1)];
         Self { tick_ms, cells_per_frame }
+    }
+
+    pub(super) fn iter_steps() -> impl DoubleEndedIterator<Item = Self> {
+        STEPS.into_iter().map(|(tick_ms, cells_per_frame)| Self { tick_ms, cells_per_frame })
     }
 
     /// Cells a second on one link, in each direction.
@@ -67,26 +74,13 @@ impl LinkRate {
     }
 
     /// Returns `other` if it has at least as many cells a second, and otherwise `self`.
-    pub(super) fn raise_to(self, other: Self) -> Self {
+    pub(crate) fn raise_to(self, other: Self) -> Self {
         std::cmp::max_by_key(self, other, |rate| rate.cells_per_s())
     }
 
     /// Returns `other` if it has fewer cells a second, and otherwise `self`.
-    pub(super) fn limit_to(self, other: Self) -> Self {
+    pub(crate) fn limit_to(self, other: Self) -> Self {
         std::cmp::min_by_key(self, other, |rate| rate.cells_per_s())
-    }
-
-    /// Returns the step that `utilization` calls for, if there is one.
-    pub fn get_next_step(self, utilization: Utilization) -> Option<Self> {
-        let cells_per_s = self.cells_per_s();
-        let step = match utilization {
-            Utilization::Low => return iter_steps().rfind(|step| step.cells_per_s() < cells_per_s),
-            Utilization::High => Self::select_step(cells_per_s + 1),
-            Utilization::Saturated => {
-                Self::select_step(cells_per_s + cells_per_s.max(MIN_SATURATION_INCREASE))
-            }
-        };
-        (step.cells_per_s() > cells_per_s).then_some(step)
     }
 }
 
@@ -95,8 +89,4 @@ impl Default for LinkRate {
     fn default() -> Self {
         Self::select_step(0)
     }
-}
-
-fn iter_steps() -> impl DoubleEndedIterator<Item = LinkRate> {
-    STEPS.into_iter().map(|(tick_ms, cells_per_frame)| LinkRate { tick_ms, cells_per_frame })
 }

@@ -116,6 +116,7 @@ impl Directory {
                 }
                 self.parameters.insert(0, parameters, epoch);
             }
+            Change::LinkRateCeiling(parameters) => self.lower_link_rate_ceiling(parameters),
             Change::Revocation(group, identity_key) => self.insert_revocation(group, identity_key),
             Change::Admission(admission) => {
                 self.start_rules_v2();

@@ -24,6 +24,7 @@ mod maintenance;
 mod node;
 mod parameters;
 mod peer;
+mod rate_control;
 mod recovery;
 mod recovery_vote;
 mod relays;

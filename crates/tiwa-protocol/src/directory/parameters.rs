@@ -38,9 +38,9 @@ pub(super) struct Parameters {
     pub decision_count: u64,
     pub min_protocol_version: u32,
     pub link_rate: LinkRate,
-    /// The rate that the groups set. Low utilization never takes the rate below it.
+    /// The rate that the groups set. Low demand never takes the rate below it.
     pub min_link_rate: LinkRate,
-    /// High utilization never takes the rate above this. It is at least `min_link_rate`.
+    /// High demand never takes the rate above this. It is at least `min_link_rate`.
     pub max_link_rate: LinkRate,
     /// The log time of the last change of `link_rate`.
     pub link_rate_changed_ms: u64,

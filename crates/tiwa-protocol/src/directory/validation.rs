@@ -8,7 +8,7 @@ use tiwa_crypto::{
 use super::{
     Activation, ActivationRecord, Attestation, Directory, DrainReason, Entry, Finding, GenesisPeer,
     Group, GroupDecision, GroupId, LogOutage, MAX_ABANDONED_CONFIGURATIONS, ParameterChange,
-    PeerId, PeerInfo, PeerStatus, Role, Statement, StatementKind, Utilization, Verdict,
+    PeerId, PeerInfo, PeerStatus, Role, Statement, StatementKind, Verdict,
     admission::Admission,
     designation::DesignationRecord,
     entry::{ACTIVATION_DOMAIN, ATTESTATION_DOMAIN, DECISION_DOMAIN, STATEMENT_DOMAIN},
@@ -30,7 +30,6 @@ const SUSPENSION_MS: u64 = 300_000;
 const SLOW_PERIOD_MS: u64 = 600_000;
 /// Limits how far false reports can narrow the choice of relays.
 const PEERS_PER_SLOW_PEER: usize = 20;
-const MIN_LINK_RATE_HOLD_MS: u64 = 60_000;
 
 /// Why an entry cannot be included in the next epoch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -97,6 +96,7 @@ pub(super) enum Change {
     Rules(PeerId, PeerInfo, u32),
     Shard(ShardId, ShardRow, ActivationRecord),
     Parameters(Parameters),
+    LinkRateCeiling(Parameters),
     Revocation(GroupId, VerifyingKey),
     Admission(Admission),
     Designation(DesignationRecord),
@@ -349,7 +349,11 @@ impl Directory {
             Finding::Silent(id) | Finding::Slow(id) | Finding::SealWithheld(id, _) => {
                 self.get_peer(id).ok_or(EntryError::Obsolete)?.status_changed_ms
             }
-            Finding::Utilization(..) => self.get_parameters().link_rate_changed_ms,
+            Finding::Utilization(..) | Finding::LowDemand(_) | Finding::MissedTicks(_) => {
+                self.get_parameters().link_rate_changed_ms
+            }
+            // One epoch may raise the rate through several of these.
+            Finding::HighDemand(_) => 0,
             Finding::Restore(_) | Finding::EarlierRestore(_) => 0,
         };
         let expired_ms = self.header.log_time_ms.saturating_sub(MAX_ATTESTATION_AGE_MS);
@@ -388,22 +392,10 @@ impl Directory {
                 (peer.role == Role::Storage && is_within_limit)
                     .then_some(Change::Peer(peer_id, peer))
             }
-            Finding::Utilization(link_rate, utilization) => {
-                let current =
-                    Some(self.get_parameters()).filter(|current| current.link_rate == link_rate)?;
-                let step = link_rate.get_next_step(utilization)?;
-                let link_rate =
-                    step.raise_to(current.min_link_rate).limit_to(current.max_link_rate);
-                let is_held = utilization == Utilization::Low
-                    && log_time_ms < current.link_rate_changed_ms + MIN_LINK_RATE_HOLD_MS;
-                (link_rate != current.link_rate && !is_held).then(|| {
-                    Change::Parameters(Parameters {
-                        link_rate,
-                        link_rate_changed_ms: log_time_ms,
-                        ..current.clone()
-                    })
-                })
-            }
+            Finding::Utilization(..)
+            | Finding::HighDemand(_)
+            | Finding::LowDemand(_)
+            | Finding::MissedTicks(_) => self.evaluate_rate_finding(finding),
         }
     }
 

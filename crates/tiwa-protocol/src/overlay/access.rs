@@ -1,7 +1,9 @@
 //! Messages on the unpadded links: client to guard, and guard to entry relay.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use tiwa_crypto::encoding::encode;
+use tiwa_crypto::{encoding::encode, vss::SHARE_COUNT};
 
 use super::cell::{CELL_BYTES, CellBody, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE};
 use crate::{
@@ -12,6 +14,11 @@ use crate::{
 
 /// Upper bound on the length of an encoded [`AccessMessage`] about a circuit.
 pub const MAX_ACCESS_MESSAGE_BYTES: usize = MAX_CELLS_PER_MESSAGE * CELL_BYTES;
+
+/// Most circuits of one batch. A write of the largest record has 252.
+pub(super) const MAX_BATCH_CIRCUITS: usize = 512;
+/// The longest time for which a guard's refusal makes a client wait.
+pub(super) const MAX_RETRY_AFTER: Duration = Duration::from_secs(10);
 
 /// A message about one circuit, or about the directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +45,8 @@ pub enum AccessMessage {
     RenewSubscription,
     /// An encoded [`crate::directory::ViewPart`].
     ViewPart(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// The immediate answer to each `RenewSubscription`, which shows that the guard still runs.
+    /// Shows that the guard still runs. It answers each `RenewSubscription`, and is the heartbeat for a
+    /// client that waits for circuits.
     Acknowledgement,
     /// Tells a client that gets no pushed updates, once, that its directory has fallen behind.
     DirectoryOutdated,
@@ -54,6 +62,59 @@ pub enum AccessMessage {
     GetHealth,
     /// A peer's unverified statement on what the directory does not show.
     Health(PeerHealth),
+    /// Declares the client's next `Request`s. The guard admits or refuses them together.
+    Batch(BatchSize),
+}
+
+/// The size of a batch of circuits. The guard settles any difference when the replies arrive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchSize {
+    /// The number of circuits.
+    pub circuit_count: u16,
+    /// The cells of all their requests.
+    pub request_cells: u32,
+    /// The cells that the client expects in all their replies.
+    pub reply_cells: u32,
+}
+
+impl BatchSize {
+    /// Returns the size of one circuit.
+    pub fn for_circuit(request_cells: usize, reply_cells: usize) -> Self {
+        let [request_cells, reply_cells] = [request_cells, reply_cells]
+            .map(|cell_count| cell_count.clamp(1, MAX_CELLS_PER_MESSAGE) as u32);
+        Self { circuit_count: 1, request_cells, reply_cells }
+    }
+
+    pub(super) fn combine(self, other: Self) -> Self {
+        Self {
+            circuit_count: self.circuit_count + other.circuit_count,
+            request_cells: self.request_cells + other.request_cells,
+            reply_cells: self.reply_cells + other.reply_cells,
+        }
+    }
+
+    pub(super) fn is_valid(self) -> bool {
+        let circuit_count = usize::from(self.circuit_count);
+        let cell_range = circuit_count..=circuit_count * MAX_CELLS_PER_MESSAGE;
+        (1..=MAX_BATCH_CIRCUITS).contains(&circuit_count)
+            && cell_range.contains(&(self.request_cells as usize))
+            && cell_range.contains(&(self.reply_cells as usize))
+    }
+
+    pub(super) fn count_cells(self) -> usize {
+        self.request_cells as usize + self.reply_cells as usize
+    }
+
+    /// Whether it has the size of a check-in, a commit or a header read.
+    pub(super) fn is_control(self) -> bool {
+        let circuit_count = usize::from(self.circuit_count);
+        circuit_count <= SHARE_COUNT && self.count_cells() == 2 * circuit_count
+    }
+
+    /// Whether its requests carry pieces, so that a commit follows.
+    pub(super) fn is_upload(self) -> bool {
+        self.request_cells > self.circuit_count.into()
+    }
 }
 
 impl AccessMessage {
@@ -91,4 +152,9 @@ pub enum AccessEvent {
     Overdue,
     /// The guard or the entry relay ended the circuit.
     Failed(FailureReason),
+    /// The guard has no capacity for the circuit's batch, and forwarded none of it.
+    Refused {
+        /// The time after which a retry has priority.
+        retry_after_ms: u16,
+    },
 }

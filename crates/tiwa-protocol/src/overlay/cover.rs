@@ -9,9 +9,9 @@ use rand::{
 use tiwa_crypto::{onion::CircuitBinding, size_class::SizeClass};
 
 use super::{
-    access::{AccessEvent, AccessMessage},
+    access::{AccessEvent, AccessMessage, BatchSize},
     cell::{CircuitId, MAX_MESSAGE_BYTES, MIN_HOP_COUNT},
-    originator::{CircuitRequest, Originator},
+    originator::{CircuitRequest, Originator, estimate_circuit_size},
     topology::Topology,
 };
 use crate::{
@@ -68,6 +68,10 @@ impl CoverRequest {
 impl CircuitRequest for CoverRequest {
     fn destination(&self) -> PeerId {
         self.destination
+    }
+
+    fn estimate_size(&self) -> BatchSize {
+        estimate_circuit_size(self.request_bytes, (self.reply_bytes > 0).then_some(0))
     }
 
     fn into_message(self, _binding: &CircuitBinding) -> Vec<u8> {

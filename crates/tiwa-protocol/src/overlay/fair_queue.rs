@@ -1,114 +1,225 @@
-//! Divides a guard's window of circuits equally among source addresses, and then among the
+//! Divides a guard's window of cells equally among source addresses, and then among the
 //! connections of one address. Requests wait only while the window is full.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
+use super::hedge_control::MAX_SMALL_CIRCUIT_CELLS;
 use crate::{
     link::{LinkId, SourceId},
     time::MonotonicTime,
 };
 
-/// Most waiting requests of all clients together.
-const MAX_QUEUED_REQUESTS: usize = 2048;
+/// A client's requests fail when none of them has left the queue for this long.
+pub(super) const MAX_QUEUE_DELAY: Duration = Duration::from_secs(5);
+/// A longer wait shows that the network carries less than the guard admits. The link rate follows a
+/// surge sooner.
+const BACKLOG_DELAY: Duration = Duration::from_millis(1500);
+/// Most cells that the waiting requests of all clients hold in memory.
+const MAX_HELD_CELLS: usize = 32_768;
 
 /// Names a client's connection. Its circuits still count against the source after it has closed.
 pub(super) type ClientKey = (SourceId, LinkId);
 
+/// The size of a waiting request.
+#[derive(Clone, Copy)]
+pub(super) struct RequestSize {
+    /// The cells of the request.
+    pub held_cells: usize,
+    /// Those and the cells of the expected reply, which count against the window.
+    pub expected_cells: usize,
+}
+
 pub(super) struct FairQueue<Request> {
     /// Only those with open circuits or waiting requests.
     sources: BTreeMap<SourceId, Source<Request>>,
-    open_count: usize,
-    queued_count: usize,
+    totals: CellCounts,
+    is_turn_of_backlog: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct CellCounts {
+    /// The expected cells of open circuits.
+    open: usize,
+    /// The expected cells of waiting requests.
+    queued: usize,
+    held: usize,
 }
 
 struct Source<Request> {
     clients: BTreeMap<LinkId, Client<Request>>,
-    open_count: usize,
-    queued_count: usize,
+    totals: CellCounts,
 }
 
 struct Client<Request> {
-    /// With the time of arrival.
-    queue: VecDeque<(MonotonicTime, Request)>,
-    open_count: usize,
+    /// Small requests, which go first, and large ones. Each has its time of arrival.
+    queues: [VecDeque<(MonotonicTime, RequestSize, Request)>; 2],
+    /// When a request last left the queues, or they were last empty.
+    served_at: MonotonicTime,
+    totals: CellCounts,
+}
+
+impl<Request> Client<Request> {
+    fn remove_request(&mut self, class: usize, index: usize) -> Option<(RequestSize, Request)> {
+        let (_, size, request) = self.queues[class].remove(index)?;
+        self.totals.queued -= size.expected_cells;
+        self.totals.held -= size.held_cells;
+        Some((size, request))
+    }
+
+    /// Returns the time of arrival and the class of the request that has waited longest.
+    fn find_oldest_request(&self) -> Option<(MonotonicTime, usize)> {
+        (0..2).filter_map(|class| Some((self.queues[class].front()?.0, class))).min()
+    }
 }
 
 impl<Request> FairQueue<Request> {
     pub fn new() -> Self {
-        Self { sources: BTreeMap::new(), open_count: 0, queued_count: 0 }
+        Self { sources: BTreeMap::new(), totals: CellCounts::default(), is_turn_of_backlog: false }
     }
 
-    /// If the queue overflows, returns the newest request of the source that has the most waiting.
+    pub fn has_requests(&self) -> bool {
+        self.totals.queued > 0
+    }
+
+    /// Returns the expected cells of all open circuits.
+    pub fn count_open_cells(&self) -> usize {
+        self.totals.open
+    }
+
     pub fn push_request(
         &mut self,
-        (source_id, link_id): ClientKey,
+        key @ (source_id, link_id): ClientKey,
         request: Request,
+        size: RequestSize,
         now: MonotonicTime,
-    ) -> Option<Request> {
-        let source = self.sources.entry(source_id).or_insert_with(|| Source {
-            clients: BTreeMap::new(),
-            open_count: 0,
-            queued_count: 0,
+    ) {
+        let totals = CellCounts::default();
+        let source = self.sources.entry(source_id);
+        let source = source.or_insert_with(|| Source { clients: BTreeMap::new(), totals });
+        let create_client = || Client { queues: Default::default(), served_at: now, totals };
+        source.clients.entry(link_id).or_insert_with(create_client);
+        self.update_client(key, |client| {
+            if client.totals.queued == 0 {
+                client.served_at = now;
+            }
+            let class = usize::from(size.expected_cells > MAX_SMALL_CIRCUIT_CELLS);
+            client.queues[class].push_back((now, size, request));
+            client.totals.queued += size.expected_cells;
+            client.totals.held += size.held_cells;
         });
-        let client = source.clients.entry(link_id);
-        let client = client.or_insert_with(|| Client { queue: VecDeque::new(), open_count: 0 });
-        client.queue.push_back((now, request));
-        source.queued_count += 1;
-        self.queued_count += 1;
-        if self.queued_count <= MAX_QUEUED_REQUESTS {
+    }
+
+    /// While the queue overflows, removes the newest request of the source that holds the most.
+    pub fn take_overflow(&mut self) -> Option<Request> {
+        if self.totals.held <= MAX_HELD_CELLS {
             return None;
         }
-        let (&source_id, source) =
-            self.sources.iter().max_by_key(|(_, other)| other.queued_count)?;
-        let (&link_id, _) = source.clients.iter().max_by_key(|(_, client)| client.queue.len())?;
-        self.update_client((source_id, link_id), |client| Some(client.queue.pop_back()?.1))
+        let (&source_id, source) = self.sources.iter().max_by_key(|(_, it)| it.totals.held)?;
+        let (&link_id, _) = source.clients.iter().max_by_key(|(_, it)| it.totals.held)?;
+        self.update_client((source_id, link_id), |client| {
+            let class = usize::from(!client.queues[1].is_empty());
+            Some(client.remove_request(class, client.queues[class].len() - 1)?.1)
+        })
     }
 
     /// Returns the next request that may open a circuit, and counts that circuit as open.
     ///
-    /// A client below its share of `window_size` never waits for others' circuits to end, so the
-    /// window can be exceeded until they have.
-    pub fn pop_request(&mut self, window_size: usize) -> Option<Request> {
-        if self.queued_count == 0 {
+    /// Small requests, and those of a client below its share, may exceed `window_cells` by a quarter,
+    /// so they do not wait for a flood's circuits to end. A backlog gets every second turn in order
+    /// of arrival, so that newer and smaller operations cannot starve admitted ones.
+    pub fn pop_request(&mut self, window_cells: usize, now: MonotonicTime) -> Option<Request> {
+        let max_cells = window_cells + window_cells / 4;
+        if !self.has_requests() || self.totals.open >= max_cells {
             return None;
         }
-        let sources = self.sources.iter().filter(|(_, source)| source.queued_count > 0);
-        let source_share = window_size.div_ceil(self.sources.len());
-        let candidates = sources.filter_map(|(&source_id, source)| {
-            let clients = source.clients.iter().filter(|(_, client)| !client.queue.is_empty());
-            let (&link_id, client) = clients.min_by_key(|(_, client)| client.open_count)?;
-            let is_below_share = source.open_count < source_share
-                || client.open_count < source_share / source.clients.len()
-                    && source.open_count < 2 * source_share;
-            (is_below_share || self.open_count < window_size)
-                .then_some((source.open_count, (source_id, link_id)))
+        let source_share = window_cells.div_ceil(self.sources.len());
+        let candidates = self.iter_waiting_clients().filter_map(|(key, source, client)| {
+            let class = usize::from(client.queues[0].is_empty());
+            let may_exceed = class == 0
+                || source.totals.open < source_share
+                || client.totals.open < source_share / source.clients.len();
+            (may_exceed || self.totals.open < window_cells).then_some((
+                source.totals.open,
+                client.totals.open,
+                key,
+                class,
+            ))
         });
-        let (_, key) = candidates.min()?;
+        let (_, _, key, class) = candidates.min()?;
+        self.is_turn_of_backlog = !self.is_turn_of_backlog;
+        let backlog = self.is_turn_of_backlog.then(|| self.find_backlog(now)).flatten();
+        let (key, class) = backlog.unwrap_or((key, class));
         self.update_client(key, |client| {
-            client.open_count += 1;
-            Some(client.queue.pop_front()?.1)
+            let (size, request) = client.remove_request(class, 0)?;
+            client.totals.open += size.expected_cells;
+            client.served_at = now;
+            Some(request)
         })
     }
 
     /// Reverses the count of one [`Self::pop_request`].
-    pub fn release_circuit(&mut self, key: ClientKey) {
-        self.update_client(key, |client| client.open_count -= 1);
+    pub fn release_circuit(&mut self, key: ClientKey, expected_cells: usize) {
+        self.update_client(key, |client| client.totals.open -= expected_cells);
     }
 
-    /// Removes the requests for whose time of arrival `is_expired` is true.
-    pub fn take_expired(&mut self, is_expired: impl Fn(MonotonicTime) -> bool) -> Vec<Request> {
-        let sources = self.sources.iter().filter(|(_, source)| source.queued_count > 0);
-        let keys: Vec<_> = sources
-            .flat_map(|(&id, source)| source.clients.keys().map(move |&link_id| (id, link_id)))
-            .collect();
-        let mut expired = Vec::new();
-        for key in keys {
-            self.update_client(key, |client| {
-                let count = client.queue.partition_point(|&(arrived_at, _)| is_expired(arrived_at));
-                expired.extend(client.queue.drain(..count).map(|(_, request)| request));
-            });
+    /// Whether `cell_count` more cells would exceed the client's share of the window, while a whole
+    /// window of other clients' requests waits, and some request has waited for [`BACKLOG_DELAY`].
+    pub fn is_backlogged(
+        &self,
+        (source_id, link_id): ClientKey,
+        cell_count: usize,
+        window_cells: usize,
+        now: MonotonicTime,
+    ) -> bool {
+        let source = self.sources.get(&source_id);
+        let client = source.and_then(|source| source.clients.get(&link_id));
+        let own = client.map(|client| client.totals).unwrap_or_default();
+        let source_count = self.sources.len() + usize::from(source.is_none());
+        let client_count = source.map_or(0, |it| it.clients.len()) + usize::from(client.is_none());
+        self.totals.queued - own.queued > window_cells
+            && own.open + own.queued + cell_count > window_cells / source_count / client_count
+            && self.find_backlog(now).is_some()
+    }
+
+    /// Removes the requests of the clients that have not been served for [`MAX_QUEUE_DELAY`].
+    pub fn take_expired(&mut self, now: MonotonicTime) -> Vec<Request> {
+        let clients = self.iter_waiting_clients();
+        let expired = clients.filter(|(.., client)| now >= client.served_at + MAX_QUEUE_DELAY);
+        let keys = Vec::from_iter(expired.map(|(key, ..)| key));
+        keys.into_iter().flat_map(|key| self.take_requests(key)).collect()
+    }
+
+    /// Removes all waiting requests of a client.
+    pub fn take_requests(&mut self, key @ (source_id, link_id): ClientKey) -> Vec<Request> {
+        if !self.sources.get(&source_id).is_some_and(|it| it.clients.contains_key(&link_id)) {
+            return Vec::new();
         }
-        expired
+        self.update_client(key, |client| {
+            (client.totals.queued, client.totals.held) = (0, 0);
+            let requests = std::mem::take(&mut client.queues).into_iter().flatten();
+            requests.map(|(_, _, request)| request).collect()
+        })
+    }
+
+    fn iter_waiting_clients(
+        &self,
+    ) -> impl Iterator<Item = (ClientKey, &Source<Request>, &Client<Request>)> {
+        let sources = self.sources.iter().filter(|(_, source)| source.totals.queued > 0);
+        sources.flat_map(|(&source_id, source)| {
+            let clients = source.clients.iter().filter(|(_, client)| client.totals.queued > 0);
+            clients.map(move |(&link_id, client)| ((source_id, link_id), source, client))
+        })
+    }
+
+    /// Returns the client and the class of the oldest request, if it has waited [`BACKLOG_DELAY`].
+    fn find_backlog(&self, now: MonotonicTime) -> Option<(ClientKey, usize)> {
+        let oldest_requests = (self.iter_waiting_clients())
+            .filter_map(|(key, _, client)| Some((client.find_oldest_request()?, key)));
+        let ((arrived_at, class), key) = oldest_requests.min()?;
+        (now >= arrived_at + BACKLOG_DELAY).then_some((key, class))
     }
 
     /// Applies `update`, adjusts the totals, and forgets the client if it is then idle.
@@ -119,15 +230,15 @@ impl<Request> FairQueue<Request> {
     ) -> T {
         let source = self.sources.get_mut(&source_id).expect("a busy client's source is listed");
         let client = source.clients.get_mut(&link_id).expect("a busy client is listed");
-        let (old_open_count, old_queued_count) = (client.open_count, client.queue.len());
+        let old = client.totals;
         let output = update(client);
-        for total in [&mut source.open_count, &mut self.open_count] {
-            *total = *total + client.open_count - old_open_count;
+        let new = client.totals;
+        for totals in [&mut source.totals, &mut self.totals] {
+            totals.open = totals.open + new.open - old.open;
+            totals.queued = totals.queued + new.queued - old.queued;
+            totals.held = totals.held + new.held - old.held;
         }
-        for total in [&mut source.queued_count, &mut self.queued_count] {
-            *total = *total + client.queue.len() - old_queued_count;
-        }
-        if client.open_count == 0 && client.queue.is_empty() {
+        if new.open == 0 && new.queued == 0 {
             source.clients.remove(&link_id);
         }
         if source.clients.is_empty() {

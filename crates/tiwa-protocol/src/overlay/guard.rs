@@ -1,79 +1,108 @@
 //! A guard's forwarding between clients and entry relays.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use rand::CryptoRng;
 use tiwa_crypto::encoding::{decode, encode};
 
 use super::{
-    access::{AccessEvent, AccessMessage, MAX_ACCESS_MESSAGE_BYTES},
-    cell::{CellBody, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE, MIN_HOP_COUNT},
-    fair_queue::{ClientKey, FairQueue},
+    access::{AccessEvent, AccessMessage, BatchSize},
+    admission::{Account, Admission},
+    cell::{CellBody, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE},
+    demand::DemandMeter,
+    fair_queue::{ClientKey, FairQueue, RequestSize},
+    guard_client::{BatchDecision, GuardClient},
     guard_cover::GuardCover,
+    guard_share::GuardShare,
     guard_subscriptions::Subscriptions,
+    hedge_control::HedgeControl,
+    originator::FIRST_PIECE_CELLS,
     relay::CIRCUIT_LIFETIME,
-    topology::RING_COUNT,
 };
 use crate::{
-    directory::{Directory, PeerId, RollbackProof},
+    directory::{Directory, LinkRate, PeerId, RollbackProof},
     link::{LinkId, SourceId},
-    rate_limit::{RateLimit, TokenBucket},
     time::MonotonicTime,
 };
 
-/// The guard times circuits because its clock does not include the client's own link, so a slow
-/// link never causes duplicate requests. It adds the time that a ring link takes for a full message.
-const OVERDUE_AFTER: Duration = Duration::from_secs(1);
-/// Most open circuits of one client connection.
-pub(super) const MAX_CIRCUITS_PER_CLIENT: usize = 2048;
-/// Every circuit is charged as a full one: 1,000 circuits a second, in bursts of up to 2,000.
-const CLIENT_RATE_LIMIT: RateLimit = RateLimit {
-    bytes_per_s: 1000 * MAX_ACCESS_MESSAGE_BYTES as u64,
-    burst: Duration::from_secs(2),
-};
-
-/// A request that has waited this long for the window is refused. Clients allow the guard 4 s.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
-/// An unanswered circuit leaves the window after this long, or a paused relay would fill it. A shorter
-/// time would let a flood replace circuits that still wait in queues.
-const MAX_WINDOW_OCCUPANCY: Duration = Duration::from_secs(2);
-/// One large operation fits the window at any link rate.
-const MIN_WINDOW_SIZE: usize = 256;
+/// An unanswered circuit leaves the window once it is overdue and this old, or a paused relay would
+/// fill it. A shorter time would let a flood replace circuits that still wait in queues.
+const MIN_WINDOW_OCCUPANCY: Duration = Duration::from_secs(2);
 
 /// The state machine of a guard. It sees clients and entry relays, but no member and no record.
 pub struct Guard {
     directory: Arc<Directory>,
+    /// Built when it is first needed after a change of the peers.
+    share: Option<GuardShare>,
     subscriptions: Subscriptions,
-    clients: BTreeMap<LinkId, Client>,
+    clients: BTreeMap<LinkId, GuardClient>,
+    /// The clients that may need a heartbeat.
+    waiting_clients: BTreeSet<LinkId>,
     entry_links: BTreeMap<PeerId, LinkId>,
     /// Keyed by the entry link and the circuit's ID on it.
     circuits: BTreeMap<(LinkId, CircuitId), Circuit>,
-    /// Counts the clients' circuits for up to [`MAX_WINDOW_OCCUPANCY`].
+    admission: Admission,
     window: FairQueue<WaitingRequest>,
+    hedge_control: HedgeControl,
+    demand: DemandMeter,
     messages: Vec<(LinkId, Vec<u8>)>,
     cover: GuardCover,
+    /// The time of the latest input.
+    now: MonotonicTime,
 }
 
-struct Client {
-    source_id: SourceId,
-    circuit_count: usize,
-    token_bucket: TokenBucket,
+/// Who opened a circuit.
+#[derive(Clone, Copy)]
+struct Origin {
+    /// The originator's ID for the circuit.
+    circuit_id: CircuitId,
+    /// `None` for a cover circuit.
+    client_key: Option<ClientKey>,
 }
 
-/// A circuit's client, or `None` for a cover circuit, and the originator's ID for it.
-type Origin = (Option<ClientKey>, CircuitId);
+/// What a client has paid for a circuit.
+#[derive(Clone, Copy)]
+struct Payment {
+    account: Account,
+    declared_cells: f64,
+    /// What the circuit takes of the window.
+    expected_cells: usize,
+}
 
 struct WaitingRequest {
     origin: Origin,
+    payment: Option<Payment>,
     entry_relay: PeerId,
     bodies: Vec<CellBody>,
 }
 
 struct Circuit {
     origin: Origin,
+    payment: Option<Payment>,
+    request_cells: usize,
     opened_at: MonotonicTime,
+    /// The time that the network needs for the cells that were in flight at `opened_at`.
+    queue_time: Duration,
     is_overdue: bool,
     is_in_window: bool,
+}
+
+impl Circuit {
+    fn get_expected_cells(&self) -> usize {
+        self.payment.map_or(0, |payment| payment.expected_cells)
+    }
+
+    fn leave_window(&mut self, window: &mut FairQueue<WaitingRequest>) {
+        if std::mem::take(&mut self.is_in_window)
+            && let Some(client_key) = self.origin.client_key
+        {
+            window.release_circuit(client_key, self.get_expected_cells());
+        }
+    }
 }
 
 impl Guard {
@@ -82,18 +111,27 @@ impl Guard {
         Self {
             subscriptions: Subscriptions::new(&directory),
             directory,
+            share: None,
             clients: BTreeMap::new(),
+            waiting_clients: BTreeSet::new(),
             entry_links: BTreeMap::new(),
             circuits: BTreeMap::new(),
+            admission: Admission::default(),
             window: FairQueue::new(),
+            hedge_control: HedgeControl::new(),
+            demand: DemandMeter::default(),
             messages: Vec::new(),
             cover: GuardCover::default(),
+            now: MonotonicTime::default(),
         }
     }
 
     /// Applies a later epoch. Active clients get its changes at a tick.
     pub fn handle_directory(&mut self, directory: Arc<Directory>) {
         let previous = std::mem::replace(&mut self.directory, directory);
+        if previous.get_peers_hash() != self.directory.get_peers_hash() {
+            self.share = None;
+        }
         self.cover.handle_directory(&previous, &self.directory);
         self.subscriptions.handle_directory(&previous, &self.directory, &mut self.messages);
     }
@@ -110,8 +148,7 @@ impl Guard {
 
     /// Starts accepting circuits from a client.
     pub fn add_client_link(&mut self, link_id: LinkId, source_id: SourceId) {
-        let token_bucket = TokenBucket::default();
-        self.clients.insert(link_id, Client { source_id, circuit_count: 0, token_bucket });
+        self.clients.insert(link_id, GuardClient::new(source_id));
         self.subscriptions.add_client(link_id, source_id);
     }
 
@@ -124,7 +161,9 @@ impl Guard {
     /// Forgets a closed link. The circuits on an entry link fail at once.
     pub fn remove_link(&mut self, link_id: LinkId) {
         self.subscriptions.remove_client(link_id);
-        if self.clients.remove(&link_id).is_none() {
+        if let Some(client) = self.clients.remove(&link_id) {
+            self.window.take_requests((client.source_id, link_id));
+        } else {
             self.entry_links.retain(|_, entry_link_id| *entry_link_id != link_id);
             let keys: Vec<_> =
                 self.circuits.keys().filter(|key| key.0 == link_id).copied().collect();
@@ -142,10 +181,14 @@ impl Guard {
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) {
+        self.now = now;
         match decode(message) {
+            Ok(AccessMessage::Batch(size)) => self.handle_batch(link_id, size, rng),
             Ok(AccessMessage::Request { circuit_id, entry_relay, bodies }) => {
-                self.handle_request(link_id, circuit_id, entry_relay, bodies, now)
+                self.handle_request(link_id, circuit_id, entry_relay, bodies, rng)
             }
+            // Only a guard refuses, so an entry relay cannot make clients wait.
+            Ok(AccessMessage::Event { event: AccessEvent::Refused { .. }, .. }) | Err(_) => {}
             Ok(AccessMessage::Event { circuit_id, event }) => {
                 self.forward_event((link_id, circuit_id), event)
             }
@@ -156,62 +199,105 @@ impl Guard {
                 now,
                 &mut self.messages,
             ),
-            Err(_) => {}
         }
-        self.open_waiting_circuits(now, rng);
+        self.open_waiting_circuits(rng);
     }
 
-    /// Answers waiting subscriptions, and reports overdue and expired circuits. The driver calls
-    /// this every tick.
+    /// Answers waiting subscriptions, reports overdue and expired circuits, and sends heartbeats.
+    /// The driver calls this every tick.
     pub fn handle_tick(&mut self, now: MonotonicTime, rng: &mut impl CryptoRng) {
+        self.now = now;
         self.subscriptions.handle_tick(&self.directory, now, &mut self.messages);
-        let overdue_after = OVERDUE_AFTER
-            + self.directory.link_rate().compute_transmission_time(MAX_CELLS_PER_MESSAGE);
-        let mut events = Vec::new();
-        for (&key, circuit) in &mut self.circuits {
-            let age = now.duration_since(circuit.opened_at);
-            if age >= CIRCUIT_LIFETIME {
-                events.push((key, AccessEvent::Failed(FailureReason::Expired)));
-            } else if age >= overdue_after && !circuit.is_overdue {
-                events.push((key, AccessEvent::Overdue));
-            }
-            if age >= MAX_WINDOW_OCCUPANCY
-                && std::mem::take(&mut circuit.is_in_window)
-                && let (Some(client_key), _) = circuit.origin
-            {
-                self.window.release_circuit(client_key);
-            }
-        }
-        for (key, event) in events {
-            self.forward_event(key, event);
-        }
-        let is_expired = |arrived_at| now.duration_since(arrived_at) >= MAX_QUEUE_DELAY;
-        for request in self.window.take_expired(is_expired) {
+        self.hedge_control.handle_tick(now);
+        self.report_late_circuits();
+        for request in self.window.take_expired(now) {
             self.send_event(request.origin, AccessEvent::Failed(FailureReason::Overloaded));
         }
-        self.open_waiting_circuits(now, rng);
+        self.open_waiting_circuits(rng);
+        self.waiting_clients.retain(|&link_id| {
+            let Some(client) = self.clients.get_mut(&link_id) else { return false };
+            if client.poll_heartbeat(now) {
+                self.messages.push((link_id, encode(&AccessMessage::Acknowledgement)));
+            }
+            client.is_waiting(now)
+        });
     }
 
     /// Opens the cover circuits that are due. The driver calls this every tick.
     pub fn send_cover_circuits(&mut self, now: MonotonicTime, rng: &mut impl CryptoRng) {
+        self.now = now;
         if !self.has_entry_link() {
             return;
         }
         let entry_relays = self.entry_links.keys().copied();
         for message in self.cover.poll_messages(&self.directory, entry_relays, now, rng) {
             if let AccessMessage::Request { circuit_id, entry_relay, bodies } = message {
-                self.open_circuit(
-                    WaitingRequest { origin: (None, circuit_id), entry_relay, bodies },
-                    now,
-                    rng,
-                );
+                let origin = Origin { circuit_id, client_key: None };
+                let request = WaitingRequest { origin, payment: None, entry_relay, bodies };
+                self.open_circuit(request, Duration::ZERO, rng);
             }
         }
+    }
+
+    /// Returns the link rate that fits this guard's demand, every 250 ms. The driver calls this
+    /// every tick.
+    pub fn poll_demanded_link_rate(&mut self, now: MonotonicTime) -> Option<LinkRate> {
+        (self.has_entry_link() && self.demand.advance_slots(now)).then(|| {
+            let share = self.share.get_or_insert_with(|| GuardShare::new(&self.directory));
+            self.demand.select_link_rate(self.directory.link_rate(), share)
+        })
     }
 
     /// Returns the encoded messages to send.
     pub fn poll_messages(&mut self) -> Vec<(LinkId, Vec<u8>)> {
         std::mem::take(&mut self.messages)
+    }
+
+    fn get_share(&mut self) -> &GuardShare {
+        self.share.get_or_insert_with(|| GuardShare::new(&self.directory))
+    }
+
+    fn compute_window_cells(&mut self) -> usize {
+        let (link_rate, round_trip) =
+            (self.directory.link_rate(), self.hedge_control.get_base_round_trip());
+        let has_burst = self.admission.has_burst();
+        self.get_share().compute_window_cells(link_rate, round_trip, has_burst)
+    }
+
+    fn handle_batch(&mut self, link_id: LinkId, size: BatchSize, rng: &mut impl CryptoRng) {
+        if !size.is_valid() || !self.clients.contains_key(&link_id) {
+            return;
+        }
+        let (now, ceiling) = (self.now, self.directory.get_link_rate_ceiling());
+        let share_cells_per_s = self.get_share().compute_cells_per_s(ceiling);
+        let window_cells = self.compute_window_cells();
+        let Some(client) = self.clients.get_mut(&link_id) else { return };
+        let client_key = (client.source_id, link_id);
+        let is_backlogged =
+            self.window.is_backlogged(client_key, size.count_cells(), window_cells, now);
+        self.admission.drain_ledgers(share_cells_per_s, now);
+        let payer = (client_key, &mut client.credit);
+        let account = self.admission.admit_batch(payer, size, is_backlogged, now, rng);
+        if account.is_ok() {
+            let circuit_count = usize::from(size.circuit_count);
+            let overdue_count = client.take_overdue_reports(circuit_count, now);
+            self.hedge_control.count_batch(circuit_count, overdue_count);
+        }
+        client.start_batch(size, account.map_err(|retry_after| now + retry_after), now);
+        self.waiting_clients.insert(link_id);
+    }
+
+    /// A request that no batch has declared counts as a batch with a reply of one cell.
+    fn decide_request(
+        &mut self,
+        link_id: LinkId,
+        request_cells: usize,
+        rng: &mut impl CryptoRng,
+    ) -> Option<BatchDecision> {
+        self.clients.get_mut(&link_id)?.take_decision(self.now).or_else(|| {
+            self.handle_batch(link_id, BatchSize::for_circuit(request_cells, 1), rng);
+            self.clients.get_mut(&link_id)?.take_decision(self.now)
+        })
     }
 
     fn handle_request(
@@ -220,74 +306,115 @@ impl Guard {
         circuit_id: CircuitId,
         entry_relay: PeerId,
         bodies: Vec<CellBody>,
-        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
     ) {
-        let Some(client) = self.clients.get_mut(&link_id) else { return };
+        let held_cells = bodies.len().clamp(1, MAX_CELLS_PER_MESSAGE);
+        let decision = self.decide_request(link_id, held_cells, rng);
+        let Some((client, BatchDecision { declared_cells, account })) =
+            self.clients.get_mut(&link_id).zip(decision)
+        else {
+            return;
+        };
         let client_key = (client.source_id, link_id);
-        let origin = (Some(client_key), circuit_id);
-        client.circuit_count += 1;
-        if client.circuit_count > MAX_CIRCUITS_PER_CLIENT
-            || client.token_bucket.is_empty(CLIENT_RATE_LIMIT, now)
-            || bodies.len() > MAX_CELLS_PER_MESSAGE
-        {
-            return self.send_event(origin, AccessEvent::Failed(FailureReason::Overloaded));
-        }
-        client.token_bucket.consume_bytes(MAX_ACCESS_MESSAGE_BYTES, CLIENT_RATE_LIMIT, now);
-        let request = WaitingRequest { origin, entry_relay, bodies };
-        if let Some(dropped) = self.window.push_request(client_key, request, now) {
+        let origin = Origin { circuit_id, client_key: Some(client_key) };
+        let is_allowed = client.add_circuit(self.now) && bodies.len() <= MAX_CELLS_PER_MESSAGE;
+        self.demand.add_cells(link_id, declared_cells);
+        let account = match account {
+            Ok(account) if is_allowed => account,
+            Ok(_) => {
+                return self.send_event(origin, AccessEvent::Failed(FailureReason::Overloaded));
+            }
+            Err(retry_at) => {
+                let retry_after_ms = retry_at.duration_since(self.now).as_millis() as u16;
+                return self.send_event(origin, AccessEvent::Refused { retry_after_ms });
+            }
+        };
+        // A request that exceeds its declaration pays now, since it may never get a reply.
+        let excess_cells = (held_cells as f64 - declared_cells).max(0.0);
+        self.admission.charge_cells(client_key, account, excess_cells);
+        let declared_cells = declared_cells + excess_cells;
+        let expected_cells = declared_cells.round() as usize;
+        let payment = Some(Payment { account, declared_cells, expected_cells });
+        let request = WaitingRequest { origin, payment, entry_relay, bodies };
+        let size = RequestSize { held_cells, expected_cells };
+        self.window.push_request(client_key, request, size, self.now);
+        while let Some(dropped) = self.window.take_overflow() {
             self.send_event(dropped.origin, AccessEvent::Failed(FailureReason::Overloaded));
         }
     }
 
-    /// Returns the number of full circuits that the entry relays' links carry in half a second.
-    /// More would wait in the relays' queues, where no client can be told from another.
-    fn compute_window_size(&self) -> usize {
-        let link_count = self.entry_links.len() * 2 * usize::from(RING_COUNT);
-        let cells_per_s = link_count * self.directory.link_rate().cells_per_s() as usize;
-        (cells_per_s / 2 / (MIN_HOP_COUNT - 1) / MAX_CELLS_PER_MESSAGE).max(MIN_WINDOW_SIZE)
-    }
-
-    fn open_waiting_circuits(&mut self, now: MonotonicTime, rng: &mut impl CryptoRng) {
-        let window_size = self.compute_window_size();
-        while let Some(request) = self.window.pop_request(window_size) {
-            self.open_circuit(request, now, rng);
+    fn open_waiting_circuits(&mut self, rng: &mut impl CryptoRng) {
+        if !self.window.has_requests() {
+            return;
+        }
+        let (link_rate, window_cells) = (self.directory.link_rate(), self.compute_window_cells());
+        while let Some(request) = self.window.pop_request(window_cells, self.now) {
+            let open_cells = self.window.count_open_cells();
+            let queue_time = self.get_share().compute_queue_time(link_rate, open_cells);
+            self.open_circuit(request, queue_time, rng);
         }
     }
 
     fn open_circuit(
         &mut self,
-        WaitingRequest { origin, entry_relay, bodies }: WaitingRequest,
-        now: MonotonicTime,
+        WaitingRequest { origin, payment, entry_relay, bodies }: WaitingRequest,
+        queue_time: Duration,
         rng: &mut impl CryptoRng,
     ) {
+        let mut circuit = Circuit {
+            origin,
+            payment,
+            request_cells: bodies.len(),
+            opened_at: self.now,
+            queue_time,
+            is_overdue: false,
+            is_in_window: true,
+        };
         let Some(&link_id) = self.entry_links.get(&entry_relay) else {
-            self.release_window(origin);
+            circuit.leave_window(&mut self.window);
             return self.send_event(origin, AccessEvent::Failed(FailureReason::NextHopUnreachable));
         };
-        if origin.0.is_some() {
-            self.cover.count_client_circuit(now);
+        if origin.client_key.is_some() {
+            self.cover.count_client_circuit(self.now);
         }
         let circuit_id =
             CircuitId::generate_unused(rng, |id| self.circuits.contains_key(&(link_id, id)));
-        self.circuits.insert(
-            (link_id, circuit_id),
-            Circuit { origin, opened_at: now, is_overdue: false, is_in_window: true },
-        );
+        self.circuits.insert((link_id, circuit_id), circuit);
         self.messages
             .push((link_id, encode(&AccessMessage::Request { circuit_id, entry_relay, bodies })));
     }
 
-    fn release_window(&mut self, (client_key, _): Origin) {
-        client_key.into_iter().for_each(|client_key| self.window.release_circuit(client_key));
+    fn report_late_circuits(&mut self) {
+        let link_rate = self.directory.link_rate();
+        let timeouts = self.hedge_control.get_timeouts(link_rate);
+        let mut events = Vec::new();
+        for (&key, circuit) in &mut self.circuits {
+            let age = self.now.duration_since(circuit.opened_at);
+            if age >= CIRCUIT_LIFETIME {
+                events.push((key, AccessEvent::Failed(FailureReason::Expired)));
+            } else if !circuit.is_overdue {
+                if age >= timeouts.compute_timeout(circuit.get_expected_cells(), circuit.queue_time)
+                {
+                    events.push((key, AccessEvent::Overdue));
+                }
+            } else if age >= MIN_WINDOW_OCCUPANCY {
+                circuit.leave_window(&mut self.window);
+            }
+        }
+        for (key, event) in events {
+            self.forward_event(key, event);
+        }
     }
 
     fn forward_event(&mut self, key: (LinkId, CircuitId), event: AccessEvent) {
         let Some(circuit) = self.circuits.get_mut(&key) else { return };
-        let (origin, is_in_window) = (circuit.origin, circuit.is_in_window);
+        let origin = circuit.origin;
         if event != AccessEvent::Overdue {
-            self.circuits.remove(&key);
-            if is_in_window {
-                self.release_window(origin);
+            circuit.leave_window(&mut self.window);
+            if let (Some(circuit), AccessEvent::Reply(bodies)) =
+                (self.circuits.remove(&key), &event)
+            {
+                self.record_reply(&circuit, bodies.len().min(MAX_CELLS_PER_MESSAGE));
             }
         } else if std::mem::replace(&mut circuit.is_overdue, true) {
             return;
@@ -295,12 +422,31 @@ impl Guard {
         self.send_event(origin, event);
     }
 
-    fn send_event(&mut self, (client_key, circuit_id): Origin, event: AccessEvent) {
+    /// Measures the round trip, and settles the difference from the declared size.
+    fn record_reply(&mut self, circuit: &Circuit, reply_cells: usize) {
+        // A relay's refusal also has one cell. It must neither shorten the timers nor earn a refund.
+        if reply_cells == 1
+            && circuit.get_expected_cells() > circuit.request_cells + FIRST_PIECE_CELLS
+        {
+            return;
+        }
+        let cell_count = circuit.request_cells + reply_cells;
+        let transmission = self.directory.link_rate().compute_transmission_time(cell_count);
+        let round_trip = self.now.duration_since(circuit.opened_at).saturating_sub(transmission);
+        self.hedge_control.add_sample(circuit.get_expected_cells(), round_trip, self.now);
+        if let Some((client_key, payment)) = circuit.origin.client_key.zip(circuit.payment) {
+            let excess_cells = cell_count as f64 - payment.declared_cells;
+            self.admission.charge_cells(client_key, payment.account, excess_cells);
+            self.demand.add_cells(client_key.1, excess_cells);
+        }
+    }
+
+    fn send_event(&mut self, Origin { circuit_id, client_key }: Origin, event: AccessEvent) {
         let Some((_, link_id)) = client_key else {
             return self.cover.handle_event(circuit_id, event);
         };
         if let Some(client) = self.clients.get_mut(&link_id) {
-            client.circuit_count -= usize::from(event != AccessEvent::Overdue);
+            client.record_event(&event, self.now);
             self.messages.push((link_id, encode(&AccessMessage::Event { circuit_id, event })));
         }
     }

@@ -8,18 +8,24 @@
 //! cells every tick, whether or not any circuit uses them.
 
 mod access;
+mod admission;
 mod backoff;
 mod cell;
+mod cell_ledger;
 mod cell_queue;
 mod client_circuit;
 mod cover;
+mod demand;
 mod fair_queue;
 mod frame_codec;
 mod frame_receiver;
 mod frame_sender;
 mod guard;
+mod guard_client;
 mod guard_cover;
+mod guard_share;
 mod guard_subscriptions;
+mod hedge_control;
 mod hop;
 mod link_monitor;
 mod observer;
@@ -31,10 +37,11 @@ mod path;
 mod relay;
 mod relay_link;
 mod reply_schedule;
+mod round_trips;
 mod topology;
 mod update_pacer;
 
-pub use access::{AccessEvent, AccessMessage, MAX_ACCESS_MESSAGE_BYTES, PeerHealth};
+pub use access::{AccessEvent, AccessMessage, BatchSize, MAX_ACCESS_MESSAGE_BYTES, PeerHealth};
 pub use cell::{
     CELL_BYTES, CellBody, CircuitId, DATA_PAYLOAD_BYTES, FailureReason, MAX_CELLS_PER_MESSAGE,
     MAX_MESSAGE_BYTES,

@@ -12,33 +12,58 @@ use tiwa_crypto::{
 };
 
 use super::{
-    access::{AccessEvent, AccessMessage},
+    access::{AccessEvent, AccessMessage, BatchSize, MAX_BATCH_CIRCUITS, MAX_RETRY_AFTER},
     backoff::Backoff,
-    cell::{CircuitId, FailureReason},
+    cell::{CREATE_PAYLOAD_BYTES, CircuitId, DATA_PAYLOAD_BYTES, FailureReason},
     client_circuit::{CircuitError, ClientCircuit},
-    guard::MAX_CIRCUITS_PER_CLIENT,
+    fair_queue::MAX_QUEUE_DELAY,
+    guard_client::MAX_CIRCUITS_PER_CLIENT,
+    hedge_control::MAX_OVERDUE_TIMEOUT,
     path::{AvoidedPeers, PathSelector},
     topology::Topology,
 };
 use crate::{
     directory::{Directory, PeerId, PeerInfo},
     placement::QUORUM,
-    register::{OutgoingRequest, RequestEvent},
+    register::{OutgoingRequest, RequestEvent, RequestTemplate},
     time::MonotonicTime,
 };
 
 /// Most circuits that are open and not overdue. Further requests wait.
 const MAX_AWAITED_CIRCUITS: usize = MAX_CIRCUITS_PER_CLIENT / 4;
-/// A working guard reports on every circuit within 3.3 s: 2 s in its queue, and 1.3 s open.
-const GUARD_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A working guard reports on every circuit within this time.
+const GUARD_REPORT_TIMEOUT: Duration = MAX_QUEUE_DELAY.saturating_add(MAX_OVERDUE_TIMEOUT);
 /// A guard that has reported failures for 7 destinations must deliver a reply within this time. An
 /// operation then has half of its stall timeout left for a standby.
 const GUARD_FORWARDING_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// A client leaves a guard whose refusals go on for this long without a reply in between.
+const GUARD_REFUSAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// The declared reply for a piece of stripe 0. It is the same for every size class, so that the
+/// declaration does not show whether the client knows the size, as a cover read always does.
+pub(super) const FIRST_PIECE_CELLS: usize = 4;
+/// Only records above 64 KiB have further stripes, and their pieces nearly fill a circuit.
+const LATER_PIECE_CELLS: usize = 14;
+
+/// Returns the size to declare for a request of `request_bytes`, whose reply has the piece of
+/// `stripe_index`, or no piece.
+pub(super) fn estimate_circuit_size(request_bytes: usize, stripe_index: Option<u8>) -> BatchSize {
+    let later_bytes = request_bytes.saturating_sub(CREATE_PAYLOAD_BYTES);
+    let reply_cells = match stripe_index {
+        None => 1,
+        Some(0) => FIRST_PIECE_CELLS,
+        Some(_) => LATER_PIECE_CELLS,
+    };
+    BatchSize::for_circuit(1 + later_bytes.div_ceil(DATA_PAYLOAD_BYTES), reply_cells)
+}
 
 /// A request that a circuit can carry.
 pub trait CircuitRequest {
     /// The member that the circuit ends at.
     fn destination(&self) -> PeerId;
+
+    /// Returns the size that the client declares to its guard.
+    fn estimate_size(&self) -> BatchSize;
 
     /// Returns at most [`super::MAX_MESSAGE_BYTES`] for the circuit whose last hop has `binding`.
     fn into_message(self, binding: &CircuitBinding) -> Vec<u8>;
@@ -47,6 +72,16 @@ pub trait CircuitRequest {
 impl CircuitRequest for OutgoingRequest {
     fn destination(&self) -> PeerId {
         self.substitute.as_ref().map_or(self.peer_id, CircuitRequest::destination)
+    }
+
+    /// Ignores any substitute, which the declaration must not show.
+    fn estimate_size(&self) -> BatchSize {
+        match &self.template {
+            RequestTemplate::Read(_, read, _) => estimate_circuit_size(0, read.stripe_index),
+            RequestTemplate::Complete(request) => {
+                estimate_circuit_size(encode(request).len(), None)
+            }
+        }
     }
 
     fn into_message(self, binding: &CircuitBinding) -> Vec<u8> {
@@ -66,18 +101,25 @@ pub struct Originator<Token, Request> {
     avoided_relays: AvoidedPeers,
     backoff: Backoff<Token>,
     queue: VecDeque<QueuedRequest<Token, Request>>,
+    /// The number of calls of [`Self::queue_requests`].
+    batch_count: u64,
+    /// The index and the size of the latest batch that was declared to the guard.
+    declared_batch: (u64, BatchSize),
     circuits: BTreeMap<CircuitId, OpenCircuit<Token>>,
     awaited_count: usize,
     silent_since: MonotonicTime,
     /// The destinations of the circuits that were overdue or have failed since the latest reply.
     failed_destinations: BTreeSet<PeerId>,
     forwarding_deadline: Option<MonotonicTime>,
+    /// The time of the first refusal since the latest reply, and of the latest refusal.
+    refusal_period: Option<[MonotonicTime; 2]>,
     events: Vec<(Token, RequestEvent)>,
 }
 
 struct QueuedRequest<Token, Request> {
     token: Token,
     request: Request,
+    batch_index: u64,
     path: Vec<(PeerId, OnionPublicKey)>,
 }
 
@@ -86,6 +128,7 @@ struct OpenCircuit<Token> {
     circuit: ClientCircuit,
     path: Vec<(PeerId, OnionPublicKey)>,
     is_awaited: bool,
+    batch: (u64, BatchSize),
 }
 
 impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
@@ -98,16 +141,19 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
             avoided_relays: AvoidedPeers::default(),
             backoff: Backoff::new(),
             queue: VecDeque::new(),
+            batch_count: 0,
+            declared_batch: Default::default(),
             circuits: BTreeMap::new(),
             awaited_count: 0,
             silent_since: MonotonicTime::default(),
             failed_destinations: BTreeSet::new(),
             forwarding_deadline: None,
+            refusal_period: None,
             events: Vec::new(),
         }
     }
 
-    /// Chooses paths that spread `requests` over the links, and queues them.
+    /// Chooses paths that spread `requests` over the links, and queues them as one batch.
     pub fn queue_requests(
         &mut self,
         requests: Vec<(Token, Request)>,
@@ -116,6 +162,7 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) {
+        self.batch_count += 1;
         self.relay_count = topology.peer_count();
         let avoided_entry_relays = self.avoided_entry_relays.list_peers(now);
         let mut entry_relays = self.entry_relays.clone();
@@ -128,7 +175,8 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
                 get_onion_key(directory, request.destination()).is_some()
                     && !topology.get_neighbors(request.destination()).is_empty()
             });
-        self.events.extend(unreachable.into_iter().map(|(token, _)| (token, RequestEvent::Failed)));
+        self.events
+            .extend(unreachable.into_iter().map(|(token, _)| (token, RequestEvent::Unreachable)));
         let members: Vec<_> = requests.iter().map(|(_, request)| request.destination()).collect();
         let paths = PathSelector::new(topology, &self.avoided_relays.list_peers(now)).select_paths(
             &entry_relays,
@@ -142,7 +190,8 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
             if let Some(path) = path.collect()
                 && let Some((token, request)) = requests[index].take()
             {
-                self.queue.push_back(QueuedRequest { token, request, path });
+                let batch_index = self.batch_count;
+                self.queue.push_back(QueuedRequest { token, request, batch_index, path });
             }
         }
         self.events
@@ -173,7 +222,7 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         self.queue.retain(|queued| is_needed(&queued.token));
     }
 
-    /// Builds the next circuit, and returns its message for the guard.
+    /// Returns the next message for the guard: the declaration of a batch, or a new circuit.
     pub fn poll_message(
         &mut self,
         now: MonotonicTime,
@@ -182,7 +231,14 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         while self.awaited_count < MAX_AWAITED_CIRCUITS
             && self.circuits.len() < MAX_CIRCUITS_PER_CLIENT
         {
-            let QueuedRequest { token, request, path } = self.queue.pop_front()?;
+            let batch_index = self.queue.front()?.batch_index;
+            if batch_index != self.declared_batch.0 {
+                let batch = self.queue.iter().take_while(|it| it.batch_index == batch_index);
+                let sizes = batch.take(MAX_BATCH_CIRCUITS).map(|it| it.request.estimate_size());
+                self.declared_batch = (batch_index, sizes.reduce(BatchSize::combine)?);
+                return Some(AccessMessage::Batch(self.declared_batch.1));
+            }
+            let QueuedRequest { token, request, path, .. } = self.queue.pop_front()?;
             let Ok((circuit, bodies)) =
                 ClientCircuit::build(&path, |binding| request.into_message(binding), rng)
             else {
@@ -191,8 +247,9 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
             };
             let entry_relay = path[0].0;
             let circuit_id = CircuitId::generate_unused(rng, |id| self.circuits.contains_key(&id));
-            self.circuits
-                .insert(circuit_id, OpenCircuit { token, circuit, path, is_awaited: true });
+            let open =
+                OpenCircuit { token, circuit, path, is_awaited: true, batch: self.declared_batch };
+            self.circuits.insert(circuit_id, open);
             if self.awaited_count == 0 {
                 self.silent_since = now;
             }
@@ -219,7 +276,10 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         let was_awaited = std::mem::take(&mut open.is_awaited);
         self.awaited_count -= usize::from(was_awaited);
         let token = open.token.clone();
-        self.failed_destinations.extend(open.path.last().map(|&(peer_id, _)| peer_id));
+        // A guard keeps a reserve for control batches, so refusing them counts as failing them.
+        if !matches!(event, AccessEvent::Refused { .. }) || open.batch.1.is_control() {
+            self.failed_destinations.extend(open.path.last().map(|&(peer_id, _)| peer_id));
+        }
         if self.failed_destinations.len() >= QUORUM {
             self.forwarding_deadline.get_or_insert(now + GUARD_FORWARDING_TIMEOUT);
         }
@@ -237,15 +297,20 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
             }
             AccessEvent::Failed(FailureReason::Expired) => Some(RequestEvent::Failed),
             AccessEvent::Failed(FailureReason::Overloaded) => None,
+            AccessEvent::Refused { retry_after_ms } => {
+                Some(self.handle_refusal(open.batch, retry_after_ms, now))
+            }
             AccessEvent::Reply(bodies) => match open.circuit.open_reply(bodies) {
                 Ok(message) => {
                     self.backoff.record_reply();
+                    self.refusal_period = None;
                     (self.failed_destinations, self.forwarding_deadline) = (BTreeSet::new(), None);
                     Some(RequestEvent::Reply(message))
                 }
                 Err(CircuitError::Unreachable(peer_id)) => {
                     self.avoided_relays.add_peer(peer_id, self.relay_count, now);
-                    Some(RequestEvent::Failed)
+                    let is_member = open.path.last().is_some_and(|&(member, _)| member == peer_id);
+                    Some(if is_member { RequestEvent::Unreachable } else { RequestEvent::Failed })
                 }
                 Err(CircuitError::Broken) => Some(RequestEvent::Failed),
                 Err(CircuitError::Overloaded) => None,
@@ -256,6 +321,34 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
             Some(event) => self.events.push((token, event)),
             None => self.backoff.delay_failure(token, now, rng),
         }
+    }
+
+    /// Returns the event for a refused circuit, which also ends the unsent requests of its batch.
+    fn handle_refusal(
+        &mut self,
+        (batch_index, size): (u64, BatchSize),
+        retry_after_ms: u16,
+        now: MonotonicTime,
+    ) -> RequestEvent {
+        let started_at = match self.refusal_period {
+            Some([first, latest]) if now < latest + 2 * MAX_RETRY_AFTER => first,
+            _ => now,
+        };
+        self.refusal_period = Some([started_at, now]);
+        if now >= started_at + GUARD_REFUSAL_TIMEOUT {
+            self.forwarding_deadline = Some(now);
+        }
+        let retry_after = Duration::from_millis(retry_after_ms.into()).min(MAX_RETRY_AFTER);
+        let event = RequestEvent::Busy { retry_after, is_final: !size.is_control() };
+        while let Some(queued) = self.queue.pop_front_if(|it| it.batch_index == batch_index) {
+            self.events.push((queued.token, event.clone()));
+        }
+        event
+    }
+
+    /// Whether the guard owes a report on a circuit, and so sends heartbeats.
+    pub fn is_waiting(&self) -> bool {
+        self.awaited_count > 0
     }
 
     /// Returns the events for the callers of [`Self::queue_requests`].
@@ -273,7 +366,7 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
     /// Returns the time by which a working guard has sent a report, or a reply after failures. The driver adds the link's delay.
     pub fn get_guard_deadline(&self) -> Option<MonotonicTime> {
         let report_deadline = (self.awaited_count > 0 || !self.queue.is_empty())
-            .then(|| self.silent_since + GUARD_SILENCE_TIMEOUT);
+            .then(|| self.silent_since + GUARD_REPORT_TIMEOUT);
         report_deadline.into_iter().chain(self.forwarding_deadline).min()
     }
 

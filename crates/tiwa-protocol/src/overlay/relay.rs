@@ -279,7 +279,7 @@ impl Relay {
                     let bytes = encode_frame(short.into_iter().chain(long), capacity);
                     messages.push(RelayOutput { link_id, bytes, short_cell_count });
                     for _ in 0..tick_count {
-                        self.monitor.count_sent_frame(link_id, link, cell_count / tick_count);
+                        self.monitor.count_sent_frame(link_id, link);
                     }
                 }
                 LinkOutput::Guard { replies } => {
@@ -299,7 +299,7 @@ impl Relay {
             }
         }
         for _ in 0..self.level_timer.poll_ticks(self.link_rate, now) {
-            self.report = self.monitor.handle_tick(self.link_rate).or(self.report.take());
+            self.report = self.monitor.handle_tick(self.link_rate, now).or(self.report.take());
         }
         messages
     }

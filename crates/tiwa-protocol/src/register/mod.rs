@@ -10,6 +10,7 @@ mod header;
 mod hedge_budget;
 mod marker_history;
 mod member;
+mod member_progress;
 mod member_release;
 mod message;
 mod operation;

@@ -1,6 +1,6 @@
 //! The interface between a client's operation and whatever carries its requests.
 
-use std::{collections::BTreeSet, fmt};
+use std::{collections::BTreeSet, fmt, time::Duration};
 
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ pub struct OutgoingRequest {
     pub request_id: RequestId,
     /// The member.
     pub peer_id: PeerId,
-    pub(super) template: RequestTemplate,
+    pub(crate) template: RequestTemplate,
     /// What the circuit carries instead, if the member is unreachable.
     pub(crate) substitute: Option<CoverRequest>,
 }
@@ -78,8 +78,18 @@ pub enum RequestEvent {
     Overdue,
     /// The circuit broke. The member may or may not have received the request.
     Failed,
+    /// As `Failed`, but the directory or the last relay says that the member itself is down.
+    Unreachable,
     /// As `Failed`, but a guard or a relay had no capacity, so a retry adds to an overload.
     Overloaded,
+    /// The guard refused the request's batch, so the member did not receive it.
+    Busy {
+        /// The time for which the operation must send nothing.
+        retry_after: Duration,
+        /// Whether the operation ends instead. The originator proposes that for all but control
+        /// batches, and the driver decides.
+        is_final: bool,
+    },
 }
 
 impl fmt::Debug for RequestEvent {
@@ -88,6 +98,8 @@ impl fmt::Debug for RequestEvent {
             Self::Reply(message) => write!(formatter, "Reply({} bytes)", message.len()),
             Self::Overdue => formatter.write_str("Overdue"),
             Self::Overloaded => formatter.write_str("Overloaded"),
+            Self::Busy { retry_after, .. } => write!(formatter, "Busy({retry_after:?})"),
+            Self::Unreachable => formatter.write_str("Unreachable"),
             Self::Failed => formatter.write_str("Failed"),
         }
     }

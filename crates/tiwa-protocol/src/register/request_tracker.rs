@@ -14,7 +14,7 @@ use tiwa_crypto::{
 use super::{
     CarriedVersion, Commit, FaultKind, MemberFault, OperationError, OutgoingRequest, Refusal,
     Reply, ReplyBody, RequestEvent, RequestId, VerifiedCommit, Version, hedge_budget::HedgeBudget,
-    operation::RequestTemplate,
+    member_progress::MemberProgress, operation::RequestTemplate,
 };
 use crate::{
     placement::{Configuration, QUORUM},
@@ -23,6 +23,9 @@ use crate::{
 
 /// An operation ends when no task has completed for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+/// A member is given up when one of its tasks still fails this long after its first failure. Replies
+/// to other tasks do not extend this, and the time that a request spends on a slow link ends no task.
+const RETRY_DEADLINE: Duration = Duration::from_secs(20);
 /// A task's first failures are retried at once, since another path probably works.
 const IMMEDIATE_RETRY_COUNT: u32 = 2;
 /// Each further failure adds this much delay, up to [`MAX_RETRY_DELAY`].
@@ -33,11 +36,6 @@ const HANDOFF_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Later requests to that member are this far apart, until it serves one.
 const HANDOFF_PROBE_INTERVAL: Duration = Duration::from_millis(750);
-
-/// A member counts as overloaded after this many refused circuits, plus
-/// [`OVERLOAD_BUDGET_PER_TASK`] for each of its tasks.
-const BASE_OVERLOAD_BUDGET: i32 = 6;
-const OVERLOAD_BUDGET_PER_TASK: i32 = 2;
 
 /// A request that is repeated until its member answers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,6 +80,7 @@ struct TaskState {
     is_completed: bool,
     failure_count: u32,
     retry_at: MonotonicTime,
+    first_failed_at: Option<MonotonicTime>,
 }
 
 pub(crate) struct RequestTracker {
@@ -103,7 +102,11 @@ pub(crate) struct RequestTracker {
     hedge_budgets: [HedgeBudget; SHARE_COUNT],
     /// While a member is in a handoff, the time of the next single request to it.
     probe_times: [Option<MonotonicTime>; SHARE_COUNT],
-    overload_budgets: [i32; SHARE_COUNT],
+    member_progress: [MemberProgress; SHARE_COUNT],
+    /// Whether every task so far was a read.
+    is_read_only: bool,
+    /// The retry time of the guard's latest refusal. No request is sent before it.
+    paused_until: MonotonicTime,
     verified_commits: Vec<VerifiedCommit>,
     progressed_at: MonotonicTime,
     now: MonotonicTime,
@@ -125,7 +128,9 @@ impl RequestTracker {
             failure_counts: [0; SHARE_COUNT],
             hedge_budgets: Default::default(),
             probe_times: Default::default(),
-            overload_budgets: [BASE_OVERLOAD_BUDGET; SHARE_COUNT],
+            member_progress: [MemberProgress::new(now); SHARE_COUNT],
+            is_read_only: true,
+            paused_until: now,
             verified_commits: Vec::new(),
             progressed_at: now,
             now,
@@ -151,8 +156,21 @@ impl RequestTracker {
 
     /// Whether the operation should end. Under overload it ends early, so no backlog builds up.
     pub fn is_stalled(&self) -> bool {
+        let members = self.member_progress.iter();
+        let is_lost = |member: &&MemberProgress| {
+            member.is_given_up()
+                || self.get_silence_deadline(member).is_some_and(|at| at <= self.now)
+        };
         self.now >= self.progressed_at + STALL_TIMEOUT
-            || self.overload_budgets.iter().filter(|&&budget| budget >= 0).count() < QUORUM
+            || members.filter(is_lost).count() > SHARE_COUNT - QUORUM
+    }
+
+    /// Returns when a read stops waiting for a silent member. Until another member has answered, the
+    /// guard may be at fault, and a standby needs time. A write may have taken effect, so it waits.
+    fn get_silence_deadline(&self, member: &MemberProgress) -> Option<MonotonicTime> {
+        let first_reply_at =
+            self.member_progress.iter().filter_map(|it| it.first_reply_at).min()?;
+        member.get_silence_deadline(first_reply_at).filter(|_| self.is_read_only)
     }
 
     /// Returns the commit and commitments that 5 members, and so an honest one, report as fired.
@@ -183,6 +201,8 @@ impl RequestTracker {
             .map(|task| task.retry_at)
             .chain(self.hedge_budgets.map(|budget| budget.available_at))
             .chain(self.probe_times.into_iter().flatten())
+            .chain(self.member_progress.iter().filter_map(|it| self.get_silence_deadline(it)))
+            .chain([self.paused_until])
             .filter(|&time| time > self.now);
         retry_times.fold(self.progressed_at + STALL_TIMEOUT, MonotonicTime::min)
     }
@@ -191,6 +211,7 @@ impl RequestTracker {
         match self.tasks.get(task) {
             Some(state) if state.is_completed => TaskStatus::Completed,
             Some(state) if state.in_flight.is_some() => TaskStatus::InFlight,
+            _ if self.paused_until > self.now => TaskStatus::Delayed,
             _ if self.probe_times[task.member_index.to_usize()] > Some(self.now) => {
                 TaskStatus::Delayed
             }
@@ -224,9 +245,10 @@ impl RequestTracker {
         let request_id = self.next_request_id;
         self.next_request_id.0 += 1;
         let state = self.tasks.entry(task).or_insert_with(|| {
-            self.overload_budgets[task.member_index.to_usize()] += OVERLOAD_BUDGET_PER_TASK;
+            self.member_progress[task.member_index.to_usize()].add_task();
             TaskState::default()
         });
+        self.is_read_only &= task.kind == TaskKind::Read;
         state.in_flight = Some(request_id);
         state.open_requests.insert(request_id);
         self.requests.insert(request_id, task);
@@ -267,12 +289,33 @@ impl RequestTracker {
         if event != RequestEvent::Overdue {
             state.open_requests.remove(&request_id);
         }
-        self.overload_budgets[task.member_index.to_usize()] -=
-            i32::from(event == RequestEvent::Overloaded);
+        let progress = &mut self.member_progress[task.member_index.to_usize()];
         let failure_count = &mut self.failure_counts[task.member_index.to_usize()];
         let reply = match &event {
-            RequestEvent::Reply(message) => Some(decode::<Reply>(message)),
-            RequestEvent::Overdue | RequestEvent::Failed | RequestEvent::Overloaded => None,
+            RequestEvent::Reply(message) => {
+                progress.record_reply(now);
+                Some(decode::<Reply>(message))
+            }
+            &RequestEvent::Busy { retry_after, is_final } => {
+                state.in_flight.take_if(|latest| *latest == request_id);
+                state.first_failed_at = None;
+                self.paused_until = self.paused_until.max(now + retry_after);
+                self.progressed_at = self.progressed_at.max(self.paused_until);
+                if is_final {
+                    // The other members would be refused too.
+                    self.member_progress.iter_mut().for_each(MemberProgress::give_up);
+                }
+                return None;
+            }
+            RequestEvent::Overloaded => {
+                progress.record_overload();
+                None
+            }
+            RequestEvent::Unreachable => {
+                progress.record_unreachable(request_id, self.next_request_id);
+                None
+            }
+            RequestEvent::Overdue | RequestEvent::Failed => None,
         };
         let is_handing_off =
             matches!(&reply, Some(Ok(reply)) if reply.indicates_handoff(self.configuration.id));
@@ -287,6 +330,9 @@ impl RequestTracker {
             None | Some(Ok(Reply::Refused(Refusal::RateLimited | Refusal::Firing))) => {
                 state.in_flight.take_if(|latest| *latest == request_id)?;
                 *failure_count += 1;
+                if now >= *state.first_failed_at.get_or_insert(now) + RETRY_DEADLINE {
+                    progress.give_up();
+                }
                 if event != RequestEvent::Overdue {
                     state.failure_count += 1;
                     let delay = RETRY_DELAY_STEP
@@ -314,7 +360,7 @@ impl RequestTracker {
             self.hedge_budgets[task.member_index.to_usize()].record_won_hedge();
         }
         *failure_count = 0;
-        self.progressed_at = now;
+        self.progressed_at = self.progressed_at.max(now);
         Some((task, self.record_fault(task.member_index, result)?))
     }
 

@@ -154,27 +154,6 @@ fn unanswered_seal_demands_remove_at_most_four_peers() {
 }
 
 #[test]
-fn link_rate_follows_median_utilization() {
-    let mut network = Network::start_peers(16, 7);
-    let mut measure_rate = |reporter_count: usize, utilization, duration_ms| {
-        let link_rate = network.get_latest_epoch().link_rate();
-        for index in 3..3 + reporter_count {
-            network.call_node(index, |node, _| {
-                node.set_link_utilization(link_rate, Some(utilization))
-            });
-        }
-        network.run_for_ms(duration_ms);
-        network.get_latest_epoch().link_rate().cells_per_s()
-    };
-    assert_eq!(measure_rate(6, Utilization::High, 5_000), 50);
-    assert_eq!(measure_rate(7, Utilization::High, 5_000), 62);
-    assert_eq!(measure_rate(13, Utilization::Low, 45_000), 62);
-    assert_eq!(measure_rate(13, Utilization::Low, 25_000), 50);
-    assert_eq!(measure_rate(13, Utilization::Low, 70_000), 50);
-    assert_eq!(measure_rate(7, Utilization::Saturated, 5_000), 200);
-}
-
-#[test]
 fn slow_findings_exclude_a_bounded_number_of_relays() {
     let mut network = Network::start_peers(16, 8);
     for reporter in 3..6 {

@@ -74,7 +74,7 @@ fn no_load_raises_the_link_rate_above_the_maximum_that_the_groups_set() {
         advance_epoch(directory, &[fixture.sign_decision(directory, change, 6)])
     };
     let report_saturation = |directory: &Directory| {
-        let finding = Finding::Utilization(directory.link_rate(), Utilization::Saturated);
+        let finding = Finding::HighDemand(u32::MAX);
         fixture.sign_verdict(directory, finding, 9)
     };
     let [low_rate, high_rate] = [60, 100].map(LinkRate::select_step);

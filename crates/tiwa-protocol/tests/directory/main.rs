@@ -15,6 +15,7 @@ mod hidden_lock;
 mod known_issues;
 mod liar;
 mod link_outages;
+mod link_rate;
 mod long_churn;
 mod measurements;
 mod network;

@@ -15,8 +15,8 @@ use tiwa_protocol::{
     },
     link::{LinkId, SourceId},
     overlay::{
-        AccessMessage, CircuitRequest, Guard, Originator, PaddedLink, RING_COUNT, Relay,
-        RelayOutput, Topology, select_entry_relays,
+        AccessMessage, BatchSize, CELL_BYTES, CircuitRequest, Guard, Originator, PaddedLink,
+        RING_COUNT, Relay, RelayOutput, Topology, select_entry_relays,
     },
     register::RequestEvent,
     time::MonotonicTime,
@@ -34,6 +34,11 @@ pub struct EchoRequest(pub PeerId, pub Vec<u8>);
 impl CircuitRequest for EchoRequest {
     fn destination(&self) -> PeerId {
         self.0
+    }
+
+    fn estimate_size(&self) -> BatchSize {
+        let cell_count = 1 + self.1.len() / CELL_BYTES;
+        BatchSize::for_circuit(cell_count, cell_count)
     }
 
     fn into_message(self, _binding: &CircuitBinding) -> Vec<u8> {
@@ -58,7 +63,7 @@ pub struct TestNetwork {
     pub originator: Originator<usize, EchoRequest>,
     /// The events of each request, by the token that `send_requests` returned.
     pub events: Vec<Vec<RequestEvent>>,
-    /// Everything that the client sent to the guard.
+    /// The requests that the client sent to the guard.
     pub client_messages: Vec<AccessMessage>,
     pub delivered_count: usize,
     /// Whether frames with only dummy cells are passed on too.
@@ -207,7 +212,9 @@ impl TestNetwork {
     fn exchange_access_messages(&mut self) {
         while let Some(message) = self.originator.poll_message(self.now, &mut self.rng) {
             self.guard.handle_message(CLIENT_LINK, &encode(&message), self.now, &mut self.rng);
-            self.client_messages.push(message);
+            if matches!(message, AccessMessage::Request { .. }) {
+                self.client_messages.push(message);
+            }
         }
         self.guard.handle_tick(self.now, &mut self.rng);
         if self.sends_cover {
@@ -218,7 +225,7 @@ impl TestNetwork {
                 AccessMessage::Subscribe(_)
                 | AccessMessage::RenewSubscription
                 | AccessMessage::ViewPart(_)
-                | AccessMessage::Acknowledgement
+                | AccessMessage::Batch(_)
                 | AccessMessage::DirectoryOutdated
                 | AccessMessage::Rollback(_)
                 | AccessMessage::FetchPublicTables(_)
@@ -228,6 +235,7 @@ impl TestNetwork {
                 | AccessMessage::DirectoryUpdate(_) => {
                     panic!("the client has not subscribed")
                 }
+                AccessMessage::Acknowledgement => {}
                 AccessMessage::Event { .. } if link_id != CLIENT_LINK => {}
                 AccessMessage::Event { circuit_id, event } => {
                     self.originator.handle_event(circuit_id, event, self.now, &mut self.rng)

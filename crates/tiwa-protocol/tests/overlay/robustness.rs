@@ -5,9 +5,11 @@ use std::time::Duration;
 use rand::RngExt;
 use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{
+    directory::LinkRate,
     link::LinkId,
     overlay::{
-        AccessEvent, AccessMessage, CELL_BYTES, FailureReason, MAX_MESSAGE_BYTES, UpdatePacer,
+        AccessEvent, AccessMessage, CELL_BYTES, FailureReason, MAX_MESSAGE_BYTES, PaddedLink,
+        UpdatePacer,
     },
     register::RequestEvent,
     time::MonotonicTime,
@@ -90,6 +92,16 @@ fn client_routes_around_dead_relays_after_one_report() {
 fn overloaded_member_refuses_circuits_and_recovers() {
     let mut network = TestNetwork::new(16, 5);
     let member = network.list_members()[0];
+    // One guard's window alone does not overload links of the full rate.
+    let link = PaddedLink::symmetric(member, LinkRate { tick_ms: 50, cells_per_frame: 4 });
+    for (link_id, ends) in (0..).map(LinkId).zip(&network.links) {
+        let &[end, other] = ends;
+        if ends.contains(&member)
+            && let Some(relay) = network.relays.get_mut(if end == member { &other } else { &end })
+        {
+            relay.set_padded_link(link_id, link);
+        }
+    }
     for _ in 0..40 {
         network.send_requests(&[member; 40], &[1; MAX_MESSAGE_BYTES]);
         network.run_ticks(1, |_| {});

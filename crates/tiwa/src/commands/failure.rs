@@ -131,6 +131,9 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
         Some(VaultError::Client(ClientError::GuardUnreachable(failure))) => {
             (EXIT_RETRYABLE, "unavailable", get_connection_hint(failure.cause))
         }
+        Some(VaultError::Client(ClientError::Busy { .. })) => {
+            (EXIT_RETRYABLE, "unavailable", "run the same command again then; retrying is safe")
+        }
         Some(VaultError::IncompleteDirectory { .. }) => (
             EXIT_RETRYABLE,
             "incomplete",

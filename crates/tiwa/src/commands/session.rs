@@ -7,6 +7,7 @@ use tiwa_client::{
     MemberFault, Vault,
     vault::{ApproachingDeadline, VaultError},
 };
+use tokio::time::Instant;
 
 use super::{
     consent::attach_consent_prompt,
@@ -37,6 +38,18 @@ pub fn get_state_directory() -> Result<PathBuf> {
     get_path_variable("TIWA_HOME")
         .or_else(|| Some(std::env::home_dir()?.join(".tiwa")))
         .context("the home directory is unknown; set TIWA_HOME")
+}
+
+/// Says so whenever an operation of `vault` waits for a busy network.
+fn print_busy_notices(vault: &Vault) {
+    let mut retries = vault.watch_busy_retries();
+    tokio::spawn(async move {
+        while retries.changed().await.is_ok() {
+            let Some(retry_at) = *retries.borrow_and_update() else { continue };
+            let delay_s = (retry_at - Instant::now()).as_millis().div_ceil(1000);
+            print_progress(&format!("the network is busy; retrying in {delay_s} s"));
+        }
+    });
 }
 
 impl Session {
@@ -75,6 +88,7 @@ impl Session {
             Some(proxy) => vault.with_proxy(proxy),
             None => vault,
         };
+        print_busy_notices(&vault);
         self.vault.insert(attach_consent_prompt(&vault, self.is_confirmed))
     }
 

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -13,7 +14,10 @@ use tiwa_client::{
     Recipient, Vault,
     vault::{ReleasePlan, is_transient},
 };
-use tokio::sync::{Notify, watch};
+use tokio::{
+    sync::{Notify, watch},
+    time::timeout_at,
+};
 
 use super::inbox::watch_inbox;
 use crate::commands::{failure::classify_error, profile::Profile};
@@ -72,6 +76,7 @@ impl UnlockedVault {
         unlocked.spawn_task(watch_inbox);
         unlocked.spawn_task(delete_unused_chunks);
         unlocked.spawn_task(build_release_index);
+        unlocked.spawn_task(publish_busy_state);
         unlocked
     }
 
@@ -165,6 +170,23 @@ impl UnlockedVault {
             "approaching_names": approaching_names,
             "tokens": vault.get_token_balance().ok(),
         })
+    }
+}
+
+/// Sets the status field `is_network_busy` while an operation waits for its retry time.
+async fn publish_busy_state(unlocked: Arc<UnlockedVault>) -> Result<()> {
+    /// The answer to a retry takes less, so repeated refusals show one steady notice.
+    const ANSWER_TIME: Duration = Duration::from_secs(1);
+    let mut retries = unlocked.vault.watch_busy_retries();
+    loop {
+        retries.changed().await?;
+        unlocked.publish_field("is_network_busy", json!(true));
+        while let Some(retry_at) = { *retries.borrow_and_update() }
+            && timeout_at(retry_at + ANSWER_TIME, retries.changed())
+                .await
+                .is_ok_and(|it| it.is_ok())
+        {}
+        unlocked.publish_field("is_network_busy", json!(false));
     }
 }
 

@@ -78,7 +78,9 @@ impl StepRecorder {
                 }
             }
             OperationStep::Received(_, RequestEvent::Overdue) => steps.overdue_count += 1,
-            OperationStep::Received(_, RequestEvent::Failed) => steps.failed_count += 1,
+            OperationStep::Received(_, RequestEvent::Failed | RequestEvent::Unreachable) => {
+                steps.failed_count += 1
+            }
             OperationStep::Received(..) => steps.overloaded_count += 1,
         }
     }

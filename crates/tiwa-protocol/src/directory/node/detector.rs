@@ -8,6 +8,7 @@ use std::{
 use super::{
     Message,
     context::Context,
+    rate_votes::RateVotes,
     suspects::{RelayedSuspects, relay_suspects},
 };
 use crate::{
@@ -32,7 +33,6 @@ const SEAL_DEMAND_COUNT: u32 = 20;
 const SEAL_DEMANDS_PER_TICK: u32 = 2;
 /// The verdicts of about two epochs. Verifying more at once would only delay consensus.
 const MAX_ATTESTATIONS_PER_MESSAGE: usize = 384;
-const UTILIZATION_SAMPLE_SIZE: usize = 64;
 /// The log time that founding peers have for their first announcement.
 const GENESIS_GRACE_PERIOD_MS: u64 = 20_000;
 const TICKS_PER_UNWATCHED_PROBE: u64 = 8;
@@ -53,15 +53,9 @@ pub(super) struct FailureDetector {
     /// Each peer's latest report, and when it arrived.
     reports: BTreeMap<PeerId, (MonotonicTime, Vec<Finding>)>,
     pub relayed_suspects: RelayedSuspects,
+    rate_votes: RateVotes,
     investigations: BTreeMap<Finding, Investigation>,
     tick_count: u64,
-}
-
-/// Iterates over the storage peers whose median utilization sets the link rate.
-pub(super) fn iter_utilization_sample(directory: &Directory) -> impl Iterator<Item = PeerId> {
-    let candidates = directory.get_candidates();
-    let stride = candidates.len().div_ceil(UTILIZATION_SAMPLE_SIZE).max(1);
-    candidates.iter().step_by(stride).map(|candidate| candidate.peer_id)
 }
 
 /// Counts the `reporters` in the active or the target committee of the shard of `configuration`,
@@ -100,11 +94,8 @@ fn has_enough_reports(
                 && count_seal_reporters(directory, configuration, reporters)
                     >= SEAL_DEMAND_REPORTER_COUNT
         }
-        Finding::Utilization(..) => {
-            let reporting = iter_utilization_sample(directory).filter(|id| reporters.contains(id));
-            reporting.count() * 2 > iter_utilization_sample(directory).count()
-        }
-        Finding::Restore(_) | Finding::EarlierRestore(_) => false,
+        // These do not follow from reports.
+        _ => false,
     }
 }
 
@@ -114,6 +105,24 @@ impl FailureDetector {
             && context.directory.get_listed_peer(sender).is_reachable()
         {
             self.reports.insert(sender, (context.now, findings));
+        }
+    }
+
+    /// Attests at once to the findings to which `vote` gives a majority.
+    pub fn handle_rate_vote(&mut self, context: &mut Context, sender: PeerId, vote: Finding) {
+        if !self.rate_votes.insert_vote(sender, vote, context.now) {
+            return;
+        }
+        let mut attestations = Vec::new();
+        for finding in self.rate_votes.list_findings(context) {
+            self.investigations.entry(finding).or_insert_with(|| {
+                let key = &context.identity_key;
+                attestations.push((finding, Attestation::sign(&context.directory, finding, key)));
+                Investigation::default()
+            });
+        }
+        if !attestations.is_empty() {
+            context.send_to_authorities(Message::Attest(attestations));
         }
     }
 
@@ -173,7 +182,11 @@ impl FailureDetector {
                     context.send_to_peers([peer_id], Message::SealDemand(configuration));
                     SEAL_DEMAND_COUNT + investigation.max_demand_count / SEAL_DEMANDS_PER_TICK
                 }
-                Finding::Slow(_) | Finding::Utilization(..) => 0,
+                Finding::Slow(_)
+                | Finding::Utilization(..)
+                | Finding::HighDemand(_)
+                | Finding::LowDemand(_)
+                | Finding::MissedTicks(_) => 0,
                 // `attest_restores` sends these attestations.
                 Finding::Restore(_) | Finding::EarlierRestore(_) => continue,
             };
@@ -209,6 +222,9 @@ impl FailureDetector {
         suspicions.retain(|&finding, reporters| has_enough_reports(directory, finding, reporters));
         for peer_id in self.relayed_suspects.list_reported_peers(context) {
             suspicions.entry(Finding::Silent(peer_id)).or_default();
+        }
+        for finding in self.rate_votes.list_findings(context) {
+            suspicions.entry(finding).or_default();
         }
         for (outage_key, _) in directory.iter_recent_outages() {
             suspicions.entry(Finding::Restore(outage_key)).or_default();

@@ -126,6 +126,7 @@ impl DirectoryNode {
         self.next_tick_at = now + TICK_INTERVAL;
         self.sender_buckets.retain(|_, bucket| !bucket.is_full(now));
         self.reporter.handle_tick(&mut self.context);
+        self.rate_voter.handle_tick(&mut self.context);
         self.submitter.handle_tick(&mut self.context);
         if let Some(voter) = &mut self.voter {
             voter.handle_tick(&mut self.context);

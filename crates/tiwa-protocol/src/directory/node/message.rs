@@ -97,6 +97,8 @@ pub enum Message {
     Rollback(RollbackProof),
     /// The sender is on a lost branch, and counts as silent until its epoch changes.
     Forked,
+    /// Tells an authority how the sender would change the link rate.
+    RateVote(Finding),
 }
 
 /// A part of an encoded update.

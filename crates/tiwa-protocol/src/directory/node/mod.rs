@@ -14,6 +14,7 @@ mod malachite;
 mod message;
 mod pacemaker;
 mod pool;
+mod rate_votes;
 mod reporter;
 mod skipped_epochs;
 mod steady_clock;
@@ -24,6 +25,7 @@ mod vote_store;
 mod voter;
 
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, VecDeque},
     net::SocketAddr,
     sync::Arc,
@@ -52,7 +54,7 @@ use self::{
 };
 use super::{
     AuthorityReport, Credential, Directory, DirectoryFormatError, Entry, EntryError, Finding,
-    LinkRate, LogOutage, PeerId, Utilization, signature_cache::SignatureCache,
+    LinkRate, LogOutage, PeerId, signature_cache::SignatureCache,
 };
 use crate::{
     placement::ConfigurationId,
@@ -84,6 +86,7 @@ pub struct DirectoryNode {
     bootstrap_keys: Vec<VerifyingKey>,
     follower: Follower,
     reporter: Reporter,
+    rate_voter: rate_votes::RateVoter,
     submitter: Submitter,
     voter: Option<Voter>,
     /// `None` until an epoch has announced this process.
@@ -111,6 +114,7 @@ impl DirectoryNode {
         let mut node = Self {
             follower: Follower::default(),
             reporter: Reporter::default(),
+            rate_voter: Default::default(),
             submitter: Submitter::new(&config),
             voter: None,
             epoch_clock: None,
@@ -282,9 +286,25 @@ impl DirectoryNode {
         self.reporter.slow_peers = peer_ids;
     }
 
-    /// Sets the recent utilization of this peer's links, measured at `link_rate`.
-    pub fn set_link_utilization(&mut self, link_rate: LinkRate, utilization: Option<Utilization>) {
-        self.reporter.utilization = utilization.map(|level| Finding::Utilization(link_rate, level));
+    /// Sets the link rate that fits this guard's demand. It must be repeated every second.
+    pub fn set_demanded_link_rate(&mut self, link_rate: LinkRate, now: MonotonicTime) {
+        self.context.now = now;
+        let cells_per_s = link_rate.cells_per_s();
+        match cells_per_s.cmp(&self.context.directory.link_rate().cells_per_s()) {
+            Ordering::Greater => {
+                self.rate_voter.set_vote(&mut self.context, Finding::HighDemand(cells_per_s))
+            }
+            Ordering::Less => {
+                self.rate_voter.set_vote(&mut self.context, Finding::LowDemand(cells_per_s))
+            }
+            Ordering::Equal => self.rate_voter.clear_vote(),
+        }
+    }
+
+    /// Reports that this relay misses ticks at `link_rate`. It must be repeated every second.
+    pub fn report_missed_ticks(&mut self, link_rate: LinkRate, now: MonotonicTime) {
+        self.context.now = now;
+        self.rate_voter.set_vote(&mut self.context, Finding::MissedTicks(link_rate));
     }
 
     /// Sets the Unix time at `now`. The driver calls this before each [`Self::handle_timeout`].

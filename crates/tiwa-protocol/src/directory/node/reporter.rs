@@ -5,11 +5,7 @@ use std::{
     time::Duration,
 };
 
-use super::{
-    DirectoryAction, Message,
-    context::Context,
-    detector::{MAX_FINDINGS_PER_REPORT, iter_utilization_sample},
-};
+use super::{DirectoryAction, Message, context::Context, detector::MAX_FINDINGS_PER_REPORT};
 use crate::{
     directory::{Finding, PeerId, PeerInfo},
     placement::ConfigurationId,
@@ -43,7 +39,6 @@ pub(super) struct Reporter {
     pub slow_peers: Vec<PeerId>,
     /// The time of the observation, and at most one finding for each seat in the shard table.
     pub missing_seals: (MonotonicTime, BTreeSet<Finding>),
-    pub utilization: Option<Finding>,
     /// At most one for each seat of this peer.
     seal_demands: BTreeMap<ConfigurationId, SealDemand>,
     /// The number of reports since the last tick without a finding.
@@ -94,8 +89,6 @@ impl Reporter {
         let has_effect =
             |finding: &Finding| context.next_epoch.evaluate_finding(*finding).is_some();
         self.seal_demands.retain(|&configuration, _| directory.is_member(own_id, configuration));
-        let is_sampled = || iter_utilization_sample(&directory).any(|peer_id| peer_id == own_id);
-        findings.extend(self.utilization.filter(|finding| has_effect(finding) && is_sampled()));
         findings.extend(self.slow_peers.iter().copied().map(Finding::Slow).filter(has_effect));
         let (observed_at, missing_seals) = &self.missing_seals;
         if context.now < *observed_at + MISSING_SEAL_LIFETIME {

@@ -87,6 +87,9 @@ impl Voter {
             (Some(sender), Message::Report(findings)) => {
                 self.detector.handle_report(context, sender, findings);
             }
+            (Some(sender), Message::RateVote(vote)) if self.catch_up.is_complete() => {
+                self.detector.handle_rate_vote(context, sender, vote);
+            }
             (Some(sender), Message::Suspects(list)) if is_authority => {
                 self.detector.relayed_suspects.insert_list(sender, list, context.now);
             }

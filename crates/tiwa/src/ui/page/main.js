@@ -16,6 +16,7 @@ import {
   hasUnconfirmedPhrase,
   inboxScan,
   invitationFailure,
+  isNetworkBusy,
   profile,
   resetStores,
   transferProgress,
@@ -57,6 +58,7 @@ function applyStatus(status) {
   );
   inboxScan.setValue(status.scan);
   invitationFailure.setValue(status.invitation_failure ?? null);
+  isNetworkBusy.setValue(status.is_network_busy ?? false);
   checkInOutcome.setValue(status.check_in_outcome ?? null);
   externalChanges.setValue(status.external_changes ?? {});
   checkInProgress.setValue(status.check_in ?? null);

@@ -20,7 +20,7 @@ import { createRecordsView } from "./records.js";
 import { startRefresh } from "./refresh.js";
 import { createReleasesView } from "./releases.js";
 import { createSettingsView, createWipeButton } from "./settings.js";
-import { activeTaskCount, profile } from "./store.js";
+import { activeTaskCount, isNetworkBusy, profile } from "./store.js";
 import { transferPanel } from "./transfers.js";
 import { acceptDroppedFiles } from "./uploads.js";
 
@@ -79,6 +79,10 @@ export function createShell() {
     !profile.value.is_phrase_confirmed && createNotice("warning", phraseWarning, phraseButton),
   ]);
   if (!profile.value.is_phrase_confirmed) phraseButton.click();
+  const busyText = "The network is busy. Tiwa retries in a few seconds. Check-ins go first.";
+  const busyNotice = createDynamicContent([isNetworkBusy], () => [
+    isNetworkBusy.value && createNotice("warning", busyText),
+  ]);
 
   emergencyButtonBuilders.push(
     () => createExitButton("Lock", "lock"),
@@ -97,7 +101,7 @@ export function createShell() {
     createActions(createExitButton("Lock", "lock"), createExitButton("Quit", "quit")),
   );
   const elements = views.map((view) => view.element);
-  const main = createElement("main", "stack", phraseNotice, ...elements);
+  const main = createElement("main", "stack", phraseNotice, busyNotice, ...elements);
   const workspace = createElement("div", "workspace", createCheckInBar(), main, transferPanel);
   return createElement("div", "shell", sidebar, workspace);
 }

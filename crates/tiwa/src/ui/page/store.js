@@ -45,6 +45,8 @@ export const inboxScan = new Store(/** @type {InboxScan | undefined} */ (undefin
 
 export const invitationFailure = new Store(/** @type {Failure | null} */ (null));
 
+export const isNetworkBusy = new Store(false);
+
 export const transferProgress = new Store(/** @type {Record<string, Progress>} */ ({}));
 
 export const checkInProgress = new Store(/** @type {CheckInProgress | null} */ (null));

@@ -119,6 +119,7 @@
  * @property {Profile} [profile]
  * @property {InboxScan} [scan]
  * @property {Failure | null} [invitation_failure] Of the invitation that was given at set-up.
+ * @property {boolean} [is_network_busy] While an operation waits for its retry time.
  * @property {Record<string, Progress>} [transfers] By transfer ID.
  * @property {CheckInProgress | null} [check_in] While a check-in runs.
  * @property {CheckInOutcome | null} [check_in_outcome] Until it is dismissed.

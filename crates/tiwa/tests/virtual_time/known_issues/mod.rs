@@ -2,7 +2,7 @@
 
 mod devices;
 mod guards;
-mod overload;
+pub mod overload;
 mod privacy;
 mod removals;
 mod rollbacks;

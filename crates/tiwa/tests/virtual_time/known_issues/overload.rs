@@ -16,7 +16,7 @@ fn create_client(cluster: &Cluster, seed: &Secret) -> Client {
 
 /// Starts `reader_count` reads of one record at once. Returns the time until the last one ended, and
 /// the number of refusals.
-async fn run_simultaneous_reads(
+pub async fn run_simultaneous_reads(
     cluster: &Cluster,
     content_bytes: usize,
     reader_count: usize,
@@ -44,20 +44,6 @@ fn reads_of_a_surge_end_within_3_s() {
         let (duration, refused_count) = run_simultaneous_reads(cluster, 128 << 10, 30).await;
         assert!(
             duration <= Duration::from_secs(3) && refused_count == 0,
-            "known issue: the last read ended after {duration:?}, and {refused_count} were refused"
-        );
-    });
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn overload_answers_some_reads_and_refuses_the_others_within_20_s() {
-    const READER_COUNT: usize = 32;
-    run_scenario(12, 1, async |cluster| {
-        let (duration, refused_count) =
-            run_simultaneous_reads(cluster, 2000 << 10, READER_COUNT).await;
-        assert!(
-            duration <= Duration::from_secs(20) && refused_count < READER_COUNT,
             "known issue: the last read ended after {duration:?}, and {refused_count} were refused"
         );
     });
