@@ -48,7 +48,7 @@ pub struct TimeBreakdown {
     pub member_read_ms: Option<Distribution>,
     /// The median of each share, over the machines.
     pub median_machine: Option<MachineShares>,
-    /// The thread that sends a peer's frames.
+    /// The thread that runs a peer's QUIC links.
     pub link_thread: BTreeMap<PeerClass, ThreadShares>,
     /// The share of the sent frames that is not padding.
     pub used_cell_percent: BTreeMap<PeerClass, f64>,

@@ -96,7 +96,8 @@ fn has_unread_record(store: &mut DiskStore, key: &RecordKey) -> bool {
     let has_piece = MemberIndex::ALL.into_iter().any(|member_index| {
         let (record_id, version) = (key.record_id, UNREAD_VERSION);
         let piece_key = PieceKey { record_id, version, member_index, stripe_index: 0 };
-        matches!(store.get_piece(&piece_key), Ok(Some(_)))
+        // Reading an absent piece verifies the whole index.
+        store.contains_piece(&piece_key) && matches!(store.get_piece(&piece_key), Ok(Some(_)))
     });
     has_piece && matches!(store.get_record(key), Ok(Some(_)))
 }

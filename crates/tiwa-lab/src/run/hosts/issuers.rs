@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result, anyhow};
 use tiwa::cluster::LocalCluster;
-use tiwa_client::{Invitation, Secret, Wallet};
+use tiwa_client::{Invitation, Secret, Wallet, vault::write_private_file};
 use tiwa_crypto::signature::SigningKey;
 use tiwa_peer::PeerConfig;
 use tiwa_protocol::{
@@ -15,6 +15,9 @@ use tiwa_protocol::{
 use tiwa_storage::DiskLedger;
 
 use super::plan::Plan;
+
+/// The number of new records that a host's invitation pays for.
+const COMMAND_LINE_QUOTA: u32 = 1000;
 
 /// Iterates over the issuers, which are the first storage peers, each with its peer ID.
 pub fn iter_issuers<'a>(
@@ -29,7 +32,8 @@ pub fn list_issuers(plan: &Plan, genesis: &Genesis) -> Vec<IssuerInfo> {
     iter_issuers(plan, genesis).map(|((_, peer), keys)| keys.to_info(peer.identity_key)).collect()
 }
 
-/// Writes the key file of each issuer in `cluster`, which has the peers of `host_index`.
+/// Writes the key file of each issuer in `cluster`, which has the peers of `host_index`, and an
+/// invitation for `tiwa init` beside its network file.
 pub fn install_issuer_keys(plan: &Plan, host_index: usize, cluster: &LocalCluster) -> Result<()> {
     let locations = plan.locate_peers();
     for ((position, _), keys) in iter_issuers(plan, &cluster.genesis().genesis) {
@@ -39,7 +43,9 @@ pub fn install_issuer_keys(plan: &Plan, host_index: usize, cluster: &LocalCluste
             PeerConfig::load(&cluster.get_config_path(index))?.import_issuer(keys.clone())?;
         }
     }
-    Ok(())
+    let code = cluster.create_invitation(COMMAND_LINE_QUOTA).to_code();
+    let path = cluster.network_path().with_file_name("invitation");
+    write_private_file(&path, code.as_bytes()).with_context(|| format!("cannot write {path:?}"))
 }
 
 /// Returns a wallet with `voucher_count` vouchers of the active issuer of `directory`, from an

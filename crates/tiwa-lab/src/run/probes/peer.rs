@@ -34,8 +34,8 @@ pub const MEMBER_READ: &str = "member_read_us";
 const MEMBER_STORE: &str = "member_store_us";
 const MEMBER_COMMIT: &str = "member_commit_us";
 const MEMBER_OTHER: &str = "member_other_us";
-/// Replaces the name of the thread that sends the frames.
-pub const LINK_THREAD_NAME: &str = "link";
+/// The peer's thread that runs its QUIC links.
+pub const LINK_THREAD_NAME: &str = "links";
 
 /// Of the request and the reply together.
 const MAX_SHORT_CIRCUIT_CELLS: usize = 6;
@@ -48,7 +48,6 @@ static SINK: LazyLock<Sink> = LazyLock::new(|| Sink {
     origin: Instant::now(),
     histograms: Mutex::default(),
     circuits: Mutex::default(),
-    link_thread_path: OnceLock::new(),
     sync_delay_us: AtomicU64::new(0),
 });
 static NEXT_OBSERVER: OnceLock<CircuitObserver> = OnceLock::new();
@@ -66,8 +65,6 @@ struct Sink {
     origin: Instant,
     histograms: Mutex<BTreeMap<&'static str, Histogram>>,
     circuits: Mutex<HashMap<[u8; 4], TimedCircuit>>,
-    /// Ends in the thread's ID.
-    link_thread_path: OnceLock<PathBuf>,
     sync_delay_us: AtomicU64,
 }
 
@@ -186,10 +183,7 @@ impl ProbeSink for Sink {
     }
 
     fn record_value(&self, name: &'static str, mut value: u64) {
-        if name == probe::TICK_LAG {
-            (self.link_thread_path)
-                .get_or_init(|| fs::read_link("/proc/thread-self").unwrap_or_default());
-        } else if name == probe::STORE_SYNC {
+        if name == probe::STORE_SYNC {
             let delay_us = self.sync_delay_us.load(Ordering::Relaxed);
             std::thread::sleep(Duration::from_micros(delay_us));
             value += delay_us;
@@ -278,10 +272,7 @@ impl WindowWriter {
 
 /// Returns the name of the thread at `path`, and its microseconds running and waiting for a core.
 fn read_thread_times(path: &Path) -> Option<(String, [u64; 2])> {
-    let name = match SINK.link_thread_path.get() {
-        Some(link_path) if link_path.file_name() == path.file_name() => LINK_THREAD_NAME.to_owned(),
-        _ => fs::read_to_string(path.join("comm")).ok()?.trim_end().to_owned(),
-    };
+    let name = fs::read_to_string(path.join("comm")).ok()?.trim_end().to_owned();
     let text = fs::read_to_string(path.join("schedstat")).ok()?;
     let mut times_ns = text.split_whitespace().map_while(|field| field.parse::<u64>().ok());
     Some((name, [times_ns.next()? / 1000, times_ns.next()? / 1000]))
