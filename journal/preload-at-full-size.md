@@ -54,3 +54,13 @@ the first host gets 11% more reads than the mean at exponent 0.6, and 2.7 times 
 
 The timed part creates 600 records a second, so 4 minutes need about 140,000 vouchers, and only one issuer signs them. Each host therefore signs its own, with the
 issuer's key from the plan and the product's own code. The exchange of a voucher for a token is timed, and uses the real issuers.
+
+## On a test machine
+
+The test machines have slower disks and lose CPU time to other tenants, so only one of them can show whether the preload fits in 3 minutes there. That needs 2 machines: one preloads
+as a host of the full-size plan, and one checks stores of that size.
+
+The preload took 101 s and 656 s of CPU time there, and wrote about 280 MB a second while it stored. All 8 cores were busy, so that machine's limit is its processor.
+
+The check first took over 20 s for nearly empty stores. It asked for each record's piece under all 9 member indexes, and a store verifies its whole index before it reports an absent piece.
+It now tests for the key first, and took 3.2 s for 720,000 shares.
