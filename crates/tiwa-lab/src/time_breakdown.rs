@@ -14,10 +14,26 @@ pub struct RunProfile {
     pub roles: BTreeMap<PeerClass, RoleUsage>,
     /// From the scheduled arrival until each refusal.
     pub refusal_delay: LatencySummary,
+    /// The number of refused timed operations, by cause.
+    pub refusal_causes: BTreeMap<RefusalCause, usize>,
     /// All circuits of timed operations, over those that they need without a hedge or a retry.
     pub circuits_per_planned_circuit: Option<f64>,
     /// The steps of operations and circuits, and what the machines did meanwhile.
     pub time_breakdown: TimeBreakdown,
+}
+
+/// Why an operation gave no result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusalCause {
+    /// The guard had no capacity.
+    Busy,
+    /// No guard accepted a connection.
+    GuardUnreachable,
+    /// A new record got no storage token.
+    Token,
+    /// The committee did not complete it.
+    Committee,
 }
 
 /// Means over the period and the running peers of one role.
@@ -137,6 +153,8 @@ pub struct MachineShares {
     pub idle_percent: f64,
     /// Taken by the hypervisor.
     pub stolen_percent: f64,
+    /// The part of those in which the lab's own process ran, with its clients.
+    pub lab_percent: f64,
     /// The datagrams that full receive buffers dropped.
     pub dropped_datagrams_per_s: f64,
 }
@@ -204,6 +222,7 @@ impl MachineShares {
             disk_percent: select_median(|it| it.disk_percent)?,
             idle_percent: select_median(|it| it.idle_percent)?,
             stolen_percent: select_median(|it| it.stolen_percent)?,
+            lab_percent: select_median(|it| it.lab_percent)?,
             dropped_datagrams_per_s: select_median(|it| it.dropped_datagrams_per_s)?,
         })
     }
@@ -232,6 +251,9 @@ impl fmt::Display for RunProfile {
                 format_value(usage.cpu_percent, 1),
                 format_value(usage.sent_mbit_per_s, 1),
             )?;
+        }
+        if !self.refusal_causes.is_empty() {
+            writeln!(formatter, "refusals: {:?}", self.refusal_causes)?;
         }
         let ratio = format_value(self.circuits_per_planned_circuit, 2);
         writeln!(formatter, "circuits per planned circuit: {ratio}")

@@ -36,10 +36,13 @@ pub fn build_profile(samples: &[Sample], hosts: &[HostTotals], duration_s: f64) 
         };
         (role, usage)
     };
-    let refusal_delays = samples.iter().filter_map(Sample::get_refusal_delay);
+    let (refusals, mut refusal_causes) =
+        (samples.iter().filter_map(Sample::get_refusal), BTreeMap::new());
+    refusals.clone().for_each(|(_, cause)| *refusal_causes.entry(cause).or_default() += 1);
     RunProfile {
         roles: [PeerClass::Leaf, PeerClass::Relay, PeerClass::Guard].map(summarize_role).into(),
-        refusal_delay: refusal_delays.map(Some).collect(),
+        refusal_delay: refusals.map(|(delay, _)| Some(delay)).collect(),
+        refusal_causes,
         circuits_per_planned_circuit: compute_circuit_ratio(samples.iter()),
         time_breakdown: build_breakdown(samples, hosts, &network, duration_s),
     }
@@ -226,6 +229,7 @@ pub fn compute_shares(machine: &MachineTotals) -> Option<MachineShares> {
         disk_percent: disk?,
         idle_percent: idle?,
         stolen_percent: stolen?,
+        lab_percent: 100.0 * divide_counts(machine.lab_cpu_ticks, tick_count)?,
         dropped_datagrams_per_s: 1000.0
             * divide_counts(machine.dropped_datagram_count, machine.duration_ms)?,
     })
@@ -236,7 +240,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::run::load::Outcome;
+    use crate::{run::load::Outcome, time_breakdown::RefusalCause};
 
     fn build_read(outcome: Outcome, circuit_count: u32) -> Sample {
         let steps = OperationSteps {
@@ -263,10 +267,12 @@ mod tests {
     fn steps_add_up_to_the_latency_and_open_operations_count_as_refused() {
         let mut samples = vec![build_read(Outcome::Answered(Duration::from_millis(500)), 9); 96];
         samples.push(build_read(Outcome::Answered(Duration::from_millis(2000)), 18));
-        samples.push(build_read(Outcome::Refused(Duration::from_millis(70)), 9));
+        samples
+            .push(build_read(Outcome::Refused(Duration::from_millis(70), RefusalCause::Busy), 9));
         samples.extend([build_read(Outcome::Open, 9); 2]);
         let profile = build_profile(&samples, &[], 10.0);
         assert_eq!((profile.refusal_delay.count, profile.refusal_delay.p50_ms), (1, Some(70.0)));
+        assert_eq!(profile.refusal_causes, [(RefusalCause::Busy, 1)].into());
         assert_eq!(profile.circuits_per_planned_circuit, Some(1.01));
         let read = profile.time_breakdown.read;
         assert_eq!((read.per_s, read.refused_percent), (10.0, Some(3.0)));

@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tiwa_client::{OperationObserver, OperationStep};
+use tiwa_client::{ClientError, OperationObserver, OperationStep};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep_until},
@@ -16,7 +16,10 @@ use super::{
     probes::{OperationSteps, StepRecorder},
     users::{OBSERVER, Users},
 };
-use crate::schedule::{Arrival, OperationKind};
+use crate::{
+    schedule::{Arrival, OperationKind},
+    time_breakdown::RefusalCause,
+};
 
 /// The measurement of one timed operation.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -40,7 +43,7 @@ pub enum Outcome {
     Open,
     Answered(Duration),
     /// Also an unknown outcome.
-    Refused(Duration),
+    Refused(Duration, RefusalCause),
 }
 
 /// The operations that have arrived so far, in order. Clones share them.
@@ -53,8 +56,8 @@ impl Sample {
         if let Outcome::Answered(latency) = self.outcome { Some(latency) } else { None }
     }
 
-    pub fn get_refusal_delay(&self) -> Option<Duration> {
-        if let Outcome::Refused(delay) = self.outcome { Some(delay) } else { None }
+    pub fn get_refusal(&self) -> Option<(Duration, RefusalCause)> {
+        if let Outcome::Refused(delay, cause) = self.outcome { Some((delay, cause)) } else { None }
     }
 }
 
@@ -111,10 +114,11 @@ pub async fn run_arrivals(
             log.lock_samples()[index].scheduler_lag = arrival_time.elapsed();
             let result = run_operation(&users, arrival).await;
             let sample = &mut log.lock_samples()[index];
-            let Some(transferred_bytes) = result else {
-                return sample.outcome = Outcome::Refused(arrival_time.elapsed());
+            sample.outcome = match &result {
+                Ok(_) => Outcome::Answered(arrival_time.elapsed()),
+                Err(error) => Outcome::Refused(arrival_time.elapsed(), classify_error(error)),
             };
-            sample.outcome = Outcome::Answered(arrival_time.elapsed());
+            let transferred_bytes = result.ok().flatten();
             sample.content_bytes = transferred_bytes.unwrap_or(sample.content_bytes);
             sample.useful_bytes = transferred_bytes.unwrap_or(0);
         }));
@@ -125,17 +129,26 @@ pub async fn run_arrivals(
     tasks.join_all().await;
 }
 
-/// Returns the size of the transferred content, if it has any, or `None` for a refusal.
-async fn run_operation(users: &Users, arrival: Arrival) -> Option<Option<usize>> {
+fn classify_error(error: &ClientError) -> RefusalCause {
+    match error {
+        ClientError::Busy { .. } => RefusalCause::Busy,
+        ClientError::GuardUnreachable(_) => RefusalCause::GuardUnreachable,
+        ClientError::Token(_) => RefusalCause::Token,
+        _ => RefusalCause::Committee,
+    }
+}
+
+/// Returns the size of the transferred content, if it has any.
+async fn run_operation(users: &Users, arrival: Arrival) -> Result<Option<usize>, ClientError> {
     let Arrival { kind, record_index, content_bytes, .. } = arrival;
     let written_bytes = (kind == OperationKind::Write).then_some(content_bytes);
     // Boxed, so that a task has the size of its own operation only.
     match kind {
-        OperationKind::Read => Box::pin(users.read_record(record_index, false)).await.ok(),
-        OperationKind::CheckIn => Box::pin(users.check_in(record_index)).await.ok().map(|()| None),
+        OperationKind::Read => Box::pin(users.read_record(record_index, false)).await,
+        OperationKind::CheckIn => Box::pin(users.check_in(record_index)).await.map(|()| None),
         OperationKind::Write | OperationKind::Delete => {
             let write = Box::pin(users.write_record(record_index, written_bytes));
-            write.await.ok().map(|()| written_bytes)
+            write.await.map(|()| written_bytes)
         }
     }
 }

@@ -28,7 +28,7 @@ const LATE_MACHINE_COUNT: usize = 3;
 /// A column of the machines' table, with its decimal places.
 type MachineColumn = (&'static str, usize, fn(&MachineReport) -> Option<f64>);
 
-const MACHINE_COLUMNS: [MachineColumn; 12] = [
+const MACHINE_COLUMNS: [MachineColumn; 13] = [
     ("Cores for peers", 0, |it| Some(it.core_count? as f64)),
     ("Relays", 0, |it| Some(it.peer_counts.get(&PeerClass::Relay).copied().unwrap_or(0.0))),
     ("Own reads", 0, |it| Some(it.read.count as f64)),
@@ -37,6 +37,7 @@ const MACHINE_COLUMNS: [MachineColumn; 12] = [
     ("Kernel (%)", 0, |it| Some(it.shares?.kernel_percent)),
     ("Stolen (%)", 0, |it| Some(it.shares?.stolen_percent)),
     ("Idle (%)", 0, |it| Some(it.shares?.idle_percent)),
+    ("The lab (%)", 0, |it| Some(it.shares?.lab_percent)),
     ("Link threads waiting (%)", 0, |it| it.link_waiting_percent),
     ("Tick lag p99 (ms)", 0, |it| it.tick_lag_p99_ms),
     ("Long queue (ms)", 0, |it| it.long_queue_wait_ms),

@@ -1,10 +1,11 @@
 //! The CPU and UDP counters of the whole machine.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use serde::{Deserialize, Serialize};
 
 use super::{add_counters, subtract_counters};
+use crate::run::usage::read_cpu_ticks;
 
 /// The kernel's counters, or their growth in one period.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,6 +13,8 @@ pub struct MachineTotals {
     /// The ticks of all cores: in user mode, in the kernel, idle with pending disk I/O, otherwise
     /// idle, and taken by the hypervisor.
     pub cpu_ticks: [u64; 5],
+    /// The ticks of this process.
+    pub lab_cpu_ticks: u64,
     /// The datagrams that a full receive buffer dropped.
     pub dropped_datagram_count: u64,
     /// The length of the period.
@@ -23,7 +26,8 @@ impl MachineTotals {
     pub fn read_counters() -> Self {
         let [stat, snmp] = ["/proc/stat", "/proc/net/snmp"]
             .map(|path| fs::read_to_string(path).unwrap_or_default());
-        Self::parse_counters(&stat, &snmp)
+        let lab_cpu_ticks = read_cpu_ticks(Path::new("/proc/self")).unwrap_or(0);
+        Self { lab_cpu_ticks, ..Self::parse_counters(&stat, &snmp) }
     }
 
     fn parse_counters(stat: &str, snmp: &str) -> Self {
@@ -36,13 +40,14 @@ impl MachineTotals {
         Self {
             cpu_ticks: [user + nice, system + irq + softirq, iowait, idle, steal],
             dropped_datagram_count: dropped_count.map_or(0, |(_, text)| text.parse().unwrap_or(0)),
-            duration_ms: 0,
+            ..Self::default()
         }
     }
 
     pub fn subtract_totals(&self, previous: &Self, duration_ms: u64) -> Self {
         Self {
             duration_ms,
+            lab_cpu_ticks: self.lab_cpu_ticks.saturating_sub(previous.lab_cpu_ticks),
             cpu_ticks: subtract_counters(self.cpu_ticks, previous.cpu_ticks),
             dropped_datagram_count: (self.dropped_datagram_count)
                 .saturating_sub(previous.dropped_datagram_count),
@@ -51,6 +56,7 @@ impl MachineTotals {
 
     pub fn add_totals(&mut self, other: &Self) {
         add_counters(&mut self.cpu_ticks, &other.cpu_ticks);
+        self.lab_cpu_ticks = self.lab_cpu_ticks.saturating_add(other.lab_cpu_ticks);
         self.duration_ms = self.duration_ms.saturating_add(other.duration_ms);
         self.dropped_datagram_count =
             self.dropped_datagram_count.saturating_add(other.dropped_datagram_count);
@@ -68,7 +74,7 @@ mod tests {
         let expected = MachineTotals {
             cpu_ticks: [3, 340, 16, 800, 7],
             dropped_datagram_count: 6,
-            duration_ms: 0,
+            ..MachineTotals::default()
         };
         assert_eq!(MachineTotals::parse_counters(stat, snmp), expected);
         assert_eq!(MachineTotals::parse_counters("", ""), MachineTotals::default());
