@@ -11,7 +11,7 @@ pub const MAX_DATAGRAM_BYTES: usize = 1472;
 /// A rate-limited flow drops the datagrams that would wait longer than this.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 
-/// About how long QUIC takes to resend a lost datagram.
+/// About how long a link takes to resend a lost datagram.
 pub const RETRANSMISSION_ROUND_TRIPS: f64 = 1.25;
 
 /// Drops datagrams at random, and holds the others until they arrive, in order.
@@ -49,34 +49,37 @@ impl DatagramQueue {
 
     /// Queues the datagrams of `batch` that are not lost, and returns when the receiver can have all
     /// of its content.
-    pub fn push_batch(&mut self, batch: Batch, bits_per_s: Option<u64>, now: Duration) -> Duration {
+    pub fn push_batch(
+        &mut self,
+        mut batch: Batch,
+        bits_per_s: Option<u64>,
+        now: Duration,
+    ) -> Duration {
         self.last_send_time = self.last_send_time.max(now);
-        let mut bytes = Vec::with_capacity(batch.bytes.len());
-        for datagram in batch.bytes.chunks(batch.datagram_bytes.max(1)) {
-            let is_lost = datagram.len() > MAX_DATAGRAM_BYTES
+        let (sent_bytes, mut kept_bytes) = (batch.bytes.len(), 0);
+        for start in (0..sent_bytes).step_by(batch.datagram_bytes.max(1)) {
+            let length = batch.datagram_bytes.min(sent_bytes - start);
+            let is_lost = length > MAX_DATAGRAM_BYTES
                 || self.rng.random_bool(self.conditions.loss_percent / 100.0);
             if !is_lost && self.last_send_time <= now + MAX_QUEUE_DELAY {
-                let duration_ns =
-                    bits_per_s.map_or(0, |rate| datagram.len() as u64 * 8_000_000_000 / rate);
+                let duration_ns = bits_per_s.map_or(0, |rate| length as u64 * 8_000_000_000 / rate);
                 self.last_send_time += Duration::from_nanos(duration_ns);
-                bytes.extend_from_slice(datagram);
+                if kept_bytes < start {
+                    batch.bytes.copy_within(start..start + length, kept_bytes);
+                }
+                kept_bytes += length;
             }
         }
+        batch.bytes.truncate(kept_bytes);
         let round_trip_ms =
             self.conditions.round_trip_ms + self.conditions.jitter_ms * self.rng.random::<f64>();
         let arrival_time = self.last_send_time + Duration::from_secs_f64(round_trip_ms / 2000.0);
         let round_trip_count =
-            if bytes.len() < batch.bytes.len() { RETRANSMISSION_ROUND_TRIPS } else { 0.0 };
+            if kept_bytes < sent_bytes { RETRANSMISSION_ROUND_TRIPS } else { 0.0 };
         let arrival_time =
             self.batches.back().map_or(arrival_time, |(previous, _)| arrival_time.max(*previous));
-        self.batches
-            .extend((!bytes.is_empty()).then_some((arrival_time, Batch { bytes, ..batch })));
+        self.batches.extend((kept_bytes > 0).then_some((arrival_time, batch)));
         arrival_time + Duration::from_secs_f64(round_trip_count * round_trip_ms / 1000.0)
-    }
-
-    /// Returns when the next batch arrives.
-    pub fn get_arrival_time(&self) -> Option<Duration> {
-        Some(self.batches.front()?.0)
     }
 
     /// Removes the next batch, if it has arrived.

@@ -37,6 +37,7 @@ use tokio::{
 
 use crate::workload::NetworkConditions;
 
+pub(crate) const EMULATOR_THREAD_NAME: &str = "lab-emulator";
 const CLIENT_BITS_PER_S: u64 = 50_000_000;
 /// Each emulator takes a random block of this many addresses in 127.0.0.0/8.
 const BLOCK_ADDRESS_COUNT: u32 = 1 << 13;
@@ -56,6 +57,7 @@ pub struct Emulator {
     network: Arc<Network>,
     first_ip: u32,
     listeners: JoinSet<()>,
+    udp_proxies: udp_proxy::UdpProxies,
 }
 
 struct Network {
@@ -65,10 +67,12 @@ struct Network {
     client_connection_count: AtomicU32,
     peers: Mutex<BTreeMap<IpAddr, Arc<Host>>>,
     tap: OnceLock<Arc<Tap>>,
+    /// By sender and receiver, for the directions that have not yet carried a datagram.
+    reverse_recorders: Mutex<BTreeMap<[Option<usize>; 2], tap::Recorder>>,
 }
 
 impl Emulator {
-    /// Creates a network with no peers, whose proxies run on `runtime`.
+    /// Creates a network with no peers, whose TCP proxies run on `runtime`.
     pub fn new(conditions: NetworkConditions, runtime: Handle) -> Self {
         let block_offset = rand::random_range(BLOCK_INDEXES) * BLOCK_ADDRESS_COUNT;
         Self {
@@ -80,9 +84,11 @@ impl Emulator {
                 client_connection_count: AtomicU32::new(0),
                 peers: Mutex::default(),
                 tap: OnceLock::new(),
+                reverse_recorders: Mutex::default(),
             }),
             first_ip: Ipv4Addr::LOCALHOST.to_bits() + block_offset,
             listeners: JoinSet::new(),
+            udp_proxies: Default::default(),
         }
     }
 
@@ -106,10 +112,10 @@ impl Emulator {
         listener.set_nonblocking(true)?;
         let _runtime_context = self.runtime.enter();
         let listener = TcpListener::from_std(listener)?;
-        let host = Arc::new(Host { peer_index: Some(peer_index), ..Host::default() });
+        let udp_socket = Some(udp_proxy::BatchSocket::new(udp_socket)?);
+        let host = Arc::new(Host { peer_index: Some(peer_index), udp_socket, ..Host::default() });
         self.network.lock_peers().insert(ip, host.clone());
-        let socket = udp_proxy::BatchSocket::new(udp_socket)?;
-        self.listeners.spawn(self.network.clone().proxy_datagrams(socket, host.clone(), listen));
+        self.udp_proxies.add_target(&self.network, host.clone(), listen)?;
         self.listeners.spawn(self.network.clone().accept_connections(listener, host, listen));
         Ok(address)
     }

@@ -25,6 +25,7 @@ use super::{
     DelayQueue,
     access_link::{AccessLink, Route},
     tap::Recorder,
+    udp_proxy::BatchSocket,
 };
 use crate::workload::NetworkConditions;
 
@@ -46,6 +47,7 @@ pub(super) struct Host {
     /// The rate at which a slow host sends on each connection, or 0.
     pub slow_bits_per_s: AtomicU64,
     pub access_link: AccessLink,
+    pub udp_socket: Option<BatchSocket>,
 }
 
 impl Host {

@@ -1,70 +1,79 @@
-//! Carries the UDP flows to one peer through a datagram queue in each direction.
+//! Carries the peers' datagrams through a queue for each pair and direction.
+//!
+//! A peer sends from the port on which it listens, so the proxy forwards a datagram from the sender's
+//! advertised address and needs no socket for a flow. Its threads poll, because a wake-up for each
+//! frame would cost more than the frame, and the kernel would charge it to the peer.
 
 use std::{
-    collections::{HashMap, hash_map::Entry},
+    collections::{BTreeMap, btree_map::Entry},
     io::{self, IoSliceMut},
-    net::SocketAddr,
-    pin::pin,
-    sync::{Arc, atomic::Ordering},
+    net::{IpAddr, SocketAddr, UdpSocket},
+    sync::{Arc, Weak, atomic::Ordering, mpsc},
     time::Duration,
 };
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
-use tokio::{
-    io::Interest,
-    net::UdpSocket,
-    sync::mpsc,
-    task::JoinSet,
-    time::{Instant, sleep_until},
-};
+use tokio::time::Instant;
 
 use super::{
-    Network,
+    EMULATOR_THREAD_NAME, Network,
     datagram_queue::{Batch, DatagramQueue},
     proxy::Host,
     tap::Recorder,
 };
-use crate::workload::NetworkConditions;
 
 const MAX_BATCH_BYTES: usize = 64 << 10;
+const RECEIVE_BATCH_COUNT: usize = 16;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
-const MAX_UNREAD_BATCHES: usize = 1024;
-/// A flow's socket is closed after this long without a datagram.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const PEERS_PER_THREAD: usize = 6;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// An observer's analysis needs exact send times.
+const TAPPED_POLL_INTERVAL: Duration = Duration::from_micros(100);
 
-/// Keeps the datagrams of one write together, as the peers' sockets do.
+/// The UDP socket at a peer's advertised address. It keeps the datagrams of one write together.
 pub(super) struct BatchSocket {
     socket: UdpSocket,
     state: UdpSocketState,
 }
 
-struct Direction {
+/// The threads that forward datagrams. They end once their network is dropped.
+#[derive(Default)]
+pub(super) struct UdpProxies {
+    newest_thread: Option<mpsc::Sender<Target>>,
+    target_count: usize,
+}
+
+/// One peer, and the datagrams on their way to it, by source.
+struct Target {
+    host: Arc<Host>,
+    listen_address: SocketAddr,
+    flows: BTreeMap<IpAddr, Flow>,
+}
+
+struct Flow {
     sender: Arc<Host>,
-    receiver: Arc<Host>,
     queue: DatagramQueue,
-    /// Without the hosts' access links.
-    conditions: NetworkConditions,
     recorder: Option<Recorder>,
-    socket: Arc<BatchSocket>,
-    destination: SocketAddr,
 }
 
 impl BatchSocket {
-    pub fn new(socket: std::net::UdpSocket) -> io::Result<Self> {
+    pub fn new(socket: UdpSocket) -> io::Result<Self> {
         let state = UdpSocketState::new((&socket).into())?;
         state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
-        Ok(Self { socket: UdpSocket::from_std(socket)?, state })
+        Ok(Self { socket, state })
     }
 
-    async fn receive_batch(&self, buffer: &mut [u8]) -> (Batch, SocketAddr) {
-        let mut metadata = [RecvMeta::default()];
-        let mut receive = || {
-            self.state.recv((&self.socket).into(), &mut [IoSliceMut::new(buffer)], &mut metadata)
-        };
-        // An error concerns one earlier datagram.
-        while self.socket.async_io(Interest::READABLE, &mut receive).await.is_err() {}
-        let [RecvMeta { addr, len, stride, .. }] = metadata;
-        (Batch { bytes: buffer[..len].to_vec(), datagram_bytes: stride }, addr)
+    /// Returns whether more batches may wait.
+    fn receive_batches(&self, buffer: &mut [u8], mut handle: impl FnMut(IpAddr, Batch)) -> bool {
+        let mut buffers: Vec<_> = buffer.chunks_mut(MAX_BATCH_BYTES).map(IoSliceMut::new).collect();
+        let mut metadata = [RecvMeta::default(); RECEIVE_BATCH_COUNT];
+        let count =
+            self.state.recv((&self.socket).into(), &mut buffers, &mut metadata).unwrap_or(0);
+        for (buffer, &RecvMeta { addr, len, stride, .. }) in buffers.iter().zip(&metadata[..count])
+        {
+            handle(addr.ip(), Batch { bytes: buffer[..len].to_vec(), datagram_bytes: stride });
+        }
+        count == RECEIVE_BATCH_COUNT
     }
 
     /// An error loses the datagrams, as on any network.
@@ -76,100 +85,98 @@ impl BatchSocket {
     }
 }
 
-impl Network {
-    /// Forwards the datagrams that peers send to `socket`, and the replies. No client sends any.
-    pub(super) async fn proxy_datagrams(
-        self: Arc<Self>,
-        socket: BatchSocket,
-        target: Arc<Host>,
+impl UdpProxies {
+    /// Forwards the datagrams that peers send to the socket of `host`. No client sends any.
+    pub fn add_target(
+        &mut self,
+        network: &Arc<Network>,
+        host: Arc<Host>,
         listen_address: SocketAddr,
-    ) {
-        let (socket, mut buffer) = (Arc::new(socket), vec![0; MAX_BATCH_BYTES]);
-        let (mut flows, mut tasks) = (HashMap::new(), JoinSet::new());
-        loop {
-            let (batch, source_address) = socket.receive_batch(&mut buffer).await;
-            while let Some(Ok(idle_address)) = tasks.try_join_next() {
-                flows.remove(&idle_address);
-            }
-            if let Entry::Vacant(entry) = flows.entry(source_address)
-                && let Some(source) = self.lock_peers().get(&source_address.ip())
-                && let Ok(upstream) =
-                    std::net::UdpSocket::bind((source_address.ip(), 0)).and_then(BatchSocket::new)
-            {
-                let mut recorders = self.create_recorders(source, &target);
-                let directions = [
-                    (source, &target, Arc::new(upstream), listen_address),
-                    (&target, source, socket.clone(), source_address),
-                ];
-                let directions =
-                    directions.map(|(sender, receiver, socket, destination)| Direction {
-                        sender: sender.clone(),
-                        receiver: receiver.clone(),
-                        queue: DatagramQueue::new(self.conditions, rand::random()),
-                        conditions: self.conditions,
-                        recorder: recorders.next(),
-                        socket,
-                        destination,
-                    });
-                let (sender, batches) = mpsc::channel(MAX_UNREAD_BATCHES);
-                entry.insert(sender);
-                tasks.spawn(async move {
-                    Self::run_flow(batches, directions).await;
-                    source_address
-                });
-            }
-            if let Some(flow) = flows.get(&source_address) {
-                let _ = flow.try_send(batch);
-            }
+    ) -> io::Result<()> {
+        if self.target_count.is_multiple_of(PEERS_PER_THREAD) {
+            let ((sender, targets), network) = (mpsc::channel(), Arc::downgrade(network));
+            let thread = std::thread::Builder::new().name(EMULATOR_THREAD_NAME.to_owned());
+            thread.spawn(move || forward_datagrams(&network, &targets))?;
+            self.newest_thread = Some(sender);
         }
+        self.target_count += 1;
+        let target = Target { host, listen_address, flows: BTreeMap::new() };
+        let thread = self.newest_thread.as_ref().expect("the first target starts a thread");
+        thread.send(target).map_err(|_| io::Error::other("a UDP proxy's thread has stopped"))
     }
+}
 
-    async fn run_flow(mut batches: mpsc::Receiver<Batch>, mut directions: [Direction; 2]) {
-        let (origin, mut buffer) = (Instant::now(), vec![0; MAX_BATCH_BYTES]);
-        let (mut timer, mut idle_time) = (pin!(sleep_until(origin)), IDLE_TIMEOUT);
-        while origin.elapsed() < idle_time {
-            let now = origin.elapsed();
-            let arrival_times =
-                directions.iter_mut().filter_map(|direction| direction.deliver_batches(now));
-            let deadline = origin + arrival_times.fold(idle_time, Duration::min);
-            if deadline != timer.deadline() {
-                timer.as_mut().reset(deadline);
-            }
-            let (index, batch) = tokio::select! {
-                Some(batch) = batches.recv() => (0, batch),
-                (batch, _) = directions[0].socket.receive_batch(&mut buffer) => (1, batch),
-                () = &mut timer => continue,
-            };
-            let now = origin.elapsed();
-            idle_time = now + IDLE_TIMEOUT;
-            directions[index].queue_batch(batch, now);
+fn forward_datagrams(network: &Weak<Network>, new_targets: &mpsc::Receiver<Target>) {
+    let (origin, mut targets) = (Instant::now(), Vec::new());
+    let mut buffer = vec![0; RECEIVE_BATCH_COUNT * MAX_BATCH_BYTES];
+    while let Some(network) = network.upgrade() {
+        targets.extend(new_targets.try_iter());
+        let interval = network.tap.get().map_or(POLL_INTERVAL, |_| TAPPED_POLL_INTERVAL);
+        let mut has_more = false;
+        for target in &mut targets {
+            let host = target.host.clone();
+            has_more |= host.get_socket().receive_batches(&mut buffer, |source_ip, batch| {
+                target.queue_batch(&network, source_ip, batch, origin.elapsed())
+            });
+            // A batch waits half an interval to be read, and would wait as long to be sent.
+            target.deliver_batches(origin.elapsed() + interval);
+        }
+        if !has_more {
+            std::thread::sleep(interval);
         }
     }
 }
 
-impl Direction {
-    fn queue_batch(&mut self, batch: Batch, now: Duration) {
-        self.sender.sent_bytes.fetch_add(batch.bytes.len() as u64, Ordering::Relaxed);
-        let bits_per_s =
-            Some(self.sender.slow_bits_per_s.load(Ordering::Relaxed)).filter(|&rate| rate > 0);
+impl Target {
+    fn queue_batch(&mut self, network: &Network, source_ip: IpAddr, batch: Batch, now: Duration) {
+        let Flow { sender, queue, recorder } = match self.flows.entry(source_ip) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let Some(sender) = network.lock_peers().get(&source_ip).cloned() else { return };
+                let recorder = network.create_datagram_recorder(&sender, &self.host);
+                let queue = DatagramQueue::new(network.conditions, rand::random());
+                entry.insert(Flow { sender, queue, recorder })
+            }
+        };
         let byte_count = batch.bytes.len();
-        if self.sender.is_partitioned_from(&self.receiver) {
+        sender.sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+        if sender.is_partitioned_from(&self.host) {
             return;
         }
-        let (route, start) = (self.sender.get_route(&self.receiver), Instant::now());
+        let bits_per_s = Some(sender.slow_bits_per_s.load(Ordering::Relaxed)).filter(|&it| it > 0);
+        let (route, start) = (sender.get_route(&self.host), Instant::now());
         let Some(send_time) = route.queue_datagrams(byte_count, start) else { return };
-        self.queue.set_conditions(route.add_conditions(self.conditions));
-        let completion_time = self.queue.push_batch(batch, bits_per_s, now + (send_time - start));
-        if let Some(recorder) = &self.recorder {
+        queue.set_conditions(route.add_conditions(network.conditions));
+        let completion_time = queue.push_batch(batch, bits_per_s, now + (send_time - start));
+        if let Some(recorder) = recorder {
             recorder.record_datagrams(byte_count, completion_time.saturating_sub(now));
         }
     }
 
-    /// Sends the batches that have arrived, and returns the arrival time of the next.
-    fn deliver_batches(&mut self, now: Duration) -> Option<Duration> {
-        while let Some(batch) = self.queue.pop_batch(now) {
-            self.socket.send_batch(&batch, self.destination);
+    fn deliver_batches(&mut self, now: Duration) {
+        for Flow { sender, queue, .. } in self.flows.values_mut() {
+            while let Some(batch) = queue.pop_batch(now) {
+                sender.get_socket().send_batch(&batch, self.listen_address);
+            }
         }
-        self.queue.get_arrival_time()
+    }
+}
+
+impl Host {
+    fn get_socket(&self) -> &BatchSocket {
+        self.udp_socket.as_ref().expect("only peers send and receive datagrams")
+    }
+}
+
+impl Network {
+    /// Both directions between two peers are one connection of the tap, which the first sender opens.
+    fn create_datagram_recorder(&self, sender: &Host, receiver: &Host) -> Option<Recorder> {
+        let mut unused = self.reverse_recorders.lock().expect("no holder of the lock panics");
+        unused.remove(&[sender.peer_index, receiver.peer_index]).or_else(|| {
+            let mut recorders = self.create_recorders(sender, receiver);
+            let recorder = recorders.next()?;
+            unused.insert([receiver.peer_index, sender.peer_index], recorders.next()?);
+            Some(recorder)
+        })
     }
 }

@@ -18,12 +18,10 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 
-use super::{
-    run_workload,
-    usage::{CLIENT_THREAD_NAME, EMULATOR_THREAD_NAME},
-};
+use super::{run_workload, usage::CLIENT_THREAD_NAME};
 use crate::{
     adversary::Trace,
+    emulator::EMULATOR_THREAD_NAME,
     history::{HistoryEntry, write_history},
     report::Report,
     workload::Workload,

@@ -9,10 +9,12 @@ use std::{
 use nix::unistd::{SysconfVar, sysconf};
 use tiwa::cluster::ClusterPeer;
 
-use crate::{emulator::Emulator, report::ResourceUsage};
+use crate::{
+    emulator::{EMULATOR_THREAD_NAME, Emulator},
+    report::ResourceUsage,
+};
 
 pub const CLIENT_THREAD_NAME: &str = "lab-client";
-pub const EMULATOR_THREAD_NAME: &str = "lab-emulator";
 
 /// The value of `/proc/PID/clear_refs` that resets the peak resident set size.
 const RESET_PEAK_RSS: &str = "5";
