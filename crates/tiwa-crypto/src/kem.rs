@@ -1,6 +1,8 @@
 //! Makes `hpke`'s DHKEM(X25519, HKDF-SHA256) use aws-lc's X25519, which takes much less CPU time.
 //!
-//! Key types and key derivation are `hpke`'s own, and every output is identical to its KEM's.
+//! Encodings and key derivation are `hpke`'s own, and every output is identical to its KEM's.
+
+use std::sync::Arc;
 
 use aws_lc_rs::agreement::{self, UnparsedPublicKey, X25519};
 use hpke::{
@@ -9,6 +11,7 @@ use hpke::{
     kem::{SharedSecret, X25519HkdfSha256},
 };
 use rand::CryptoRng;
+use subtle::{Choice, ConstantTimeEq};
 use zeroize::Zeroizing;
 
 /// `KEM` and the KEM's ID, by RFC 9180, section 4.1.
@@ -17,20 +20,58 @@ const SUITE_ID: [u8; 5] = *b"KEM\x00\x20";
 /// Supports only HPKE's base mode, which has no sender key.
 pub struct AwsLcKem;
 
+type StockPrivateKey = <X25519HkdfSha256 as Kem>::PrivateKey;
+
+/// A private key in both libraries' forms. Expanding it would take a fifth of each decapsulation.
+#[derive(Clone)]
+pub struct ExpandedKey {
+    stock: StockPrivateKey,
+    expanded: Arc<(agreement::PrivateKey, agreement::PublicKey)>,
+}
+
+impl ExpandedKey {
+    fn new(stock: StockPrivateKey) -> Self {
+        let mut key_bytes = Zeroizing::new([0; 32]);
+        stock.write_exact(&mut *key_bytes);
+        Self { stock, expanded: Arc::new(expand_key(&key_bytes)) }
+    }
+}
+
+impl ConstantTimeEq for ExpandedKey {
+    fn ct_eq(&self, other: &Self) -> Choice {
+        self.stock.ct_eq(&other.stock)
+    }
+}
+
+impl Serializable for ExpandedKey {
+    type OutputSize = <StockPrivateKey as Serializable>::OutputSize;
+
+    fn write_exact(&self, output: &mut [u8]) {
+        self.stock.write_exact(output);
+    }
+}
+
+impl Deserializable for ExpandedKey {
+    fn from_bytes(bytes: &[u8]) -> Result<Self, HpkeError> {
+        StockPrivateKey::from_bytes(bytes).map(Self::new)
+    }
+}
+
 impl Kem for AwsLcKem {
     type PublicKey = <X25519HkdfSha256 as Kem>::PublicKey;
-    type PrivateKey = <X25519HkdfSha256 as Kem>::PrivateKey;
+    type PrivateKey = ExpandedKey;
     type EncappedKey = <X25519HkdfSha256 as Kem>::EncappedKey;
     type NSecret = <X25519HkdfSha256 as Kem>::NSecret;
 
     const KEM_ID: u16 = X25519HkdfSha256::KEM_ID;
 
     fn sk_to_pk(private_key: &Self::PrivateKey) -> Self::PublicKey {
-        X25519HkdfSha256::sk_to_pk(private_key)
+        X25519HkdfSha256::sk_to_pk(&private_key.stock)
     }
 
     fn derive_keypair(seed: &[u8]) -> (Self::PrivateKey, Self::PublicKey) {
-        X25519HkdfSha256::derive_keypair(seed)
+        let (private_key, public_key) = X25519HkdfSha256::derive_keypair(seed);
+        (ExpandedKey::new(private_key), public_key)
     }
 
     fn decap(
@@ -39,11 +80,9 @@ impl Kem for AwsLcKem {
         encapsulated_key: &Self::EncappedKey,
     ) -> Result<SharedSecret<Self>, HpkeError> {
         assert!(sender_key.is_none(), "only base mode is supported");
-        let mut key_bytes = Zeroizing::new([0; 32]);
-        recipient_key.write_exact(&mut *key_bytes);
-        let (private_key, public_key) = expand_key(&key_bytes);
+        let (private_key, public_key) = &*recipient_key.expanded;
         let remote_key = encapsulated_key.to_bytes();
-        compute_shared_secret(&private_key, &remote_key, [&remote_key, public_key.as_ref()])
+        compute_shared_secret(private_key, &remote_key, [&remote_key, public_key.as_ref()])
             .ok_or(HpkeError::DecapError)
     }
 
