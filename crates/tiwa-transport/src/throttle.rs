@@ -129,10 +129,17 @@ pub(crate) fn has_tokens(direction: Direction, priority: Priority) -> bool {
 
 /// Counts the traffic of such a link. It may overdraw the bucket up to the highest priority's burst.
 pub(crate) fn charge_bytes(byte_count: usize, direction: Direction) {
-    count_transferred_bytes(byte_count);
+    count_bytes(byte_count, direction);
     if let Some(throttles) = PROCESS_THROTTLES.get() {
         let throttle = &throttles[direction as usize];
         throttle.try_consume(byte_count, Priority::Control, throttle.clock.now());
+    }
+}
+
+fn count_bytes(byte_count: usize, direction: Direction) {
+    count_transferred_bytes(byte_count);
+    if matches!(direction, Direction::Send) {
+        count_sent_bytes(byte_count);
     }
 }
 
@@ -167,10 +174,7 @@ impl LinkMeter {
     }
 
     pub async fn charge_bytes(&self, byte_count: usize, direction: Direction) {
-        count_transferred_bytes(byte_count);
-        if matches!(direction, Direction::Send) {
-            count_sent_bytes(byte_count);
-        }
+        count_bytes(byte_count, direction);
         // A source has one link at a time in the later queues, so they serve sources equally.
         let _source_queue_head = match &self.source_throttle {
             Some(throttle) => Some(throttle.acquire_bytes(byte_count, self.priority).await),

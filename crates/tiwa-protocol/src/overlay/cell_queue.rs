@@ -22,7 +22,7 @@ const MAX_QUEUED_CELLS: usize = 4096;
 /// A message's first link refuses it if the cells ahead of it take longer than this to send.
 const MAX_ADMISSION_DELAY_MS: usize = 800;
 /// At any rate, the first link admits this many, so that one large operation fits an idle network.
-const MIN_ADMITTED_CELLS: usize = 4 * MAX_CELLS_PER_MESSAGE;
+const MIN_ADMITTED_CELLS: usize = 60;
 /// The repeats of messages up to this length go before longer messages. The reply slots follow the
 /// round trips of such messages, so hiding their losses shortens every operation.
 const MAX_SHORT_MESSAGE_CELLS: usize = 5;

@@ -16,11 +16,11 @@ pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 pub const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
 /// The window until the connection becomes a link, which bounds what a stranger can make a peer hold.
 const HANDSHAKE_WINDOW_BYTES: u32 = 16 << 10;
-/// The UDP payload of a 1,280-byte IPv6 packet. Padded links send nothing longer.
-const PADDED_DATAGRAM_BYTES: u16 = 1232;
-/// Entry links probe for up to this length, because jumbo frames save CPU time.
+/// The UDP payload of a 1,280-byte IPv6 packet. A padded link needs no more.
+const MIN_PADDED_DATAGRAM_BYTES: u16 = 1232;
+/// Links probe for up to this length, because a jumbo frame carries 7 cells for the cost of one.
 const MAX_DATAGRAM_BYTES: u16 = 8952;
-/// Leaves room for a cell in [`PADDED_DATAGRAM_BYTES`].
+/// Leaves room for a cell in [`MIN_PADDED_DATAGRAM_BYTES`].
 const CONNECTION_ID_BYTES: usize = 4;
 /// Above the longest frame, with the ticks that it makes up.
 const DATAGRAM_BUFFER_BYTES: usize = 256 << 10;
@@ -85,20 +85,19 @@ fn build_transport_config(is_padded: bool) -> Arc<TransportConfig> {
             .max_concurrent_uni_streams(VarInt::from_u32(1))
             .datagram_receive_buffer_size(Some(DATAGRAM_BUFFER_BYTES))
             .datagram_send_buffer_size(DATAGRAM_BUFFER_BYTES)
-            .initial_mtu(PADDED_DATAGRAM_BYTES)
-            .min_mtu(PADDED_DATAGRAM_BYTES)
-            .mtu_discovery_config(None);
+            .initial_mtu(MIN_PADDED_DATAGRAM_BYTES)
+            .min_mtu(MIN_PADDED_DATAGRAM_BYTES);
     } else {
         ack_frequency.ack_eliciting_threshold(MAX_UNACKNOWLEDGED_PACKETS.into());
-        let mut mtu_discovery = MtuDiscoveryConfig::default();
-        mtu_discovery.upper_bound(MAX_DATAGRAM_BYTES);
         config
             .max_concurrent_uni_streams(MAX_STREAM_COUNT.into())
             .datagram_receive_buffer_size(None)
-            .keep_alive_interval(Some(HEARTBEAT_INTERVAL))
-            .mtu_discovery_config(Some(mtu_discovery));
+            .keep_alive_interval(Some(HEARTBEAT_INTERVAL));
     }
+    let mut mtu_discovery = MtuDiscoveryConfig::default();
+    mtu_discovery.upper_bound(MAX_DATAGRAM_BYTES);
     config
+        .mtu_discovery_config(Some(mtu_discovery))
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
         .max_idle_timeout(SILENCE_TIMEOUT.try_into().ok())
         .receive_window(HANDSHAKE_WINDOW_BYTES.into())

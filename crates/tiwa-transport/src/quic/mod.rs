@@ -1,6 +1,6 @@
 //! QUIC links, without a thread, a timer or a task of their own.
 //!
-//! A padded link carries each packet of its frames in one datagram. An entry link carries each
+//! A padded link carries each packet of its frames in one datagram frame. An entry link carries each
 //! message on one stream, so that a loss delays no other message.
 
 mod config;

@@ -23,10 +23,21 @@ fn list_storage_addresses(cluster: &Cluster) -> Vec<SocketAddr> {
     indexes.map(|index| cluster.peers[index].listing.address).collect()
 }
 
+/// The paths also drop what exceeds the minimum MTU.
 fn set_all_paths(cluster: &Cluster, path: PathConditions) {
+    let path = PathConditions { max_datagram_bytes: Some(MIN_PATH_DATAGRAM_BYTES), ..path };
     for peer in &cluster.peers {
         cluster.network.datagrams.set_path(peer.listing.address, path);
     }
+}
+
+/// Opens every link again, on paths with the minimum MTU.
+async fn restart_with_min_mtu(cluster: &mut Cluster) {
+    let indexes = cluster.list_running_peers();
+    cluster.kill_peers(&indexes).await;
+    cluster.start_peers(&indexes);
+    set_all_paths(cluster, PathConditions::default());
+    cluster.wait_until_settled().await;
 }
 
 /// Runs `task`, and returns the batches of the period that starts with it.
@@ -46,7 +57,8 @@ fn count_handshake_batches(trace: &[SentBatch]) -> usize {
 fn list_frames(cluster: &Cluster, trace: &[SentBatch]) -> FrameTrace {
     let (addresses, mut frames) = (list_storage_addresses(cluster), FrameTrace::new());
     let is_frame = |batch: &&SentBatch| {
-        batch.datagram_bytes > PACKET_BYTES
+        // Longer datagrams probe for a larger MTU.
+        (PACKET_BYTES..=MIN_PATH_DATAGRAM_BYTES).contains(&batch.datagram_bytes)
             && [batch.source, batch.destination].iter().all(|address| addresses.contains(address))
     };
     let start = trace.iter().find(is_frame).expect("peers send frames").sent_at;
@@ -66,6 +78,7 @@ async fn save_and_read(cluster: &Cluster) {
 #[test]
 fn frames_have_the_same_times_and_lengths_under_load_and_5_percent_loss() {
     run_scenario(13, 1, async |cluster| {
+        restart_with_min_mtu(cluster).await;
         let idle_trace = trace_period(cluster, async {}).await;
         set_all_paths(cluster, PathConditions { loss_probability: 0.05, ..Default::default() });
         let lossy_trace = trace_period(cluster, save_and_read(cluster)).await;
@@ -77,26 +90,19 @@ fn frames_have_the_same_times_and_lengths_under_load_and_5_percent_loss() {
 }
 
 #[test]
-fn links_open_and_carry_records_at_a_path_mtu_of_1280_without_icmp() {
+fn links_carry_records_when_the_path_mtu_falls_to_1280_without_icmp() {
     run_scenario(13, 1, async |cluster| {
-        let indexes = cluster.list_running_peers();
-        cluster.kill_peers(&indexes).await;
-        cluster.start_peers(&indexes);
-        let max_datagram_bytes = Some(MIN_PATH_DATAGRAM_BYTES);
-        set_all_paths(cluster, PathConditions { max_datagram_bytes, ..Default::default() });
-        cluster.wait_until_settled().await;
-        let trace = trace_period(cluster, save_and_read(cluster)).await;
-        let addresses = list_storage_addresses(cluster);
-        for batch in trace.iter().filter(|batch| batch.datagram_bytes > MIN_PATH_DATAGRAM_BYTES) {
-            // Only entry links probe for a larger MTU.
-            assert!(!addresses.contains(&batch.source) || !addresses.contains(&batch.destination));
-        }
+        let trace = trace_period(cluster, async {}).await;
+        assert!(trace.iter().any(|batch| batch.datagram_bytes > 2 * PACKET_BYTES));
+        set_all_paths(cluster, PathConditions::default());
+        save_and_read(cluster).await;
     });
 }
 
 #[test]
 fn links_survive_a_rebinding_of_a_nat() {
     run_scenario(13, 1, async |cluster| {
+        restart_with_min_mtu(cluster).await;
         for mapped_port in [Some(40_000), Some(40_001)] {
             let trace = trace_period(cluster, async {
                 set_all_paths(cluster, PathConditions { mapped_port, ..Default::default() });
@@ -113,14 +119,16 @@ fn links_survive_a_rebinding_of_a_nat() {
 #[test]
 fn lasting_heavy_loss_ends_a_link_and_a_short_one_does_not() {
     run_scenario(13, 1, async |cluster| {
+        restart_with_min_mtu(cluster).await;
+        let max_datagram_bytes = Some(MIN_PATH_DATAGRAM_BYTES);
+        let path = PathConditions { max_datagram_bytes, ..Default::default() };
         let address = *list_storage_addresses(cluster).last().unwrap();
         let datagrams = &cluster.network.datagrams;
         for (duration_s, is_ended) in [(12, false), (26, true)] {
             datagrams.take_trace();
-            datagrams
-                .set_path(address, PathConditions { loss_probability: 0.4, ..Default::default() });
+            datagrams.set_path(address, PathConditions { loss_probability: 0.4, ..path });
             sleep_s(duration_s).await;
-            datagrams.set_path(address, PathConditions::default());
+            datagrams.set_path(address, path);
             sleep_s(15).await;
             let mut trace = datagrams.take_trace();
             let addresses = list_storage_addresses(cluster);
