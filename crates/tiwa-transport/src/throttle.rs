@@ -1,7 +1,7 @@
 //! Limits on the rate of one source address, and of the whole process.
 
 use std::{
-    sync::{Arc, Mutex, OnceLock},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::Duration,
 };
 
@@ -23,6 +23,8 @@ const MESSAGE_COST_BYTES: usize = 8 << 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// While control traffic alone exceeds the rate, the head of another queue joins it after this long.
 const MAX_HEAD_DELAY: Duration = Duration::from_millis(100);
+/// No lower priority overdraws the bucket this far. Frames do without joining a queue.
+const MIN_CONTROL_DEBT: Duration = Duration::from_millis(500);
 
 static UNLISTED_THROTTLE: OnceLock<Throttle> = OnceLock::new();
 /// Indexed by [`Direction`].
@@ -90,13 +92,32 @@ impl Throttle {
         while !self.try_consume(byte_count, priority, self.clock.now()) {
             tokio::time::sleep(POLL_INTERVAL).await;
             let control_queue = &self.queues[Priority::Control as usize];
-            let is_starved = self.clock.now() >= deadline && control_queue.try_lock().is_err();
+            let is_starved = self.clock.now() >= deadline
+                && (control_queue.try_lock().is_err() || self.has_control_debt());
             if is_starved && !matches!(priority, Priority::Control) {
                 (_control_queue_head, priority) =
                     (Some(control_queue.lock().await), Priority::Control);
             }
         }
         queue_head
+    }
+
+    fn has_control_debt(&self) -> bool {
+        let limit = RateLimit { bytes_per_s: self.bytes_per_s, burst: MIN_CONTROL_DEBT };
+        self.lock_bucket().is_empty(limit, self.clock.now())
+    }
+
+    fn lock_bucket(&self) -> MutexGuard<'_, TokenBucket> {
+        self.bucket.lock().expect("no holder of the lock panics")
+    }
+
+    /// Sent bytes always count. A peer cannot refuse received ones, so their debt is bounded.
+    fn charge_bytes(&self, byte_count: usize, direction: Direction) {
+        let (limit, now) = (self.get_limit(Priority::Control), self.clock.now());
+        match direction {
+            Direction::Send => self.lock_bucket().consume_bytes(byte_count, limit, now),
+            Direction::Receive => _ = self.try_consume(byte_count, Priority::Control, now),
+        }
     }
 
     fn get_limit(&self, priority: Priority) -> RateLimit {
@@ -110,7 +131,7 @@ impl Throttle {
 
     fn try_consume(&self, byte_count: usize, priority: Priority, now: MonotonicTime) -> bool {
         let limit = self.get_limit(priority);
-        let mut bucket = self.bucket.lock().expect("no holder of the lock panics");
+        let mut bucket = self.lock_bucket();
         let has_tokens = !bucket.is_empty(limit, now);
         if has_tokens {
             bucket.consume_bytes(byte_count, limit, now);
@@ -127,12 +148,11 @@ pub(crate) fn has_tokens(direction: Direction, priority: Priority) -> bool {
     })
 }
 
-/// Counts the traffic of such a link. It may overdraw the bucket up to the highest priority's burst.
+/// Counts the traffic of such a link.
 pub(crate) fn charge_bytes(byte_count: usize, direction: Direction) {
     count_bytes(byte_count, direction);
     if let Some(throttles) = PROCESS_THROTTLES.get() {
-        let throttle = &throttles[direction as usize];
-        throttle.try_consume(byte_count, Priority::Control, throttle.clock.now());
+        throttles[direction as usize].charge_bytes(byte_count, direction);
     }
 }
 
@@ -198,6 +218,32 @@ impl LinkMeter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn frames_above_the_cap_are_limited_to_it_and_starve_no_handoff() {
+        for direction in [Direction::Send, Direction::Receive] {
+            let (throttle, mut frame_bytes) = (Throttle::new(1_000_000), 0);
+            let send_frames = async {
+                for _ in 0..400 {
+                    if throttle.try_consume(0, Priority::Control, throttle.clock.now()) {
+                        (0..16).for_each(|_| throttle.charge_bytes(5000, direction));
+                        frame_bytes += 16 * 5000;
+                    }
+                    tokio::time::sleep(Duration::from_millis(50)).await;
+                }
+            };
+            let send_chunks = async {
+                tokio::time::sleep(Duration::from_secs(5)).await;
+                for _ in 0..20 {
+                    drop(throttle.acquire_bytes(MAX_CHUNK_BYTES, Priority::Entry).await);
+                }
+                throttle.clock.now()
+            };
+            let ((), chunks_sent_at) = tokio::join!(send_frames, send_chunks);
+            assert!(chunks_sent_at.0 < Duration::from_secs(10), "{chunks_sent_at:?}");
+            assert!(matches!(direction, Direction::Receive) || frame_bytes < 21_100_000);
+        }
+    }
 
     #[test]
     fn bulk_traffic_gets_only_what_frames_leave_and_never_delays_one() {
