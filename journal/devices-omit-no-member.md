@@ -35,6 +35,8 @@ The first storage peers that a device asks are those that the directory would ha
 It saved a check-in without a read, and took the 7 receipts for the answer. Members sign them for an unconfirmed record, whose release cannot fire. Withholding the receipts was rejected, because before the handoff no member
 knows that a version has under 5 holders. The device now reports the failure of the read. The check-in is still stored, and counts if the record returns.
 
+The same branch printed `saved` for ever after an interrupted `release set`, for a record without a release. That is now an error too.
+
 ## Cost
 
 All of it falls on networks with under 16 guards.

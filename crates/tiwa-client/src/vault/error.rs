@@ -46,6 +46,10 @@ pub enum VaultError {
     /// and [`super::PutMode::Overwrite`] still work.
     #[error("the record's latest version is unconfirmed, because too many members are missing")]
     Unconfirmed,
+    /// The record has no release, and a [`super::Vault::set_release`] of this device has not ended. It
+    /// may still take effect, so the check-in is stored. Setting or cancelling the release ends this.
+    #[error("the record has no release, because setting it was interrupted or is still running")]
+    UnfinishedRelease,
     /// Like [`Self::Unconfirmed`], but no missing member can return. Every kind of write works.
     #[error("{}", if *.has_surviving_version {
         "the network has lost data, so the record's surviving version may be out of date"
@@ -244,6 +248,7 @@ impl VaultError {
             | Self::TransferInProgress
             | Self::Rollback
             | Self::Unconfirmed
+            | Self::UnfinishedRelease
             | Self::Lost { .. }
             | Self::NoSurvivingVersion
             | Self::UnconfirmedCatalog => true,

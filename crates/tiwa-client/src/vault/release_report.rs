@@ -57,8 +57,7 @@ pub enum ReleaseState {
         /// The time until then, by the network's clock.
         remaining_ms: u64,
     },
-    /// The check-in is saved and postpones any release, but no deadline could be read: the status
-    /// query failed, or an interrupted [`Vault::set_release`] may still take effect.
+    /// The check-in is saved and postpones the release, but its deadline could not be read.
     Postponed,
     /// The release has fired.
     Fired {

@@ -80,8 +80,8 @@ impl Visit {
 }
 
 impl Vault {
-    /// Retries as `pass` allows, and reports a saved check-in at once unless it may be void. The
-    /// caller then calls [`Self::resolve_release_intent`].
+    /// Retries as `pass` allows, and reports a saved check-in at once. The caller then calls
+    /// [`Self::resolve_release_intent`].
     pub(super) async fn visit_until_answered(&self, pass: &Pass<'_>, target: Target) -> Visit {
         let mut outage = pass.create_outage();
         loop {
@@ -93,9 +93,7 @@ impl Vault {
                 },
                 state => state,
             };
-            if !visit.has_unresolved_intent {
-                visit.report_saved_check_in(pass);
-            }
+            visit.report_saved_check_in(pass);
             return visit;
         }
     }
@@ -122,7 +120,6 @@ impl Vault {
             self.remove_release_intent(visit.record_index);
             visit.state = None;
         }
-        visit.report_saved_check_in(pass);
     }
 
     async fn visit_record(&self, pass: &Pass<'_>, target: &Target) -> Visit {
@@ -165,9 +162,9 @@ impl Vault {
                 let interval_ms =
                     cached_policy.map_or(target.interval_ms, |policy| policy.interval_ms);
                 let result = self.save_check_in(&mut visit, interval_ms, 0).await;
-                // It covers any surviving version, but only a readable record shows that its
-                // release can still fire.
-                result.and(header).map(|_| ReleaseState::Postponed)
+                // It covers any surviving version, and a write that is still in flight. But no
+                // release that can fire was read.
+                result.and(header).and(Err(VaultError::UnfinishedRelease))
             }
         };
         visit.reported_version = visit.version;

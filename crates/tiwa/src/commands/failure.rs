@@ -70,6 +70,12 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
              `tiwa get --accept-unconfirmed NAME`, and replace it with `tiwa put --overwrite FILE`; \
              `tiwa ls --accept-unconfirmed` names the unconfirmed records",
         ),
+        Some(VaultError::UnfinishedRelease) => (
+            EXIT_RETRYABLE,
+            "not_set",
+            "set it again with `tiwa release set NAME --to RECIPIENT --after DURATION`, or end the \
+             attempt with `tiwa release cancel NAME`",
+        ),
         Some(error) if is_release_suspended(error) => (
             EXIT_RETRYABLE,
             "lost",

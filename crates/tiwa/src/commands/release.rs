@@ -250,7 +250,7 @@ pub fn describe_release(release: &ReleaseInfo, is_check_in: bool) -> (String, Va
             (if is_check_in { "saved" } else { "pending" }, detail)
         }
         Ok(ReleaseState::Postponed) => {
-            ("saved", "any release of it is postponed, but no deadline could be read".to_owned())
+            ("saved", "it is postponed, but its deadline could not be read".to_owned())
         }
         Ok(ReleaseState::Fired { .. }) | Err(VaultError::Fired) => {
             let is_new = matches!(release.state, Ok(ReleaseState::Fired { is_new: true }));

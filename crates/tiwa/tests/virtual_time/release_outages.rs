@@ -5,12 +5,13 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use tiwa_client::{
     Vault,
-    vault::{CheckInOptions, ReleaseState, VaultError},
+    vault::{CheckInOptions, Deadline, ReleaseState, VaultError},
 };
 use tiwa_protocol::placement::ShardId;
 
 use crate::{
     cluster::{Cluster, run_scenario, sleep_s},
+    interruption::poll_until,
     lost_shards::{abandon_all_shards, erase_stores},
     owner::{count_received_releases, read_text, save_text, set_release},
 };
@@ -109,9 +110,16 @@ fn check_in_fails_while_the_release_cannot_fire_and_still_postpones_it() {
         let (owner, vault) = cluster.create_owner();
         save_text(&vault, "story", "first").await;
         set_release(&vault, "story", HOUR).await;
+        let get_deadline_ms = async || match vault.list_releases().await.unwrap().releases[0].state
+        {
+            Ok(ReleaseState::Pending { deadline_ms, .. }) => deadline_ms,
+            ref state => panic!("{state:?}"),
+        };
+        let first_deadline_ms = get_deadline_ms().await;
         let write = async || save_text(&vault, "story", "second").await;
         let holders = make_record_unconfirmed(cluster, &vault, write).await;
-        sleep_s(600).await;
+        // This exceeds the random extension of a deadline.
+        sleep_s(40).await;
         for device in [&vault, &cluster.add_device(&owner)] {
             let state = attempt_check_in(device).await;
             assert!(matches!(state, Err(VaultError::Unconfirmed)), "{state:?}");
@@ -121,11 +129,29 @@ fn check_in_fails_while_the_release_cannot_fire_and_still_postpones_it() {
         while vault.get("story").await.is_err() {
             sleep_s(2).await;
         }
-        let state = vault.list_releases().await.unwrap().releases.remove(0).state.unwrap();
-        assert!(
-            matches!(state, ReleaseState::Pending { remaining_ms: 3_100_000.., .. }),
-            "{state:?}"
-        );
+        assert!(get_deadline_ms().await > first_deadline_ms);
+    });
+}
+
+#[test]
+fn check_in_fails_for_a_release_whose_setting_was_interrupted_until_it_is_cancelled() {
+    run_scenario(12, 1, async |cluster| {
+        let (_, vault) = cluster.create_owner();
+        save_text(&vault, "story", "content").await;
+        vault.build_release_index(|| {}).await.unwrap();
+        let recipients = [vault.get_address()];
+        let plan = vault.plan_release("story", &recipients, Deadline::After(HOUR), false).await;
+        // The device stores the terms just before it sends the record.
+        let has_stored_terms = || {
+            let mut entries = cluster.root.path().read_dir().unwrap();
+            entries.any(|entry| entry.unwrap().path().join("releases").exists())
+        };
+        assert!(!has_stored_terms());
+        drop(poll_until(vault.set_release(plan.unwrap()), has_stored_terms).await);
+        let state = attempt_check_in(&vault).await;
+        assert!(matches!(state, Err(VaultError::UnfinishedRelease)), "{state:?}");
+        assert!(!vault.cancel_release("story").await.unwrap());
+        assert!(vault.check_in().await.unwrap().releases.is_empty());
     });
 }
 
