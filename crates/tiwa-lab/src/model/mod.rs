@@ -4,6 +4,7 @@
 //! may crash at any step. Liars are a counter: they acknowledge everything and report nothing.
 //! Honest members are kept sorted, which merges symmetric states.
 
+mod escrow;
 mod fallback;
 mod protocol;
 mod release;
