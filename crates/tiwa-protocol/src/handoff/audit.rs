@@ -16,8 +16,9 @@ use super::{
     CommitSummary, FragmentId, Message,
     context::{Context, StepError, StepResult},
     durable::{RECORD_READ_COST_BYTES, RecordScan, Row, Tenure},
-    repair::{contains_fragment, get_fragment_bytes, load_fragment, verify_fragment},
-    repair_task::VersionStatus,
+    repair::{
+        VersionStatus, contains_fragment, get_fragment_bytes, load_fragment, verify_fragment,
+    },
     shard::Shard,
 };
 use crate::{

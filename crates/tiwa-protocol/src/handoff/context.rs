@@ -12,7 +12,10 @@ use tiwa_crypto::{
     vss::MemberIndex,
 };
 
-use super::{DEFAULT_REPAIR_BYTES_PER_S, Envelope, HostAction, MAX_PEER_MESSAGE_BYTES, Message};
+use super::{
+    DEFAULT_REPAIR_BYTES_PER_S, Envelope, HostAction, MAX_PEER_MESSAGE_BYTES, Message,
+    repair::RepairBudget,
+};
 use crate::{
     directory::{Directory, PeerId, PeerStatus},
     placement::{Configuration, ConfigurationId, Seat},
@@ -40,8 +43,7 @@ pub(super) struct SharedState {
     pub actions: VecDeque<HostAction>,
     /// Messages from this peer to itself.
     pub loopback: VecDeque<Envelope>,
-    pub repair_limit: RateLimit,
-    pub repair_bucket: TokenBucket,
+    pub repair_budget: RepairBudget,
     /// Only the buckets that were not full at the latest request.
     pub requester_buckets: BTreeMap<PeerId, TokenBucket>,
     /// Peers that signed an invalid dealing. They deal only when no other holder can.
@@ -60,10 +62,6 @@ pub(super) struct SharedState {
     pub is_resharing_saturated: bool,
     /// The number of this peer's shards for which a handoff is due.
     pub due_shard_count: usize,
-    /// Fragment bytes that all shards have requested and still expect.
-    pub requested_repair_bytes: usize,
-    /// When a repair or copy of any shard last yielded a fragment. Shards share the bandwidth.
-    pub fragment_stored_at: Option<MonotonicTime>,
     /// How many more handoffs this peer may start to coordinate now.
     pub free_coordinator_slots: usize,
     pub directory_advanced_at: MonotonicTime,
@@ -124,6 +122,10 @@ impl From<InvalidSignature> for StepError {
 
 pub(super) fn ignore_unless(condition: bool) -> StepResult {
     condition.then_some(()).ok_or(StepError::Ignored)
+}
+
+pub(super) fn get_peer_status(directory: &Directory, peer_id: PeerId) -> PeerStatus {
+    directory.get_peer(peer_id).map_or(PeerStatus::Removed, |peer| peer.status)
 }
 
 impl Context<'_> {
@@ -195,7 +197,7 @@ impl Context<'_> {
     }
 
     pub fn get_peer_status(&self, peer_id: PeerId) -> PeerStatus {
-        self.directory.get_peer(peer_id).map_or(PeerStatus::Removed, |peer| peer.status)
+        get_peer_status(self.directory, peer_id)
     }
 
     pub fn is_active(&self, peer_id: PeerId) -> bool {

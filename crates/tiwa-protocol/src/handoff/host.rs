@@ -14,12 +14,12 @@ use super::{
     context::{Context, SharedState, StepResult, UNANNOUNCED_INCARNATION, ignore_unless},
     durable::mark_outdated_configurations,
     pacing::schedule_handoffs,
+    repair::RepairBudget,
     shard::Shard,
 };
 use crate::{
     directory::{Activation, Directory, PeerId, PeerStatus},
     placement::{ConfigurationId, ShardId, compute_target_configuration},
-    rate_limit::RateLimit,
     register::{IncomingRequest, Member, ReadServer, RecordStore, Reply, StoreError},
     release::ReleaseHost,
     time::MonotonicTime,
@@ -93,11 +93,7 @@ impl ShardHost {
             identity_key,
             actions: Default::default(),
             loopback: Default::default(),
-            repair_limit: RateLimit {
-                bytes_per_s: repair_bytes_per_s.max(1),
-                burst: Duration::from_millis(500),
-            },
-            repair_bucket: Default::default(),
+            repair_budget: RepairBudget::new(repair_bytes_per_s),
             requester_buckets: BTreeMap::new(),
             faulty_dealers: BTreeSet::new(),
             is_backlogged: false,
@@ -108,8 +104,6 @@ impl ShardHost {
             free_seal_slots: MAX_CONCURRENT_SEALS,
             is_resharing_saturated: false,
             due_shard_count: 0,
-            requested_repair_bytes: 0,
-            fragment_stored_at: None,
             directory_advanced_at: MonotonicTime::default(),
             store_error: None,
         };
@@ -417,13 +411,13 @@ fn advance_shards(shards: &mut Shards, context: &mut Context) {
         resharing_counts.sum::<usize>() >= MAX_RESHARING_VERSIONS;
     context.shared.due_shard_count =
         shards.values().filter(|shard| shard.due_since.is_some()).count();
-    context.shared.requested_repair_bytes =
-        shards.values().map(|shard| shard.repair.count_requested_bytes(context.now)).sum();
+    let requested_bytes = shards.values().map(|it| it.repair.count_requested_bytes(context.now));
+    context.shared.repair_budget.set_requested_bytes(requested_bytes.sum());
     schedule_handoffs(shards.values_mut(), context);
     let mut ordered: Vec<_> = shards.values_mut().collect();
     ordered.sort_by_cached_key(|shard| {
         let rank = shard.due_since.and_then(|_| shard.find_coordinator_rank(context));
-        (!shard.repair.is_urgent && shard.sealed_at.is_none(), shard.live_member_count, rank)
+        (!shard.repair.is_urgent() && shard.sealed_at.is_none(), shard.live_member_count, rank)
     });
     context.shared.missing_seals.clear();
     for shard in ordered {
@@ -431,7 +425,7 @@ fn advance_shards(shards: &mut Shards, context: &mut Context) {
             shard.handle_repair_hints(context, hints);
         }
         if shard.may_request_fragments(context) {
-            shard.advance_repair(context);
+            shard.request_fragments(context);
         }
         let result = shard.handle_timeout(context);
         context.record_error(result);

@@ -24,8 +24,6 @@ mod message;
 mod message_size;
 mod pacing;
 mod repair;
-mod repair_history;
-mod repair_task;
 mod restart_history;
 mod retirement;
 mod salvage;

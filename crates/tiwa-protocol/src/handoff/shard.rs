@@ -7,24 +7,24 @@ use std::{
 };
 
 use tiwa_crypto::{
+    erasure::PieceCommitment,
     hash::Digest,
     keys::RecordId,
     vss::{SHARE_COUNT, Share, THRESHOLD},
 };
 
 use super::{
-    Manifest, Message, ShardStatus,
+    FragmentId, Manifest, Message, ShardStatus,
     audit::Audit,
     confirmation::Confirmations,
-    context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
+    context::{Context, RetryTimer, StepError, StepResult, get_peer_status, ignore_unless},
     coordinator::Coordinator,
     dealer::DealerState,
     durable::{Row, StoredManifest, Tenure, load_ledger, load_member_index},
     late_signer::LateSignerState,
     loss::{LossReport, LossState},
     pacing::QueuePosition,
-    repair::RepairQueue,
-    repair_task::VersionStatus,
+    repair::{FragmentDestination, HeldFragments, PeerStates, Repair, VersionStatus},
     restart_history::RestartHistory,
     retirement::Retirement,
     seal_demand::SealDemands,
@@ -110,7 +110,7 @@ pub(super) struct Shard {
     pub dealer: DealerState,
     pub signer: SignerState,
     pub late_signer: LateSignerState,
-    pub repair: RepairQueue,
+    pub repair: Repair,
     pub audit: Audit,
     pub retirement: Retirement,
     pub loss: LossState,
@@ -153,7 +153,7 @@ impl Shard {
             dealer: DealerState::default(),
             signer: SignerState::new(context),
             late_signer: LateSignerState::default(),
-            repair: RepairQueue::default(),
+            repair: Repair::default(),
             audit: Audit::new(context),
             retirement: Retirement::default(),
             loss: LossState::default(),
@@ -263,7 +263,17 @@ impl Shard {
             Message::Probe => self.handle_probe(context, from),
             Message::ProbeReply => self.handle_probe_reply(from, context.now),
             Message::GetStatus { sealable } => self.send_status(context, from, &sealable),
-            Message::Fragments(fragments) => self.handle_fragments(context, from, fragments)?,
+            Message::Fragments(fragments) => {
+                let destination = FragmentDestination {
+                    store: context.store,
+                    active: self.active.id,
+                    target: self.target.id,
+                    held: &mut self.held,
+                };
+                let budget = &mut context.shared.repair_budget;
+                self.repair.handle_fragments(destination, budget, from, fragments, context.now)?;
+                self.advance_signer(context)?
+            }
             Message::GetFragments(requests) if is_old_member || is_new_member => {
                 context.verify_request_rate(from)?;
                 self.send_fragments(context, from, &requests)
@@ -290,7 +300,9 @@ impl Shard {
                 self.requesters.insert(from);
             }
             Message::Prepare | Message::PrepareSealed if is_new_member => {
-                self.repair.is_urgent |= matches!(message, Message::PrepareSealed);
+                if matches!(message, Message::PrepareSealed) {
+                    self.repair.mark_urgent();
+                }
                 self.handle_prepare(context, from, skipped, &target)?
             }
             Message::Seal(offers) if is_new_member => {
@@ -319,6 +331,30 @@ impl Shard {
             }
         }
         Ok(())
+    }
+
+    pub fn request_fragments(&mut self, context: &mut Context) {
+        let directory = context.directory;
+        let get_status = |peer_id| get_peer_status(directory, peer_id);
+        let peers =
+            PeerStates { own_id: context.peer_id, get_status: &get_status, now: context.now };
+        let budget = &mut context.shared.repair_budget;
+        for (holder, fragments) in self.repair.poll_requests(&peers, budget, context.store) {
+            let message = Message::GetFragments(fragments);
+            context.send_message(holder, self.active.id, &self.signer.skipped, message);
+        }
+    }
+
+    pub fn send_fragments(
+        &self,
+        context: &mut Context,
+        requester: PeerId,
+        requests: &[(FragmentId, PieceCommitment)],
+    ) {
+        let held = HeldFragments { target: self.target.id, numbers: &self.held };
+        let (fragments, cost_bytes) = held.load_requested_fragments(context.store, requests);
+        context.charge_requester(requester, cost_bytes);
+        context.send_message(requester, self.active.id, &[], Message::Fragments(fragments));
     }
 
     pub fn has_other_coordinator(&self, context: &Context) -> bool {
@@ -488,7 +524,8 @@ impl Shard {
                 let share = shares.remove(&record_id);
                 self.has_gap |= share.is_none() && proposal.stripe_count() > 0;
                 let held = state.insert_carried_version(surviving, member_index, share);
-                if self.has_fragment(context, &ledger, proposal, member_index) {
+                let fragments = HeldFragments { target: self.target.id, numbers: &self.held };
+                if fragments.has_fragment(context.store, &ledger, proposal, member_index) {
                     held.mark_pieces_stored();
                 } else if configuration == self.active.id {
                     self.repair.add_fragment(

@@ -23,7 +23,7 @@ use super::{
     forwarding::Forwarding,
     manifest::MergePlan,
     message_size::MAX_FAULTY_MEMBERS,
-    repair_task::VersionStatus,
+    repair::{HeldFragments, VersionStatus},
     shard::Shard,
 };
 use crate::{
@@ -122,7 +122,8 @@ impl Shard {
                 return Ok(());
             }
         }
-        if (!self.repair.is_idle() && !self.repair.is_urgent) || self.is_awaiting_salvage(context) {
+        if (!self.repair.is_idle() && !self.repair.is_urgent()) || self.is_awaiting_salvage(context)
+        {
             return Ok(());
         }
         self.select_salvage(context);
@@ -178,7 +179,7 @@ impl Shard {
         self.signer.waiting_coordinators.insert(coordinator);
         self.advance_signer(context)?;
         if self.signer.waiting_coordinators.contains(&coordinator) {
-            let stored_at = context.shared.fragment_stored_at;
+            let stored_at = context.shared.repair_budget.get_fragment_stored_at();
             let message =
                 match stored_at.is_some_and(|at| context.now < at + COPY_PROGRESS_LIFETIME) {
                     true => Message::CopyAdvanced,
@@ -213,13 +214,16 @@ impl Shard {
         for (member_index, is_queued) in self.signer.copies.clone() {
             if !is_queued {
                 // One member's inventory must not replace a held fragment with another header's.
+                let held = HeldFragments { target: self.target.id, numbers: &self.held };
                 let mut missing: Vec<_> = latest.values().copied().collect();
                 missing.retain(|proposal| {
-                    self.find_fragment(context, FragmentId::new(proposal, member_index)).is_none()
+                    held.find_fragment(context.store, FragmentId::new(proposal, member_index))
+                        .is_none()
                 });
                 let fragments = missing.into_iter().map(|proposal| (proposal, &base.configuration));
-                self.queue_missing_fragments(
-                    context,
+                self.repair.queue_missing_fragments(
+                    context.store,
+                    held,
                     member_index,
                     fragments,
                     VersionStatus::Reported,
@@ -255,7 +259,7 @@ impl Shard {
             self.confirmations.accepted.insert(coordinator, accepted);
         }
         self.confirm_shares(context, coordinator);
-        self.advance_repair(context);
+        self.request_fragments(context);
         self.advance_signer(context)
     }
 
@@ -400,9 +404,16 @@ impl Shard {
             let source = sources.iter().find(|source| source.id.number == reshare.source)?;
             Some((&surviving.commit.proposal, source))
         });
-        self.queue_missing_fragments(context, recipient, fragments, VersionStatus::Committed);
-        self.repair.is_urgent = true;
-        self.repair.dealers = dealers.into_iter().collect();
+        let held = HeldFragments { target: self.target.id, numbers: &self.held };
+        self.repair.queue_missing_fragments(
+            context.store,
+            held,
+            recipient,
+            fragments,
+            VersionStatus::Committed,
+        );
+        self.repair.mark_urgent();
+        self.repair.set_dealers(dealers.into_iter().collect());
         Ok(Ok(manifest_hash))
     }
 

@@ -1,41 +1,65 @@
 //! Fetches a fragment from the previous holder of its index, or rebuilds it from 5 others.
+//!
+//! [`Repair`] knows neither the directory nor the steps of a handoff. Its shard sends its requests.
+
+mod budget;
+mod fragments;
+mod history;
+mod task;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
+pub(super) use budget::RepairBudget;
+pub(super) use fragments::{
+    HeldFragments, contains_fragment, get_fragment_bytes, load_fragment, verify_fragment,
+};
+use history::RepairHistory;
+pub(super) use task::{PeerStates, VersionStatus};
+use task::{RepairTask, Source};
 use tiwa_crypto::{
-    encoding::{decode, encode},
-    erasure::{Piece, PieceCommitment, VerifiedPiece},
+    encoding::encode,
+    erasure::{Piece, PieceCommitment},
     vss::{MemberIndex, THRESHOLD},
 };
 
 use super::{
-    FragmentId, Message,
-    context::{Context, StepResult},
-    durable::{FragmentLedger, RECORD_READ_COST_BYTES, Row, load_ledger},
-    repair_history::RepairHistory,
-    repair_task::{RepairTask, Source, VersionStatus},
-    shard::Shard,
+    FragmentId,
+    durable::{Row, load_ledger},
 };
 use crate::{
     directory::PeerId,
-    placement::Configuration,
-    register::{MAX_RECORDS_PER_SHARD, PieceStore, Proposal, RecordKey, RecordState},
+    placement::{Configuration, ConfigurationId},
+    register::{PieceStore, Proposal, RecordKey, RecordState, RecordStore, StoreError},
     time::MonotonicTime,
 };
 
 /// A shard fetches further fragments only while those in progress are smaller than this.
 const WINDOW_BYTES: usize = 512 << 10;
-/// All shards together expect at most this much, so requests follow the rate of the replies.
-const MAX_REQUESTED_BYTES: usize = 4 << 20;
-const MAX_REPLY_BYTES: usize = 2 << 20;
 /// Each request to one source waits this much longer than the one before, up to 8 steps.
 const TIMEOUT_STEP: Duration = Duration::from_secs(2);
 
+/// The fragments to request from each holder.
+type FragmentRequests = BTreeMap<PeerId, Vec<(FragmentId, PieceCommitment)>>;
+
+/// Where a repair stores its fragments.
+pub(super) struct FragmentDestination<'a> {
+    pub store: &'a mut dyn RecordStore,
+    /// Its records' states list the fragments that they lacked.
+    pub active: ConfigurationId,
+    /// Its ledger lists all other fragments.
+    pub target: ConfigurationId,
+    /// The numbers of the configurations that have rows in the store.
+    pub held: &'a mut BTreeSet<u64>,
+}
+
+/// The fragments that one peer lacks of one shard.
 #[derive(Default)]
-pub(super) struct RepairQueue {
+pub(super) struct Repair {
     tasks: BTreeMap<FragmentId, RepairTask>,
     /// Fragments of which under 5 sources have pieces. The next audit queues them again.
     unavailable: BTreeMap<FragmentId, PieceCommitment>,
@@ -43,15 +67,27 @@ pub(super) struct RepairQueue {
     undecodable: BTreeMap<FragmentId, PieceCommitment>,
     history: RepairHistory,
     /// The dealers of the latest proposal. They are sources even if the directory has removed them.
-    pub dealers: BTreeSet<PeerId>,
+    dealers: BTreeSet<PeerId>,
     /// Whether a sealed shard waits for this queue.
-    pub is_urgent: bool,
+    is_urgent: bool,
 }
 
-impl RepairQueue {
+impl Repair {
     /// Returns the queue with which the next active configuration starts.
     pub fn into_successor(self) -> Self {
         Self { history: self.history, ..Self::default() }
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
+    }
+
+    pub fn mark_urgent(&mut self) {
+        self.is_urgent = true;
+    }
+
+    pub fn set_dealers(&mut self, dealers: BTreeSet<PeerId>) {
+        self.dealers = dealers;
     }
 
     /// Must follow the queueing of a new configuration's missing fragments.
@@ -122,120 +158,46 @@ impl RepairQueue {
     pub fn clear_unavailable(&mut self) {
         self.unavailable.clear();
     }
-}
-
-pub(super) fn get_fragment_bytes(commitment: &PieceCommitment) -> usize {
-    commitment.size_class.ciphertext_bytes() / THRESHOLD
-}
-
-pub(super) fn load_fragment(
-    store: &mut dyn PieceStore,
-    id: FragmentId,
-    commitment: &PieceCommitment,
-) -> Option<Vec<Piece>> {
-    let stripes = 0..commitment.size_class.stripe_count();
-    stripes.map(|stripe_index| load_piece(store, id, stripe_index)).collect()
-}
-
-/// Whether the store lists every piece of fragment `id`. A record's state can outlast its pieces.
-pub(super) fn contains_fragment(
-    store: &mut dyn PieceStore,
-    id: FragmentId,
-    commitment: &PieceCommitment,
-) -> bool {
-    let mut stripes = 0..commitment.size_class.stripe_count();
-    stripes.all(|stripe_index| store.contains_piece(&id.get_piece_key(stripe_index)))
-}
-
-fn load_piece(store: &mut dyn PieceStore, id: FragmentId, stripe_index: u8) -> Option<Piece> {
-    decode(&store.get_piece(&id.get_piece_key(stripe_index)).ok()??).ok()
-}
-
-pub(super) fn verify_fragment(
-    pieces: &[Piece],
-    member_index: MemberIndex,
-    commitment: &PieceCommitment,
-) -> Option<Vec<VerifiedPiece>> {
-    let verify_piece = |stripe_index| {
-        commitment
-            .verify_piece(stripe_index, member_index, pieces.get(usize::from(stripe_index))?)
-            .ok()
-    };
-    (0..commitment.size_class.stripe_count()).map(verify_piece).collect()
-}
-
-impl Shard {
-    /// Returns the commitment of fragment `id` if the state of any held configuration lists it.
-    pub fn find_fragment(&self, context: &mut Context, id: FragmentId) -> Option<PieceCommitment> {
-        self.held.iter().rev().find_map(|&number| {
-            let key = RecordKey {
-                configuration: self.get_configuration_id(number),
-                record_id: id.record_id,
-            };
-            let state = RecordState::load(context.store, &key).ok()?;
-            let held = state.find_version(id.version)?;
-            let (commitment, _) = held.get_commitments()?;
-            (held.member_index == id.member_index && held.has_all_pieces()).then_some(commitment)
-        })
-    }
-
-    /// Whether the pieces of `proposal` are stored. An owner can sign several headers with one
-    /// version, whose fragments have the same ID.
-    pub fn has_fragment(
-        &self,
-        context: &mut Context,
-        ledger: &FragmentLedger,
-        proposal: &Proposal,
-        member_index: MemberIndex,
-    ) -> bool {
-        let Some((commitment, _)) = proposal.get_commitments() else { return true };
-        let id = FragmentId::new(proposal, member_index);
-        if !contains_fragment(context.store, id, &commitment) {
-            return false;
-        }
-        if !ledger.contains_key(&id) {
-            return self.find_fragment(context, id) == Some(commitment);
-        }
-        // The pieces of a copy are written together, so the first identifies all.
-        load_piece(context.store, id, 0)
-            .is_some_and(|piece| commitment.verify_piece(0, member_index, &piece).is_ok())
-    }
 
     /// Queues each of `fragments` that is not stored, with the configuration that holds it.
     pub fn queue_missing_fragments<'a>(
         &mut self,
-        context: &mut Context,
+        store: &mut dyn RecordStore,
+        held: HeldFragments,
         member_index: MemberIndex,
         fragments: impl Iterator<Item = (&'a Proposal, &'a Configuration)>,
         status: VersionStatus,
     ) {
-        let ledger = load_ledger(context.store, self.target.id);
+        let ledger = load_ledger(store, held.target);
         for (proposal, source) in fragments {
-            if !self.has_fragment(context, &ledger, proposal, member_index) {
-                self.repair.add_fragment(proposal, member_index, source, status);
+            if !held.has_fragment(store, &ledger, proposal, member_index) {
+                self.add_fragment(proposal, member_index, source, status);
             }
         }
     }
 
-    pub fn advance_repair(&mut self, context: &mut Context) {
-        let (now, limit) = (context.now, context.shared.repair_limit);
-        let mut requests = BTreeMap::<_, Vec<_>>::new();
-        let mut window_bytes = 0;
-        let may_retry = self.repair.is_idle();
-        let RepairQueue { tasks, unavailable, history, dealers, is_urgent, .. } = &mut self.repair;
+    /// Returns the requests that are due and that `budget` allows, and counts them as sent.
+    pub fn poll_requests(
+        &mut self,
+        peers: &PeerStates,
+        budget: &mut RepairBudget,
+        store: &dyn PieceStore,
+    ) -> FragmentRequests {
+        let (now, mut requests, mut window_bytes) = (peers.now, FragmentRequests::new(), 0);
+        let may_retry = self.is_idle();
+        let Self { tasks, unavailable, history, dealers, is_urgent, .. } = self;
         for (&id, task) in tasks.iter_mut() {
             if !may_retry && history.has_failed(&id) {
                 continue;
             }
             if window_bytes >= WINDOW_BYTES
-                || (context.shared.requested_repair_bytes >= MAX_REQUESTED_BYTES && !*is_urgent)
-                || context.shared.repair_bucket.is_empty(limit, now)
-                || !context.store.has_piece_space()
+                || !budget.allows_request(*is_urgent, now)
+                || !store.has_piece_space()
             {
                 break;
             }
-            task.record_timeouts(context, id.member_index, history);
-            let Some(sources) = task.select_sources(context, id.member_index, history, dealers)
+            task.record_timeouts(peers, id.member_index, history);
+            let Some(sources) = task.select_sources(peers, id.member_index, history, dealers)
             else {
                 if task.status == VersionStatus::Committed {
                     history.record_failure(id);
@@ -259,72 +221,45 @@ impl Shard {
                     .entry(task.holders[member_index.to_usize()])
                     .or_default()
                     .push((FragmentId { member_index, ..id }, task.commitment));
-                context.shared.requested_repair_bytes += fragment_bytes;
-                context.shared.repair_bucket.consume_bytes(fragment_bytes, limit, now);
+                budget.charge_request(fragment_bytes, now);
             }
         }
         tasks.retain(|id, _| !unavailable.contains_key(id));
-        for (holder, fragments) in requests {
-            context.send_message(
-                holder,
-                self.active.id,
-                &self.signer.skipped,
-                Message::GetFragments(fragments),
-            );
-        }
+        requests
     }
 
-    pub fn send_fragments(
-        &self,
-        context: &mut Context,
-        requester: PeerId,
-        requests: &[(FragmentId, PieceCommitment)],
-    ) {
-        let (mut fragments, mut reply_bytes) = (Vec::new(), 0);
-        for &(id, requested) in requests.iter().take(MAX_RECORDS_PER_SHARD) {
-            // Larger fragments of another header would truncate the reply, which looks like withholding.
-            let commitment = self.find_fragment(context, id).filter(|&held| held == requested);
-            reply_bytes += commitment.as_ref().map_or(0, get_fragment_bytes);
-            if reply_bytes > MAX_REPLY_BYTES {
-                break;
-            }
-            let pieces =
-                commitment.and_then(|commitment| load_fragment(context.store, id, &commitment));
-            fragments.push((id, pieces.unwrap_or_default()));
-        }
-        context.charge_requester(requester, reply_bytes + fragments.len() * RECORD_READ_COST_BYTES);
-        context.send_message(requester, self.active.id, &[], Message::Fragments(fragments));
-    }
-
+    /// Verifies the `fragments` that peer `from` has sent, and syncs those that they complete.
     pub fn handle_fragments(
         &mut self,
-        context: &mut Context,
+        destination: FragmentDestination,
+        budget: &mut RepairBudget,
         from: PeerId,
         fragments: Vec<(FragmentId, Vec<Piece>)>,
-    ) -> StepResult {
+        now: MonotonicTime,
+    ) -> Result<(), StoreError> {
         let mut finished = BTreeMap::new();
         for (source_id, pieces) in fragments {
             let source_index = source_id.member_index;
             // An earlier holder sends the fragment of a failed repair without a request.
-            if self.repair.history.has_failed(&source_id)
-                && context.store.has_piece_space()
-                && let Some(commitment) = self.repair.get_commitment(&source_id)
+            if self.history.has_failed(&source_id)
+                && destination.store.has_piece_space()
+                && let Some(commitment) = self.get_commitment(&source_id)
                 && let Some(verified) = verify_fragment(&pieces, source_index, &commitment)
             {
                 finished.insert(source_id, Some(pieces[..verified.len()].to_vec()));
             }
             for id in MemberIndex::ALL.map(|member_index| FragmentId { member_index, ..source_id })
             {
-                let task = self.repair.tasks.get_mut(&id);
+                let task = self.tasks.get_mut(&id);
                 let Some(task) = task.filter(|task| task.holders[source_index.to_usize()] == from)
                 else {
                     continue;
                 };
                 let verified = verify_fragment(&pieces, source_index, &task.commitment);
                 // A fragment that is never rebuilt would earn a credit in every configuration.
-                if verified.is_some() && !self.repair.history.has_failed(&id) {
+                if verified.is_some() && !self.history.has_failed(&id) {
                     let fragment_bytes = get_fragment_bytes(&task.commitment);
-                    self.repair.history.record_fragment(from, source_id, fragment_bytes);
+                    self.history.record_fragment(from, source_id, fragment_bytes);
                 }
                 if id == source_id && verified.is_some() {
                     finished.insert(
@@ -341,49 +276,49 @@ impl Shard {
             }
         }
         self.store_fragments(
-            context,
+            destination,
             finished.iter().filter_map(|(&id, pieces)| Some((id, pieces.as_deref()?))),
         )?;
         if !finished.is_empty() {
-            context.shared.fragment_stored_at = Some(context.now);
+            budget.record_stored_fragment(now);
         }
         for (id, pieces) in finished {
-            self.repair.unavailable.remove(&id);
-            let task = self.repair.tasks.remove(&id).filter(|_| pieces.is_none());
-            self.repair.undecodable.extend(task.map(|task| (id, task.commitment)));
+            self.unavailable.remove(&id);
+            let task = self.tasks.remove(&id).filter(|_| pieces.is_none());
+            self.undecodable.extend(task.map(|task| (id, task.commitment)));
         }
-        self.advance_signer(context)
+        Ok(())
     }
 
     /// Syncs `fragments`, each listed in its record's state or in the next configuration's ledger.
     fn store_fragments<'a>(
-        &mut self,
-        context: &mut Context,
+        &self,
+        FragmentDestination { store, active, target, held }: FragmentDestination,
         fragments: impl Iterator<Item = (FragmentId, &'a [Piece])>,
-    ) -> StepResult {
+    ) -> Result<(), StoreError> {
         let mut copied = BTreeMap::new();
         for (id, pieces) in fragments {
             for (stripe_index, piece) in (0..).zip(pieces) {
-                context.store.put_piece(&id.get_piece_key(stripe_index), &encode(piece));
+                store.put_piece(&id.get_piece_key(stripe_index), &encode(piece));
             }
-            let key = RecordKey { configuration: self.active.id, record_id: id.record_id };
-            if let Ok(mut state) = RecordState::load(context.store, &key)
+            let key = RecordKey { configuration: active, record_id: id.record_id };
+            if let Ok(mut state) = RecordState::load(store, &key)
                 && let Some(held) = state.find_version_mut(id.version)
                 && held.member_index == id.member_index
                 && let Some((commitment, _)) = held.get_commitments()
-                && Some(commitment) == self.repair.get_commitment(&id)
+                && Some(commitment) == self.get_commitment(&id)
             {
                 held.mark_pieces_stored();
-                state.save(context.store, &key);
+                state.save(store, &key);
             } else {
                 copied.insert(id, pieces.len() as u8);
             }
         }
         if !copied.is_empty() {
-            copied.append(&mut load_ledger(context.store, self.target.id));
-            Row::CopiedFragments.save(context.store, self.target.id, &copied);
-            self.held.insert(self.target.id.number);
+            copied.append(&mut load_ledger(store, target));
+            Row::CopiedFragments.save(store, target, &copied);
+            held.insert(target.number);
         }
-        Ok(context.store.sync()?)
+        store.sync()
     }
 }

@@ -7,7 +7,7 @@ use tiwa_crypto::{
     vss::{MemberIndex, SHARE_COUNT, THRESHOLD},
 };
 
-use super::{context::Context, repair_history::RepairHistory};
+use super::history::RepairHistory;
 use crate::{
     directory::{PeerId, PeerStatus},
     placement::QUORUM,
@@ -16,11 +16,18 @@ use crate::{
 
 /// How certain it is that the sources of a fragment have received theirs.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum VersionStatus {
+pub(in crate::handoff) enum VersionStatus {
     /// One member has listed it, so its write may be in progress.
     Reported,
     /// This member or a manifest has its commit.
     Committed,
+}
+
+/// What a repair needs of the directory and the clock.
+pub(in crate::handoff) struct PeerStates<'a> {
+    pub own_id: PeerId,
+    pub get_status: &'a dyn Fn(PeerId) -> PeerStatus,
+    pub now: MonotonicTime,
 }
 
 pub(super) struct RepairTask {
@@ -38,8 +45,8 @@ pub(super) enum Source {
 
 impl RepairTask {
     /// Whether more members lack the fragment than a saved write leaves out.
-    fn is_scarce(&self, context: &Context, own_index: MemberIndex) -> bool {
-        let absent_count = usize::from(self.holders[own_index.to_usize()] == context.peer_id)
+    fn is_scarce(&self, peers: &PeerStates, own_index: MemberIndex) -> bool {
+        let absent_count = usize::from(self.holders[own_index.to_usize()] == peers.own_id)
             + self.sources.values().filter(|source| matches!(source, Source::Absent)).count();
         absent_count > SHARE_COUNT - QUORUM
     }
@@ -47,18 +54,18 @@ impl RepairTask {
     /// Charges each holder that is not silent for its ignored request, if the fragment is scarce.
     pub fn record_timeouts(
         &self,
-        context: &Context,
+        peers: &PeerStates,
         own_index: MemberIndex,
         history: &mut RepairHistory,
     ) {
-        if !self.is_scarce(context, own_index) {
+        if !self.is_scarce(peers, own_index) {
             return;
         }
         for (index, source) in &self.sources {
             let holder = self.holders[index.to_usize()];
             if let &Source::Requested { requested_at, timeout_at, .. } = source
-                && timeout_at <= context.now
-                && context.get_peer_status(holder) != PeerStatus::Silent
+                && timeout_at <= peers.now
+                && (peers.get_status)(holder) != PeerStatus::Silent
             {
                 history.record_timeout(holder, requested_at, timeout_at);
             }
@@ -68,22 +75,22 @@ impl RepairTask {
     /// Returns the sources to ask now, or `None` if the remaining ones cannot supply the fragment.
     pub fn select_sources(
         &self,
-        context: &Context,
+        peers: &PeerStates,
         own_index: MemberIndex,
         history: &RepairHistory,
         dealers: &BTreeSet<PeerId>,
     ) -> Option<Vec<MemberIndex>> {
         let (mut candidates, mut expected_count) = (Vec::new(), 0);
-        let is_scarce = self.is_scarce(context, own_index);
+        let is_scarce = self.is_scarce(peers, own_index);
         for index in MemberIndex::ALL {
             let holder = self.holders[index.to_usize()];
-            let status = context.get_peer_status(holder);
+            let status = (peers.get_status)(holder);
             match self.sources.get(&index) {
                 Some(Source::Received(_)) => expected_count += 1,
                 Some(Source::Absent) => {}
                 _ if (status == PeerStatus::Removed && !dealers.contains(&holder))
-                    || (index, holder) == (own_index, context.peer_id) => {}
-                Some(&Source::Requested { timeout_at, .. }) if context.now < timeout_at => {
+                    || (index, holder) == (own_index, peers.own_id) => {}
+                Some(&Source::Requested { timeout_at, .. }) if peers.now < timeout_at => {
                     if index == own_index {
                         return Some(Vec::new());
                     }

@@ -6,8 +6,7 @@ use std::{
     time::Duration,
 };
 
-use super::FragmentId;
-use crate::{directory::PeerId, time::MonotonicTime};
+use crate::{directory::PeerId, handoff::FragmentId, time::MonotonicTime};
 
 /// The total time for which a holder may leave requests for scarce fragments unanswered.
 const MAX_HOLDER_DELAY: Duration = Duration::from_secs(72);
