@@ -241,8 +241,8 @@ impl Simulator<'_> {
         circuits.sort_by_key(|circuit| circuit.hops[0].opened_us);
         for circuit in circuits {
             let round_trip = Duration::from_micros(circuit.get_round_trip_us() as u64);
-            let cell_count = circuit.request_cell_count + circuit.reply_cell_count;
-            let delay = schedule.schedule_reply(round_trip, cell_count, self.model.link_rate);
+            let cell_counts = (circuit.request_cell_count, circuit.reply_cell_count);
+            let delay = schedule.schedule_reply(round_trip, cell_counts, self.model.link_rate);
             let Hop { peer, opened_us, .. } = circuit.hops[0];
             let tick_us = self.links.find_next_tick(peer, opened_us + delay.as_micros() as i64);
             circuit.returned_us = tick_us.expect("a modelled peer never stops");

@@ -52,10 +52,10 @@ impl HeldReply {
         rate: LinkRate,
         now: MonotonicTime,
     ) -> bool {
-        let (round_trip, cell_count) =
-            (now.duration_since(self.opened_at), self.request_cell_count + self.bodies.len());
+        let (round_trip, cell_counts) =
+            (now.duration_since(self.opened_at), (self.request_cell_count, self.bodies.len()));
         let compute_due_time =
-            || self.opened_at + schedule.schedule_reply(round_trip, cell_count, rate);
+            || self.opened_at + schedule.schedule_reply(round_trip, cell_counts, rate);
         *self.due_at.get_or_insert_with(compute_due_time) <= now
     }
 }

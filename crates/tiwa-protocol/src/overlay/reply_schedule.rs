@@ -22,8 +22,17 @@ const SAMPLES_PER_UPDATE: usize = 16;
 const MAX_SAMPLED_CELLS: usize = 6;
 
 /// Rounds each circuit's round trip up to one of a few slots.
+///
+/// A write's reply waits for the member's disk, so shared slots would make every read wait as long.
+/// The two differ in whether the reply is longer than the request, which an observer sees anyway.
 #[derive(Clone, Default)]
 pub struct ReplySchedule {
+    long_replies: RoundTrips,
+    short_replies: RoundTrips,
+}
+
+#[derive(Clone, Default)]
+struct RoundTrips {
     /// Recent round trips, without the time to transmit their cells.
     samples: VecDeque<Duration>,
     first_slot: Duration,
@@ -31,17 +40,23 @@ pub struct ReplySchedule {
 
 impl ReplySchedule {
     /// Returns the time from a request until its reply may leave. The reply was complete after
-    /// `round_trip`, and both messages together have `cell_count` cells.
+    /// `round_trip`.
     pub fn schedule_reply(
         &mut self,
         round_trip: Duration,
-        cell_count: usize,
+        (request_cell_count, reply_cell_count): (usize, usize),
         link_rate: LinkRate,
     ) -> Duration {
+        let cell_count = request_cell_count + reply_cell_count;
         let transmission = link_rate.compute_transmission_time(cell_count);
-        let (latency, first_slot) = (round_trip.saturating_sub(transmission), self.first_slot);
+        let latency = round_trip.saturating_sub(transmission);
+        let (own, other) = match reply_cell_count > request_cell_count {
+            true => (&mut self.long_replies, &self.short_replies),
+            false => (&mut self.short_replies, &self.long_replies),
+        };
+        let first_slot = if own.first_slot.is_zero() { other.first_slot } else { own.first_slot };
         if cell_count <= MAX_SAMPLED_CELLS {
-            self.add_sample(latency);
+            own.add_sample(latency);
         }
         let interval = first_slot / SLOT_INTERVAL_DIVISOR;
         if interval.is_zero() {
@@ -51,7 +66,9 @@ impl ReplySchedule {
             latency.saturating_sub(first_slot).as_nanos().div_ceil(interval.as_nanos());
         transmission + first_slot + interval * slot_index as u32
     }
+}
 
+impl RoundTrips {
     fn add_sample(&mut self, latency: Duration) {
         self.samples.push_back(latency);
         if self.samples.len().is_multiple_of(SAMPLES_PER_UPDATE) {
@@ -75,7 +92,11 @@ mod tests {
             let mut schedule = ReplySchedule::default();
             let mut schedule_ms = |round_trip_ms| {
                 schedule
-                    .schedule_reply(Duration::from_millis(round_trip_ms), 0, LinkRate::default())
+                    .schedule_reply(
+                        Duration::from_millis(round_trip_ms),
+                        (0, 0),
+                        LinkRate::default(),
+                    )
                     .as_millis()
             };
             (0..2000)
@@ -85,12 +106,26 @@ mod tests {
     }
 
     #[test]
+    fn slow_writes_delay_reads_only_until_reads_have_their_own_samples() {
+        let (mut schedule, link_rate) = (ReplySchedule::default(), LinkRate::default());
+        let mut schedule_ms = |latency_ms, cell_counts: (usize, usize)| {
+            let transmission = link_rate.compute_transmission_time(cell_counts.0 + cell_counts.1);
+            let round_trip = Duration::from_millis(latency_ms) + transmission;
+            (schedule.schedule_reply(round_trip, cell_counts, link_rate) - transmission).as_millis()
+        };
+        (0..SAMPLES_PER_UPDATE).for_each(|_| _ = schedule_ms(700, (1, 1)));
+        assert_eq!(schedule_ms(10, (1, 14)), 700);
+        (0..SAMPLES_PER_UPDATE).for_each(|_| _ = schedule_ms(300, (1, 2)));
+        assert_eq!([(1, 14), (1, 1), (14, 1)].map(|it| schedule_ms(10, it)), [300, 700, 700]);
+    }
+
+    #[test]
     fn slots_follow_recent_round_trips_and_hide_their_differences() {
         let mut schedule = ReplySchedule::default();
         // Two cells take 40 ms at the default rate.
         let mut schedule_ms = |round_trip_ms| {
             let round_trip = Duration::from_millis(round_trip_ms);
-            schedule.schedule_reply(round_trip, 2, LinkRate::default()).as_millis()
+            schedule.schedule_reply(round_trip, (1, 1), LinkRate::default()).as_millis()
         };
         for (usual_ms, expected) in
             [(640, [640, 640, 840]), (5000, [890, 890, 890]), (340, [340, 640, 740])]
