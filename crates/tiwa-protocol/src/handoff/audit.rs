@@ -17,14 +17,18 @@ use super::{
     context::{Context, StepError, StepResult},
     durable::{RECORD_READ_COST_BYTES, RecordScan, Row, Tenure},
     repair::{
-        VersionStatus, contains_fragment, get_fragment_bytes, load_fragment, verify_fragment,
+        Repair, VersionStatus, contains_fragment, get_fragment_bytes, load_fragment,
+        verify_fragment,
     },
     shard::Shard,
 };
 use crate::{
     directory::PeerId,
     placement::ConfigurationId,
-    register::{Body, Commit, MAX_RECORDS_PER_SHARD, RecordKey, RecordState, RepairHints, Version},
+    register::{
+        Body, Commit, MAX_RECORDS_PER_SHARD, RecordKey, RecordState, RecordStore, RepairHints,
+        Version,
+    },
     time::MonotonicTime,
 };
 
@@ -35,6 +39,8 @@ const GAP_CONFIRMATION_DELAY: Duration = Duration::from_secs(25);
 const FINAL_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Fragment bytes that one audit reads and verifies.
 const SCRUB_BYTES: usize = 256 << 10;
+/// Unchanged records whose states and lists of pieces one audit checks. It scrubs at most as many.
+const CHECKED_RECORD_COUNT: usize = 64;
 /// More than a member holds, so a full set of reports includes a gap.
 const MAX_REPORTED_RECORDS: usize = SHARE_COUNT * MAX_RECORDS_PER_SHARD + 1;
 const MAX_RESUME_AUDIT_DELAY: Duration = Duration::from_secs(10);
@@ -47,8 +53,12 @@ pub(super) struct Audit {
     due_at: MonotonicTime,
     /// The last scrubbed record.
     scrub_cursor: RecordId,
-    /// The records of which a read has met a damaged piece.
-    damaged_records: BTreeSet<RecordId>,
+    /// The last record that was checked although it had not changed.
+    check_cursor: RecordId,
+    /// The records that have a version of this configuration. With `None`, the next audit reads all.
+    written_records: Option<BTreeSet<RecordId>>,
+    /// The records whose fragments the next audit verifies, such as those that a read found damaged.
+    unverified_records: BTreeSet<RecordId>,
     /// When each writer's provisional report becomes final, its commit and the missed members.
     provisional_reports: BTreeMap<RecordId, (MonotonicTime, Commit, Vec<MemberIndex>)>,
     /// Versions that other members have committed.
@@ -66,7 +76,9 @@ impl Audit {
         Self {
             due_at: context.now + AUDIT_INTERVAL.mul_f64(context.rng.random()),
             scrub_cursor: RecordId::from_bytes(context.rng.random()),
-            damaged_records: BTreeSet::new(),
+            check_cursor: RecordId::from_bytes([0; 32]),
+            written_records: None,
+            unverified_records: BTreeSet::new(),
             provisional_reports: BTreeMap::new(),
             reported: BTreeMap::new(),
             reported_at: context.now,
@@ -96,9 +108,83 @@ impl Audit {
         self.due_at = context.now + MAX_RESUME_AUDIT_DELAY.mul_f64(context.rng.random());
         self.source_count = RESUME_SOURCE_COUNT;
     }
+
+    /// Loads at least the records that have a commit of `configuration`.
+    fn scan_written_records(
+        &self,
+        store: &mut dyn RecordStore,
+        configuration: ConfigurationId,
+    ) -> RecordScan {
+        let (mut scan, record_ids) = RecordScan::start(store, configuration);
+        let is_written =
+            |id: &RecordId| self.written_records.as_ref().is_none_or(|it| it.contains(id));
+        scan.add_states(store, record_ids.into_iter().filter(is_written));
+        scan
+    }
+
+    /// Loads the records that have changed, those with a fault, and the next ones after each cursor.
+    fn scan_due_records(
+        &mut self,
+        store: &mut dyn RecordStore,
+        configuration: ConfigurationId,
+        repair: &Repair,
+    ) -> RecordScan {
+        let (mut scan, record_ids) = RecordScan::start(store, configuration);
+        self.select_scrubbed_records(store, &mut scan, &record_ids);
+        // Only in a shard that is half full can the markers outnumber the free slots.
+        let is_small = 2 * record_ids.len() < MAX_RECORDS_PER_SHARD;
+        let Some(written_records) = self.written_records.as_ref().filter(|_| is_small) else {
+            scan.add_states(store, record_ids);
+            self.written_records = Some(scan.list_written_records(configuration));
+            return scan;
+        };
+        let missing = BTreeSet::from_iter(repair.iter_missing_fragments().map(|id| id.record_id));
+        let due_sets = [written_records, &self.unverified_records, &missing];
+        let is_due = |id: &RecordId| due_sets.iter().any(|set| set.contains(id));
+        scan.add_states(store, record_ids.iter().copied().filter(is_due));
+        for record_id in iter_after(&record_ids, self.check_cursor).take(CHECKED_RECORD_COUNT) {
+            scan.add_states(store, [record_id]);
+            self.check_cursor = record_id;
+        }
+        scan
+    }
+
+    /// Adds the next records after `scrub_cursor` to `unverified_records`, and loads them.
+    fn select_scrubbed_records(
+        &mut self,
+        store: &mut dyn RecordStore,
+        scan: &mut RecordScan,
+        record_ids: &[RecordId],
+    ) {
+        let mut scrubbed_bytes = 0;
+        for record_id in iter_after(record_ids, self.scrub_cursor).take(CHECKED_RECORD_COUNT) {
+            scan.add_states(store, [record_id]);
+            self.unverified_records.insert(record_id);
+            self.scrub_cursor = record_id;
+            let commit = scan.states.get(&record_id).and_then(RecordState::get_highest_commit);
+            let commitments = commit.and_then(|commit| commit.proposal.get_commitments());
+            scrubbed_bytes += commitments.map_or(0, |(pieces, _)| get_fragment_bytes(&pieces));
+            if scrubbed_bytes >= SCRUB_BYTES {
+                return;
+            }
+        }
+    }
+}
+
+/// Iterates over all of the sorted `record_ids`, from the first one above `cursor`.
+fn iter_after(record_ids: &[RecordId], cursor: RecordId) -> impl Iterator<Item = RecordId> {
+    let (earlier, later) = record_ids.split_at(record_ids.partition_point(|&id| id <= cursor));
+    later.iter().chain(earlier).copied()
 }
 
 impl RecordScan {
+    fn list_written_records(&self, configuration: ConfigurationId) -> BTreeSet<RecordId> {
+        let is_written = |state: &RecordState| {
+            state.versions().iter().any(|held| held.proposal.configuration == configuration)
+        };
+        self.states.iter().filter(|(_, state)| is_written(state)).map(|(&id, _)| id).collect()
+    }
+
     /// Whether the next 2 handoffs would at least double the free slots of `configuration`.
     fn is_filling_with_markers(&self, configuration: ConfigurationId) -> bool {
         let is_reclaimable = |state: &&RecordState| {
@@ -129,8 +215,11 @@ impl Shard {
             }
             context.now < *due_at
         });
+        if let Some(written_records) = &mut self.audit.written_records {
+            written_records.extend(hints.written_records);
+        }
         if !hints.damaged_records.is_empty() {
-            self.audit.damaged_records.extend(hints.damaged_records);
+            self.audit.unverified_records.extend(hints.damaged_records);
             self.audit.due_at = self.audit.due_at.min(context.now + DAMAGE_AUDIT_DELAY);
         }
         for (member_index, commits) in hints.missed_commits {
@@ -159,12 +248,16 @@ impl Shard {
             return Ok(());
         }
         self.audit.due_at = context.now + AUDIT_INTERVAL;
-        let mut scan = RecordScan::load(context.store, configuration);
+        let mut scan = self.audit.scan_due_records(context.store, configuration, &self.repair);
         let summary = CommitSummary::new(Digest(context.rng.random()), &scan.list_new_commits());
         for _ in 0..std::mem::replace(&mut self.audit.source_count, 1) {
             self.request_inventory(context, false, Some(summary.clone()));
         }
         self.scrub_fragments(context, &mut scan);
+        // Damage rarely affects only one row.
+        if scan.error.is_some() || self.repair.iter_missing_fragments().next().is_some() {
+            self.audit.written_records = None;
+        }
         context.store.sync()?;
         // A handoff carries only committed versions, so it clears abandoned ones.
         self.has_gap |= scan.states.values().any(RecordState::is_staging_full);
@@ -209,7 +302,7 @@ impl Shard {
                 .or_else(|| Some(self.load_stored_manifest(context)?.manifest));
             manifest = Some(Box::new(loaded.ok_or(StepError::Ignored)?));
         }
-        let scan = RecordScan::load(context.store, self.active.id);
+        let scan = self.audit.scan_written_records(context.store, self.active.id);
         context.charge_requester(requester, (scan.states.len() + 1) * RECORD_READ_COST_BYTES);
         let mut commits = scan.list_new_commits();
         if let Some(summary) = summary {
@@ -224,15 +317,11 @@ impl Shard {
         Ok(())
     }
 
-    /// Verifies the fragments after the cursor, and queues every one that is damaged or missing.
+    /// Verifies the selected fragments, and queues every one of `scan` that is damaged or missing.
     fn scrub_fragments(&mut self, context: &mut Context, scan: &mut RecordScan) {
         self.repair.clear_unavailable();
-        let mut states: Vec<_> = scan.states.iter_mut().collect();
-        let first_index = states.partition_point(|(id, _)| **id <= self.audit.scrub_cursor);
-        states.rotate_left(first_index);
-        let (mut scrubbed_bytes, damaged_records) =
-            (0, std::mem::take(&mut self.audit.damaged_records));
-        for (&record_id, state) in states {
+        let unverified_records = std::mem::take(&mut self.audit.unverified_records);
+        for (&record_id, state) in &mut scan.states {
             let Some(Commit { proposal, .. }) = state.get_highest_commit() else { continue };
             let Some(((commitment, _), held)) =
                 proposal.get_commitments().zip(state.find_version_mut(proposal.version()))
@@ -242,12 +331,8 @@ impl Shard {
             let id = FragmentId::new(&proposal, held.member_index);
             let mut is_intact = contains_fragment(context.store, id, &commitment);
             if is_intact {
-                if held.has_all_pieces() && !damaged_records.contains(&record_id) {
-                    if scrubbed_bytes >= SCRUB_BYTES {
-                        continue;
-                    }
-                    scrubbed_bytes += get_fragment_bytes(&commitment);
-                    self.audit.scrub_cursor = record_id;
+                if held.has_all_pieces() && !unverified_records.contains(&record_id) {
+                    continue;
                 }
                 let pieces = load_fragment(context.store, id, &commitment).unwrap_or_default();
                 is_intact = verify_fragment(&pieces, id.member_index, &commitment).is_some();

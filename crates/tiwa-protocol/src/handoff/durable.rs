@@ -1,6 +1,6 @@
 //! The rows that handoffs store beside a configuration's records, under the same key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tiwa_crypto::{
@@ -159,15 +159,36 @@ pub(super) fn load_ledger(
 
 impl RecordScan {
     pub fn load(store: &mut dyn RecordStore, configuration: ConfigurationId) -> Self {
+        let (mut scan, record_ids) = Self::start(store, configuration);
+        scan.add_states(store, record_ids);
+        scan
+    }
+
+    /// Returns a scan without any state, and the sorted IDs of all records.
+    pub fn start(
+        store: &mut dyn RecordStore,
+        configuration: ConfigurationId,
+    ) -> (Self, Vec<RecordId>) {
         let (keys, completeness) = store.list_configuration(configuration);
-        let mut scan = Self { configuration, states: BTreeMap::new(), error: completeness.err() };
-        for key in keys.iter().filter(|key| !key.is_metadata()) {
-            match RecordState::load(store, key) {
-                Ok(state) => drop(scan.states.insert(key.record_id, state)),
-                Err(error) => scan.error = Some(error),
+        let record_ids = keys.iter().filter(|key| !key.is_metadata()).map(|key| key.record_id);
+        let scan = Self { configuration, states: BTreeMap::new(), error: completeness.err() };
+        (scan, record_ids.collect())
+    }
+
+    /// Loads each of `record_ids` that the scan lacks.
+    pub fn add_states(
+        &mut self,
+        store: &mut dyn RecordStore,
+        record_ids: impl IntoIterator<Item = RecordId>,
+    ) {
+        for record_id in record_ids {
+            let Entry::Vacant(entry) = self.states.entry(record_id) else { continue };
+            let key = RecordKey { configuration: self.configuration, record_id };
+            match RecordState::load(store, &key) {
+                Ok(state) => drop(entry.insert(state)),
+                Err(error) => self.error = Some(error),
             }
         }
-        scan
     }
 
     /// Lists each record's highest commit, unless the manifest already has it.

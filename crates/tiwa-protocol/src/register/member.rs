@@ -348,6 +348,7 @@ impl Member {
         }
         let body = if held.is_complete() { ReplyBody::Staged } else { ReplyBody::Incomplete };
         record.state.save(store, &record.key);
+        self.record_write(&record.key);
         Ok(body)
     }
 
@@ -390,6 +391,7 @@ impl Member {
                     (record.state.is_unconfirmed, record.state.pending) = (false, None);
                 }
                 record.state.save(store, &record.key);
+                self.record_write(&record.key);
                 if !is_complete {
                     return Ok(ReplyBody::Incomplete);
                 }

@@ -20,6 +20,8 @@ pub(crate) struct RepairHints {
     pub provisional_reports: BTreeMap<RecordId, Option<(Commit, Vec<MemberIndex>)>>,
     /// The records of which this member could not read a piece.
     pub damaged_records: BTreeSet<RecordId>,
+    /// The records of which this member has staged or committed a version.
+    pub written_records: BTreeSet<RecordId>,
 }
 
 impl RepairHints {
@@ -56,6 +58,12 @@ impl Member {
             hints.provisional_reports.insert(record.key.record_id, report);
         }
         ReplyBody::Committed(None)
+    }
+
+    pub(super) fn record_write(&mut self, key: &RecordKey) {
+        if let Some(seat) = self.seats.get_mut(&key.configuration.shard) {
+            seat.repair_hints.written_records.insert(key.record_id);
+        }
     }
 
     pub(super) fn record_damaged_piece(&mut self, key: &RecordKey) {

@@ -156,6 +156,8 @@ pub struct MemoryStore {
     pub lacks_piece_space: bool,
     /// The keys of the existing pieces that [`PieceStore::delete_piece`] was called for.
     pub deleted_pieces: Vec<PieceKey>,
+    /// The number of calls of [`RecordStore::get_record`].
+    pub record_read_count: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -226,6 +228,7 @@ impl PieceStore for MemoryStore {
 
 impl RecordStore for MemoryStore {
     fn get_record(&mut self, key: &RecordKey) -> Result<Option<Vec<u8>>, StoreError> {
+        self.record_read_count += 1;
         Ok(self.records.get_value(key))
     }
 

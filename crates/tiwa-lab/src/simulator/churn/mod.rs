@@ -3,6 +3,8 @@
 
 mod accusation_scripts;
 mod adversary;
+#[cfg(test)]
+mod audit_tests;
 mod authority;
 #[cfg(test)]
 mod binding_tests;
