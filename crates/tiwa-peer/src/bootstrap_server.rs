@@ -4,10 +4,14 @@ use std::time::Duration;
 
 use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{
-    directory::{MAX_SYNC_RESPONSE_BYTES, Scope},
+    directory::{MAX_SYNC_RESPONSE_BYTES, MAX_VIEW_REQUEST_COUNT, SNAPSHOT_BYTES_PER_S, Scope},
     overlay::{AccessMessage, PeerHealth},
 };
 use tiwa_transport::{Connection, LinkOptions};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep_until, timeout},
+};
 
 use crate::daemon::PeerContext;
 
@@ -18,53 +22,98 @@ const BOOTSTRAP_LINK: LinkOptions = LinkOptions {
     heartbeat_interval: None,
 };
 
-/// A client asks again if the parts of its interrupted update prove to be false.
-const MAX_REQUEST_COUNT: usize = 2;
+/// Encodes the snapshots of all bootstrap links in turn, at [`SNAPSHOT_BYTES_PER_S`].
+#[derive(Default)]
+pub struct BootstrapServer {
+    next_snapshot_at: Mutex<Option<Instant>>,
+}
 
-/// Answers the requests, and waits for the other side to close the connection.
-pub async fn serve_bootstrap(context: &PeerContext, connection: Connection) {
-    let (mut link, sender, writer) = connection.into_link(BOOTSTRAP_LINK);
-    let answer_request = async {
-        for _ in 0..MAX_REQUEST_COUNT {
-            let messages = match decode(&link.receive_message().await.ok()?).ok()? {
-                AccessMessage::Subscribe(request) => {
-                    let directory = context.view.borrow().directory.clone();
-                    AccessMessage::encode_view_parts(&directory.serve_view(&request))
-                }
-                request => vec![encode(&create_reply(context, request)?)],
-            };
-            messages.into_iter().for_each(|message| sender.send_message(message));
+impl BootstrapServer {
+    /// Answers the requests, and waits for the other side to close the connection.
+    pub async fn serve_connection(&self, context: &PeerContext, connection: Connection) {
+        let (mut link, sender, writer) = connection.into_link(BOOTSTRAP_LINK);
+        let answer_requests = async {
+            for _ in 0..MAX_VIEW_REQUEST_COUNT {
+                let request = decode(&link.receive_message().await.ok()?).ok()?;
+                let messages = self.create_reply(context, request).await?;
+                messages.into_iter().for_each(|message| sender.send_message(message));
+            }
+            link.receive_message().await.ok()
+        };
+        tokio::select! {
+            _ = writer.run() => {}
+            _ = timeout(BOOTSTRAP_LINK.silence_timeout, answer_requests) => {}
         }
-        link.receive_message().await.ok()
-    };
-    tokio::select! {
-        _ = writer.run() => {}
-        _ = tokio::time::timeout(BOOTSTRAP_LINK.silence_timeout, answer_request) => {}
+    }
+
+    async fn create_reply(
+        &self,
+        context: &PeerContext,
+        request: AccessMessage,
+    ) -> Option<Vec<Vec<u8>>> {
+        let (base, scope) = match &request {
+            AccessMessage::Subscribe(request) => (request.base.request, Scope::Client),
+            &AccessMessage::FetchPublicTables(base) => (base, Scope::Client),
+            &AccessMessage::FetchPeerTables(base) => (base, Scope::Peer),
+            AccessMessage::GetHealth => {
+                return Some(vec![encode(&AccessMessage::Health(describe_health(context)))]);
+            }
+            _ => return None,
+        };
+        let get_directory = || context.view.borrow().directory.clone();
+        let encode_update = || match &request {
+            AccessMessage::Subscribe(request) => {
+                AccessMessage::encode_view_parts(&get_directory().serve_view(request))
+            }
+            _ => {
+                let response = encode(&get_directory().serve_tables(base, scope));
+                vec![encode(&AccessMessage::DirectoryUpdate(response))]
+            }
+        };
+        if !get_directory().needs_snapshot(base) {
+            return Some(encode_update());
+        }
+        Some(self.pace_snapshot(encode_update).await)
+    }
+
+    async fn pace_snapshot(&self, encode_snapshot: impl FnOnce() -> Vec<Vec<u8>>) -> Vec<Vec<u8>> {
+        let mut next_snapshot_at = self.next_snapshot_at.lock().await;
+        if let Some(time) = next_snapshot_at.filter(|&time| time > Instant::now()) {
+            sleep_until(time).await;
+        }
+        let messages = encode_snapshot();
+        let duration_s =
+            messages.iter().map(Vec::len).sum::<usize>() as f64 / SNAPSHOT_BYTES_PER_S as f64;
+        *next_snapshot_at = Some(Instant::now() + Duration::from_secs_f64(duration_s));
+        messages
     }
 }
 
-fn create_reply(context: &PeerContext, request: AccessMessage) -> Option<AccessMessage> {
-    let serve_tables = |request, scope| {
-        let directory = context.view.borrow().directory.clone();
-        AccessMessage::DirectoryUpdate(encode(&directory.serve_tables(request, scope)))
-    };
-    Some(match request {
-        AccessMessage::FetchPublicTables(request) => serve_tables(request, Scope::Client),
-        AccessMessage::FetchPeerTables(request) => serve_tables(request, Scope::Peer),
-        AccessMessage::GetHealth => {
-            let (status, view) = (context.status.get_status(), context.view.borrow().clone());
-            let incarnation = (view.get_incarnation().map(|(_, number)| number))
-                .or_else(|| Some(view.find_unannounced_guard()?.1.incarnation));
-            AccessMessage::Health(PeerHealth {
-                incarnation,
-                is_connected: status.is_connected,
-                is_stalled: context.status.watchdog.is_stalled(),
-                issuer_fault: status.issuer_fault,
-                has_stopped_voting: status.has_stopped_voting,
-                unconfirmed_shards: status.list_unconfirmed_shards(),
-                unrepairable_shards: status.list_unrepairable_shards(),
-            })
-        }
-        _ => return None,
-    })
+fn describe_health(context: &PeerContext) -> PeerHealth {
+    let (status, view) = (context.status.get_status(), context.view.borrow().clone());
+    let incarnation = (view.get_incarnation().map(|(_, number)| number))
+        .or_else(|| Some(view.find_unannounced_guard()?.1.incarnation));
+    PeerHealth {
+        incarnation,
+        is_connected: status.is_connected,
+        is_stalled: context.status.watchdog.is_stalled(),
+        issuer_fault: status.issuer_fault,
+        has_stopped_voting: status.has_stopped_voting,
+        unconfirmed_shards: status.list_unconfirmed_shards(),
+        unrepairable_shards: status.list_unrepairable_shards(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn concurrent_snapshots_share_one_rate() {
+        let (server, started_at) = (BootstrapServer::default(), Instant::now());
+        let encode_snapshot = || vec![vec![0; SNAPSHOT_BYTES_PER_S as usize / 4]];
+        let serve = || server.pace_snapshot(encode_snapshot);
+        tokio::join!(serve(), serve(), serve());
+        assert_eq!(started_at.elapsed(), Duration::from_millis(500));
+    }
 }

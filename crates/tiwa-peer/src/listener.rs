@@ -19,7 +19,7 @@ use tokio::{
 
 use crate::{
     IncomingStreams, PeerError,
-    bootstrap_server::serve_bootstrap,
+    bootstrap_server::BootstrapServer,
     connection_pool::{ConnectionPool, compute_source_id},
     daemon::PeerContext,
     dial_back::DialBackService,
@@ -44,6 +44,7 @@ pub struct Listener {
     client_server: ClientServer,
     direct_links: Arc<DirectLinks>,
     feed_server: FeedServer,
+    bootstrap_server: BootstrapServer,
     peer_handshakes: ConnectionPool,
     anonymous_handshakes: ConnectionPool,
     unlisted_connections: ConnectionPool,
@@ -70,6 +71,7 @@ impl Listener {
             client_server,
             direct_links,
             feed_server,
+            bootstrap_server: BootstrapServer::default(),
             peer_handshakes: ConnectionPool::new(MAX_HANDSHAKES),
             anonymous_handshakes: ConnectionPool::new(MAX_HANDSHAKES.min(file_limit / 8)),
             unlisted_connections: ConnectionPool::new(MAX_UNLISTED_CONNECTIONS.min(file_limit / 2)),
@@ -173,7 +175,9 @@ impl Listener {
             LinkPurpose::Direct(channel) => {
                 self.direct_links.serve_connection(connection, channel).await
             }
-            LinkPurpose::Bootstrap => serve_bootstrap(&self.context, connection).await,
+            LinkPurpose::Bootstrap => {
+                self.bootstrap_server.serve_connection(&self.context, connection).await
+            }
             LinkPurpose::DialBack { port } => {
                 let target = SocketAddr::new(source_ip, port);
                 self.dial_back.serve_request(&self.context, connection, target).await

@@ -9,7 +9,10 @@ use tiwa_crypto::encoding::encode;
 
 use super::access::AccessMessage;
 use crate::{
-    directory::{Directory, RollbackProof, ViewBase, ViewRequest},
+    directory::{
+        Directory, MAX_VIEW_REQUEST_COUNT, RollbackProof, SNAPSHOT_BYTES_PER_S, ViewBase,
+        ViewRequest,
+    },
     link::{LinkId, SourceId},
     rate_limit::{RateLimit, TokenBucket},
     time::MonotonicTime,
@@ -22,14 +25,11 @@ const PUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// The requested updates of the connections from one address. Further ones wait.
 const SOURCE_RATE_LIMIT: RateLimit =
     RateLimit { bytes_per_s: 8 << 20, burst: Duration::from_secs(1) };
-/// The requested updates of all clients that are over [`MAX_RECENT_EPOCHS`] behind. The thread that
-/// encodes them also forwards every circuit.
+/// The snapshots of all clients. The thread that encodes them also forwards every circuit.
 const SNAPSHOT_RATE_LIMIT: RateLimit =
-    RateLimit { bytes_per_s: 12 << 20, burst: Duration::from_secs(1) };
+    RateLimit { bytes_per_s: SNAPSHOT_BYTES_PER_S, burst: Duration::from_secs(1) };
 /// Every update is charged as at least this many bytes, which allows an address 256 a second.
 const MIN_CHARGED_BYTES: usize = 32 << 10;
-/// At 4,000 peers, the changes of this many epochs take about [`MIN_CHARGED_BYTES`].
-const MAX_RECENT_EPOCHS: u64 = 512;
 /// After this many bytes of snapshots, others wait for the next tick.
 const MAX_SNAPSHOT_BYTES_PER_TICK: usize = 256 << 10;
 
@@ -54,6 +54,7 @@ pub(super) struct Subscriptions {
 struct Subscriber {
     /// A link may carry one proof of a rollback, since verifying it is expensive.
     has_sent_proof: bool,
+    request_count: usize,
     source_id: SourceId,
     /// The epoch that the client has, once it has subscribed.
     base: Option<ViewBase>,
@@ -91,7 +92,13 @@ impl Subscriptions {
         let active_until = None;
         self.subscribers.insert(
             link_id,
-            Subscriber { has_sent_proof: false, source_id, base: None, active_until },
+            Subscriber {
+                has_sent_proof: false,
+                request_count: 0,
+                source_id,
+                base: None,
+                active_until,
+            },
         );
     }
 
@@ -134,7 +141,10 @@ impl Subscriptions {
     ) {
         let Some(subscriber) = self.subscribers.get_mut(&link_id) else { return };
         match message {
-            AccessMessage::Subscribe(request) => {
+            AccessMessage::Subscribe(request)
+                if subscriber.request_count < MAX_VIEW_REQUEST_COUNT =>
+            {
+                subscriber.request_count += 1;
                 self.answer_request(link_id, request, directory, now, outbox)
             }
             AccessMessage::RenewSubscription => {
@@ -211,8 +221,7 @@ impl Subscriptions {
     ) {
         let Some(subscriber) = self.subscribers.get_mut(&link_id) else { return };
         let base_epoch = directory.find_common_epoch(request.base.request);
-        let is_snapshot =
-            base_epoch == 0 || directory.epoch().saturating_sub(base_epoch) > MAX_RECENT_EPOCHS;
+        let is_snapshot = directory.needs_snapshot(request.base.request);
         let source_bucket = self.source_buckets.entry(subscriber.source_id).or_default();
         if source_bucket.is_empty(SOURCE_RATE_LIMIT, now)
             || (is_snapshot

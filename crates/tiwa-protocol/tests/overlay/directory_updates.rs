@@ -154,3 +154,18 @@ fn active_clients_get_one_identical_update_a_second_for_2_minutes() {
     let view = genesis.apply_view(download.iter_parts()).unwrap().unwrap();
     assert_eq!(view.epoch(), 2 + 4 * 121);
 }
+
+#[test]
+fn guard_answers_two_requests_on_one_connection() {
+    let (mut guard, rng) = (request_snapshots(SourceId), &mut ChaCha8Rng::seed_from_u64(1));
+    let request = encode(&AccessMessage::Subscribe(ViewRequest::default()));
+    for time_s in 10..15 {
+        let now = MonotonicTime(Duration::from_secs(time_s));
+        guard.handle_tick(now, rng);
+        guard.handle_message(LinkId(0), &request, now, rng);
+    }
+    assert_eq!(
+        guard.poll_messages().iter().filter(|(link_id, _)| *link_id == LinkId(0)).count(),
+        2
+    );
+}

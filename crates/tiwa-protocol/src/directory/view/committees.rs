@@ -58,6 +58,9 @@ impl Directory {
         let ranked_peers = self.get_ranked_peers().to_vec();
         if previous.has_rules_v5() {
             shards.extend(self.list_reranked_shards(previous, &ranked_peers));
+        } else if self.shards.iter().all(|(_, row)| row.number == 0) {
+            // The genesis has computed these committees, and doing so again would take half a second.
+            shards.clear();
         }
         for shard in shards {
             let exception = self.compute_exception(shard, &ranked_peers);

@@ -23,4 +23,4 @@ pub use download::ViewDownload;
 pub(super) use extension_rows::PACKED_TABLES;
 pub(super) use row_batch::RowBatch;
 pub(super) use summary::{ShardSummaries, ShardSummary};
-pub use transfer::{ViewBase, ViewPart, ViewRequest};
+pub use transfer::{MAX_VIEW_REQUEST_COUNT, SNAPSHOT_BYTES_PER_S, ViewBase, ViewPart, ViewRequest};

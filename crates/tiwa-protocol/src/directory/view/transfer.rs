@@ -14,6 +14,13 @@ use crate::directory::{
     Directory, Scope, SyncError, SyncRequest, extension::TableId, sync::Update, table::Table,
 };
 
+/// The most requests on one link. A client asks again if a resumed update proves to be invalid.
+pub const MAX_VIEW_REQUEST_COUNT: usize = 2;
+/// The rate at which a peer encodes snapshots, which then take about an eighth of a core.
+pub const SNAPSHOT_BYTES_PER_S: u64 = 12 << 20;
+
+/// At 4,000 peers, the changes of this many epochs fit in about one part.
+const MAX_RECENT_EPOCHS: u64 = 512;
 /// A part has about this many bytes of rows at most, which an interruption can waste.
 const PART_BYTES: usize = 32 << 10;
 /// The most steps of progress in a request.
@@ -221,6 +228,12 @@ impl Directory {
         let known_until_ms =
             unseeded.map(|(_, peer)| peer.admitted_ms).fold(self.log_time_ms() + 1, u64::min);
         ViewBase { request: self.create_sync_request(), known_until_ms }
+    }
+
+    /// Whether the answer to `request` is a *snapshot*: an update that may have most of the rows.
+    pub fn needs_snapshot(&self, request: SyncRequest) -> bool {
+        let base_epoch = self.find_common_epoch(request);
+        base_epoch == 0 || self.epoch().saturating_sub(base_epoch) > MAX_RECENT_EPOCHS
     }
 
     /// Answers a client from a peer's directory.
