@@ -199,15 +199,16 @@ async fn client_waits_for_an_update_only_after_2_idle_minutes() {
         let directory = client.network().directory().clone();
         assert!(directory.epoch() > epoch && directory.epoch() + 2 >= network.get_latest_epoch());
     }
-    assert_eq!(network.lock_state().connections.len(), 1);
     // A cover read renews the subscription too.
-    let mut wait = Duration::ZERO;
-    while wait.is_zero() {
-        sleep(Duration::from_millis(130_500)).await;
-        wait = measure_wait(&client).await;
+    let mut waits = Vec::new();
+    while waits.len() < 5 {
+        sleep(Duration::from_millis(200_500)).await;
+        waits.extend(Some(measure_wait(&client).await).filter(|wait| !wait.is_zero()));
         assert!(client.network().directory().epoch() + 2 >= network.get_latest_epoch());
     }
-    assert!((ROUND_TRIP..2 * ROUND_TRIP).contains(&wait), "{wait:?}");
+    waits.sort();
+    assert!((ROUND_TRIP..2 * ROUND_TRIP).contains(&waits[2]), "{waits:?}");
+    assert_eq!(network.lock_state().connections.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]

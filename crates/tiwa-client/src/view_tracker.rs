@@ -9,6 +9,7 @@ use futures_util::{FutureExt, future::BoxFuture};
 use tiwa_protocol::{
     directory::{MAX_SYNC_RESPONSE_BYTES, PeerId, ViewDownload},
     overlay::UpdatePacer,
+    time::MonotonicTime,
 };
 use tiwa_transport::Clock;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -35,6 +36,8 @@ pub struct ViewTracker<Start> {
     unverified: ViewDownload,
     /// When the first part of the latest update arrived.
     received_at: Instant,
+    /// When its last part arrived. The pacer counts from then, however late the update is verified.
+    completed_at: MonotonicTime,
     /// Whether the guard has announced or begun an update that has not arrived.
     is_update_due: bool,
     starts: Vec<Start>,
@@ -61,13 +64,17 @@ impl<Start> ViewTracker<Start> {
         link_delay: Duration,
         clock: Clock,
     ) -> Self {
+        // On a slow link, the log has advanced by many seconds during that update.
+        let started_at =
+            MonotonicTime(clock.now().0.saturating_sub(network.age.received_at().elapsed()));
         Self {
             guard_id,
             link_delay,
             clock,
-            pacer: UpdatePacer::new(network.directory().log_time_ms(), clock.now()),
+            pacer: UpdatePacer::new(network.directory().log_time_ms(), started_at),
             unverified: ViewDownload::default(),
             received_at: Instant::now(),
+            completed_at: clock.now(),
             is_update_due: false,
             starts: Vec::new(),
             waiting_since: Instant::now(),
@@ -118,6 +125,7 @@ impl<Start> ViewTracker<Start> {
         if self.unverified.is_complete() || self.unverified.byte_count() == 0 {
             self.received_at = Instant::now();
         }
+        self.completed_at = self.clock.now();
         self.is_update_due = !self.unverified.add_part(part).ok()?;
         (self.unverified.byte_count() <= MAX_SYNC_RESPONSE_BYTES).then_some(())
     }
@@ -139,7 +147,7 @@ impl<Start> ViewTracker<Start> {
                 finder.get_network().apply_updates(&updates, self.received_at).ok()?
             {
                 let log_time_ms = network.directory().log_time_ms();
-                self.pacer.admit_update(log_time_ms, self.clock.now()).then_some(())?;
+                self.pacer.admit_update(log_time_ms, self.completed_at).then_some(())?;
                 finder.network.send_replace(network.into());
             }
         }
