@@ -56,10 +56,7 @@ pub use monitor::{DepartureCause, MISSING_LINK_REASON};
 pub use resource_usage::{ResourceUsage, count_stored_configurations};
 pub use status::{PeerStatus, ShardReport, SharedStatus, is_peer_running, read_status};
 pub use store_location::verify_store_is_mounted;
-pub use traffic_estimate::{
-    compute_cover_bytes_per_s, compute_min_bandwidth_cap, compute_min_traffic_cap,
-    estimate_monthly_traffic,
-};
+pub use traffic_estimate::TrafficEstimate;
 // Public for the fuzzer only.
 #[doc(hidden)]
 pub use traffic_ledger::TrafficLedger;

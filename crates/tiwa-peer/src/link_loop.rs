@@ -254,7 +254,7 @@ impl LinkLoop {
     }
 
     fn open_link(&mut self, link_id: LinkId, link: Option<AssignedLink>, now: MonotonicTime) {
-        let padding = link.and_then(|link| link.describe_padding(&self.view.borrow().directory));
+        let padding = link.and_then(|link| self.view.borrow().describe_padding(link));
         let Some(link) = link.filter(|link| link.purpose.is_padded() == padding.is_some()) else {
             return self.close_link(link_id, CloseReason::Unassigned, now);
         };
@@ -328,7 +328,7 @@ impl LinkLoop {
         self.relay.set_link_rate(view.directory.link_rate());
         self.relay.set_onion_keys(&view.onion_keys);
         for (link_id, link) in self.links.iter_open_links() {
-            if let Some(padding) = link.describe_padding(&view.directory) {
+            if let Some(padding) = view.describe_padding(link) {
                 self.relay.set_padded_link(link_id, padding);
             }
         }

@@ -5,14 +5,14 @@
 
 use std::{io, net::SocketAddr, time::Duration};
 
-use tiwa_protocol::directory::{LinkRate, PROTOCOL_VERSION, Role};
+use tiwa_protocol::directory::{PROTOCOL_VERSION, PeerClass, Role};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::{TcpListener, TcpStream},
     time::{sleep, timeout},
 };
 
-use crate::{PeerConfig, PeerStatus, ResourceUsage, compute_cover_bytes_per_s};
+use crate::{PeerConfig, PeerStatus, ResourceUsage};
 
 const MAX_REQUEST_BYTES: u64 = 8192;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -61,7 +61,7 @@ async fn answer_request(mut stream: TcpStream, create_body: impl Fn() -> String)
 pub fn format_metrics(
     config: &PeerConfig,
     status: &PeerStatus,
-    link_rate: LinkRate,
+    (class, cover_rate): (PeerClass, u64),
     usage: ResourceUsage,
 ) -> String {
     let mut text = String::new();
@@ -71,17 +71,17 @@ pub fn format_metrics(
     };
     let round_up = |byte_count: u64| byte_count.div_ceil(bytesize::GB).saturating_mul(bytesize::GB);
     let (is_listed, is_guard) = (status.peer_id.is_some(), status.role == Some(Role::Guard));
-    let cover_rate = compute_cover_bytes_per_s(link_rate);
     add_gauge("listed", "1 if the directory lists this process.", is_listed.into());
     add_gauge("connected", "1 if all links to other peers are open.", status.is_connected.into());
     add_gauge("serving", "1 if the peer serves all its seats.", status.is_serving.into());
     add_gauge("leaving", "1 while the peer hands off its seats.", status.is_leaving.into());
     add_gauge("guard", "1 if the peer is a guard.", is_guard.into());
+    add_gauge("relay", "1 if the peer is a relay.", (class == PeerClass::Relay).into());
     add_gauge("authority", "1 if the peer votes on epochs.", status.is_authority.into());
     add_gauge("seats", "The peer's seats in the directory.", status.seat_count.into());
     add_gauge("epoch", "The peer's latest directory epoch.", status.epoch);
     add_gauge("protocol_version", "The protocol version of this build.", PROTOCOL_VERSION.into());
-    add_gauge("cover_bytes_per_second", "A storage peer's link rate, each way.", cover_rate);
+    add_gauge("cover_bytes_per_second", "What the peer's padded links send.", cover_rate);
     add_gauge("disk_bytes", "Disk use, hourly and rounded up.", round_up(usage.disk_bytes));
     let help = "1 if the system clock disagrees with the network time.";
     add_gauge("clock_wrong", help, status.is_clock_wrong().into());

@@ -4,7 +4,7 @@ use std::{cell::Cell, path::Path, sync::Arc, time::Duration};
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use tiwa_protocol::directory::{Directory, DrainReason, EntryError, Membership};
+use tiwa_protocol::directory::{DrainReason, EntryError, Membership, PeerClass};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -13,10 +13,7 @@ use crate::{
     directory_driver::DirectoryCommand,
     metrics::{format_metrics, serve_requests},
     peer_view::PeerView,
-    traffic_estimate::{
-        add_packet_overhead, compute_departure_reserve, compute_min_bandwidth_cap,
-        compute_min_traffic_cap, compute_payload_rate, compute_unlisted_rate,
-    },
+    traffic_estimate::{add_packet_overhead, compute_payload_rate, compute_unlisted_rate},
     traffic_ledger::{CHARGE_UNIT_BYTES, TrafficLedger, get_current_day},
 };
 
@@ -81,8 +78,11 @@ impl Monitor {
         };
         let create_body = || {
             let status = context.status.get_status();
-            let link_rate = context.view.borrow().directory.link_rate();
-            format_metrics(&context.config, &status, link_rate, sample.get())
+            let view = context.view.borrow();
+            let class = view.get_class().unwrap_or(PeerClass::Leaf);
+            let estimate = view.estimate_traffic().with_class(class);
+            let cover_rate = estimate.compute_sent_bytes_per_s(view.directory.link_rate());
+            format_metrics(&context.config, &status, (class, cover_rate), sample.get())
         };
         tokio::select! {
             result = self.run_checks(&sample) => result,
@@ -115,6 +115,15 @@ impl Monitor {
                 tracing::warn!(%cause, "leaving the network");
                 context.status.update_status(|status| status.departure_cause = Some(cause));
                 is_leaving = context.directory_commands.try_send(DirectoryCommand::Leave).is_ok();
+            }
+            let is_refusing = is_cap_too_low_for_relay(&context.config, &view);
+            if view
+                .get_peer_id()
+                .is_some_and(|id| view.directory.refuses_to_relay(id) != is_refusing)
+            {
+                // The next check repeats a command that a full queue drops.
+                let command = DirectoryCommand::SetRelayRefusal(is_refusing);
+                let _ = context.directory_commands.try_send(command);
             }
             sleep(CHECK_INTERVAL).await;
         }
@@ -155,7 +164,7 @@ fn evaluate_cap(
     usage: ResourceUsage,
     view: &PeerView,
 ) -> Result<Option<DepartureCause>, PeerError> {
-    let min_cap = compute_min_traffic_cap(&view.directory);
+    let min_cap = view.estimate_traffic().compute_min_traffic_cap();
     if usage.monthly_traffic_bytes > Some(cap.as_u64().saturating_sub(CHARGE_UNIT_BYTES)) {
         Err(PeerError::Departed(DepartureCause::TrafficCapReached))
     } else if view.get_peer_id().is_none() {
@@ -164,21 +173,27 @@ fn evaluate_cap(
     } else if cap < min_cap {
         Ok(Some(DepartureCause::TrafficCapTooLow(min_cap.as_u64())))
     } else {
-        Ok(is_cap_reached(cap, usage, &view.directory).then_some(DepartureCause::TrafficCapReached))
+        Ok(is_cap_reached(cap, usage, view).then_some(DepartureCause::TrafficCapReached))
     }
 }
 
 fn check_bandwidth(config: &PeerConfig, view: &PeerView) -> Option<DepartureCause> {
     // Until the peer is listed, its directory may be out of date.
     view.get_peer_id()?;
-    let min_cap = compute_min_bandwidth_cap(&view.directory);
+    let min_cap = view.estimate_traffic().compute_min_bandwidth_cap();
     (config.max_bandwidth_mbit_s?.get() < min_cap)
         .then_some(DepartureCause::BandwidthCapTooLow(min_cap))
 }
 
-fn is_cap_reached(cap: ByteSize, usage: ResourceUsage, directory: &Directory) -> bool {
+fn is_cap_reached(cap: ByteSize, usage: ResourceUsage, view: &PeerView) -> bool {
     let remaining_bytes = cap.as_u64().saturating_sub(usage.monthly_traffic_bytes.unwrap_or(0));
-    remaining_bytes < compute_departure_reserve(directory, usage.disk_bytes)
+    remaining_bytes < view.estimate_traffic().compute_departure_reserve(usage.disk_bytes)
+}
+
+fn is_cap_too_low_for_relay(config: &PeerConfig, view: &PeerView) -> bool {
+    let relay = view.estimate_traffic().with_class(PeerClass::Relay);
+    config.max_bandwidth_mbit_s.is_some_and(|cap| cap.get() < relay.compute_min_bandwidth_cap())
+        || config.max_monthly_traffic.is_some_and(|cap| cap < relay.compute_min_traffic_cap())
 }
 
 /// Copies the peer's standing into its status, and returns why it leaves, unless it was asked to.
@@ -211,7 +226,6 @@ mod tests {
     use tiwa_protocol::directory::{LinkRate, PeerId, generate_local_network};
 
     use super::*;
-    use crate::estimate_monthly_traffic;
 
     #[test]
     fn peer_leaves_in_order_before_the_cap_and_stops_at_it() {
@@ -222,12 +236,12 @@ mod tests {
         let directory = Arc::new(network.genesis.verify().unwrap());
         let mut view = PeerView::from_genesis(directory, identity_key);
         view.membership = Membership::Announced { peer_id: PeerId(5), incarnation: 1 };
-        let ByteSize(cap) = compute_min_traffic_cap(&view.directory);
+        let ByteSize(cap) = view.estimate_traffic().compute_min_traffic_cap();
         let evaluate = |cap, used_bytes, disk_bytes| {
             let usage = ResourceUsage { disk_bytes, monthly_traffic_bytes: Some(used_bytes) };
             evaluate_cap(ByteSize(cap), usage, &view).map_err(drop)
         };
-        let ByteSize(month_bytes) = estimate_monthly_traffic(link_rate);
+        let ByteSize(month_bytes) = view.estimate_traffic().compute_monthly_traffic(link_rate);
         let reached = Ok(Some(DepartureCause::TrafficCapReached));
         assert_eq!(evaluate(cap, month_bytes, 0), Ok(None));
         assert_eq!(evaluate(cap - 1, 0, 0), Ok(Some(DepartureCause::TrafficCapTooLow(cap))));

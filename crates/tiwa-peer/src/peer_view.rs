@@ -4,9 +4,11 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use tiwa_crypto::{onion::OnionSecretKey, signature::VerifyingKey};
 use tiwa_protocol::{
-    directory::{Directory, Membership, PeerId, PeerInfo, Role},
-    overlay::{AssignedLink, Topology, compute_assigned_links},
+    directory::{Directory, Membership, PeerClass, PeerId, PeerInfo, Role},
+    overlay::{AssignedLink, PaddedLink, Topology},
 };
+
+use crate::TrafficEstimate;
 
 /// The latest directory, and what follows from it for this peer.
 #[derive(Clone)]
@@ -56,7 +58,7 @@ impl PeerView {
             self.topology = Arc::new(Topology::new(&self.directory));
             let links = self
                 .get_serving_peer_id()
-                .map(|peer_id| compute_assigned_links(&self.directory, peer_id));
+                .map(|peer_id| self.topology.list_links(&self.directory, peer_id));
             self.links = Arc::new(links.unwrap_or_default());
         }
     }
@@ -79,6 +81,19 @@ impl PeerView {
         self.directory.find_peer(&self.identity_key).filter(|(_, peer)| {
             self.is_announcement_overdue && peer.role == Role::Guard && peer.is_reachable()
         })
+    }
+
+    /// Estimates for the class that a volunteer can expect.
+    pub fn estimate_traffic(&self) -> TrafficEstimate {
+        TrafficEstimate::new(&self.directory)
+    }
+
+    pub fn describe_padding(&self, link: AssignedLink) -> Option<PaddedLink> {
+        link.describe_padding(&self.topology, self.directory.link_rate())
+    }
+
+    pub fn get_class(&self) -> Option<PeerClass> {
+        self.directory.get_peer_class(self.get_serving_peer_id()?)
     }
 
     pub fn get_role(&self) -> Option<Role> {

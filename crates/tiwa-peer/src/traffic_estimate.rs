@@ -1,9 +1,9 @@
-//! The traffic that a link rate costs a storage peer.
+//! The traffic that the padded links cost a leaf or a relay.
 
 use bytesize::ByteSize;
 use tiwa_protocol::{
-    directory::{Directory, LinkRate},
-    overlay::{CELL_BYTES, RING_COUNT},
+    directory::{Directory, LinkRate, PeerClass},
+    overlay::{CELL_BYTES, CoreShape, Topology},
 };
 
 pub(crate) const SECONDS_PER_DAY: u64 = 86_400;
@@ -18,29 +18,64 @@ const BYTES_PER_MEGABIT: u64 = 125_000;
 /// The time for which a leaving peer's traffic is reserved.
 const DEPARTURE_DURATION_S: u64 = 3600;
 
-/// Returns the bytes a second that a storage peer sends on its ring links. It receives as many.
-pub fn compute_cover_bytes_per_s(link_rate: LinkRate) -> u64 {
-    2 * u64::from(RING_COUNT) * u64::from(link_rate.cells_per_s()) * CELL_BYTES as u64
+/// The padded traffic of one class of peers in one epoch.
+#[derive(Clone, Copy)]
+pub struct TrafficEstimate {
+    shape: CoreShape,
+    class: PeerClass,
+    level_range: [LinkRate; 2],
 }
 
-/// Returns the ring traffic of 31 days, sent plus received, with packet overhead.
-pub fn estimate_monthly_traffic(link_rate: LinkRate) -> ByteSize {
-    ByteSize(estimate_cover_bytes(link_rate, DAYS_PER_MONTH * SECONDS_PER_DAY))
-}
+impl TrafficEstimate {
+    /// Estimates for the class that a joining volunteer can expect.
+    pub fn new(directory: &Directory) -> Self {
+        let topology = Topology::new(directory);
+        let (shape, level_range) = (topology.shape(), directory.get_link_rate_range());
+        Self { shape, class: shape.get_volunteer_class(), level_range }
+    }
 
-/// Returns the smallest `max_monthly_traffic` with which a peer can stay at the lowest link rate.
-pub fn compute_min_traffic_cap(directory: &Directory) -> ByteSize {
-    let [lowest_rate, _] = directory.get_link_rate_range();
-    // The ledger sums the current day and the 31 before it.
-    let cover_bytes = estimate_cover_bytes(lowest_rate, (DAYS_PER_MONTH + 1) * SECONDS_PER_DAY);
-    ByteSize(cover_bytes + compute_departure_reserve(directory, 0))
-}
+    /// Estimates for `class` instead.
+    pub fn with_class(self, class: PeerClass) -> Self {
+        Self { class, ..self }
+    }
 
-/// Returns the smallest `max_bandwidth_mbit_s` with which a peer can hold the highest link rate.
-pub fn compute_min_bandwidth_cap(directory: &Directory) -> u32 {
-    let [_, highest_rate] = directory.get_link_rate_range();
-    let bytes_per_s = add_packet_overhead(compute_cover_bytes_per_s(highest_rate));
-    (bytes_per_s * (100 + BANDWIDTH_MARGIN_PERCENT)).div_ceil(100 * BYTES_PER_MEGABIT) as u32
+    /// Returns the bytes a second that the peer sends at `level`.
+    pub fn compute_sent_bytes_per_s(self, level: LinkRate) -> u64 {
+        self.compute_bytes_per_s(level)[0]
+    }
+
+    /// Returns the traffic of 31 days at `level`, sent plus received, with packet overhead.
+    pub fn compute_monthly_traffic(self, level: LinkRate) -> ByteSize {
+        ByteSize(self.compute_total_bytes(level, DAYS_PER_MONTH * SECONDS_PER_DAY))
+    }
+
+    /// Returns the smallest `max_monthly_traffic` with which the peer can stay at the lowest level.
+    pub fn compute_min_traffic_cap(self) -> ByteSize {
+        // The ledger sums the current day and the 31 before it.
+        let duration_s = (DAYS_PER_MONTH + 1) * SECONDS_PER_DAY;
+        let padded_bytes = self.compute_total_bytes(self.level_range[0], duration_s);
+        ByteSize(padded_bytes + self.compute_departure_reserve(0))
+    }
+
+    /// Returns the smallest `max_bandwidth_mbit_s` with which the peer can hold the highest level.
+    pub fn compute_min_bandwidth_cap(self) -> u32 {
+        let [sent, received] = self.compute_bytes_per_s(self.level_range[1]);
+        let bytes_per_s = add_packet_overhead(sent.max(received));
+        (bytes_per_s * (100 + BANDWIDTH_MARGIN_PERCENT)).div_ceil(100 * BYTES_PER_MEGABIT) as u32
+    }
+
+    /// Returns the bytes that leaving may take: the links at the highest level, and the store twice.
+    pub(crate) fn compute_departure_reserve(self, disk_bytes: u64) -> u64 {
+        self.compute_total_bytes(self.level_range[1], DEPARTURE_DURATION_S) + 2 * disk_bytes
+    }
+
+    fn compute_bytes_per_s(self, level: LinkRate) -> [u64; 2] {
+        self.shape.compute_padded_cells(self.class, level).map(|count| count * CELL_BYTES as u64)
+    }
+
+    fn compute_total_bytes(self, level: LinkRate, duration_s: u64) -> u64 {
+        add_packet_overhead(self.compute_bytes_per_s(level).iter().sum::<u64>() * duration_s)
+    }
 }
 
 /// Returns the message bytes a second that `megabits_per_s` carry after packet overhead.
@@ -53,16 +88,6 @@ pub(crate) fn compute_unlisted_rate(monthly_cap: ByteSize) -> u64 {
     monthly_cap.as_u64() / 50 / (DAYS_PER_MONTH * SECONDS_PER_DAY)
 }
 
-/// Returns the bytes that leaving may take: relaying at the highest rate, and the store twice.
-pub(crate) fn compute_departure_reserve(directory: &Directory, disk_bytes: u64) -> u64 {
-    let [_, highest_rate] = directory.get_link_rate_range();
-    estimate_cover_bytes(highest_rate, DEPARTURE_DURATION_S) + 2 * disk_bytes
-}
-
 pub(crate) fn add_packet_overhead(byte_count: u64) -> u64 {
     byte_count + byte_count * PACKET_OVERHEAD_PERCENT / 100
-}
-
-fn estimate_cover_bytes(link_rate: LinkRate, duration_s: u64) -> u64 {
-    add_packet_overhead(2 * compute_cover_bytes_per_s(link_rate) * duration_s)
 }

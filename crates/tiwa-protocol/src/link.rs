@@ -21,11 +21,8 @@ pub enum LinkPurpose {
     Client,
     /// Access messages from a guard to one of its entry relays.
     Entry,
-    /// Constant-rate frames from a storage peer to its successor on one hash ring.
-    Ring {
-        /// The ring, from 0 to 7.
-        ring_index: u8,
-    },
+    /// Constant-rate frames between two relays.
+    Core,
     /// Messages between any two peers, outside the overlay.
     Direct(DirectChannel),
     /// One directory sync of a client that knows no working guard.
@@ -37,12 +34,14 @@ pub enum LinkPurpose {
     },
     /// Feed requests from an anonymous recipient to its guard.
     Feed,
+    /// Constant-rate frames between a leaf and one of its exit relays.
+    Leaf,
 }
 
 impl LinkPurpose {
     /// Whether the link carries frames at a constant rate.
     pub fn is_padded(self) -> bool {
-        matches!(self, Self::Ring { .. })
+        matches!(self, Self::Core | Self::Leaf)
     }
 }
 

@@ -104,7 +104,9 @@ pub fn compute_target_configuration(
     let active = directory.get_configuration(shard);
     let members = active.seats.map(|seat| (seat.peer_id, directory.get_listed_peer(seat.peer_id)));
     let active_count = members.iter().filter(|(_, peer)| peer.status == PeerStatus::Active).count();
-    let is_small_network = directory.get_candidates().len() <= MAX_PEERS_FOR_LATE_REPAIR;
+    let is_small_network = directory.get_candidates().len()
+        + directory.iter_seatless_relays().count()
+        <= MAX_PEERS_FOR_LATE_REPAIR;
     let deferred_member = members
         .iter()
         .find(|(_, peer)| peer.status == PeerStatus::Silent && peer.drain.is_none())

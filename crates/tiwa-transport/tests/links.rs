@@ -109,6 +109,6 @@ async fn silence_closes_the_link() {
 
 #[test]
 fn hello_matches_snapshot() {
-    let hello = Hello::new(NETWORK_ID, LinkPurpose::Ring { ring_index: 7 });
-    assert_eq!(encode(&hello), [&[7, 32][..], &[1; 32], &[2, 7]].concat());
+    let hello = Hello::new(NETWORK_ID, LinkPurpose::Core);
+    assert_eq!(encode(&hello), [&[7, 32][..], &[1; 32], &[2]].concat());
 }

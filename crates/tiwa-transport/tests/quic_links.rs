@@ -14,7 +14,7 @@ use tiwa_protocol::{
 };
 use tiwa_transport::{CloseReason, Connector, QuicEndpoint, QuicEvent, TransportError, UdpSockets};
 
-const PADDED: LinkPurpose = LinkPurpose::Ring { ring_index: 0 };
+const PADDED: LinkPurpose = LinkPurpose::Core;
 const CLIENT: usize = 0;
 const SERVER: usize = 1;
 

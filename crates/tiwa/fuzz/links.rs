@@ -10,7 +10,7 @@ use crate::{case::Case, fixture::*};
 const MAX_MESSAGE_BYTES: usize = 16;
 
 pub fn build_cases() -> Vec<Case> {
-    let (network_id, purpose) = (FIXTURE.genesis.network_id(), LinkPurpose::Ring { ring_index: 1 });
+    let (network_id, purpose) = (FIXTURE.genesis.network_id(), LinkPurpose::Core);
     let acceptor = Acceptor::new(network_id, FIXTURE.get_key(GUARD_ID));
     let hello = encode(&Hello::new(network_id, purpose));
     let stream = [3, 0, MAX_MESSAGE_BYTES, 9].map(|length| add_length_prefix(&vec![7; length]));

@@ -60,7 +60,7 @@ pub fn build_cases() -> Vec<Case> {
     client.collect_cases(false, &mut cases);
     guard.collect_cases(false, &mut cases);
     relays.into_iter().for_each(|relay| relay.collect_cases(false, &mut cases));
-    let hello = Hello::new(FIXTURE.genesis.network_id(), LinkPurpose::Ring { ring_index: 1 });
+    let hello = Hello::new(FIXTURE.genesis.network_id(), LinkPurpose::Core);
     cases
         .into_values()
         .chain([build_packet_case(frames), Case::from_value("hello", &hello, Some)])

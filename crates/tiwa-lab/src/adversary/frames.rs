@@ -1,4 +1,4 @@
-//! When each frame of each ring link left and arrived, from a recording or from a model.
+//! When each frame of each padded link left and arrived, from a recording or from a model.
 
 use std::sync::Arc;
 
@@ -17,7 +17,7 @@ use crate::{
 pub const MIN_PROCESSING_US: i64 = 300;
 /// The index of a recording has one element for each interval of this length.
 const INDEX_INTERVAL_US: u32 = 1 << 14;
-/// A connection with a longer mean interval between writes is not a ring link.
+/// A connection with a longer mean interval between writes is not a padded link.
 const MAX_FRAME_INTERVAL_US: usize = 100_000;
 /// Writes that are closer belong to one frame.
 const MIN_FRAME_INTERVAL_US: i64 = 2000;
@@ -32,10 +32,10 @@ pub struct FrameModel {
     pub seed: u64,
 }
 
-/// The ring links of each peer.
-pub struct RingLinks(pub Vec<Vec<RingLink>>);
+/// The padded links of each peer.
+pub struct PaddedLinks(pub Vec<Vec<LinkFrames>>);
 
-pub struct RingLink {
+pub struct LinkFrames {
     pub neighbor: usize,
     pub outbound: Frames,
     pub inbound: Frames,
@@ -61,7 +61,7 @@ pub struct ModelledFrames {
     loss_threshold: i64,
 }
 
-impl RingLinks {
+impl PaddedLinks {
     pub fn from_trace(trace: &Trace) -> Self {
         let connections = match &trace.links {
             Links::Recorded(connections) => connections,
@@ -111,7 +111,7 @@ impl RingLinks {
     fn add_link(&mut self, peers: [usize; 2], frames: [Frames; 2]) {
         for side in 0..2 {
             let (outbound, inbound) = (frames[side].clone(), frames[1 - side].clone());
-            self.0[peers[side]].push(RingLink { neighbor: peers[1 - side], outbound, inbound });
+            self.0[peers[side]].push(LinkFrames { neighbor: peers[1 - side], outbound, inbound });
         }
     }
 

@@ -1,6 +1,6 @@
 //! A seeded model of a network that is too large to run.
 //!
-//! The directory, the rings, the entry relays, the committees, the paths and the reply slots come
+//! The directory, the links, the entry relays, the committees, the paths and the reply slots come
 //! from the product's code. Frames, queues and the sizes of messages are modelled.
 
 use std::{net::SocketAddr, time::Duration};
@@ -15,15 +15,15 @@ use tiwa_protocol::{
         generate_local_network,
     },
     overlay::{
-        CELL_BYTES, DATA_PAYLOAD_BYTES, MAX_CELLS_PER_MESSAGE, PIECE_OVERHEAD_BYTES, PathSelector,
-        ReplySchedule, Topology,
+        CELL_BYTES, DATA_PAYLOAD_BYTES, MAX_CELLS_PER_MESSAGE, PIECE_OVERHEAD_BYTES, Path,
+        PathSelector, ReplySchedule, Topology,
     },
     register::count_requested_pieces,
 };
 
 use super::{
     assembly::add_accesses,
-    frames::{FrameModel, Frames, RingLinks, compute_last_cell_delay_us},
+    frames::{FrameModel, Frames, PaddedLinks, compute_last_cell_delay_us},
     tally::MAX_OPERATION_COUNT,
     trace::{Access, Circuit, Epoch, Hop, Links, Network, Operation, Trace},
 };
@@ -35,8 +35,9 @@ use crate::{
 };
 
 const MAX_DURATION_S: f64 = 1e6;
-/// The share of cells that are not dummies, at which the directory's link rate settles.
-const UTILIZATION: f64 = 0.5;
+/// The share of cells that are not dummies at peak load, on core links and on leaf links.
+const CORE_UTILIZATION: f64 = 0.73;
+const LEAF_UTILIZATION: f64 = 0.3;
 /// Only a sample of the cover circuits is simulated, for the analyses to learn from.
 const COVER_CIRCUITS_PER_PEER: usize = 100;
 /// The members of an unobserved operation get its first requests within this time.
@@ -46,7 +47,7 @@ struct Simulator<'a> {
     trace: &'a Trace,
     model: FrameModel,
     topology: Topology,
-    links: RingLinks,
+    links: PaddedLinks,
 }
 
 /// Simulates the scaled `workload`, in which `record_count` observed records are each read 100 times.
@@ -95,7 +96,7 @@ pub fn simulate_trace(
             add_unobserved_operation(&mut trace, arrival, others[arrival.record_index].1, &mut rng);
         }
     }
-    let links = RingLinks::from_model(&model, &trace.network);
+    let links = PaddedLinks::from_model(&model, &trace.network);
     let simulator = Simulator { trace: &trace, model, topology: Topology::new(&directory), links };
     let fork_rng = |index: usize| {
         let mut rng = rng.clone();
@@ -177,10 +178,10 @@ impl Simulator<'_> {
         guard: usize,
         members: &[PeerId],
         rng: &mut ChaCha8Rng,
-    ) -> Vec<(usize, Vec<PeerId>)> {
+    ) -> Vec<(usize, Path)> {
         let entry_relays = self.trace.network.entry_relays[guard].iter();
         let entry_relays: Vec<_> = entry_relays.map(|&peer| PeerId(peer as u32)).collect();
-        PathSelector::new(&self.topology, &[]).select_paths(&entry_relays, members, rng)
+        PathSelector::new(&self.topology).select_paths(&entry_relays, members, rng)
     }
 
     fn simulate_cover_circuit(&self, rng: &mut ChaCha8Rng) -> Option<Circuit> {
@@ -222,13 +223,15 @@ impl Simulator<'_> {
             let peer = pair[1].0 as usize;
             let link =
                 self.links.0[pair[0].0 as usize].iter().find(|link| link.neighbor == peer)?;
-            time_us = self.send_message(&link.outbound, time_us, 1, rng)?;
+            let [forward, backward] = self.describe_queues(peer);
+            time_us = send_message(&link.outbound, forward, time_us, 1, rng)?;
             hops.push(Hop { peer, opened_us: time_us, answered_us: time_us });
-            links.push(link);
+            links.push((link, backward));
         }
-        time_us += compute_last_cell_delay_us(self.model.link_rate, reply_cell_count);
-        for (hop, link) in hops.iter_mut().zip(links).rev() {
-            time_us = self.send_message(&link.inbound, time_us, reply_cell_count, rng)?;
+        let &(_, (member_rate, _)) = links.last()?;
+        time_us += compute_last_cell_delay_us(member_rate, reply_cell_count);
+        for (hop, (link, backward)) in hops.iter_mut().zip(links).rev() {
+            time_us = send_message(&link.inbound, backward, time_us, reply_cell_count, rng)?;
             hop.answered_us = time_us;
         }
         let returned_us = self.links.find_next_tick(entry, time_us)?;
@@ -249,21 +252,27 @@ impl Simulator<'_> {
         }
     }
 
-    /// A message waits as in an M/M/1 queue that holds only the messages that are not longer.
-    fn send_message(
-        &self,
-        frames: &Frames,
-        time_us: i64,
-        cell_count: usize,
-        rng: &mut ChaCha8Rng,
-    ) -> Option<i64> {
-        let load = UTILIZATION * (cell_count as f64 + 1.0) / (MAX_CELLS_PER_MESSAGE as f64 + 1.0);
-        let mean_wait = cell_count as f64 / (2.0 * (1.0 - load));
-        let wait = (mean_wait * (load / (1.0 - rng.random::<f64>())).ln()).max(0.0);
-        frames.find_delivery_time(time_us + self.convert_cells_to_us(wait))
+    /// Returns the rate and the utilization of a link to `peer`, and those of the way back.
+    fn describe_queues(&self, peer: usize) -> [(LinkRate, f64); 2] {
+        let [from_leaf, towards_leaf, core] =
+            self.topology.shape().compute_rates(self.model.link_rate);
+        match self.trace.network.is_relay(peer) {
+            true => [(core, CORE_UTILIZATION); 2],
+            false => [(towards_leaf, LEAF_UTILIZATION), (from_leaf, LEAF_UTILIZATION)],
+        }
     }
+}
 
-    fn convert_cells_to_us(&self, cell_count: f64) -> i64 {
-        (1e6 * cell_count / f64::from(self.model.link_rate.cells_per_s())) as i64
-    }
+/// A message waits as in an M/M/1 queue that holds only the messages that are not longer.
+fn send_message(
+    frames: &Frames,
+    (rate, utilization): (LinkRate, f64),
+    time_us: i64,
+    cell_count: usize,
+    rng: &mut ChaCha8Rng,
+) -> Option<i64> {
+    let load = utilization * (cell_count as f64 + 1.0) / (MAX_CELLS_PER_MESSAGE as f64 + 1.0);
+    let mean_wait = cell_count as f64 / (2.0 * (1.0 - load));
+    let wait = (mean_wait * (load / (1.0 - rng.random::<f64>())).ln()).max(0.0);
+    frames.find_delivery_time(time_us + (1e6 * wait / f64::from(rate.cells_per_s())) as i64)
 }

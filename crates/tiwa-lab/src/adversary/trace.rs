@@ -11,7 +11,7 @@ use tiwa_crypto::{
     vss::SHARE_COUNT,
 };
 use tiwa_protocol::{
-    directory::{Directory, LinkRate, PeerId, Role},
+    directory::{Directory, LinkRate, PeerClass, PeerId, Role},
     overlay::{Topology, select_entry_relays},
     placement::ShardId,
 };
@@ -52,7 +52,7 @@ pub struct Trace {
 /// The public topology at the start.
 #[derive(Serialize, Deserialize)]
 pub struct Network {
-    /// The other end of each ring link of each peer.
+    /// The other end of each padded link of each peer.
     pub neighbors: Vec<Vec<usize>>,
     /// In ascending order.
     pub relays: Vec<usize>,
@@ -182,11 +182,19 @@ impl Network {
         let (guards, entry_relays) = (directory.iter_peers_with_role(Role::Guard))
             .map(|(id, guard)| (id.0 as usize, to_indexes(&select_entry_relays(directory, guard))))
             .unzip();
-        let neighbors =
-            directory.iter_peers().map(|(id, _)| to_indexes(topology.get_neighbors(id)));
+        // A peer's index is its ID, and IDs that are no longer listed have no links.
+        let peer_count = directory.iter_peers().last().map_or(0, |(id, _)| id.0 as usize + 1);
+        let mut neighbors = vec![Vec::new(); peer_count];
+        for (peer_id, _) in directory.iter_peers() {
+            let is_leaf = directory.get_peer_class(peer_id) == Some(PeerClass::Leaf);
+            for relay in topology.iter_linked_relays(peer_id) {
+                neighbors[peer_id.0 as usize].push(relay.0 as usize);
+                neighbors[relay.0 as usize].extend(is_leaf.then_some(peer_id.0 as usize));
+            }
+        }
         let mut relays: Vec<_> = directory.iter_relays().map(|(id, _)| id.0 as usize).collect();
         relays.sort_unstable();
-        Self { neighbors: neighbors.collect(), relays, guards, entry_relays }
+        Self { neighbors, relays, guards, entry_relays }
     }
 
     pub fn is_relay(&self, peer: usize) -> bool {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tiwa::cluster::{ClusterPeer, LocalCluster};
-use tiwa_protocol::directory::AUTHORITY_COUNT;
+use tiwa_protocol::directory::{AUTHORITY_COUNT, compute_designated_target};
 
 use super::{
     probes::PeerSettings,
@@ -46,7 +46,7 @@ pub fn count_designated_peers(workload: &Workload, peer_count: usize) -> usize {
     let guard_count = (peer_count / 8).max(3);
     let count = match workload.designated_fraction {
         Some(fraction) => (fraction * peer_count as f64).round() as usize,
-        None => guard_count + 15.max(peer_count / 10),
+        None => guard_count + compute_designated_target(peer_count.saturating_sub(guard_count)),
     };
     count.max(guard_count).max(AUTHORITY_COUNT).min(peer_count)
 }

@@ -78,6 +78,7 @@ impl Testbed {
             &addresses,
             link_rate,
             shards,
+            machines.iter().filter(|machine| machine.is_designated).count(),
         )?;
         enable_probes(&cluster.get_config_path(0))?;
         let classes = ClassEmulator::new(workload, machines, None);

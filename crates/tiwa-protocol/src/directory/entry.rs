@@ -82,6 +82,8 @@ pub enum StatementKind {
         /// Required if the directory has no record of the peer.
         credential: Option<Credential>,
     },
+    /// While this is true, the peer's caps cannot carry a relay's traffic.
+    SetRelayRefusal(bool),
 }
 
 /// A peer's signed statement.

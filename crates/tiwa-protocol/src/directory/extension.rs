@@ -13,6 +13,7 @@ use super::{
     checkpoint::CheckpointRun,
     designation::DesignationRecord,
     recovery::RecoveryRecord,
+    relays::Exits,
     table::{Table, TableDelta},
 };
 
@@ -60,6 +61,12 @@ pub(super) enum TableId {
     CommitteeExceptions,
     /// Has at most the key 0.
     LinkRateCeiling,
+    /// Keyed by position. It has a row for each position of the core.
+    RelayPositions,
+    /// Keyed by the ID of a leaf.
+    LeafExits,
+    /// Keyed by the ID of a listed peer.
+    RelayRefusals,
 }
 
 /// One variant for each [`TableId`].
@@ -85,6 +92,9 @@ pub(super) enum ExtensionRow {
     SeatlessPeer,
     CommitteeException(Vec<PeerId>),
     LinkRateCeiling { link_rate: LinkRate, lowered_ms: u64 },
+    RelayPosition { holder: Option<PeerId> },
+    LeafExits { exits: Exits },
+    RelayRefusal { stated_ms: u64 },
 }
 
 /// The changed tables.
@@ -118,6 +128,10 @@ impl Extensions {
         if let Some(table) = self.0.get_mut(&table_id) {
             table.remove(key, epoch);
         }
+    }
+
+    pub fn compute_table_hash(&self, table_id: TableId) -> Option<Digest> {
+        self.0.get(&table_id).filter(|table| table.iter().next().is_some()).map(Table::compute_hash)
     }
 
     /// Lists the hash of each table that has a row.

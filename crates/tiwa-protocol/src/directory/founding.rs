@@ -6,8 +6,8 @@ use rand::{CryptoRng, RngExt};
 use tiwa_crypto::{hash::Digest, secret::Secret, signature::SigningKey};
 
 use super::{
-    Genesis, GenesisPeer, Group, GroupId, LinkRate, Role, SignedGenesis,
-    guards::compute_guard_target,
+    COMPLETE_CORE_SIZE, Genesis, GenesisPeer, Group, GroupId, LinkRate, Role, SignedGenesis,
+    compute_relay_target, guards::compute_guard_target,
 };
 
 /// Number of groups in a local network.
@@ -44,6 +44,18 @@ pub struct LocalNetwork {
     pub group_seeds: Vec<Secret>,
 }
 
+impl LocalNetwork {
+    /// Designates only the first `designated_count` founders, and signs the genesis epoch again.
+    pub fn with_designated_count(self, designated_count: usize) -> Self {
+        if designated_count >= self.peer_seeds.len() {
+            return self;
+        }
+        let group_keys: Vec<_> = self.group_seeds.iter().map(SigningKey::from_secret).collect();
+        let genesis = Genesis { designated_count: designated_count as u32, ..self.genesis.genesis };
+        Self { genesis: genesis.sign(&group_keys), ..self }
+    }
+}
+
 /// Generates a network with one peer at each of `addresses`, guards first. Each group's quota is
 /// the number of addresses. It verifies only with at least [`MIN_LOCAL_PEER_COUNT`] addresses.
 pub fn generate_local_network(
@@ -69,12 +81,15 @@ pub fn generate_local_network(
             placement_seed: Digest(rng.random()),
         }
     });
+    let storage_count = addresses.len().saturating_sub(guard_count);
+    let has_seatless_relays = compute_relay_target(storage_count) > COMPLETE_CORE_SIZE;
     let genesis = Genesis {
         shard_count: addresses.len() as u32 * SHARDS_PER_PEER,
         link_rate,
         requires_tokens: false,
         groups: groups.collect(),
         peers: peers.collect(),
+        designated_count: if has_seatless_relays { addresses.len() as u32 } else { 0 },
     };
     LocalNetwork { genesis: genesis.sign(&group_keys), peer_seeds, group_seeds }
 }

@@ -53,7 +53,7 @@ pub struct BootstrapPeer {
 pub struct Genesis {
     /// 16 for each planned peer.
     pub shard_count: u32,
-    /// The rate of links between storage peers.
+    /// The lowest level of the padded links' rates.
     pub link_rate: LinkRate,
     /// Whether members refuse new records until the groups name an issuer of storage tokens.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -62,6 +62,14 @@ pub struct Genesis {
     pub groups: Vec<Group>,
     /// Indexed by peer ID.
     pub peers: Vec<GenesisPeer>,
+    /// Unless it is 0, only the founders with a lower ID are designated, and this epoch already
+    /// selects the relays. The first committees of a large network then need no handoff.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub designated_count: u32,
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 /// The unverified content of `network.toml`.
@@ -118,6 +126,12 @@ impl Genesis {
     /// Checks the requirements on the membership and the parameters.
     pub fn check_requirements(&self) -> Result<(), GenesisError> {
         self.find_unmet_requirement().map_or(Ok(()), |text| Err(GenesisError::InvalidNetwork(text)))
+    }
+
+    /// Checks the requirements but no signature, and derives the epoch.
+    pub fn derive_epoch(&self) -> Result<Directory, GenesisError> {
+        self.check_requirements()?;
+        Ok(Directory::from_genesis(self.compute_network_id(), self))
     }
 
     /// Adds the unverified `signatures`, which are in group order.

@@ -30,12 +30,16 @@ impl Directory {
     ///
     /// Designated machines come first, those at stable addresses before the others, and up to an even
     /// share for each group, so that no group takes the role by designating all its peers. The
-    /// others follow by hash alone.
+    /// others follow by hash alone. The machines that the core needs are no candidates.
     pub fn rank_guard_candidates(&self) -> Vec<PeerId> {
         let key = hash_value("tiwa/2/guard-rank", &self.network_id).to_u64();
+        let reserved = self.list_reserved_for_core();
+        let is_free = |id, peer| !reserved.contains(&id) || self.has_stable_address(id, peer);
         let mut candidates: Vec<_> = self
             .iter_unremoved_peers()
-            .filter(|(_, peer)| peer.is_selected_as_guard() || self.is_promotable(peer))
+            .filter(|&(id, peer)| {
+                peer.is_selected_as_guard() || (self.is_promotable(peer) && is_free(id, peer))
+            })
             .filter(|&(id, peer)| {
                 peer.is_selected_as_guard() || !(self.has_rules_v4() && self.has_link_outage(id))
             })

@@ -22,7 +22,7 @@ const STEPS: [(u16, u16); 13] = [
     (10, 9),
 ];
 
-/// The traffic on every link between storage peers, in each direction.
+/// The traffic in one direction of a padded link. The directory's is the level of all others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LinkRate {

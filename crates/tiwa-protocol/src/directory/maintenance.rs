@@ -65,6 +65,9 @@ impl Directory {
         } else {
             next.assign_roles_v1();
         }
+        if next.has_rules_v5() {
+            next.update_core_layout();
+        }
         next.delist_removed_peers();
         next.describe_committees(self);
         next.header.history_hash =
@@ -134,6 +137,10 @@ impl Directory {
             Change::Restore(key, outage) => self.insert_restore(key, outage),
             Change::LinkOutage(peer_id, peer, has_outage) => {
                 self.set_link_outage(peer_id, has_outage);
+                self.set_peer(peer_id, peer);
+            }
+            Change::RelayRefusal(peer_id, peer, is_refusing) => {
+                self.set_relay_refusal(peer_id, is_refusing);
                 self.set_peer(peer_id, peer);
             }
             Change::StoreFull(peer_id, peer, is_full) => {
@@ -229,6 +236,7 @@ impl Directory {
                 self.set_designated(PeerId(oldest_key), false);
             }
             self.set_store_full(peer_id, false);
+            self.set_relay_refusal(peer_id, false);
             self.set_link_outage(peer_id, false);
             self.peers.remove(peer_id.0, epoch);
             self.former_peers.insert(peer_id.0, peer, epoch);

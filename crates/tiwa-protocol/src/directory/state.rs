@@ -1,7 +1,7 @@
 //! The replicated state after one epoch.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
 };
 
@@ -181,9 +181,11 @@ impl Directory {
         self.header.compute_hash()
     }
 
-    /// Returns a hash that changes exactly when a listed peer does.
+    /// Returns a hash that changes exactly when a listed peer, a relay's position or a leaf's exit does.
     pub fn get_peers_hash(&self) -> Digest {
-        self.peers.compute_hash()
+        let layout_hashes = [TableId::RelayPositions, TableId::LeafExits]
+            .map(|table_id| self.extensions.compute_table_hash(table_id));
+        hash_value("tiwa/5/peers", &(self.peers.compute_hash(), layout_hashes))
     }
 
     /// Returns a hash that changes exactly when a table that clients track does.
@@ -309,7 +311,9 @@ impl Directory {
     /// Returns the peers that placement may seat.
     pub(crate) fn get_candidates(&self) -> &[Candidate] {
         self.candidates.get_or_init(|| {
+            let seatless_relays = BTreeSet::from_iter(self.iter_seatless_relays());
             let candidates = (self.iter_peers_with_role(Role::Storage))
+                .filter(|(peer_id, _)| !seatless_relays.contains(peer_id))
                 .filter(|(_, peer)| peer.status == PeerStatus::Active && peer.drain.is_none())
                 .map(|(peer_id, peer)| Candidate {
                     is_store_full: self.is_store_full(peer_id),
@@ -395,6 +399,7 @@ impl Directory {
         for (peer_id, peer) in genesis.iter_peers() {
             directory.set_peer(peer_id, peer);
         }
+        directory.found_core(genesis.designated_count);
         let mut authorities = AuthoritySet::default();
         for _ in 0..AUTHORITY_COUNT {
             authorities.add_member(&directory, |_, _, _| Some(0));

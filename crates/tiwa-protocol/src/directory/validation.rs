@@ -104,6 +104,7 @@ pub(super) enum Change {
     Rollback(u32, LogOutage),
     Restore(u32, LogOutage),
     StoreFull(PeerId, PeerInfo, bool),
+    RelayRefusal(PeerId, PeerInfo, bool),
     LinkOutage(PeerId, PeerInfo, bool),
 }
 
@@ -239,6 +240,10 @@ impl Directory {
             StatementKind::SetLinkOutage(has_outage) => {
                 require(self.may_set_link_outage(peer_id, has_outage), EntryError::Obsolete)?;
                 return Ok(Change::LinkOutage(peer_id, peer, has_outage));
+            }
+            StatementKind::SetRelayRefusal(is_refusing) => {
+                require(self.may_set_relay_refusal(peer_id, is_refusing), EntryError::Obsolete)?;
+                return Ok(Change::RelayRefusal(peer_id, peer, is_refusing));
             }
             StatementKind::SetStoreFull(is_full) => {
                 require(self.may_set_store_full(peer_id, is_full), EntryError::Obsolete)?;

@@ -2,10 +2,7 @@
 
 use std::{sync::LazyLock, time::Duration};
 
-use rand::{
-    CryptoRng, RngExt,
-    seq::{IndexedRandom, IteratorRandom},
-};
+use rand::{CryptoRng, RngExt, seq::IndexedRandom};
 use tiwa_crypto::{onion::CircuitBinding, size_class::SizeClass};
 
 use super::{
@@ -19,8 +16,10 @@ use crate::{
     time::MonotonicTime,
 };
 
-/// The mean rate of circuits at a storage peer, below which guards add cover circuits.
+/// The mean rate of circuits at a relay, below which guards add cover circuits.
 const MIN_CIRCUITS_PER_RELAY_PER_S: f64 = 55.0;
+/// The same at a member, for which arriving circuits show that owners can reach it.
+const MIN_CIRCUITS_PER_MEMBER_PER_S: f64 = 3.3;
 /// How long a burst of real circuits, or a late tick, affects the cover schedule.
 const SCHEDULE_WINDOW: Duration = Duration::from_secs(1);
 /// No encoded request starts with this.
@@ -108,7 +107,7 @@ pub fn draw_interval(mean: Duration, rng: &mut impl CryptoRng) -> Duration {
     mean.mul_f64(-(1.0 - rng.random::<f64>()).ln())
 }
 
-/// Tops one guard's circuits up to its share of [`MIN_CIRCUITS_PER_RELAY_PER_S`].
+/// Tops one guard's circuits up to its share of the network's lowest rate.
 pub(super) struct CoverSource {
     topology: Topology,
     originator: Originator<(), CoverRequest>,
@@ -124,8 +123,14 @@ impl CoverSource {
         now: MonotonicTime,
     ) -> Self {
         let topology = Topology::new(directory);
-        let total_rate = MIN_CIRCUITS_PER_RELAY_PER_S * topology.peer_count().max(1) as f64;
-        let mean_interval_s = (MIN_HOP_COUNT * guard_count.max(1)) as f64 / total_rate;
+        let (relay_count, peer_count) =
+            (topology.relay_count().max(1), topology.peer_count().max(1));
+        // A circuit passes 3 relays, and may also end at one.
+        let relays_per_circuit =
+            (MIN_HOP_COUNT - 1) as f64 + relay_count as f64 / peer_count as f64;
+        let total_rate = (MIN_CIRCUITS_PER_RELAY_PER_S * relay_count as f64 / relays_per_circuit)
+            .max(MIN_CIRCUITS_PER_MEMBER_PER_S * peer_count as f64);
+        let mean_interval_s = guard_count.max(1) as f64 / total_rate;
         Self {
             topology,
             originator: Originator::new(entry_relays),
@@ -153,7 +158,7 @@ impl CoverSource {
         let mut requests = Vec::new();
         while self.next_circuit_at <= now {
             self.next_circuit_at = self.next_circuit_at + draw_interval(self.mean_interval, rng);
-            let destination = self.topology.iter_peers().choose(rng);
+            let destination = self.topology.draw_peer(rng);
             requests.extend(destination.map(|peer_id| ((), CoverRequest::generate(peer_id, rng))));
         }
         self.originator.queue_requests(requests, directory, &self.topology, now, rng);

@@ -1,7 +1,7 @@
 //! Single-use onion circuits over constant-rate links.
 //!
 //! ```text
-//! Originator - Guard - entry Relay = Relay = Relay = member's Relay
+//! Originator - Guard - entry Relay = middle Relay = exit Relay = member's Relay
 //! ```
 //!
 //! `-` links carry whole requests and replies as [`AccessMessage`]s. `=` links carry one frame of
@@ -28,6 +28,7 @@ mod guard_subscriptions;
 mod hedge_control;
 mod hop;
 mod link_monitor;
+mod link_rates;
 mod observer;
 mod onion_keys;
 mod originator;
@@ -51,14 +52,13 @@ pub use frame_codec::{FrameCodec, FrameError};
 pub use frame_sender::ReservedCells;
 pub use guard::Guard;
 pub use link_monitor::LinkReport;
+pub use link_rates::{CoreShape, MIN_CORE_MULTIPLE};
 pub use observer::{CircuitEvent, CircuitObserver};
 pub use originator::{CircuitRequest, Originator};
 pub use packet::PACKET_BYTES;
 pub use padded_link::{CircuitDirection, PaddedLink};
-pub use path::PathSelector;
+pub use path::{Path, PathSelector};
 pub use relay::{CircuitHandle, Relay, RelayOutput};
 pub use reply_schedule::ReplySchedule;
-pub use topology::{
-    AssignedLink, RING_COUNT, Topology, compute_assigned_links, select_entry_relays, select_guards,
-};
+pub use topology::{AssignedLink, Topology, select_entry_relays, select_guards};
 pub use update_pacer::UpdatePacer;

@@ -19,7 +19,7 @@ use super::{
     fair_queue::MAX_QUEUE_DELAY,
     guard_client::MAX_CIRCUITS_PER_CLIENT,
     hedge_control::MAX_OVERDUE_TIMEOUT,
-    path::{AvoidedPeers, PathSelector},
+    path::{AvoidedPeers, PathReports},
     topology::Topology,
 };
 use crate::{
@@ -95,10 +95,9 @@ impl CircuitRequest for OutgoingRequest {
 /// The overlay state machine of a client. `Token` identifies a request to the caller.
 pub struct Originator<Token, Request> {
     entry_relays: Vec<PeerId>,
-    relay_count: usize,
     /// Only the guard's own reports, so that the choice of entry relays tells it nothing new.
     avoided_entry_relays: AvoidedPeers,
-    avoided_relays: AvoidedPeers,
+    path_reports: PathReports,
     backoff: Backoff<Token>,
     queue: VecDeque<QueuedRequest<Token, Request>>,
     /// The number of calls of [`Self::queue_requests`].
@@ -136,9 +135,8 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
     pub fn new(entry_relays: Vec<PeerId>) -> Self {
         Self {
             entry_relays,
-            relay_count: 0,
             avoided_entry_relays: AvoidedPeers::default(),
-            avoided_relays: AvoidedPeers::default(),
+            path_reports: PathReports::default(),
             backoff: Backoff::new(),
             queue: VecDeque::new(),
             batch_count: 0,
@@ -163,7 +161,6 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         rng: &mut impl CryptoRng,
     ) {
         self.batch_count += 1;
-        self.relay_count = topology.peer_count();
         let avoided_entry_relays = self.avoided_entry_relays.list_peers(now);
         let mut entry_relays = self.entry_relays.clone();
         entry_relays.retain(|&peer_id| {
@@ -173,16 +170,14 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         let (requests, unreachable): (Vec<_>, Vec<_>) =
             requests.into_iter().partition(|(_, request)| {
                 get_onion_key(directory, request.destination()).is_some()
-                    && !topology.get_neighbors(request.destination()).is_empty()
+                    && topology.iter_linked_relays(request.destination()).next().is_some()
             });
         self.events
             .extend(unreachable.into_iter().map(|(token, _)| (token, RequestEvent::Unreachable)));
         let members: Vec<_> = requests.iter().map(|(_, request)| request.destination()).collect();
-        let paths = PathSelector::new(topology, &self.avoided_relays.list_peers(now)).select_paths(
-            &entry_relays,
-            &members,
-            rng,
-        );
+        let mut selector = self.path_reports.start_batch(topology, now);
+        self.circuits.values().for_each(|open| selector.add_used_path(&list_hops(&open.path)));
+        let paths = selector.select_paths(&entry_relays, &members, rng);
         let mut requests: Vec<_> = requests.into_iter().map(Some).collect();
         for (index, path) in paths {
             let path =
@@ -308,7 +303,7 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
                     Some(RequestEvent::Reply(message))
                 }
                 Err(CircuitError::Unreachable(peer_id)) => {
-                    self.avoided_relays.add_peer(peer_id, self.relay_count, now);
+                    self.path_reports.add_report(&list_hops(&open.path), peer_id, now);
                     let is_member = open.path.last().is_some_and(|&(member, _)| member == peer_id);
                     Some(if is_member { RequestEvent::Unreachable } else { RequestEvent::Failed })
                 }
@@ -378,6 +373,10 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         self.events.extend(tokens.map(|token| (token, RequestEvent::Failed)));
         self.events
     }
+}
+
+fn list_hops(path: &[(PeerId, OnionPublicKey)]) -> Vec<PeerId> {
+    path.iter().map(|&(peer_id, _)| peer_id).collect()
 }
 
 fn get_onion_key(directory: &Directory, peer_id: PeerId) -> Option<OnionPublicKey> {

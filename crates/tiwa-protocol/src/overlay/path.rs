@@ -2,10 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use rand::{
-    CryptoRng,
-    seq::{IndexedRandom, SliceRandom},
-};
+use rand::{CryptoRng, RngExt, seq::SliceRandom};
 use tiwa_crypto::vss::SHARE_COUNT;
 
 use super::topology::Topology;
@@ -16,23 +13,25 @@ const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
 /// Reports exclude at most one candidate in this many, which limits how far false reports can steer
 /// a client towards chosen peers.
 const CANDIDATES_PER_AVOIDED_PEER: usize = 3;
-/// Random paths among which a circuit takes the one that overlaps least with its batch.
-const SAMPLED_PATH_COUNT: usize = 8;
-/// With more storage peers, two of them have under 16 paths of 3 links. So few would let a member
-/// tell guards apart by their last relays, and an observer tell members apart by their round trips.
-const MAX_PEERS_FOR_SHORT_PATHS: usize = 256;
+/// Most remembered links that an exit relay has reported closed.
+const MAX_AVOIDED_EXITS: usize = 256;
 
-/// The hops of a circuit, from the entry relay to the member.
-pub(super) type Path = Vec<PeerId>;
+/// The entry relay, the middle relay, the exit relay and the member.
+pub type Path = [PeerId; 4];
 
-/// Peers that were recently reported unreachable, and when each report expires.
-#[derive(Default)]
-pub(super) struct AvoidedPeers(BTreeMap<PeerId, MonotonicTime>);
+/// What was recently reported unreachable, and when each report expires.
+pub(super) struct AvoidedPeers<Key = PeerId>(BTreeMap<Key, MonotonicTime>);
 
-impl AvoidedPeers {
-    /// Avoids `peer_id`, one of `candidate_count` peers. Beyond the limit the oldest report goes.
-    pub fn add_peer(&mut self, peer_id: PeerId, candidate_count: usize, now: MonotonicTime) {
-        self.0.insert(peer_id, now + AVOIDANCE_DURATION);
+impl<Key> Default for AvoidedPeers<Key> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<Key: Copy + Ord> AvoidedPeers<Key> {
+    /// Avoids `key`, one of `candidate_count`. Beyond the limit the oldest report goes.
+    pub fn add_peer(&mut self, key: Key, candidate_count: usize, now: MonotonicTime) {
+        self.0.insert(key, now + AVOIDANCE_DURATION);
         if self.0.len() > candidate_count / CANDIDATES_PER_AVOIDED_PEER
             && let Some((&oldest, _)) = self.0.iter().min_by_key(|&(_, expires_at)| expires_at)
         {
@@ -40,34 +39,75 @@ impl AvoidedPeers {
         }
     }
 
-    pub fn list_peers(&self, now: MonotonicTime) -> Vec<PeerId> {
-        self.0
-            .iter()
-            .filter(|&(_, &expires_at)| expires_at > now)
-            .map(|(&peer_id, _)| peer_id)
-            .collect()
+    /// Returns the keys in ascending order.
+    pub fn list_peers(&self, now: MonotonicTime) -> Vec<Key> {
+        self.0.iter().filter(|&(_, &expires_at)| expires_at > now).map(|(&key, _)| key).collect()
+    }
+}
+
+/// The reports of relays that could not extend a client's circuits.
+#[derive(Default)]
+pub(super) struct PathReports {
+    relays: AvoidedPeers,
+    /// Each exit relay, and the member to which it has no link.
+    exits: AvoidedPeers<[PeerId; 2]>,
+    relay_count: usize,
+}
+
+impl PathReports {
+    /// Records that the circuit on `path` did not reach its hop `peer_id`.
+    pub fn add_report(&mut self, path: &[PeerId], peer_id: PeerId, now: MonotonicTime) {
+        match path.last_chunk() {
+            Some(&[exit, member]) if member == peer_id => {
+                let candidate_count = MAX_AVOIDED_EXITS * CANDIDATES_PER_AVOIDED_PEER;
+                self.exits.add_peer([exit, member], candidate_count, now)
+            }
+            _ => self.relays.add_peer(peer_id, self.relay_count, now),
+        }
+    }
+
+    /// Starts a batch that avoids the reported relays and links where it can.
+    pub fn start_batch<'a>(
+        &mut self,
+        topology: &'a Topology,
+        now: MonotonicTime,
+    ) -> PathSelector<'a> {
+        self.relay_count = topology.relay_count();
+        PathSelector {
+            avoided_relays: self.relays.list_peers(now),
+            avoided_exits: self.exits.list_peers(now),
+            ..PathSelector::new(topology)
+        }
     }
 }
 
 /// Chooses the paths for one batch of requests.
 pub struct PathSelector<'a> {
     topology: &'a Topology,
-    avoided_relays: &'a [PeerId],
-    /// How many of the batch's paths go from one peer to another.
-    use_counts: BTreeMap<(PeerId, PeerId), usize>,
+    avoided_relays: Vec<PeerId>,
+    avoided_exits: Vec<[PeerId; 2]>,
+    /// How many of the client's circuits go from one peer to another.
+    use_counts: BTreeMap<[PeerId; 2], usize>,
 }
 
 impl<'a> PathSelector<'a> {
-    /// Starts a batch whose paths do not pass through `avoided_relays`.
-    pub fn new(topology: &'a Topology, avoided_relays: &'a [PeerId]) -> Self {
-        Self { topology, avoided_relays, use_counts: BTreeMap::new() }
+    /// Starts a batch of a client that has no other circuit.
+    pub fn new(topology: &'a Topology) -> Self {
+        let (avoided_relays, avoided_exits) = (Vec::new(), Vec::new());
+        Self { topology, avoided_relays, avoided_exits, use_counts: BTreeMap::new() }
+    }
+
+    /// Counts an unanswered circuit, so that a hedge for its member takes another exit relay.
+    pub fn add_used_path(&mut self, path: &[PeerId]) {
+        for pair in path.windows(2) {
+            *self.use_counts.entry([pair[0], pair[1]]).or_default() += 1;
+        }
     }
 
     /// Returns an index into `members` and a path, for each member that can be reached.
     ///
     /// The guard sees the sequence of entry relays, so that is drawn first and without regard to
-    /// `members`. Each entry relay then takes a member that is 3 links away, or else 4. In a large
-    /// network it prefers 4.
+    /// `members`. Each entry relay then takes the first member to which it has a path.
     pub fn select_paths(
         mut self,
         entry_relays: &[PeerId],
@@ -77,7 +117,6 @@ impl<'a> PathSelector<'a> {
         let mut entry_relays = entry_relays.to_vec();
         let mut unassigned: Vec<usize> = (0..members.len()).collect();
         let mut paths = Vec::new();
-        let is_sparse = self.topology.peer_count() > MAX_PEERS_FOR_SHORT_PATHS;
         loop {
             let earlier_path_count = paths.len();
             entry_relays.shuffle(rng);
@@ -87,15 +126,13 @@ impl<'a> PathSelector<'a> {
                 let window = &mut unassigned[..window_length];
                 window
                     .sort_by_key(|&request| Some(&members[request]) != entry_relays.get(index + 1));
-                let selection = [is_sparse, !is_sparse].into_iter().find_map(|has_extra_hop| {
-                    window.iter().enumerate().find_map(|(position, &request)| {
-                        Some((
-                            position,
-                            self.select_path(entry_relay, members[request], has_extra_hop, rng)?,
-                        ))
-                    })
+                let selection = window.iter().enumerate().find_map(|(position, &request)| {
+                    Some((position, self.select_path(entry_relay, members[request], rng)?))
                 });
-                paths.extend(selection.map(|(position, path)| (unassigned.remove(position), path)));
+                if let Some((position, path)) = selection {
+                    self.add_used_path(&path);
+                    paths.push((unassigned.remove(position), path));
+                }
             }
             if unassigned.is_empty() || paths.len() == earlier_path_count {
                 return paths;
@@ -103,62 +140,26 @@ impl<'a> PathSelector<'a> {
         }
     }
 
-    fn select_path(
-        &mut self,
-        entry_relay: PeerId,
-        member: PeerId,
-        has_extra_hop: bool,
-        rng: &mut impl CryptoRng,
-    ) -> Option<Path> {
-        if entry_relay == member {
-            return None;
-        }
-        let list_relays = |peer_id| {
-            let neighbors = self.topology.get_neighbors(peer_id).iter().copied();
-            neighbors.filter(|&relay| {
-                relay != entry_relay
-                    && relay != member
-                    && !self.avoided_relays.contains(&relay)
-                    && self.topology.is_routable(relay)
-            })
+    /// Draws uniformly among the exit relays that have the fewest reports, and then circuits.
+    fn select_path(&self, entry: PeerId, member: PeerId, rng: &mut impl CryptoRng) -> Option<Path> {
+        let is_usable = |&relay: &PeerId| {
+            relay != entry && relay != member && entry != member && self.topology.is_routable(relay)
         };
-        let extra_hops =
-            if has_extra_hop { list_relays(entry_relay).map(Some).collect() } else { vec![None] };
-        let last_relays: Vec<_> = list_relays(member).collect();
-        // Parallel links repeat a candidate, which weights it by capacity.
-        let mut candidates = Vec::new();
-        for extra_hop in extra_hops {
-            for first in list_relays(extra_hop.unwrap_or(entry_relay)) {
-                let neighbors = self.topology.get_neighbors(first);
-                for &second in last_relays.iter().filter(|&&second| Some(second) != extra_hop) {
-                    for _ in 0..count_links(neighbors, second) {
-                        candidates.push((extra_hop, first, second));
-                    }
-                }
-            }
-        }
-        let path = candidates
-            .sample(rng, SAMPLED_PATH_COUNT)
-            .map(|&(extra_hop, first, second)| {
-                [&[entry_relay], extra_hop.as_slice(), &[first, second, member]].concat()
-            })
-            .min_by_key(|path| self.compute_overlap(path))?;
-        for pair in path.windows(2) {
-            *self.use_counts.entry((pair[0], pair[1])).or_default() += 1;
-        }
-        Some(path)
+        let is_avoided = |relay| self.avoided_relays.binary_search(&relay).is_ok();
+        let count_uses = |pair| self.use_counts.get(&pair).copied().unwrap_or(0);
+        let exits = self.topology.iter_linked_relays(member).filter(is_usable);
+        let candidates = exits.filter_map(|exit| {
+            let middles = self.topology.iter_common_relays(entry, exit).filter(is_usable);
+            let middle = middles.min_by_key(|&middle| {
+                let use_count = count_uses([entry, middle]) + count_uses([middle, exit]);
+                (is_avoided(middle), use_count, rng.random::<u32>())
+            })?;
+            let is_reported = is_avoided(middle)
+                || is_avoided(exit)
+                || self.avoided_exits.binary_search(&[exit, member]).is_ok();
+            let cost = (is_reported, count_uses([exit, member]), rng.random::<u32>());
+            Some((cost, [entry, middle, exit, member]))
+        });
+        candidates.min().map(|(_, path)| path)
     }
-
-    /// Sums the batch's circuits per link along `path`, in hundredths.
-    fn compute_overlap(&self, path: &[PeerId]) -> usize {
-        let compute_load = |pair: &[PeerId]| {
-            let use_count = self.use_counts.get(&(pair[0], pair[1])).unwrap_or(&0);
-            100 * use_count / count_links(self.topology.get_neighbors(pair[0]), pair[1])
-        };
-        path.windows(2).map(compute_load).sum()
-    }
-}
-
-fn count_links(neighbors: &[PeerId], peer_id: PeerId) -> usize {
-    neighbors.iter().filter(|&&neighbor| neighbor == peer_id).count()
 }

@@ -1,6 +1,6 @@
 //! The times at which an entry relay returns replies to guards.
 //!
-//! Those links are not padded, and an observer knows when every frame of the ring links arrived. An
+//! Those links are not padded, and an observer knows when every frame of the padded links arrived. An
 //! exact round trip would therefore tell the possible paths, and so the members, apart.
 
 use std::{collections::VecDeque, time::Duration};

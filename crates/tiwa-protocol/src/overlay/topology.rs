@@ -1,91 +1,143 @@
 //! Which peers are linked, as a function of the directory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use rand::{Rng, RngExt};
 use tiwa_crypto::{
     hash::{Digest, hash_value},
     secret::Secret,
 };
 
-use super::PaddedLink;
+use super::link_rates::CoreShape;
 use crate::{
-    directory::{Directory, LinkRate, PeerId, PeerInfo, Role},
+    directory::{
+        CoreLayout, Directory, LinkRate, PeerId, PeerInfo, Position, Role, get_core_graph,
+    },
     link::LinkPurpose,
     placement::{compute_score, rank_peers},
 };
 
-/// Number of hash rings. A storage peer has a successor and a predecessor on each.
-pub const RING_COUNT: u8 = 8;
-
-const LINK_COUNT: usize = 2 * RING_COUNT as usize;
 const MAX_ENTRY_RELAY_COUNT: usize = 64;
 /// A client's guard and its standbys. Each further one is another peer that may see its address.
 const GUARDS_PER_CLIENT: usize = 3;
 
-/// The constant-rate links between storage peers.
+/// The constant-rate links between relays, and between leaves and relays.
 #[derive(Clone, Debug)]
 pub struct Topology {
-    /// The successor on ring `i` is at index `2 * i`, and the predecessor at `2 * i + 1`.
-    neighbors: BTreeMap<PeerId, [PeerId; LINK_COUNT]>,
-    /// The storage peers that no circuit may pass through.
-    unroutable_peers: BTreeSet<PeerId>,
+    layout: CoreLayout,
+    graph: &'static [Vec<Position>],
+    /// Each relay, its position, and whether a circuit may pass through it. In ID order.
+    relays: Vec<(PeerId, Position, bool)>,
+    shape: CoreShape,
 }
 
 impl Topology {
-    /// Computes the rings.
+    /// Reads the relays' positions and the leaves' exits.
     pub fn new(directory: &Directory) -> Self {
-        let seeds = list_storage_seeds(directory);
-        let mut rows: Vec<_> = seeds.iter().map(|&(id, _)| (id, [id; LINK_COUNT])).collect();
-        for ring_index in 0..usize::from(RING_COUNT) {
-            let key = hash_value("tiwa/1/ring", &ring_index).to_u64();
-            let mut ring: Vec<_> = iter_scores(&seeds, key).collect();
-            ring.sort_unstable();
-            for (&(_, index), &(_, successor)) in ring.iter().zip(ring.iter().cycle().skip(1)) {
-                rows[index].1[2 * ring_index] = seeds[successor].0;
-                rows[successor].1[2 * ring_index + 1] = seeds[index].0;
-            }
-        }
-        let neighbors = rows.into_iter().collect();
-        let unroutable = directory.iter_relays().filter(|(_, peer)| !peer.is_routable());
-        Self { neighbors, unroutable_peers: unroutable.map(|(peer_id, _)| peer_id).collect() }
+        let layout = directory.get_core_layout();
+        let graph = get_core_graph(layout.relays.len());
+        let holders = (0..).zip(&layout.relays).filter_map(|(position, &holder)| {
+            Some((holder?, position, directory.get_peer(holder?)?.is_routable()))
+        });
+        let mut relays: Vec<_> = holders.collect();
+        relays.sort_unstable();
+        Self { shape: CoreShape::new(&layout), layout, graph, relays }
     }
 
-    /// Returns the peer to which `peer_id` opens its link on ring `ring_index`.
-    pub fn get_successor(&self, peer_id: PeerId, ring_index: u8) -> Option<PeerId> {
-        self.get_neighbors(peer_id).get(2 * usize::from(ring_index)).copied()
-    }
-
-    /// Returns the other end of each link of `peer_id`. In a small network a peer may repeat.
-    pub fn get_neighbors(&self, peer_id: PeerId) -> &[PeerId] {
-        self.neighbors.get(&peer_id).map_or(&[], |neighbors| neighbors)
-    }
-
-    /// Whether a circuit may pass through the storage peer `peer_id`.
-    pub fn is_routable(&self, peer_id: PeerId) -> bool {
-        !self.unroutable_peers.contains(&peer_id)
+    /// The counts from which the links' rates follow.
+    pub fn shape(&self) -> CoreShape {
+        self.shape
     }
 
     /// Returns the cells a second, of requests and replies together, that the network carries between
-    /// entry relays and members when the links are full at `level`.
+    /// entry relays and members when its busiest class of links is full at `level`.
     pub fn compute_capacity(&self, level: LinkRate) -> u64 {
-        let links_per_path = if self.peer_count() > 256 { 4 } else { 3 };
-        (self.peer_count() * LINK_COUNT) as u64 * u64::from(level.cells_per_s()) / links_per_path
+        self.shape.compute_capacity(level)
     }
 
-    /// Returns the rate at which the owner of the padded `link` sends on it at `level`. It has the
-    /// tick of `level`.
-    pub fn compute_send_rate(&self, _link: AssignedLink, level: LinkRate) -> LinkRate {
-        level
+    /// Iterates over the relays that are linked to the relay or leaf `peer_id`.
+    pub fn iter_linked_relays(&self, peer_id: PeerId) -> impl Iterator<Item = PeerId> {
+        let exits = self.layout.get_exits(peer_id).into_iter().flatten();
+        let positions = exits.chain(self.get_core_neighbors(peer_id).iter().copied());
+        positions.filter_map(|position| self.get_holder(position))
     }
 
-    /// Iterates over the storage peers.
-    pub fn iter_peers(&self) -> impl Iterator<Item = PeerId> {
-        self.neighbors.keys().copied()
+    /// Iterates over the relays that are linked to both of the relays `first` and `second`.
+    pub fn iter_common_relays(
+        &self,
+        first: PeerId,
+        second: PeerId,
+    ) -> impl Iterator<Item = PeerId> {
+        let [first, second] = [first, second].map(|peer_id| self.get_core_neighbors(peer_id));
+        let positions = first.iter().filter(|position| second.binary_search(position).is_ok());
+        positions.filter_map(|&position| self.get_holder(position))
     }
 
-    /// Number of storage peers.
+    /// Whether `peer_id` is a relay that a circuit may pass through.
+    pub fn is_routable(&self, peer_id: PeerId) -> bool {
+        self.find_relay(peer_id).is_some_and(|(.., is_routable)| is_routable)
+    }
+
+    /// Number of relays.
+    pub fn relay_count(&self) -> usize {
+        self.relays.len()
+    }
+
+    /// Draws a relay or a leaf uniformly.
+    pub fn draw_peer(&self, rng: &mut impl Rng) -> Option<PeerId> {
+        let index = rng.random_range(..self.peer_count().max(1));
+        match index.checked_sub(self.relays.len()) {
+            Some(index) => Some(self.layout.leaves.get(index)?.0),
+            None => Some(self.relays[index].0),
+        }
+    }
+
+    /// Number of relays and leaves.
     pub fn peer_count(&self) -> usize {
-        self.neighbors.len()
+        self.relays.len() + self.layout.leaves.len()
+    }
+
+    /// Lists all overlay links of `peer_id` in `directory`, from which the topology was built.
+    pub fn list_links(&self, directory: &Directory, peer_id: PeerId) -> BTreeSet<AssignedLink> {
+        let mut links = BTreeSet::new();
+        let mut add_link = |remote_id, purpose, is_outgoing| {
+            links.insert(AssignedLink { remote_id, purpose, is_outgoing });
+        };
+        let own_position = self.find_relay(peer_id).map(|(_, position, _)| position);
+        for relay in self.iter_linked_relays(peer_id) {
+            match own_position {
+                Some(_) => add_link(relay, LinkPurpose::Core, peer_id < relay),
+                None => add_link(relay, LinkPurpose::Leaf, true),
+            }
+        }
+        for (leaf, exits) in &self.layout.leaves {
+            if own_position.is_some_and(|position| exits.contains(&position)) {
+                add_link(*leaf, LinkPurpose::Leaf, false);
+            }
+        }
+        for (guard_id, guard) in directory.iter_peers_with_role(Role::Guard) {
+            let list_positions = || list_entry_positions(guard, self.layout.relays.len());
+            if guard_id == peer_id {
+                let relays = list_positions().into_iter().filter_map(|it| self.get_holder(it));
+                relays.for_each(|relay| add_link(relay, LinkPurpose::Entry, true));
+            } else if own_position.is_some_and(|position| list_positions().contains(&position)) {
+                add_link(guard_id, LinkPurpose::Entry, false);
+            }
+        }
+        links
+    }
+
+    fn find_relay(&self, peer_id: PeerId) -> Option<(PeerId, Position, bool)> {
+        Some(self.relays[self.relays.binary_search_by_key(&peer_id, |relay| relay.0).ok()?])
+    }
+
+    fn get_holder(&self, position: Position) -> Option<PeerId> {
+        *self.layout.relays.get(usize::from(position))?
+    }
+
+    fn get_core_neighbors(&self, peer_id: PeerId) -> &'static [Position] {
+        let position = self.find_relay(peer_id).map(|(_, position, _)| usize::from(position));
+        position.and_then(|position| self.graph.get(position)).map_or(&[], Vec::as_slice)
     }
 }
 
@@ -94,75 +146,30 @@ impl Topology {
 pub struct AssignedLink {
     /// The other end.
     pub remote_id: PeerId,
-    /// `Ring` or `Entry`.
+    /// `Core`, `Leaf` or `Entry`.
     pub purpose: LinkPurpose,
-    /// Whether this peer opens the connection.
+    /// Whether this peer opens the connection. Leaves and guards open all theirs.
     pub is_outgoing: bool,
 }
 
-impl AssignedLink {
-    /// Returns this end's parameters, or `None` if the link is not padded.
-    pub fn describe_padding(self, directory: &Directory) -> Option<PaddedLink> {
-        let link = PaddedLink::symmetric(self.remote_id, directory.link_rate());
-        self.purpose.is_padded().then_some(link)
-    }
-}
-
-/// Computes all overlay links of `peer_id`.
-pub fn compute_assigned_links(directory: &Directory, peer_id: PeerId) -> BTreeSet<AssignedLink> {
-    let mut links = BTreeSet::new();
-    for (index, &remote_id) in (0u8..).zip(Topology::new(directory).get_neighbors(peer_id)) {
-        let purpose = LinkPurpose::Ring { ring_index: index / 2 };
-        links.insert(AssignedLink { remote_id, purpose, is_outgoing: index % 2 == 0 });
-    }
-    let seeds = list_storage_seeds(directory);
-    let own_index = seeds.iter().position(|&(other_id, _)| other_id == peer_id);
-    for (guard_id, guard) in directory.iter_peers_with_role(Role::Guard) {
-        let is_outgoing = guard_id == peer_id;
-        let create_link =
-            |remote_id| AssignedLink { remote_id, purpose: LinkPurpose::Entry, is_outgoing };
-        if is_outgoing {
-            links.extend(select_entry_relays(directory, guard).into_iter().map(create_link));
-        } else if own_index.is_some_and(|index| is_entry_relay(&seeds, index, guard)) {
-            links.insert(create_link(guard_id));
-        }
-    }
-    links
-}
-
-/// Returns the storage peers, at most 64, through which `guard` sends circuits.
+/// Returns the relays, at most 64, through which `guard` sends circuits.
 pub fn select_entry_relays(directory: &Directory, guard: &PeerInfo) -> Vec<PeerId> {
-    let seeds = list_storage_seeds(directory);
-    let mut scores: Vec<_> = iter_scores(&seeds, derive_entry_key(guard)).collect();
-    if scores.len() > MAX_ENTRY_RELAY_COUNT {
-        scores.select_nth_unstable(MAX_ENTRY_RELAY_COUNT);
-        scores.truncate(MAX_ENTRY_RELAY_COUNT);
+    let holders: Vec<_> = directory.iter_positions().collect();
+    let positions = list_entry_positions(guard, holders.len());
+    positions.into_iter().filter_map(|position| holders[usize::from(position)]).collect()
+}
+
+/// A guard's choice is of positions, so that a relay's replacement changes no other entry link.
+fn list_entry_positions(guard: &PeerInfo, position_count: usize) -> Vec<Position> {
+    let key = hash_value("tiwa/5/entry-relays", &guard.placement_seed.to_u64()).to_u64();
+    let mut positions: Vec<_> = (0..position_count as Position).collect();
+    if position_count > MAX_ENTRY_RELAY_COUNT {
+        let get_score = |&position: &Position| compute_score(key, position.into());
+        positions.select_nth_unstable_by_key(MAX_ENTRY_RELAY_COUNT, get_score);
+        positions.truncate(MAX_ENTRY_RELAY_COUNT);
+        positions.sort_unstable();
     }
-    scores.sort_unstable();
-    scores.into_iter().map(|(_, index)| seeds[index].0).collect()
-}
-
-/// Whether [`select_entry_relays`] has the peer at `index`. It stops at the 64th peer that ranks
-/// higher, so on average it scores a tenth of 3,500 peers.
-fn is_entry_relay(seeds: &[(PeerId, u64)], index: usize, guard: &PeerInfo) -> bool {
-    let key = derive_entry_key(guard);
-    let own_score = (compute_score(key, seeds[index].1), index);
-    let mut lower_scores = iter_scores(seeds, key).filter(|&score| score < own_score);
-    lower_scores.nth(MAX_ENTRY_RELAY_COUNT - 1).is_none()
-}
-
-fn derive_entry_key(guard: &PeerInfo) -> u64 {
-    hash_value("tiwa/1/entry-relays", &guard.placement_seed).to_u64()
-}
-
-fn list_storage_seeds(directory: &Directory) -> Vec<(PeerId, u64)> {
-    let peers = directory.iter_relays();
-    peers.map(|(peer_id, peer)| (peer_id, peer.placement_seed.to_u64())).collect()
-}
-
-/// Iterates over each peer's score and index in `seeds`. Their order is that of [`rank_peers`].
-fn iter_scores(seeds: &[(PeerId, u64)], key: u64) -> impl Iterator<Item = (u64, usize)> {
-    seeds.iter().enumerate().map(move |(index, &(_, seed))| (compute_score(key, seed), index))
+    positions
 }
 
 /// Returns the guard of the owner of `seed`, then its standbys, from the same group if possible.
@@ -178,36 +185,4 @@ pub fn select_guards(directory: &Directory, seed: &Secret) -> Vec<PeerId> {
         ranking.swap(GUARDS_PER_CLIENT - 1, same_group_count);
     }
     ranking.into_iter().take(GUARDS_PER_CLIENT).map(|(peer_id, _)| peer_id).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::SeedableRng;
-    use rand_chacha::ChaCha8Rng;
-
-    use super::*;
-    use crate::directory::{LinkRate, generate_local_network};
-
-    #[test]
-    fn links_follow_the_ranking_and_both_ends_agree_with_more_peers_than_entry_relays() {
-        let addresses = ["192.0.2.1:7400".parse().unwrap(); 120];
-        let rng = &mut ChaCha8Rng::seed_from_u64(1);
-        let network = generate_local_network(&addresses, LinkRate::default(), rng);
-        let directory = network.genesis.verify().unwrap();
-        for (_, guard) in directory.iter_peers_with_role(Role::Guard) {
-            let key = hash_value("tiwa/1/entry-relays", &guard.placement_seed);
-            let ranking = rank_peers(&directory, Role::Storage, &key).into_iter().map(|(id, _)| id);
-            assert_eq!(select_entry_relays(&directory, guard), Vec::from_iter(ranking.take(64)));
-        }
-        let mut ends = [BTreeSet::new(), BTreeSet::new()];
-        for (peer_id, _) in directory.iter_peers() {
-            for link in compute_assigned_links(&directory, peer_id) {
-                let (mut pair, index) = ([peer_id, link.remote_id], usize::from(link.is_outgoing));
-                pair.rotate_left(index);
-                ends[index].insert((pair, link.purpose));
-            }
-        }
-        assert_eq!(ends[0].len(), 105 * 8 + 15 * 64);
-        assert_eq!(ends[0], ends[1]);
-    }
 }

@@ -156,13 +156,36 @@ fn unanswered_seal_demands_remove_at_most_four_peers() {
 #[test]
 fn slow_findings_exclude_a_bounded_number_of_relays() {
     let mut network = Network::start_peers(16, 8);
-    for reporter in 3..6 {
+    for reporter in 3..11 {
         network.call_node(reporter, |node, _| node.set_slow_peers((8..16).map(PeerId).collect()));
     }
     network.run_for_ms(30_000);
     let directory = network.get_latest_epoch();
     assert_eq!(directory.iter_peers().filter(|(_, peer)| !peer.is_routable()).count(), 1);
     assert_status_histories(&network, &[], &[]);
+}
+
+#[test]
+fn slow_relay_is_replaced_on_the_reports_of_most_linked_relays_but_not_of_all_leaves() {
+    let mut network = Network::start_peers(32, 8);
+    let list_relays = |network: &Network| {
+        Vec::from_iter(network.get_latest_epoch().iter_relays().map(|(peer_id, _)| peer_id))
+    };
+    let relays = list_relays(&network);
+    let leaves = (0..32).map(PeerId).filter(|peer_id| !relays.contains(peer_id));
+    let mut reporters: Vec<_> = leaves.chain(relays[7..].iter().copied()).collect();
+    for remains_relay in [true, false] {
+        for _ in 0..5 {
+            for reporter in &reporters {
+                let report = Message::Report(vec![Finding::Slow(relays[0])]);
+                network.inject_message(reporter.0 as usize, report);
+            }
+            network.run_for_ms(1_000);
+        }
+        assert_eq!(list_relays(&network).contains(&relays[0]), remains_relay);
+        reporters.push(relays[6]);
+    }
+    assert_eq!(list_relays(&network)[1..], relays[1..]);
 }
 
 #[test]

@@ -37,11 +37,15 @@ impl Fixture {
     }
 
     pub fn with_shard_count(peer_count: usize, shard_count: u32, seed: u64) -> Self {
+        Self::with_genesis(peer_count, seed, |genesis| Genesis { shard_count, ..genesis })
+    }
+
+    pub fn with_genesis(peer_count: usize, seed: u64, edit: impl Fn(Genesis) -> Genesis) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let addresses = vec![create_address(); peer_count];
         let network = generate_local_network(&addresses, LinkRate::default(), &mut rng);
         let group_keys: Vec<_> = network.group_seeds.iter().map(SigningKey::from_secret).collect();
-        let text = Genesis { shard_count, ..network.genesis.genesis }.sign(&group_keys).to_toml();
+        let text = edit(network.genesis.genesis).sign(&group_keys).to_toml();
         let genesis = SignedGenesis::from_toml(&text).unwrap().verify().unwrap();
         let peer_keys =
             network.peer_seeds.iter().map(|seed| PeerKeys::from_seed(seed).identity_key);

@@ -21,6 +21,7 @@ mod measurements;
 mod network;
 mod network_time;
 mod recovery;
+mod relay_core;
 mod relaying;
 mod restores;
 mod roles;

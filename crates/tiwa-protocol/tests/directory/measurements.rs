@@ -8,7 +8,7 @@ use tiwa_crypto::onion::OnionPublicKey;
 use tiwa_protocol::{
     directory::*,
     handoff::{DEFAULT_REPAIR_BYTES_PER_S, ShardHost},
-    overlay::{PathSelector, Topology, compute_assigned_links, select_entry_relays},
+    overlay::{PathSelector, Topology, select_entry_relays},
     placement::{ShardId, compute_target_configuration},
     register::MemoryStore,
     time::MonotonicTime,
@@ -119,7 +119,7 @@ fn measure_growth_with_peer_count() {
         include_changes(&mut network, 10, 1);
         let (directory, peer_id) = (network.get_latest_epoch(), PeerId(peer_count as u32 - 1));
         let (guard, topology) = (directory.get_peer(PeerId(0)).unwrap(), Topology::new(&directory));
-        print_shortest_duration("assigned links", || compute_assigned_links(&directory, peer_id));
+        print_shortest_duration("assigned links", || topology.list_links(&directory, peer_id));
         print_shortest_duration("topology", || Topology::new(&directory));
         print_shortest_duration("entry relays", || select_entry_relays(&directory, guard));
         let compute_target = || compute_target_configuration(&directory, ShardId(7), &[]);
@@ -137,7 +137,7 @@ fn measure_growth_with_peer_count() {
         let entry_relays = select_entry_relays(&directory, guard);
         let members = compute_target().seats.map(|seat| seat.peer_id);
         print_shortest_duration("9 paths", || {
-            PathSelector::new(&topology, &[]).select_paths(&entry_relays, &members, rng)
+            PathSelector::new(&topology).select_paths(&entry_relays, &members, rng)
         });
         let mut host = ShardHost::new(identity_key, DEFAULT_REPAIR_BYTES_PER_S);
         let (mut store, now) = (MemoryStore::default(), MonotonicTime::default());

@@ -62,6 +62,8 @@ pub struct Network {
     pub max_delay_ms: u64,
     /// Drops the messages for which it returns false. It also gets the receiver's index.
     pub message_filter: fn(usize, &Message) -> bool,
+    /// Lists the peers that a host watches.
+    pub find_neighbours: fn(&Directory, PeerId) -> Vec<PeerId>,
     pub checker: Checker,
     /// The first copy of each epoch.
     pub epochs: BTreeMap<u64, Arc<Directory>>,
@@ -83,6 +85,7 @@ impl Network {
             loss_probability: 0.0,
             max_delay_ms: 50,
             message_filter: |_, _| true,
+            find_neighbours,
             checker: Checker::default(),
             sent_bytes: 0,
             attestation_count: 0,
@@ -368,7 +371,7 @@ impl Network {
                     host.records.push(bytes);
                 }
                 DirectoryAction::DirectoryUpdated(directory) => {
-                    node.set_watched_peers(find_neighbours(&directory, host.peer_id), now);
+                    node.set_watched_peers((self.find_neighbours)(&directory, host.peer_id), now);
                     self.checker.check_epoch(&directory, wall_time_ms);
                     self.epochs.entry(directory.epoch()).or_insert(directory);
                 }

@@ -6,6 +6,7 @@ use tiwa_protocol::directory::{
     PeerStatus::{Active, Silent},
     *,
 };
+use tiwa_protocol::overlay::Topology;
 
 use crate::{failure_detection::assert_status_histories, network::Network};
 
@@ -48,8 +49,10 @@ fn four_authorities_that_relay_nothing_block_no_entry_or_verdict() {
 
 #[test]
 fn forged_suspects_start_probes_with_5_authorities_but_not_with_4() {
-    const VICTIM: usize = 50;
+    const VICTIM: usize = 15;
     let mut network = Network::start_peers(PEER_COUNT, 3);
+    let class = network.get_latest_epoch().get_peer_class(PeerId(VICTIM as u32));
+    assert_eq!(class, Some(PeerClass::Relay));
     // The victim's own probes keep its neighbours from reporting it. The liars' nodes get no report,
     // because their true lists would replace the forged ones.
     network.message_filter = |receiver, message| match message {
@@ -72,4 +75,56 @@ fn forged_suspects_start_probes_with_5_authorities_but_not_with_4() {
         }
         assert_eq!(network.attestation_count > 0, liar_count == 5);
     }
+}
+
+/// Starts a network whose peers watch exactly their overlay links, so that a leaf has 4 neighbours.
+fn start_peers_on_core(seed: u64) -> Network {
+    let mut network = Network::start_peers(PEER_COUNT, seed);
+    network.find_neighbours = |directory, peer_id| {
+        let links = Topology::new(directory).list_links(directory, peer_id);
+        links.into_iter().map(|link| link.remote_id).collect()
+    };
+    network.run_for_ms(4_000);
+    network
+}
+
+#[test]
+fn cut_off_fifth_of_relays_and_leaves_is_detected() {
+    let mut network = start_peers_on_core(1);
+    let minority: Vec<_> = (1..PEER_COUNT).step_by(5).collect();
+    minority.iter().for_each(|&index| network.hosts[index].partition = 1);
+    network.wait_until(9_000, |network| {
+        minority.iter().all(|&index| network.get_status_history(index).len() == 2)
+    });
+    let directory = network.get_latest_epoch();
+    assert_eq!(directory.iter_relays().filter(|(_, relay)| relay.is_routable()).count(), 13);
+}
+
+#[test]
+fn one_report_removes_a_dead_leaf_although_another_peer_accuses_all_the_others() {
+    const REPORTER: usize = 20;
+    let mut network = start_peers_on_core(4);
+    let topology = Topology::new(&network.get_latest_epoch());
+    let has_authority_as_exit = |&index: &usize| {
+        topology.iter_linked_relays(PeerId(index as u32)).any(|id| id.0 < AUTHORITY_COUNT as u32)
+    };
+    let victim = (0..PEER_COUNT).rfind(|index| !has_authority_as_exit(index)).unwrap();
+    // Only injected reports arrive, which are padded to tell them apart.
+    network.message_filter = |_, message| match message {
+        Message::Report(findings) => findings.len() > 1,
+        _ => true,
+    };
+    network.kill_host(victim);
+    network.run_for_ms(10_000);
+    assert_status_histories(&network, &[], &[]);
+    let accuse = |index| Finding::Silent(PeerId(index as u32));
+    for _ in 0..10 {
+        network.inject_message(REPORTER, Message::Report(vec![accuse(victim); 2]));
+        network.inject_message(
+            REPORTER + 1,
+            Message::Report((0..PEER_COUNT).filter(|&index| index != victim).map(accuse).collect()),
+        );
+        network.run_for_ms(1_000);
+    }
+    assert_status_histories(&network, &[victim], &[Active, Silent]);
 }

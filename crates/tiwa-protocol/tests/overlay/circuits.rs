@@ -35,11 +35,12 @@ fn messages_of_every_boundary_length_round_trip() {
 }
 
 #[test]
-fn paths_have_three_or_four_links_and_no_repeated_peer() {
-    let mut link_counts = BTreeSet::new();
-    for peer_count in [12, 16, 64] {
+fn paths_have_three_links_no_repeated_peer_and_pass_only_through_relays() {
+    for peer_count in [12, 16, 64, 320] {
         let mut network = TestNetwork::new(peer_count, 2);
-        for member in network.list_members() {
+        // The first storage peers are relays, and the last ones are leaves if there are any.
+        let last_peers = Vec::from_iter(network.relays.keys().rev().take(9).copied());
+        for member in [network.list_members(), last_peers].concat() {
             let token = network.send_requests(&[member], b"request").start;
             let mut hops = Vec::new();
             network.run_ticks(11, |frames| {
@@ -47,31 +48,24 @@ fn paths_have_three_or_four_links_and_no_repeated_peer() {
                 hops.extend(creates.map(|frame| [frame.sender, frame.receiver]));
             });
             assert_eq!(network.events[token], [RequestEvent::Reply(b"request".to_vec())]);
-            assert_eq!(hops.iter().flatten().collect::<BTreeSet<_>>().len(), hops.len() + 1);
-            link_counts.insert(hops.len());
+            assert_eq!((hops.len(), hops.iter().flatten().collect::<BTreeSet<_>>().len()), (3, 4));
+            assert!(hops.iter().all(|&[sender, _]| network.topology.is_routable(sender)));
         }
     }
-    assert!(link_counts.is_subset(&BTreeSet::from([3, 4])), "{link_counts:?}");
 }
 
 #[test]
 fn every_member_is_reachable_in_a_network_of_4000_peers() {
     let mut network = TestNetwork::new(4000, 3);
-    // Single requests cannot be matched to entry relays, so about a third need 4 links.
     for member in (500..4000).step_by(50).map(PeerId) {
         network.send_requests(&[member], &[7; 3000]);
     }
-    let mut highest_hop_index = 0;
-    network.run_ticks(11, |frames| {
-        let creates = frames.iter().filter(|frame| frame.bytes[0] == CREATE_CELL_KIND);
-        highest_hop_index = creates.map(|frame| frame.bytes[5]).fold(highest_hop_index, u8::max);
-    });
+    network.run_ticks(11, |_| {});
     assert!(network.events.iter().all(|events| *events == [RequestEvent::Reply(vec![7; 3000])]));
-    assert_eq!(highest_hop_index, 4);
 }
 
 #[test]
-fn ring_traffic_is_the_same_with_and_without_load() {
+fn padded_traffic_is_the_same_with_and_without_load() {
     let record_trace = |request_count| {
         let mut network = TestNetwork::new(16, 4);
         network.keeps_dummy_frames = true;
@@ -90,7 +84,7 @@ fn ring_traffic_is_the_same_with_and_without_load() {
         trace
     };
     let idle_trace = record_trace(0);
-    assert_eq!(idle_trace[0].len(), 13 * 16);
+    assert_eq!(idle_trace[0].len(), 13 * 12);
     assert_eq!(idle_trace, record_trace(28));
 }
 
@@ -174,7 +168,7 @@ fn wire_format_matches_snapshot() {
     let hash = hash_value("snapshot", &(cells, &network.client_messages));
     assert_eq!(
         format!("{hash:?}"),
-        "4793b1361f56fc9ba0c8dd2c85014cc4004f0434082ac8b222b8a227022b92ac"
+        "85c180f9761a913088505ba35ca6c2faa78afc2575f82785186e4d71e7acb559"
     );
 }
 

@@ -4,14 +4,14 @@ use tiwa_protocol::{link::LinkId, register::RequestEvent};
 
 use crate::network::TestNetwork;
 
-/// Closes all ring links of one member but `open_count`. Returns how many of 20 requests it answers.
+/// Closes all padded links of one member but `open_count`. Returns how many of 20 requests it answers.
 fn count_replies_of_member(open_count: usize) -> usize {
     let mut network = TestNetwork::new(16, 1);
     let member = network.list_members()[0];
-    let ring_links = (0..).map(LinkId).zip(&network.links).filter(|(_, ends)| {
+    let padded_links = (0..).map(LinkId).zip(&network.links).filter(|(_, ends)| {
         ends.contains(&member) && ends.iter().all(|end| network.relays.contains_key(end))
     });
-    for link_id in Vec::from_iter(ring_links.map(|(link_id, _)| link_id).skip(open_count)) {
+    for link_id in Vec::from_iter(padded_links.map(|(link_id, _)| link_id).skip(open_count)) {
         network.relays.values_mut().for_each(|relay| relay.remove_link(link_id));
     }
     for _ in 0..20 {

@@ -7,4 +7,5 @@ mod frame_codec;
 mod known_issues;
 mod network;
 mod padded_links;
+mod paths;
 mod robustness;

@@ -13,10 +13,10 @@ use tiwa_protocol::{
         Directory, Entry, LinkRate, PeerId, PeerKeys, Role, Statement, StatementKind,
         generate_local_network,
     },
-    link::{LinkId, SourceId},
+    link::{LinkId, LinkPurpose, SourceId},
     overlay::{
-        AccessMessage, BatchSize, CELL_BYTES, CircuitRequest, Guard, Originator, PaddedLink,
-        RING_COUNT, Relay, RelayOutput, Topology, select_entry_relays,
+        AccessMessage, BatchSize, CELL_BYTES, CircuitRequest, Guard, Originator, AssignedLink,
+        Relay, RelayOutput, Topology, select_entry_relays,
     },
     register::RequestEvent,
     time::MonotonicTime,
@@ -102,10 +102,10 @@ impl TestNetwork {
                 &network.peer_seeds[peer_id.0 as usize],
             )]);
             relays.insert(peer_id, relay);
-            links.extend(
-                (0..RING_COUNT)
-                    .map(|ring| [peer_id, topology.get_successor(peer_id, ring).unwrap()]),
-            );
+            let dialled = topology.iter_linked_relays(peer_id);
+            let dialled =
+                dialled.filter(|&relay| peer_id < relay || !topology.is_routable(peer_id));
+            links.extend(dialled.map(|relay| [peer_id, relay]));
         }
         let entry_relays = select_entry_relays(&directory, directory.get_peer(GUARD_ID).unwrap());
         links.extend(entry_relays.iter().map(|&entry_relay| [GUARD_ID, entry_relay]));
@@ -116,14 +116,13 @@ impl TestNetwork {
                 guard.add_entry_link(link_id, second);
                 relays.get_mut(&second).unwrap().add_guard_link(link_id);
             } else {
-                relays
-                    .get_mut(&first)
-                    .unwrap()
-                    .set_padded_link(link_id, PaddedLink::symmetric(second, LINK_RATE));
-                relays
-                    .get_mut(&second)
-                    .unwrap()
-                    .set_padded_link(link_id, PaddedLink::symmetric(first, LINK_RATE));
+                let is_core = topology.is_routable(first);
+                let purpose = if is_core { LinkPurpose::Core } else { LinkPurpose::Leaf };
+                for (own_id, remote_id) in [(first, second), (second, first)] {
+                    let link = AssignedLink { remote_id, purpose, is_outgoing: own_id == first };
+                    let padding = link.describe_padding(&topology, LINK_RATE).unwrap();
+                    relays.get_mut(&own_id).unwrap().set_padded_link(link_id, padding);
+                }
             }
         }
         Self {

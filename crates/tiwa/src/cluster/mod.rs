@@ -113,16 +113,25 @@ impl LocalCluster {
         addresses: &[PeerAddress],
         link_rate: LinkRate,
     ) -> Result<Self> {
-        Self::create_with_shard_count(directory, executable, addresses, link_rate, None)
+        Self::create_with_shard_count(
+            directory,
+            executable,
+            addresses,
+            link_rate,
+            None,
+            addresses.len(),
+        )
     }
 
-    /// Like [`Self::create`], with `shard_count` instead of 16 shards a peer if it is given.
+    /// Like [`Self::create`], with `shard_count` instead of 16 shards a peer if it is given, and
+    /// with only the first `designated_count` peers designated.
     pub fn create_with_shard_count(
         directory: &Path,
         executable: &Path,
         addresses: &[PeerAddress],
         link_rate: LinkRate,
         shard_count: Option<u32>,
+        designated_count: usize,
     ) -> Result<Self> {
         let (peer_count, (min, max)) = (addresses.len(), PEER_COUNT_RANGE.into_inner());
         ensure!(
@@ -130,7 +139,8 @@ impl LocalCluster {
             "a cluster has {min} to {max} peers, not {peer_count}"
         );
         let advertised: Vec<_> = addresses.iter().map(|address| address.advertised).collect();
-        let network = generate_network(&advertised, link_rate, shard_count, &mut rand::rng());
+        let network = generate_network(&advertised, link_rate, shard_count, &mut rand::rng())
+            .with_designated_count(designated_count);
         let peers: Vec<_> = addresses.iter().copied().enumerate().collect();
         Self::create_subset(directory, executable, network, &peers)
     }

@@ -10,7 +10,6 @@ use super::{
         Folds, MemberEvidence, RatioTable, iter_scored_circuits, score_committees,
         sum_over_committees,
     },
-    round_trip::LONG_PATH_WEIGHT,
 };
 use crate::adversary::trace::{Circuit, Operation, Trace};
 
@@ -22,7 +21,7 @@ const MAX_HELD_OUT_CIRCUITS: usize = 50_000;
 const MAX_SHORT_CELLS: usize = 5;
 /// This many consecutive short circuits share a median, so that it follows the reply slots.
 const CIRCUITS_PER_MEDIAN: usize = 32;
-const SHORT_PATH_LINK_COUNT: usize = 3;
+const LINK_COUNT: usize = 3;
 /// The control gives each member a round trip of its own, within a range of this width.
 const CONTROL_LATENCY_SPREAD_US: usize = 800_000;
 
@@ -31,16 +30,14 @@ struct Guard<'a> {
     is_control: bool,
     /// By length class, each with the time from which it applies.
     median_round_trips: HashMap<usize, Vec<(i64, i64)>>,
-    /// For each entry relay, whether it has a short path to each peer.
-    short_paths: Vec<OnceLock<Vec<bool>>>,
+    /// For each entry relay, whether it has a path to each peer.
+    reachable_peers: Vec<OnceLock<Vec<bool>>>,
     /// For each peer, the bin of its median round trip, plus [`MAX_BIN`].
     latency_groups: Vec<usize>,
 }
 
 #[derive(Default)]
 struct Tables {
-    /// Round trips, by whether the member has a short path.
-    distance: RatioTable,
     /// Round trips minus a peer's latency group, by whether it is the member. All peers share it, so
     /// it needs far fewer circuits than their profiles.
     latency: RatioTable,
@@ -49,12 +46,12 @@ struct Tables {
 }
 
 pub fn build_analysis(trace: &Trace, is_control: bool) -> Analysis<'_> {
-    let short_paths = vec![OnceLock::new(); trace.count_peers()];
+    let reachable_peers = vec![OnceLock::new(); trace.count_peers()];
     let mut guard = Guard {
         trace,
         is_control,
         median_round_trips: HashMap::new(),
-        short_paths,
+        reachable_peers,
         latency_groups: Vec::new(),
     };
     guard.median_round_trips = guard.compute_medians();
@@ -62,22 +59,20 @@ pub fn build_analysis(trace: &Trace, is_control: bool) -> Analysis<'_> {
     guard.latency_groups = guard.group_members_by_latency();
     let folds = Folds::train(trace, |operations| guard.learn_tables(operations));
     Analysis::new(Target::Shard, move |operation| {
-        let Tables { distance, latency, entry_use } = folds.get_model(operation);
+        let Tables { latency, entry_use } = folds.get_model(operation);
         let mut scores = score_committees(trace, operation, &|circuit| {
             let (class, bin) = guard.classify_circuit(circuit);
-            let distance_ratios = distance.compute_ratios(class, bin, 2);
             let ratios = profiles.compute_ratios(class, bin, trace.count_peers());
             let (length_class, exact_bin) =
                 (circuit.get_length_class(), guard.compute_bin(circuit));
             let compute_odds = |group| latency.compute_odds(length_class, exact_bin - group);
             let latency_ratios = Vec::from_iter((0..=2 * MAX_BIN).map(compute_odds));
             let evidence =
-                guard.get_short_paths(circuit).iter().zip(ratios).zip(&guard.latency_groups);
-            let evidence = evidence.map(|((&is_short, ratio), &group)| {
-                let weight = if is_short { 1.0 } else { LONG_PATH_WEIGHT };
+                guard.get_reachable_peers(circuit).iter().zip(ratios).zip(&guard.latency_groups);
+            let evidence = evidence.map(|((&has_path, ratio), &group)| {
+                let weight = f32::from(has_path);
                 let ratio = (1.0 + reliability * (ratio - 1.0)) * latency_ratios[group];
-                let weighted_ratio = weight * ratio * distance_ratios[usize::from(is_short)];
-                MemberEvidence { weight, weighted_ratio }
+                MemberEvidence { weight, weighted_ratio: weight * ratio }
             });
             Some(evidence.collect())
         });
@@ -163,12 +158,12 @@ impl Guard<'_> {
         member_bins.iter().map(|bins| (bins[bins.len() / 2] + MAX_BIN) as usize).collect()
     }
 
-    fn get_short_paths(&self, circuit: &Circuit) -> &[bool] {
+    fn get_reachable_peers(&self, circuit: &Circuit) -> &[bool] {
         let entry_relay = circuit.hops[0].peer;
-        self.short_paths[entry_relay].get_or_init(|| {
+        self.reachable_peers[entry_relay].get_or_init(|| {
             let mut has_path = vec![false; self.trace.count_peers()];
-            let mark_end = &mut |path: &[usize]| has_path[path[SHORT_PATH_LINK_COUNT]] = true;
-            self.trace.network.visit_paths(&mut vec![entry_relay], SHORT_PATH_LINK_COUNT, mark_end);
+            let mark_end = &mut |path: &[usize]| has_path[path[LINK_COUNT]] = true;
+            self.trace.network.visit_paths(&mut vec![entry_relay], LINK_COUNT, mark_end);
             has_path
         })
     }
@@ -185,11 +180,6 @@ impl Guard<'_> {
     fn learn_tables(&self, operations: &[&Operation]) -> Tables {
         let mut tables = Tables::default();
         for operation in operations {
-            for circuit in iter_scored_circuits(operation) {
-                let (class, bin) = self.classify_circuit(circuit);
-                let is_short = self.get_short_paths(circuit)[circuit.get_member().peer];
-                tables.distance.add_sample(class, is_short.into(), bin);
-            }
             let committee = self.trace.get_committees(operation.start_us)[operation.shard];
             let favoured = self.find_favoured_entries(operation);
             for &peer in &self.trace.network.entry_relays[self.trace.user_guards[operation.user]] {

@@ -59,7 +59,7 @@ const SIBLING_CANDIDATE_COUNT: usize = 100;
 /// Equals `GRADUAL_REFRESH_MS` in the web page's `refresh.js`.
 const WEB_PAGE_SPREAD: Duration = Duration::from_secs(600);
 const CHECK_IN_SPREAD: Duration = Duration::from_secs(3600);
-const OWN_GUARD: Option<&str> = Some("a guard has one user and one entry relay");
+const OWN_GUARD: Option<&str> = Some("a guard has one user and one entry relay, within 2 links");
 const ALONE: Option<&str> = Some("no other user is active");
 
 /// The score, the name, the control and the constructor of each analysis.
@@ -80,8 +80,8 @@ const ANALYSES: [(u8, &str, Option<&str>, BuildAnalysis); 24] = [
     }),
     (2, "guard", Some("replies show each member's own latency"), guard::build_analysis),
     (2, "entry relay", OWN_GUARD, |trace, control| origin::find_user(trace, Some(0), control)),
-    (2, "first relay", OWN_GUARD, |trace, control| origin::find_user(trace, Some(1), control)),
-    (2, "second relay", OWN_GUARD, |trace, control| origin::find_user(trace, Some(2), control)),
+    (2, "middle relay", OWN_GUARD, |trace, control| origin::find_user(trace, Some(1), control)),
+    (2, "exit relay", OWN_GUARD, |trace, control| origin::find_user(trace, Some(2), control)),
     (2, "member", OWN_GUARD, |trace, control| origin::find_user(trace, None, control)),
     (3, "4 peers: the guard and 3 members", ALONE, |trace, control| {
         coincidence::find_shard(trace, Coalition::Members(3), control)
@@ -107,9 +107,12 @@ const ANALYSES: [(u8, &str, Option<&str>, BuildAnalysis); 24] = [
     (4, "client link and one relay, as the entry relay alone", None, |trace, _| {
         next_hop::find_shard(trace, HostileRelays::OneEntry)
     }),
-    (5, "member: the record's guard", Some("a guard has one entry relay"), |trace, control| {
-        origin::find_guard(trace, None, control)
-    }),
+    (
+        5,
+        "member: the record's guard",
+        Some("a guard has one entry relay, 2 links away"),
+        |trace, control| origin::find_guard(trace, None, control),
+    ),
     (
         5,
         "member: same owner, by ls",

@@ -11,7 +11,9 @@ use super::{Analysis, Target, add_scores};
 use crate::adversary::trace::{Operation, Trace};
 
 /// Circuits have fewer links than this.
-const LINK_COUNT_LIMIT: usize = 5;
+const LINK_COUNT_LIMIT: usize = 4;
+/// A member's exit relay does not depend on the entry relay, so the control's paths are shorter.
+const MAX_CONTROL_HOP_COUNT: usize = 3;
 /// The likelihood of a neighbour through which the initial topology has no path from the guard.
 const MIN_LIKELIHOOD: f32 = 1e-3;
 
@@ -55,7 +57,12 @@ pub fn find_guard(trace: &Trace, hop_index: Option<usize>, is_control: bool) -> 
         let mut rng = ChaCha8Rng::seed_from_u64(operation.start_us as u64);
         for mut path in list_observed_paths(trace, operation, hop_index) {
             if is_control {
-                path = draw_control_path(trace, guard, path.len(), &mut rng);
+                path = draw_control_path(
+                    trace,
+                    guard,
+                    path.len().min(MAX_CONTROL_HOP_COUNT),
+                    &mut rng,
+                );
             }
             let &[.., previous, peer] = &path[..] else {
                 scores[guard] -= MIN_LIKELIHOOD.ln();
@@ -69,9 +76,9 @@ pub fn find_guard(trace: &Trace, hop_index: Option<usize>, is_control: bool) -> 
     })
 }
 
-/// A local network lists its guards first, so the peers after them are storage peers.
+/// Guards share one only if there are more guards than relays.
 fn get_control_entry_relay(trace: &Trace, guard: usize) -> usize {
-    trace.network.guards.len() + guard
+    trace.network.relays[guard % trace.network.relays.len()]
 }
 
 fn draw_control_path(
@@ -83,7 +90,9 @@ fn draw_control_path(
     let mut path = vec![get_control_entry_relay(trace, guard)];
     for _ in 1..hop_count {
         let neighbors = trace.network.neighbors[path[path.len() - 1]].iter().copied();
-        let next_hop = neighbors.filter(|peer| !path.contains(peer)).choose(rng);
+        let next_hop = neighbors
+            .filter(|&peer| trace.network.is_relay(peer) && !path.contains(&peer))
+            .choose(rng);
         path.extend(next_hop);
     }
     path

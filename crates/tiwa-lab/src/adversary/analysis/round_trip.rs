@@ -4,22 +4,18 @@
 //! that gives the tick at which the reply would return on each path. The observed tick is then more
 //! likely for some members than for others, and so is the reply's phase, its time before that tick.
 
-use std::ops::RangeInclusive;
-
 use super::{
     Analysis, Target,
     learning::{Folds, MemberEvidence, RatioTable, iter_scored_circuits, score_committees},
 };
 use crate::adversary::{
-    frames::{MIN_PROCESSING_US, RingLink, RingLinks, compute_last_cell_delay_us},
-    trace::{Circuit, Hop, Trace},
+    frames::{LinkFrames, MIN_PROCESSING_US, PaddedLinks, compute_last_cell_delay_us},
+    trace::{Circuit, Hop, Network, Trace},
 };
 
 const BIN_US: i64 = 10_000;
 /// The last bin holds all longer round trips.
 const BIN_COUNT: usize = 200;
-/// A client pairs an entry relay with a member that needs a longer path about this much less often.
-pub const LONG_PATH_WEIGHT: f32 = 0.12;
 /// The processing time is fitted up to this value, in these steps, on this many operations.
 const MAX_PROCESSING_US: i64 = 8000;
 const PROCESSING_STEP_US: usize = 500;
@@ -43,34 +39,27 @@ struct RoundTrip {
 
 struct Observer<'a> {
     trace: &'a Trace,
-    links: RingLinks,
+    links: PaddedLinks,
     is_control: bool,
-    /// The path lengths that clients use.
-    link_counts: RangeInclusive<usize>,
 }
 
 /// The state of a depth-first search of all paths from one entry relay.
 struct PathSearch<'a> {
-    links: &'a RingLinks,
+    network: &'a Network,
+    links: &'a PaddedLinks,
     round_trip: RoundTrip,
     reply_delay_us: i64,
     /// The likelihood ratio of the observed round trip, for each predicted one.
     ratios: Vec<f32>,
     /// The same of the observed phase, for each result of [`RoundTrip::compute_arrival_bin`].
     phase_ratios: Vec<f32>,
-    path: Vec<&'a RingLink>,
-    /// A positive weight marks the peers that have a shorter path.
-    evidence: Vec<MemberEvidence>,
+    path: Vec<&'a LinkFrames>,
     /// The number of paths to each peer, and the sum of their ratios.
     totals: Vec<(f32, f32)>,
 }
 
 pub fn build_analysis(trace: &Trace, is_control: bool) -> Analysis<'_> {
-    let mut observer =
-        Observer { trace, links: RingLinks::from_trace(trace), is_control, link_counts: 0..=0 };
-    let circuits = trace.operations.iter().flat_map(|operation| &operation.circuits);
-    let link_counts = circuits.map(|circuit| observer.observe_circuit(circuit).0.len() - 1);
-    observer.link_counts = link_counts.clone().min().unwrap_or(1)..=link_counts.max().unwrap_or(1);
+    let mut observer = Observer { trace, links: PaddedLinks::from_trace(trace), is_control };
     observer.fit_processing_time();
     let folds = Folds::train(trace, |operations| {
         let circuits = operations.iter().flat_map(|operation| iter_scored_circuits(operation));
@@ -87,7 +76,7 @@ pub fn build_analysis(trace: &Trace, is_control: bool) -> Analysis<'_> {
 }
 
 /// Returns the bin of the time from `start_us` until the tick of `peer` that follows `time_us`.
-fn compute_bin(links: &RingLinks, peer: usize, start_us: i64, time_us: i64) -> Option<usize> {
+fn compute_bin(links: &PaddedLinks, peer: usize, start_us: i64, time_us: i64) -> Option<usize> {
     let duration_us = links.find_next_tick(peer, time_us)? - start_us;
     Some((((duration_us + BIN_US / 2) / BIN_US) as usize).min(BIN_COUNT - 1))
 }
@@ -168,7 +157,7 @@ impl Observer<'_> {
     }
 
     /// Of parallel links between two hops, returns the least error of their times, and its link.
-    fn find_used_link(&self, pair: &[Hop]) -> Option<(i64, &RingLink)> {
+    fn find_used_link(&self, pair: &[Hop]) -> Option<(i64, &LinkFrames)> {
         let (near, far) = (pair[0], pair[1]);
         let compute_error = |peer, predicted_us, actual_us| {
             let find_tick = |time_us| self.links.find_next_tick(peer, time_us);
@@ -190,32 +179,27 @@ impl Observer<'_> {
         let peer_count = self.links.0.len();
         let (request_us, reply_delay_us) = self.locate_last_cells(circuit);
         let mut search = PathSearch {
+            network: &self.trace.network,
             links: &self.links,
             round_trip,
             reply_delay_us,
             ratios: table.compute_ratios(circuit.get_length_class(), bin, BIN_COUNT),
             phase_ratios: table.compute_ratios(PHASE_CLASS, phase_bin, PHASE_BIN_COUNT),
             path: Vec::new(),
-            evidence: vec![MemberEvidence::default(); peer_count],
-            totals: Vec::new(),
+            totals: vec![(0.0, 0.0); peer_count],
         };
-        for (link_count, weight) in self.link_counts.clone().zip([1.0, LONG_PATH_WEIGHT]) {
-            search.totals = vec![(0.0, 0.0); peer_count];
-            search.extend_path(entry_relay, request_us, link_count);
-            for (evidence, &(path_count, sum)) in search.evidence.iter_mut().zip(&search.totals) {
-                if path_count > 0.0 {
-                    *evidence =
-                        MemberEvidence { weight, weighted_ratio: weight * sum / path_count };
-                }
-            }
-        }
-        Some(search.evidence)
+        search.extend_path(entry_relay, request_us, self.observe_circuit(circuit).0.len() - 1);
+        let evidence = search.totals.into_iter().map(|(path_count, sum)| match path_count {
+            0.0 => MemberEvidence::default(),
+            _ => MemberEvidence { weight: 1.0, weighted_ratio: sum / path_count },
+        });
+        Some(evidence.collect())
     }
 }
 
 /// Returns when the entry relay has a reply that the last peer of `path` sends at `time_us`.
 #[inline]
-fn predict_reply_time(path: &[&RingLink], mut time_us: i64) -> Option<i64> {
+fn predict_reply_time(path: &[&LinkFrames], mut time_us: i64) -> Option<i64> {
     for link in path.iter().rev() {
         time_us = link.inbound.find_delivery_time(time_us)?;
     }
@@ -228,7 +212,7 @@ impl PathSearch<'_> {
         let RoundTrip { entry_relay, start_us, .. } = self.round_trip;
         for link in &self.links.0[peer] {
             let next = link.neighbor;
-            if (link_count > 1 || self.evidence[next].weight == 0.0)
+            if (link_count == 1 || self.network.is_relay(next))
                 && next != entry_relay
                 && self.path.iter().all(|earlier| earlier.neighbor != next)
                 && let Some(time_us) = link.outbound.find_delivery_time(time_us)

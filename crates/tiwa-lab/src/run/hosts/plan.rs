@@ -228,6 +228,7 @@ impl Plan {
         let addresses: Vec<_> = locations.map(|location| self.get_address(location)).collect();
         let mut rng = self.create_rng("tiwa-lab/network", &0usize);
         generate_network(&addresses, self.link_rate, self.shard_count, &mut rng)
+            .with_designated_count(self.count_designated_peers())
     }
 
     /// Returns the records of a host with users, in the one ranking of all records.

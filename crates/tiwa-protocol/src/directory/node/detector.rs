@@ -9,7 +9,8 @@ use super::{
     Message,
     context::Context,
     rate_votes::RateVotes,
-    suspects::{RelayedSuspects, relay_suspects},
+    leaf_probes::LeafProbes,
+    suspects::{RelayedSuspects, SuspectList, relay_suspects},
 };
 use crate::{
     directory::{Attestation, Directory, Finding, GroupId, PeerId, PeerStatus, Verdict},
@@ -54,6 +55,7 @@ pub(super) struct FailureDetector {
     reports: BTreeMap<PeerId, (MonotonicTime, Vec<Finding>)>,
     pub relayed_suspects: RelayedSuspects,
     rate_votes: RateVotes,
+    leaf_probes: LeafProbes,
     investigations: BTreeMap<Finding, Investigation>,
     tick_count: u64,
 }
@@ -85,8 +87,15 @@ fn has_enough_reports(
     reporters: &BTreeSet<PeerId>,
 ) -> bool {
     match finding {
-        Finding::Silent(_) | Finding::Slow(_) => {
+        Finding::Silent(_) => {
             list_reporting_groups(directory, reporters).len() == MIN_REPORTING_GROUPS
+        }
+        // No authority can confirm this finding, so it needs most of the relay's linked relays.
+        Finding::Slow(accused) => {
+            let neighbors = BTreeSet::from_iter(directory.list_core_neighbors(accused));
+            let reporters = &(reporters & &neighbors);
+            2 * reporters.len() > neighbors.len()
+                && list_reporting_groups(directory, reporters).len() == MIN_REPORTING_GROUPS
         }
         Finding::SealWithheld(accused, configuration) => {
             reporters.len() >= SEAL_DEMAND_REPORTER_COUNT
@@ -128,6 +137,7 @@ impl FailureDetector {
 
     pub fn handle_bytes_received(&mut self, peer_id: PeerId) {
         self.investigations.remove(&Finding::Silent(peer_id));
+        self.leaf_probes.record_answer(peer_id);
     }
 
     /// Returns the verdicts that `attestations` complete.
@@ -218,6 +228,8 @@ impl FailureDetector {
             }
             _ => None,
         });
+        let suspects: SuspectList = suspects.collect();
+        let mut reported: BTreeSet<_> = suspects.keys().copied().collect();
         relay_suspects(context, suspects);
         suspicions.retain(|&finding, reporters| has_enough_reports(directory, finding, reporters));
         for peer_id in self.relayed_suspects.list_reported_peers(context) {
@@ -225,6 +237,12 @@ impl FailureDetector {
         }
         for finding in self.rate_votes.list_findings(context) {
             suspicions.entry(finding).or_default();
+        }
+        reported.extend(self.relayed_suspects.iter_suspects());
+        let is_investigated = |id| self.investigations.contains_key(&Finding::Silent(id));
+        for id in self.leaf_probes.select_leaves(directory, reported, is_investigated, context.now)
+        {
+            suspicions.entry(Finding::Silent(id)).or_default();
         }
         for (outage_key, _) in directory.iter_recent_outages() {
             suspicions.entry(Finding::Restore(outage_key)).or_default();

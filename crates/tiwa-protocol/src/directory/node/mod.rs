@@ -10,6 +10,7 @@ mod context;
 mod detector;
 mod dispatch;
 mod follower;
+mod leaf_probes;
 mod malachite;
 mod message;
 mod pacemaker;
@@ -215,6 +216,13 @@ impl DirectoryNode {
     pub fn set_link_outage(&mut self, has_outage: bool, now: MonotonicTime) {
         self.context.now = now;
         self.submitter.has_link_outage = Some(has_outage);
+        self.submitter.update_statement(&mut self.context);
+    }
+
+    /// States whether the peer's caps are too low for a relay, so that other peers take that role.
+    pub fn set_relay_refusal(&mut self, is_refusing: bool, now: MonotonicTime) {
+        self.context.now = now;
+        self.submitter.refuses_to_relay = Some(is_refusing);
         self.submitter.update_statement(&mut self.context);
     }
 

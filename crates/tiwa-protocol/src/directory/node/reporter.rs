@@ -89,7 +89,9 @@ impl Reporter {
         let has_effect =
             |finding: &Finding| context.next_epoch.evaluate_finding(*finding).is_some();
         self.seal_demands.retain(|&configuration, _| directory.is_member(own_id, configuration));
-        findings.extend(self.slow_peers.iter().copied().map(Finding::Slow).filter(has_effect));
+        let is_core_link = |&id: &PeerId| directory.list_core_neighbors(id).contains(&own_id);
+        let slow_relays = self.slow_peers.iter().copied().filter(is_core_link);
+        findings.extend(slow_relays.map(Finding::Slow).filter(has_effect));
         let (observed_at, missing_seals) = &self.missing_seals;
         if context.now < *observed_at + MISSING_SEAL_LIFETIME {
             findings.extend(missing_seals.iter().copied().filter(has_effect));

@@ -60,6 +60,7 @@ pub(super) struct Submitter {
     pub is_leaving: bool,
     /// `None` until the driver has measured the store.
     pub is_store_full: Option<bool>,
+    pub refuses_to_relay: Option<bool>,
     /// `None` until the driver has opened an overlay link, or has failed to for long enough.
     pub has_link_outage: Option<bool>,
     /// `None` until the driver has checked the issuer's files.
@@ -83,6 +84,7 @@ impl Submitter {
             onion_keys: vec![config.onion_key],
             is_leaving: false,
             is_store_full: None,
+            refuses_to_relay: None,
             has_link_outage: None,
             is_issuer_failed: None,
             active_standby_since_ms: None,
@@ -223,6 +225,10 @@ impl Submitter {
                 Some(StatementKind::PromoteIssuer)
             } else if let Some(has_outage) = changed_link_state {
                 Some(StatementKind::SetLinkOutage(has_outage))
+            } else if let Some(is_refusing) = self.refuses_to_relay
+                && context.next_epoch.may_set_relay_refusal(peer_id, is_refusing)
+            {
+                Some(StatementKind::SetRelayRefusal(is_refusing))
             } else {
                 (self.is_store_full)
                     .filter(|&is_full| context.next_epoch.may_set_store_full(peer_id, is_full))

@@ -41,6 +41,11 @@ impl RelayedSuspects {
         }
     }
 
+    /// Iterates over the peers in any authority's list.
+    pub fn iter_suspects(&self) -> impl Iterator<Item = PeerId> {
+        self.0.values().flat_map(|(_, list)| list.keys().copied())
+    }
+
     /// Lists the peers that 3 groups report, whichever authorities are faulty.
     pub fn list_reported_peers(&mut self, context: &Context) -> Vec<PeerId> {
         self.0.retain(|_, (received_at, _)| context.now <= *received_at + REPORT_LIFETIME);

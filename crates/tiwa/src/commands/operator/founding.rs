@@ -34,7 +34,7 @@ pub struct DraftArguments {
     /// The number of peers that the network will grow to. It fixes the shard count permanently
     #[arg(long = "planned-peers", value_name = "COUNT")]
     planned_peer_count: u16,
-    /// The lowest link rate in Mbit/s a peer, rounded up to a step [default: the lowest step]
+    /// The lowest link rate as 4 times the Mbit/s that a leaf sends, rounded up to a step [default: the lowest step]
     #[arg(long, value_name = "RATE", value_parser = parse_link_rate)]
     link_rate: Option<LinkRate>,
     /// The draft to write
@@ -118,7 +118,7 @@ pub fn draft_genesis(arguments: DraftArguments) -> Result<Report> {
     }
     write_document(&output_path, &genesis)?;
     print_progress(&format!("Send {output_path:?} to every group, for `tiwa group sign`."));
-    Ok(describe_genesis(&genesis))
+    describe_genesis(&genesis)
 }
 
 pub fn sign_draft(
@@ -136,7 +136,7 @@ pub fn sign_draft(
         "the draft does not have the key, quota and peers of this group's last profile; send the \
          coordinator the file from `tiwa group export`, and ask for a new draft"
     );
-    print_progress(&describe_genesis(genesis).text);
+    print_progress(&describe_genesis(genesis)?.text);
     if !session.is_confirmed {
         ask_confirmation("Has every listed group confirmed this network ID to you directly?")?;
     }
@@ -168,10 +168,10 @@ pub fn found_network(arguments: FoundArguments) -> Result<Report> {
     );
     write_network_file(&output_path, &network)?;
     print_progress(&format!("Send {output_path:?} to every group, volunteer and user."));
-    Ok(describe_genesis(&network.genesis))
+    describe_genesis(&network.genesis)
 }
 
-fn describe_genesis(genesis: &Genesis) -> Report {
+fn describe_genesis(genesis: &Genesis) -> Result<Report> {
     let rows = (0..).map(GroupId).zip(&genesis.groups).map(|(group_id, group)| {
         let peer_count = genesis.peers.iter().filter(|peer| peer.group == group_id).count();
         let group_key = hex::encode(group.key.0);
@@ -182,7 +182,7 @@ fn describe_genesis(genesis: &Genesis) -> Report {
         "{}Shards: {}\nLowest link rate: {}\nNetwork ID: {network_id:?}\n",
         format_table(["GROUP", "PEERS", "QUOTA", "PUBLIC KEY"], rows),
         genesis.shard_count,
-        describe_link_rate(genesis.link_rate),
+        describe_link_rate(&genesis.derive_epoch()?, genesis.link_rate),
     );
     let json = json!({
         "network_id": network_id,
@@ -190,7 +190,7 @@ fn describe_genesis(genesis: &Genesis) -> Report {
         "peer_count": genesis.peers.len(),
         "shard_count": genesis.shard_count,
     });
-    Report { text, json }
+    Ok(Report { text, json })
 }
 
 #[cfg(test)]

@@ -65,6 +65,11 @@ struct NetworkHealth {
     epoch: u64,
     link_rate: LinkRate,
     max_link_rate: LinkRate,
+    #[serde(skip)]
+    link_rate_descriptions: [String; 2],
+    relays: Vec<PeerId>,
+    /// The further designated storage peers that the core needs for its relays and spares.
+    missing_relay_machine_count: usize,
     min_protocol_version: u32,
     requires_tokens: bool,
     /// In order of priority. `None` for one that is unreachable or cannot sign.
@@ -229,6 +234,10 @@ impl NetworkHealth {
             epoch: directory.epoch(),
             link_rate: directory.link_rate(),
             max_link_rate: directory.get_link_rate_range()[1],
+            link_rate_descriptions: [directory.link_rate(), directory.get_link_rate_range()[1]]
+                .map(|level| describe_link_rate(directory, level)),
+            relays: directory.iter_relays().map(|(peer_id, _)| peer_id).collect(),
+            missing_relay_machine_count: directory.count_missing_relay_machines(),
             requires_tokens: directory.requires_tokens(),
             issuers,
             failed_issuers,
@@ -316,19 +325,20 @@ impl NetworkHealth {
             "State: {}\nNetwork ID: {:?}\nEpoch: {}\nLink rate: {}\nHighest link rate: {}\n\
              Minimum protocol version: {}\nToken issuer: {}\n\
              Authorities: {} of {} vote, and the quorum is {}\n\
-             Spare designated machines: {}\n\
+             Spare designated machines: {}\nRelays: {}\n\
              Shards: {} of {} are degraded, and {} refuse requests\n",
             format!("{:?}", self.state).to_lowercase(),
             self.network_id,
             self.epoch,
-            describe_link_rate(self.link_rate),
-            describe_link_rate(self.max_link_rate),
+            self.link_rate_descriptions[0],
+            self.link_rate_descriptions[1],
             self.min_protocol_version,
             self.describe_issuers(),
             self.authority_count - self.unreachable_authorities.len(),
             self.authority_count,
             self.authority_quorum,
             self.spare_authority_count,
+            self.relays.len(),
             self.degraded_shards.len(),
             self.shard_count,
             self.unavailable_shard_count,
@@ -345,6 +355,13 @@ impl NetworkHealth {
                  not designated.\nOnly designated machines replace authorities. Groups with fewer than 4 \
                  should add some, with\n`tiwa group admit --designate` or `tiwa group designate`.\n",
                 self.undesignated_authorities.len()
+            );
+        }
+        if self.missing_relay_machine_count > 0 {
+            text += &format!(
+                "Warning: the relays need {} more designated machines. Until groups add them, volunteers \
+                 relay, or too few relays do.\n",
+                self.missing_relay_machine_count
             );
         }
         let rows = self.groups.iter().map(|group| {

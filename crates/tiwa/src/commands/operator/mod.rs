@@ -16,8 +16,9 @@ use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 pub use group_state::GroupLocation;
-use tiwa_peer::{compute_cover_bytes_per_s, estimate_monthly_traffic, read_network_file};
-use tiwa_protocol::directory::{Directory, Group, GroupId, LinkRate};
+use tiwa_peer::{TrafficEstimate, read_network_file};
+use tiwa_protocol::directory::{Directory, Group, GroupId, LinkRate, PeerClass};
+use tiwa_protocol::overlay::{CELL_BYTES, MIN_CORE_MULTIPLE};
 use tokio::time::Instant;
 use unicode_normalization::UnicodeNormalization;
 
@@ -81,8 +82,9 @@ fn iter_peer_addresses(directory: &Directory) -> impl Iterator<Item = SocketAddr
     directory.iter_unremoved_peers().map(|(_, peer)| peer.address)
 }
 
+/// Returns the unit of operators' commands: what the relays of the smallest network send at least.
 fn compute_megabits_per_s(link_rate: LinkRate) -> f64 {
-    compute_cover_bytes_per_s(link_rate) as f64 * 8e-6
+    (MIN_CORE_MULTIPLE * CELL_BYTES) as f64 * f64::from(link_rate.cells_per_s()) * 8e-6
 }
 
 /// Rounds a peer's rate in Mbit/s up to one of the directory's steps.
@@ -94,12 +96,16 @@ fn parse_link_rate(text: &str) -> Result<LinkRate, String> {
     Ok(LinkRate::select_step((rate / max_rate * f64::from(highest.cells_per_s())) as u32))
 }
 
-fn describe_link_rate(link_rate: LinkRate) -> String {
-    format!(
-        "{:.1} Mbit/s each way, {} a month in total",
-        compute_megabits_per_s(link_rate),
-        estimate_monthly_traffic(link_rate).display().si()
-    )
+/// Names a level in the commands' unit, with what it costs a leaf and a relay of `directory`.
+fn describe_link_rate(directory: &Directory, level: LinkRate) -> String {
+    let estimate = TrafficEstimate::new(directory);
+    let [leaf, relay] = [PeerClass::Leaf, PeerClass::Relay].map(|class| {
+        let estimate = estimate.with_class(class);
+        let megabits_per_s = estimate.compute_sent_bytes_per_s(level) as f64 * 8e-6;
+        let monthly_traffic = estimate.compute_monthly_traffic(level);
+        format!("{megabits_per_s:.1} Mbit/s ({} a month)", monthly_traffic.display().si())
+    });
+    format!("{:.1}; a leaf sends {leaf}, a relay {relay}", compute_megabits_per_s(level))
 }
 
 /// Aligns the columns, and escapes control characters in the cells.

@@ -12,11 +12,10 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use serde_json::{Value, json};
 use tiwa_crypto::{onion::OnionSecretKey, secret::Secret};
-use tiwa_peer::{
-    PeerConfig, compute_min_bandwidth_cap, compute_min_traffic_cap, estimate_monthly_traffic,
-    read_network_file, write_network_file,
+use tiwa_peer::{PeerConfig, TrafficEstimate, read_network_file, write_network_file};
+use tiwa_protocol::directory::{
+    Directory, Entry, EntryError, PeerClass, PeerKeys, Statement, StatementKind,
 };
-use tiwa_protocol::directory::{Directory, Entry, EntryError, PeerKeys, Statement, StatementKind};
 
 use super::{
     admission::find_other_group,
@@ -152,29 +151,41 @@ pub async fn create_peer(
 /// Prints the cover traffic, checks the cap against it, and returns it as JSON.
 fn check_traffic(config: &PeerConfig, directory: &Directory) -> Result<Value> {
     let ([lowest, highest], current) = (directory.get_link_rate_range(), directory.link_rate());
+    let estimate = TrafficEstimate::new(directory);
+    let relay = estimate.with_class(PeerClass::Relay);
     print_progress(&format!(
-        "Network ID: {:?}\nThe peer sends and receives cover traffic at all times:\n  \
+        "Network ID: {:?}\nLeaves and relays send and receive cover traffic at all times. The link rate is\n  \
          now:      {}\n  at least: {}\n  at most:  {}\n\
-         Repair, the directory and requests from guards add to that.",
+         A volunteer is a leaf, unless too few designated machines can relay. With caps under {} Mbit/s or\n\
+         {} GB a month, it relays only if no other peer can. A guard sends no cover, and forwards its\n\
+         clients' traffic. Repair and the directory add to every role's traffic.",
         directory.network_id(),
-        describe_link_rate(current),
-        describe_link_rate(lowest),
-        describe_link_rate(highest),
+        describe_link_rate(directory, current),
+        describe_link_rate(directory, lowest),
+        describe_link_rate(directory, highest),
+        relay.compute_min_bandwidth_cap(),
+        relay.compute_min_traffic_cap().as_gb().ceil(),
     ));
-    let min_bandwidth = compute_min_bandwidth_cap(directory);
+    let min_bandwidth = estimate.compute_min_bandwidth_cap();
     ensure!(
         config.max_bandwidth_mbit_s.is_none_or(|cap| cap.get() >= min_bandwidth),
         "max_bandwidth_mbit_s is too low for this network, which needs at least {min_bandwidth}"
     );
-    let min_cap = compute_min_traffic_cap(directory);
+    let min_cap = estimate.compute_min_traffic_cap();
     ensure!(
         config.max_monthly_traffic.is_none_or(|cap| cap >= min_cap),
         "max_monthly_traffic is too low for this network, which needs at least {} GB",
         min_cap.as_gb().ceil()
     );
-    let [current, lowest, highest] =
-        [current, lowest, highest].map(|rate| estimate_monthly_traffic(rate).as_u64());
-    Ok(json!({ "current": current, "lowest": lowest, "highest": highest }))
+    let describe_traffic = |estimate: TrafficEstimate| {
+        let [current, lowest, highest] = [current, lowest, highest]
+            .map(|level| estimate.compute_monthly_traffic(level).as_u64());
+        json!({ "current": current, "lowest": lowest, "highest": highest })
+    };
+    let mut traffic = describe_traffic(estimate);
+    traffic["leaf"] = describe_traffic(estimate.with_class(PeerClass::Leaf));
+    traffic["relay"] = describe_traffic(relay);
+    Ok(traffic)
 }
 
 pub async fn join_network(config_path: &Path, arguments: JoinArguments) -> Result<Report> {

@@ -79,13 +79,13 @@ enum ChangeCommand {
     },
     /// Set the lowest link rate
     SetLinkRate {
-        /// Mbit/s a peer, which is rounded up to a step
+        /// 4 times the Mbit/s that a leaf sends, which is rounded up to a step
         #[arg(value_name = "RATE", value_parser = parse_link_rate)]
         link_rate: LinkRate,
     },
     /// Set the highest link rate, which bounds every volunteer's traffic
     SetMaxLinkRate {
-        /// Mbit/s a peer, which is rounded up to a step
+        /// 4 times the Mbit/s that a leaf sends, which is rounded up to a step
         #[arg(value_name = "RATE", value_parser = parse_link_rate)]
         link_rate: LinkRate,
     },
@@ -206,12 +206,12 @@ fn review_change(change: &ParameterChange, directory: &Directory) -> Result<Stri
         }
         &ParameterChange::SetLinkRate(link_rate) => format!(
             "Set the lowest link rate to {} (a frame every {} ms). Peers with a lower cap leave",
-            describe_link_rate(link_rate),
+            describe_link_rate(directory, link_rate),
             link_rate.tick_ms
         ),
         &ParameterChange::SetMaxLinkRate(link_rate) => format!(
             "Set the highest link rate to {}. Peers whose bandwidth cap is too low for it leave",
-            describe_link_rate(link_rate)
+            describe_link_rate(directory, link_rate)
         ),
         ParameterChange::Checkpoint(anchor) => format!(
             "Confirm the authorities of epoch {}; the latest epoch is {}",

@@ -12,7 +12,7 @@ use tiwa_client::{
     RecordKeys, Secret,
 };
 use tiwa_crypto::{encoding::encode, size_class::SizeClass};
-use tiwa_peer::compute_min_bandwidth_cap;
+use tiwa_peer::TrafficEstimate;
 use tiwa_protocol::{
     directory::{LinkRate, MAX_SYNC_RESPONSE_BYTES, ParameterChange, Role, SignedGenesis},
     link::LinkPurpose,
@@ -163,7 +163,8 @@ async fn flood_neither_starves_another_client_nor_exceeds_a_bandwidth_cap() {
     join_all(saves).await.into_iter().for_each(Result::unwrap);
     run_flood(&network, FLOOD_RECORD_COUNT).await;
 
-    let cap_mbit_s = compute_min_bandwidth_cap(&network.cluster.fetch_directory().await.unwrap());
+    let cap_mbit_s = TrafficEstimate::new(&network.cluster.fetch_directory().await.unwrap())
+        .compute_min_bandwidth_cap();
     let uncapped_mbit_s = measure_receive_rate(network.cluster.genesis()).await;
     let peers = network.cluster.list_peers().unwrap();
     for guard in peers.iter().filter(|peer| peer.role == Role::Guard) {

@@ -84,6 +84,7 @@ impl TestNetwork {
             &addresses,
             LOCAL_LINK_RATE,
             Some(shard_count),
+            addresses.len(),
         );
         Self { cluster: cluster.unwrap(), directory }
     }

@@ -15,7 +15,7 @@ use nix::{
 use serde_json::json;
 use tiwa::commands::failure::classify_error;
 use tiwa_crypto::hash::Digest;
-use tiwa_peer::{PeerConfig, PeerError, PeerStatus, compute_min_bandwidth_cap, read_status};
+use tiwa_peer::{PeerConfig, PeerError, PeerStatus, TrafficEstimate, read_status};
 use tiwa_protocol::directory::{LinkRate, generate_local_network};
 
 use crate::command_line::support::{EXECUTABLE, TestNetwork};
@@ -134,7 +134,8 @@ fn bandwidth_cap_of_the_guide_suffices_at_the_default_link_rates() {
     // The directory requires addresses. No socket is opened.
     let addresses = [SocketAddr::from(([127, 0, 0, 1], 1)); 12];
     let network = generate_local_network(&addresses, LinkRate::default(), &mut rand::rng());
-    let min_mbit_s = compute_min_bandwidth_cap(&network.genesis.verify().unwrap());
+    let min_mbit_s =
+        TrafficEstimate::new(&network.genesis.verify().unwrap()).compute_min_bandwidth_cap();
     assert!(
         cap_mbit_s >= min_mbit_s,
         "the guide's --max-bandwidth {cap_mbit_s} is below the required {min_mbit_s}"
