@@ -12,6 +12,9 @@ const FIRST_SLOT_PERCENTILE: usize = 99;
 /// It is at most [`MAX_TAIL_EXTENSION`] above this one, or one busy member would delay every reply.
 const BASE_PERCENTILE: usize = 97;
 const MAX_TAIL_EXTENSION: Duration = Duration::from_millis(40);
+/// Added to the first slot. An entry relay has only 4 paths to a leaf, so a reply that misses the slot
+/// because of visible frame times names its member. See `journal/relay-core-privacy.md`.
+const FIRST_SLOT_MARGIN: Duration = Duration::from_millis(25);
 /// Bounds the delay that slow or lying peers can impose on other circuits.
 const MAX_FIRST_SLOT: Duration = Duration::from_millis(850);
 /// Later slots are this fraction of the first one apart.
@@ -77,7 +80,8 @@ impl RoundTrips {
             let [tail, base] = [FIRST_SLOT_PERCENTILE, BASE_PERCENTILE].map(|percentile| {
                 *samples.select_nth_unstable(self.samples.len() * percentile / 100).1
             });
-            self.first_slot = tail.min(base + MAX_TAIL_EXTENSION).min(MAX_FIRST_SLOT);
+            self.first_slot =
+                (tail.min(base + MAX_TAIL_EXTENSION) + FIRST_SLOT_MARGIN).min(MAX_FIRST_SLOT);
         }
     }
 }
@@ -88,7 +92,7 @@ mod tests {
 
     #[test]
     fn two_percent_of_late_replies_raise_the_first_slot_by_at_most_40_ms() {
-        for (late_ms, expected_ms) in [(420, 420), (800, 440)] {
+        for (late_ms, expected_ms) in [(420, 445), (800, 465)] {
             let mut schedule = ReplySchedule::default();
             let mut schedule_ms = |round_trip_ms| {
                 schedule
@@ -128,7 +132,7 @@ mod tests {
             schedule.schedule_reply(round_trip, (1, 1), LinkRate::default()).as_millis()
         };
         for (usual_ms, expected) in
-            [(640, [640, 640, 840]), (5000, [890, 890, 890]), (340, [340, 640, 740])]
+            [(615, [640, 640, 840]), (5000, [890, 890, 890]), (315, [340, 640, 740])]
         {
             (0..2 * MAX_SAMPLE_COUNT).for_each(|_| _ = schedule_ms(usual_ms));
             assert_eq!([10, 600, 650].map(&mut schedule_ms), expected);

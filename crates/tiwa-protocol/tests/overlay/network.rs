@@ -15,7 +15,7 @@ use tiwa_protocol::{
     },
     link::{LinkId, LinkPurpose, SourceId},
     overlay::{
-        AccessMessage, BatchSize, CELL_BYTES, CircuitRequest, Guard, Originator, AssignedLink,
+        AccessMessage, AssignedLink, BatchSize, CELL_BYTES, CircuitRequest, Guard, Originator,
         Relay, RelayOutput, Topology, select_entry_relays,
     },
     register::RequestEvent,

@@ -8,8 +8,8 @@ use std::{
 use super::{
     Message,
     context::Context,
-    rate_votes::RateVotes,
     leaf_probes::LeafProbes,
+    rate_votes::RateVotes,
     suspects::{RelayedSuspects, SuspectList, relay_suspects},
 };
 use crate::{
