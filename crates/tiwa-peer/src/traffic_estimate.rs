@@ -3,7 +3,7 @@
 use bytesize::ByteSize;
 use tiwa_protocol::{
     directory::{Directory, LinkRate, PeerClass},
-    overlay::{CELL_BYTES, CoreShape, Topology},
+    overlay::{CoreShape, PACKET_BYTES, Topology},
 };
 
 pub(crate) const SECONDS_PER_DAY: u64 = 86_400;
@@ -70,7 +70,7 @@ impl TrafficEstimate {
     }
 
     fn compute_bytes_per_s(self, level: LinkRate) -> [u64; 2] {
-        self.shape.compute_padded_cells(self.class, level).map(|count| count * CELL_BYTES as u64)
+        self.shape.compute_padded_cells(self.class, level).map(|count| count * PACKET_BYTES as u64)
     }
 
     fn compute_total_bytes(self, level: LinkRate, duration_s: u64) -> u64 {

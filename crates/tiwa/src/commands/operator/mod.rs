@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 pub use group_state::GroupLocation;
 use tiwa_peer::{TrafficEstimate, read_network_file};
 use tiwa_protocol::directory::{Directory, Group, GroupId, LinkRate, PeerClass};
-use tiwa_protocol::overlay::{CELL_BYTES, MIN_CORE_MULTIPLE};
+use tiwa_protocol::overlay::{MIN_CORE_MULTIPLE, PACKET_BYTES};
 use tokio::time::Instant;
 use unicode_normalization::UnicodeNormalization;
 
@@ -84,7 +84,7 @@ fn iter_peer_addresses(directory: &Directory) -> impl Iterator<Item = SocketAddr
 
 /// Returns the unit of operators' commands: what the relays of the smallest network send at least.
 fn compute_megabits_per_s(link_rate: LinkRate) -> f64 {
-    (MIN_CORE_MULTIPLE * CELL_BYTES) as f64 * f64::from(link_rate.cells_per_s()) * 8e-6
+    (MIN_CORE_MULTIPLE * PACKET_BYTES) as f64 * f64::from(link_rate.cells_per_s()) * 8e-6
 }
 
 /// Rounds a peer's rate in Mbit/s up to one of the directory's steps.
