@@ -117,9 +117,9 @@ mod tests {
             let round_trip = Duration::from_millis(latency_ms) + transmission;
             (schedule.schedule_reply(round_trip, cell_counts, link_rate) - transmission).as_millis()
         };
-        (0..SAMPLES_PER_UPDATE).for_each(|_| _ = schedule_ms(700, (1, 1)));
+        (0..SAMPLES_PER_UPDATE).for_each(|_| _ = schedule_ms(675, (1, 1)));
         assert_eq!(schedule_ms(10, (1, 14)), 700);
-        (0..SAMPLES_PER_UPDATE).for_each(|_| _ = schedule_ms(300, (1, 2)));
+        (0..SAMPLES_PER_UPDATE).for_each(|_| _ = schedule_ms(275, (1, 2)));
         assert_eq!([(1, 14), (1, 1), (14, 1)].map(|it| schedule_ms(10, it)), [300, 700, 700]);
     }
 
