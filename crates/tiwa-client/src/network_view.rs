@@ -173,7 +173,7 @@ impl NetworkView {
 
     /// Verifies consecutive updates, of which the last began to arrive at `received_at`. Returns `None`
     /// unless they hold a later epoch.
-    pub fn apply_updates(
+    pub(crate) fn apply_updates(
         &self,
         updates: &ViewDownload,
         received_at: Instant,

@@ -7,6 +7,7 @@ use super::column::{Column, KeyList};
 use crate::directory::{
     PeerId,
     extension::{ExtensionRow, TableId},
+    relays::EXIT_COUNT,
 };
 
 /// In ascending order. Each needs an arm in [`list_fields`] and in [`build_row`].
@@ -16,6 +17,7 @@ pub(in crate::directory) const PACKED_TABLES: &[TableId] = &[
     TableId::RestoredShards,
     TableId::SeatlessPeers,
     TableId::CommitteeExceptions,
+    TableId::LeafExits,
 ];
 const MAX_FIELD_COUNT: usize = SHARE_COUNT;
 
@@ -34,6 +36,7 @@ fn list_fields(row: &ExtensionRow) -> Vec<u64> {
         ExtensionRow::RolledBackShard { number, proof_epoch: epoch }
         | ExtensionRow::RestoredShard { number, verdict_epoch: epoch } => vec![number, epoch],
         ExtensionRow::CommitteeException(ref ids) => ids.iter().map(|id| id.0.into()).collect(),
+        ExtensionRow::LeafExits { exits } => exits.map(u64::from).to_vec(),
         _ => Vec::new(),
     }
 }
@@ -50,6 +53,10 @@ fn build_row(table_id: TableId, fields: &[u64]) -> Option<ExtensionRow> {
         (TableId::SeatlessPeers, []) => ExtensionRow::SeatlessPeer,
         (TableId::CommitteeExceptions, ids) => {
             ExtensionRow::CommitteeException(ids.iter().map(|&id| PeerId(id as u32)).collect())
+        }
+        (TableId::LeafExits, positions) => {
+            let positions: [u64; EXIT_COUNT] = positions.try_into().ok()?;
+            ExtensionRow::LeafExits { exits: positions.map(|position| position as _) }
         }
         _ => return None,
     })
