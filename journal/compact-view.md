@@ -39,10 +39,11 @@ The goal of 300 kB is therefore below the limit of this protocol. It needs both 
 | Certified summaries and exceptions, with 32-byte seeds | 663 (computed) | Too large |
 | The same with 8-byte seeds, and other extension tables as whole rows | 605 | The designated peers alone took 43 kB, which I had not counted |
 | **The same with those tables packed too** | 567 | Chosen |
+| The same after the relay core added each leaf's exits | 582 | Today. As whole rows the exits take 36 kB |
 | Only the peers | 352 (computed) | A write needs each member's index, and reclaiming needs the number |
 | Verify only the chunk that a lookup needs | | A guard could falsify some chunks, and see which one makes the client fail |
 
-Each step's own gain, in kB, by the client's absence:
+Each step's own gain before the relay core, in kB, by the client's absence:
 
 | Absence | Whole rows | Summaries, packed by column | Also without the identities that the client has |
 |---|---|---|---|
@@ -76,6 +77,22 @@ The cost is at the authorities: an epoch in which a peer gains its first seat sc
 The other tables are hashed in chunks of 32 rows. A client that verifies every 37 s finds 1,200 changed shards, which touch 91% of the kilobytes of the summaries. Those
 are therefore one array of 512 KiB, which is copied and hashed whole. Every peer pays that too, in each epoch with an activation.
 
+## A client's time
+
+The limit for the update before an operation is about 1 ms: 9 signatures (0.35 ms), copying and hashing the summaries (0.2 ms), and the 45 changed chunks of peers (0.4 ms, computed).
+
+| On a busy machine | After 36 s (ms) | Memory (MiB) |
+|---|---|---|
+| Whole shard table, one update | 14.9 | 8.5 |
+| Compact, each of 36 pushes verified | 24.9 | |
+| Compact, only the last verified | 3.5 | 2.1 |
+
+The profile of the rest is flat: hashing 16%, signatures 17%, allocation 15%, and the exceptions' table, in which most rows are inserted and removed again before anyone reads them.
+With one further update and the topology, 32 operations a second take 0.14 of a core, so I stopped there. In a run of 320 peers, 1,200 clients with their own views took 0.5 core in all.
+
+A new process was slow because of the genesis, not the checkpoint: computing the founding committees took 635 ms, and loading the table 24 ms. A compact genesis computes none.
+What remains is parsing `network.toml` on each start, which takes 18 ms, and would take a second stored form to avoid. No `get` has been timed on 4,000 real peers with this view.
+
 ## Resuming
 
 A cached snapshot with an offset would resume only at the same peer, and only for minutes. But a device that returns after months has lost its guards, and asks a random
@@ -85,6 +102,6 @@ has changed since. In the test, a download that is cut after every third part ta
 ## What still exceeds 600 kB
 
 - Proofs of the authority sets. The model's 46 changes took 11 kB. If designated machines leave as often as volunteers, there are 30 changes a day, and the
-  margin lasts about 3 days. The groups are asked for a checkpoint after 1,000 changes, which is 240 to 400 kB. Only more frequent checkpoints remove that.
+  margin lasts about 2 days. The groups are asked for a checkpoint after 1,000 changes, which is 240 to 400 kB. Only more frequent checkpoints remove that.
 - A mass repair, as above. Peers with full stores also collect exceptions, up to 169 each.
 - Peers that joined before version 5 keep 32-byte seeds. A network that is all IPv6 needs 43 kB more, and the numbers of a year 15 kB.

@@ -23,6 +23,8 @@ users sends 6.5 Mbit/s of them. It encodes each push once, in 0.1 ms. A cover re
 connected device gets pushes a third of the time: 1.2 GB a month at 4,000 peers. That is the main cost. Sending the certificate only with every fifth push
 would halve it, but operations would then start with views of up to 5 s.
 
+On 320 real peers at peak, a typical read waited 3.7 ms for the directory instead of 98 ms. The slowest 1% waited 142 ms instead of 173 ms, still with the bug below. That is one run each, and the second also had the relay core.
+
 In virtual time, `client_waits_for_an_update_only_after_2_idle_minutes` shows a wait of zero after 3, 40 and 118 idle seconds, and of one round trip after 200.
 
 ## Verifying late
