@@ -6,6 +6,8 @@ Committees store registers under keys that derive from `(seed, record_index)`. U
 
 The round trips below are counted from the protocol (a read is 1, a write 2). The counterexamples were derived on paper from the register's rules, by a model, and were not executed. Only option 4 was built, and only the last section is measured.
 
+Option 5 has since [replaced](catalog-pages.md) the catalog of option 4, and [saves take fewer round trips](save-round-trips.md).
+
 ## Options
 
 | Option | `get` of an uncached name | `put` of a new name | Records a name | Outcome |

@@ -1,16 +1,10 @@
-//! The catalog: a sequence of small records, without gaps, that lists an owner's names.
+//! The catalog: a sequence of pages, without gaps, that lists an owner's names.
 //!
 //! Only listing depends on it. Two invariants make a listing complete:
 //!
 //! - A device claims an index only after it has read or saved a version of every lower one.
-//! - A record is created only after this device holds 7 receipts for its catalog entry. Reading
-//!   the entry back is not enough, because a concurrent claim can still replace an unsaved entry.
-
-use std::{
-    fs::TryLockError,
-    ops::ControlFlow::{Break, Continue},
-    time::Duration,
-};
+//! - A record is created only after this device holds 7 receipts for a page with its entry. Reading
+//!   the entry back is not enough, because a concurrent write can still replace an unsaved page.
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -18,24 +12,24 @@ use tiwa_crypto::encoding::{decode, encode};
 
 use super::{
     Vault, VaultError,
+    catalog_page::CatalogPage,
     catalog_repair::MAX_LOST_RUN,
     index::{CachedRecord, CachedValue, Index},
-    remote::MAX_CONCURRENT_READS,
-    retry::retry_on_conflict,
 };
 use crate::{Plaintext, Version};
 
-/// Stops processes on one device from preempting each other's claims. Correctness does not depend
-/// on it, so a process continues without it after [`CLAIM_LOCK_TIMEOUT`].
-const CLAIM_LOCK_FILE_NAME: &str = "catalog.lock";
-const CLAIM_LOCK_TIMEOUT: Duration = Duration::from_secs(60);
-const CLAIM_LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The pages of one batch take about 8 s at 384 kbit/s.
+const MAX_SCAN_BATCH_SIZE: u64 = 16;
+/// Holds the index of the last record that was no page when this device last listed its names.
+/// Earlier builds changed single entries without an announcement, so each is read once more.
+const SINGLE_ENTRY_END_FILE_NAME: &str = "catalog-read";
 
-/// The content of a catalog entry. The entry's name is the listed name.
+/// The content of a catalog record. The name of a `V1` record is the one name that it lists.
 #[derive(Serialize, Deserialize)]
 enum EncodedEntry {
     V1 { base_version: Option<Version> },
     End { is_acknowledged: bool },
+    PageV1(CatalogPage),
 }
 
 pub fn decode_catalog_entry(plaintext: &Plaintext) -> Result<CachedValue, VaultError> {
@@ -44,6 +38,7 @@ pub fn decode_catalog_entry(plaintext: &Plaintext) -> Result<CachedValue, VaultE
             CachedValue::CatalogEntry { name: plaintext.name.clone(), base_version }
         }
         EncodedEntry::End { is_acknowledged } => CachedValue::CatalogEnd { is_acknowledged },
+        EncodedEntry::PageV1(page) => CachedValue::CatalogPage(page),
     })
 }
 
@@ -56,152 +51,35 @@ pub fn encode_catalog_entry(value: &CachedValue) -> Option<Plaintext> {
         CachedValue::CatalogEnd { is_acknowledged } => {
             (String::new(), EncodedEntry::End { is_acknowledged })
         }
+        CachedValue::CatalogPage(ref page) => (String::new(), EncodedEntry::PageV1(page.clone())),
         _ => return None,
     };
     Some(Plaintext { name, content: encode(&entry) })
 }
 
+fn accept_lost_page(_record_index: u64, error: VaultError) -> Result<(), VaultError> {
+    if matches!(error, VaultError::Lost { .. }) { Ok(()) } else { Err(error) }
+}
+
 impl Vault {
-    /// Saves an entry for the creation of `name` over `base_version`, unless this device has.
-    pub(super) async fn add_catalog_entry(
-        &self,
-        name: &str,
-        base_version: Option<Version>,
-    ) -> Result<(), VaultError> {
-        self.verify_catalog_before_claim().await?;
-        self.claim_catalog_entry(name, base_version).await
-    }
-
-    /// Like [`Self::add_catalog_entry`], if the network is known to have the cached entries.
-    pub(super) async fn claim_catalog_entry(
-        &self,
-        name: &str,
-        base_version: Option<Version>,
-    ) -> Result<(), VaultError> {
-        let value = &CachedValue::CatalogEntry { name: name.to_owned(), base_version };
-        let lock_file = self.state.open_lock_file(CLAIM_LOCK_FILE_NAME)?;
-        let _ = tokio::time::timeout(CLAIM_LOCK_TIMEOUT, async {
-            while matches!(lock_file.try_lock(), Err(TryLockError::WouldBlock)) {
-                tokio::time::sleep(CLAIM_LOCK_POLL_INTERVAL).await;
-            }
-        })
-        .await;
-        let index = self.state.load_index()?;
-        let saved_entries = index
-            .iter_catalog()
-            .filter(|(_, record)| record.proof.is_some() && record.value == *value);
-        // A poll finds a reused entry only through the marker. Without that, the name gets a second
-        // entry at the end.
-        let may_reuse = match saved_entries.map(|(_, it)| it.version.sequence()).min() {
-            None => true,
-            Some(sequence) if sequence == 1 || self.announce_entry_reuse().await => return Ok(()),
-            Some(_) => false,
-        };
-        // An index and its unreadable version, which a claim must replace.
-        let lost_version: Option<(u64, Version)> = None;
-        let state = (index, may_reuse, lost_version);
-        retry_on_conflict(state, |(mut index, may_reuse, mut lost_version)| async move {
-            if self.is_in_abandoned_shard(index.find_catalog_end()) {
-                index = Box::pin(self.mark_lost_catalog_end()).await?;
-            }
-            let free_index = index.iter_free_entries().next().filter(|_| may_reuse);
-            let record_index = free_index.unwrap_or_else(|| index.find_catalog_end());
-            let replaced = index.records.get(&record_index);
-            let lost = lost_version.filter(|&(lost_index, _)| lost_index == record_index);
-            let replaced_version = replaced.map(|entry| entry.version).max(lost.map(|lost| lost.1));
-            let claim =
-                self.write_record(record_index, encode_catalog_entry(value), replaced_version);
-            let Err(error) = claim.await else {
-                if free_index.is_some() {
-                    if !self.announce_entry_reuse().await {
-                        return Ok(Continue((index, false, lost_version)));
-                    }
-                } else if let Some(end_marker) = replaced {
-                    // If this fails and the next index is unconfirmed, the next listing says so.
-                    let marker = encode_catalog_entry(&end_marker.value);
-                    let _ = self.write_record(record_index + 1, marker, None).await;
-                }
-                return Ok(Break(()));
-            };
-            if !error.may_be_contention() {
-                return Err(error);
-            }
-            let (latest, scan) = tokio::join!(
-                self.read_latest_version(&index, record_index),
-                self.refresh_entries(index.iter_free_entries().collect())
-            );
-            if matches!(latest, Err(VaultError::Lost { .. })) {
-                lost_version = Some(record_index).zip(error.get_conflicting_version());
-            }
-            Ok(Continue((scan?, may_reuse, lost_version)))
-        })
-        .await
-    }
-
-    /// Raises the `base_version` of the entries of `name` to `version`, which is about to be deleted.
-    /// If the removal is then interrupted, no device takes those entries as proof of the content.
-    pub(super) async fn invalidate_catalog_entries(
-        &self,
-        name: &str,
-        version: Version,
-    ) -> Result<(), VaultError> {
-        let base_version = Some(version);
-        let value = CachedValue::CatalogEntry { name: name.to_owned(), base_version };
-        let is_outdated = |base| base < base_version;
-        self.replace_entries(&self.state.load_index()?, name, &value, is_outdated).await?;
-        // Another device may have listed the name, or replaced its cached entry.
-        if self.state.load_index()?.iter_catalog().all(|(_, entry)| entry.value != value) {
-            let index = self.refresh_catalog().await?;
-            self.replace_entries(&index, name, &value, is_outdated).await?;
-        }
-        Ok(())
-    }
-
-    /// Deletes the entries of `name` that the saved `deletion` made obsolete. The entry of a later
-    /// creation stays: its `base_version` is at least that version, or starts a later configuration's
-    /// generation.
-    pub(super) async fn erase_catalog_entries(
-        &self,
-        name: &str,
-        deletion: &CachedRecord,
-    ) -> Result<(), VaultError> {
-        let generation = deletion.proof.as_ref().map(|proof| proof.configuration.id.number);
-        // A creation that expects an absent record in such a generation conflicts with `deletion`.
-        let is_earlier_absence =
-            |base: Version| base.sequence() == 0 && Some(base.generation()) <= generation;
-        let is_obsolete = |base: Option<Version>| {
-            base < Some(deletion.version) || base.is_some_and(is_earlier_absence)
-        };
+    /// Like [`Self::refresh_catalog`], but reads a closed page only if a change of it is announced.
+    pub(super) async fn refresh_changed_pages(&self) -> Result<Index, VaultError> {
         self.verify_cached_catalog().await?;
-        let index = self.scan_new_entries().await?;
-        self.replace_entries(&index, name, &CachedValue::Deleted, is_obsolete).await?;
-        // Another device may have listed the name in a reused entry.
-        let index = self.refresh_catalog().await?;
-        self.replace_entries(&index, name, &CachedValue::Deleted, is_obsolete).await
-    }
-
-    /// Writes `value` over each entry of `name` in `index` whose `base_version` is selected.
-    async fn replace_entries(
-        &self,
-        index: &Index,
-        name: &str,
-        value: &CachedValue,
-        is_selected: impl Fn(Option<Version>) -> bool,
-    ) -> Result<(), VaultError> {
-        for (&record_index, record) in &index.records {
-            if let CachedValue::CatalogEntry { name: listed_name, base_version } = &record.value
-                && listed_name == name
-                && is_selected(*base_version)
-            {
-                let entry = encode_catalog_entry(value);
-                match self.write_record(record_index, entry, Some(record.version)).await {
-                    // The entry is already replaced.
-                    Err(error) if error.is_conflict() => {}
-                    result => drop(result?),
-                }
-            }
+        let cache = self.state.load_index()?;
+        let single_entry_end = self.state.load_cache(SINGLE_ENTRY_END_FILE_NAME).unwrap_or(0);
+        let mut index = self.refresh_entries(cache.list_open_pages(single_entry_end)).await?;
+        let outdated_indexes = index.list_outdated_pages();
+        if !outdated_indexes.is_empty() {
+            index = self.refresh_surviving_records(outdated_indexes, accept_lost_page).await?;
         }
-        Ok(())
+        let is_single =
+            |it: &(u64, &CachedRecord)| it.1.as_page().is_none() && !it.1.is_catalog_end();
+        let last_single = index.iter_catalog().filter(is_single).last().map_or(0, |it| it.0);
+        // After a disk error, the next call reads the single entries again.
+        let _ = self
+            .state
+            .update_or_replace_cache(SINGLE_ENTRY_END_FILE_NAME, |end| *end = last_single);
+        Ok(index)
     }
 
     /// Returns an index that has an entry for every record that existed before the call.
@@ -216,18 +94,16 @@ impl Vault {
         &self,
         record_indexes: Vec<u64>,
     ) -> Result<Index, VaultError> {
-        let accept_loss =
-            |_, error| if matches!(error, VaultError::Lost { .. }) { Ok(()) } else { Err(error) };
         tokio::try_join!(
-            self.refresh_surviving_records(record_indexes, accept_loss),
+            self.refresh_surviving_records(record_indexes, accept_lost_page),
             self.scan_new_entries()
         )?;
         self.state.load_index()
     }
 
     /// Reads from the end of the cached catalog to the first index that was never written, or to a
-    /// long run of indexes that may be lost. The batch size starts at 1 and doubles, so an up-to-date
-    /// device reads one record.
+    /// long run of indexes that may be lost. The batch size starts at 1, so an up-to-date device
+    /// reads one record, and grows faster after a sealed page, which has a successor.
     pub(super) async fn scan_new_entries(&self) -> Result<Index, VaultError> {
         let mut index = self.state.load_index()?;
         let mut next_index = index.find_catalog_end();
@@ -263,7 +139,9 @@ impl Vault {
                 return result.map(|()| index);
             }
             next_index += batch_size;
-            batch_size = (batch_size * 2).min(MAX_CONCURRENT_READS as u64);
+            let is_sealed =
+                records.last().and_then(|(_, it)| it.as_page()).is_some_and(|it| it.is_sealed);
+            batch_size = (batch_size * if is_sealed { 4 } else { 2 }).min(MAX_SCAN_BATCH_SIZE);
         }
     }
 
@@ -290,5 +168,9 @@ mod tests {
     fn version_1_entry_encoding_is_stable() {
         let base_version = Some(Version { counter: 2, random: 3 });
         assert_eq!(encode(&EncodedEntry::V1 { base_version }), [0, 1, 2, 3]);
+        let entry = super::super::catalog_page::CatalogEntry::new("a", base_version);
+        let announced_versions = [(4, Version { counter: 5, random: 6 })].into();
+        let page = CatalogPage { entries: vec![entry], announced_versions, is_sealed: true };
+        assert_eq!(encode(&EncodedEntry::PageV1(page)), [2, 1, 1, b'a', 1, 2, 3, 0, 1, 4, 5, 6, 1]);
     }
 }

@@ -33,7 +33,7 @@ impl Vault {
         let index = &self.state.load_index()?;
         let mut names = index.list_names();
         for entry in self.scan_surviving_entries(index).await? {
-            names.extend(entry.record.as_ref().and_then(CachedRecord::get_name).map(str::to_owned));
+            names.extend(entry.record.iter().flat_map(CachedRecord::list_entry_names));
         }
         let vault = self.queue_downloads();
         let reads = stream::iter(names)
@@ -61,16 +61,12 @@ impl Vault {
                 Some(record) => &record.value,
                 None => &CachedValue::Deleted,
             };
-            listed_names.extend(entry.record.as_ref().and_then(CachedRecord::get_name));
+            listed_names.extend(entry.record.iter().flat_map(CachedRecord::list_entry_names));
             if entry.is_unconfirmed || is_new_marker {
                 self.overwrite_entry(&index, entry, value).await?;
             }
         }
-        for summary in index.records.values().filter_map(CachedRecord::as_content) {
-            if !listed_names.contains(summary.name.as_str()) {
-                self.restore_catalog_entry(&index, &summary.name).await?;
-            }
-        }
+        self.restore_catalog_entries(&index, &index.list_names() - &listed_names).await?;
         Ok(lost_count)
     }
 
@@ -121,13 +117,18 @@ impl Vault {
     /// that loses an entry also loses the record, which is created later.
     pub(super) async fn is_catalog_end_lost(&self, index: &Index) -> Result<bool, VaultError> {
         let end_index = index.find_catalog_end();
-        if !self.is_in_abandoned_shard(end_index) {
-            return Ok(false);
+        // The surviving version of the last page may lack entries, unless a marker has settled that.
+        let page_index =
+            end_index.checked_sub(1).filter(|_| !index.records.contains_key(&end_index));
+        for record_index in page_index.into_iter().chain([end_index]) {
+            if self.is_in_abandoned_shard(record_index) {
+                match self.read_latest_version(index, record_index).await {
+                    Err(VaultError::Lost { .. }) => return Ok(true),
+                    result => drop(result?),
+                }
+            }
         }
-        match self.read_latest_version(index, end_index).await {
-            Err(VaultError::Lost { .. }) => Ok(true),
-            result => result.map(|_| false),
-        }
+        Ok(false)
     }
 
     /// Returns the names in the readable entries after the end of the cached catalog.
@@ -139,7 +140,7 @@ impl Vault {
         while failure_count < MAX_CONCURRENT_READS {
             match reads.next().await {
                 Some(Ok(Some((_, entry)))) if !entry.is_catalog_end() => {
-                    names.extend(entry.get_name().map(str::to_owned));
+                    names.extend(entry.list_entry_names());
                     failure_count = 0;
                 }
                 Some(Err(_)) => failure_count += 1,

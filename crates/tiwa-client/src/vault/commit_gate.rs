@@ -25,6 +25,11 @@ pub struct CommitGate {
 }
 
 impl CommitGate {
+    /// Returns a gate that holds nothing back.
+    pub fn new_open() -> Self {
+        Self { is_open: watch::Sender::new(true), ..Self::default() }
+    }
+
     /// The write's commit barrier.
     pub async fn wait_until_open(&self) {
         self.staged.notify_one();

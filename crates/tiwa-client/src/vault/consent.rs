@@ -10,11 +10,14 @@ use tiwa_crypto::hash::Digest;
 
 use super::{
     RecordInfo, ReleaseTerms, Vault, VaultError,
-    index::{ContentSummary, Index},
+    index::{CachedRecord, Index},
 };
+use crate::Version;
 
 /// Holds the digest of each record's content at recovery, by record index.
 const RECOVERED_FILE_NAME: &str = "recovered";
+/// Holds the version counter of the creation of each record that a recovery listed without a read.
+const RECOVERED_COUNTERS_FILE_NAME: &str = "recovered-counters";
 /// Exists from the start of a recovery until a listing succeeds.
 const PENDING_RECOVERY_FILE_NAME: &str = "recovery-pending";
 
@@ -77,13 +80,28 @@ impl Vault {
         self.state.store_cache(PENDING_RECOVERY_FILE_NAME, &true)
     }
 
+    pub(super) fn is_recovery_pending(&self) -> Result<bool, VaultError> {
+        self.state.load_cache(PENDING_RECOVERY_FILE_NAME)
+    }
+
+    /// Counts the first version after each of `base_versions`, by record index, as recovered.
+    pub(super) fn store_recovered_creations(
+        &self,
+        base_versions: &BTreeMap<u64, Version>,
+    ) -> Result<(), VaultError> {
+        let counters =
+            base_versions.iter().map(|(&key, base)| (key, base.counter.saturating_add(1)));
+        let add_counters = |stored: &mut BTreeMap<u64, u64>| stored.extend(counters.clone());
+        self.state.update_cache(RECOVERED_COUNTERS_FILE_NAME, add_counters).map(drop)
+    }
+
     /// Like [`Self::refresh_and_list`]. While a recovery is pending, the records that this device did
     /// not know count as recovered. A later version of a known one is another device's change.
     pub(super) async fn list_and_recover(
         &self,
         record_indexes: Vec<u64>,
     ) -> Result<Vec<RecordInfo>, VaultError> {
-        let is_pending: bool = self.state.load_cache(PENDING_RECOVERY_FILE_NAME)?;
+        let is_pending = self.is_recovery_pending()?;
         let earlier_index = is_pending.then(|| self.state.load_index()).transpose()?;
         let result = self.refresh_and_list(record_indexes).await;
         let Some(earlier_index) = earlier_index else { return result };
@@ -102,13 +120,15 @@ impl Vault {
         self.state.update_cache(RECOVERED_FILE_NAME, add_digests).map(drop)
     }
 
-    /// Whether [`Self::recover_records`] found exactly this content.
+    /// Whether a recovery found exactly the content of `record`.
     pub(super) fn is_recovered_content(
         &self,
         record_index: u64,
-        summary: &ContentSummary,
+        record: &CachedRecord,
     ) -> Result<bool, VaultError> {
         let digests: BTreeMap<u64, Digest> = self.state.load_cache(RECOVERED_FILE_NAME)?;
-        Ok(digests.get(&record_index) == Some(&summary.digest))
+        let counters: BTreeMap<u64, u64> = self.state.load_cache(RECOVERED_COUNTERS_FILE_NAME)?;
+        Ok(record.as_content().is_some_and(|it| digests.get(&record_index) == Some(&it.digest))
+            || counters.get(&record_index) == Some(&record.version.counter))
     }
 }

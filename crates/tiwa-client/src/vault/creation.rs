@@ -1,59 +1,31 @@
-//! Overlaps the steps that create a name, so that they take 5 round trips, or 4 without tokens.
+//! Overlaps the steps that create a name, so that they take 3 round trips.
 //!
-//! 1. Read the name's record. With tokens, also fetch its token and read the end of the catalog.
-//! 2. Fetch the token of the catalog entry.
-//! 3. Stage both.
-//! 4. Commit the catalog entry.
-//! 5. Commit the record. A version that is only staged never becomes visible.
+//! 1. Read the name's record, fetch its token, and stage the catalog's last page with its entry.
+//! 2. Commit the page, and stage the record.
+//! 3. Commit the record.
 
-use std::{convert::Infallible, pin::pin, time::Duration};
-
-use tiwa_protocol::register::CONTENTION_TIMEOUT;
-use tokio::{sync::Notify, time::timeout};
+use std::{convert::Infallible, future::ready};
 
 use super::{
     Vault, VaultError,
+    commit_gate::CommitGate,
     index::{CachedRecord, Index, derive_record_index},
 };
 use crate::{Plaintext, Version, client::WriteOptions};
 
-/// Larger content is staged after the catalog entry is saved. On a slow link, the entry's requests
-/// would otherwise queue behind it until they time out.
+/// Larger content is staged after the reads and the entry that its commit needs. On a slow link,
+/// their requests would otherwise queue behind it until they time out.
 pub const MAX_OVERLAPPED_BYTES: usize = 64 << 10;
-/// The content is staged again if the catalog entry takes longer, because its commit must reach the
-/// members before a concurrent writer stops waiting for it.
-const MAX_COMMIT_DELAY: Duration = CONTENTION_TIMEOUT.saturating_sub(Duration::from_secs(3));
-/// An unavailable end of the catalog delays the refusal of a creation by at most this.
-const MAX_SCAN_DELAY: Duration = Duration::from_secs(10);
 
 impl Vault {
     /// Fetches the token of `name` unless `index` knows it, and keeps it for the next write until the
     /// future is dropped.
     pub(super) async fn prefetch_token(&self, name: &str, index: &Index) -> Infallible {
         let record_index = derive_record_index(&self.seed, name);
-        if is_new_name(name, index) && !index.records.contains_key(&record_index) {
+        if !index.records.contains_key(&record_index) && !index.has_entry(name) {
             return self.client.prefetch_token(self.derive_keys(record_index).record_id()).await;
         }
         std::future::pending().await
-    }
-
-    /// Reads the end of the catalog if the entry of `name` would take a token there, because a claim of
-    /// an index that another device has taken wastes it. The claim reports any lasting failure.
-    pub(super) async fn scan_catalog_before_claim(&self, name: &str, index: &Index) {
-        let scan = async {
-            if self.network().directory().requires_tokens() {
-                self.verify_catalog_before_claim().await?;
-                self.scan_new_entries().await?;
-            }
-            Ok::<_, VaultError>(())
-        };
-        // A proxy can take longer than `MAX_SCAN_DELAY` to connect.
-        if is_new_name(name, index)
-            && index.iter_free_entries().next().is_none()
-            && self.client.connect().await.is_ok()
-        {
-            let _ = timeout(MAX_SCAN_DELAY, scan).await;
-        }
     }
 
     /// Saves a catalog entry, and then `plaintext` over `base_version`, which has no content.
@@ -64,44 +36,53 @@ impl Vault {
         base_version: Option<Version>,
         replaced_version: Option<Version>,
     ) -> Result<CachedRecord, VaultError> {
+        let creation =
+            self.create_after_check(plaintext, base_version, replaced_version, ready(Ok(true)));
+        Ok(creation.await?.expect("the check is complete before anything is staged"))
+    }
+
+    /// Like [`Self::create_record`], but commits nothing unless `check` returns true in time.
+    pub(super) async fn create_after_check(
+        &self,
+        plaintext: Plaintext,
+        base_version: Option<Version>,
+        replaced_version: Option<Version>,
+        check: impl Future<Output = Result<bool, VaultError>>,
+    ) -> Result<Option<CachedRecord>, VaultError> {
         let name = plaintext.name.clone();
         let record_index = derive_record_index(&self.seed, &name);
-        // Remembers the first staged version, so that a second write does not wait for its commit.
-        let keys = self.derive_keys(record_index);
-        let _activity = self.client.active_records.open_record(keys.record_id());
+        // The generation must be that of the latest directory.
+        self.client.connect().await?;
         // If a concurrent removal erases the entry, the write fails even once its marker is reclaimed.
-        let absence = Version::start_generation(self.get_generation(&keys));
+        let absence =
+            Version::start_generation(self.get_generation(&self.derive_keys(record_index)));
         let replaced_version = replaced_version.or(Some(absence));
-        let base_version = base_version.or(replaced_version);
-        let mut entry_write = pin!(self.add_catalog_entry(&name, base_version));
-        if plaintext.content.len() <= MAX_OVERLAPPED_BYTES {
-            let (barrier, content) = (Notify::new(), Some((plaintext.clone(), None)));
-            // The error is `None` for a timeout. Any error drops the other future.
-            let allow_commit = async {
-                let result = timeout(MAX_COMMIT_DELAY, &mut entry_write).await;
-                result.map_err(|_| None)?.map(|()| barrier.notify_one()).map_err(Some)
-            };
+        let (entry_gate, record_gate) = (CommitGate::default(), CommitGate::default());
+        let entry_write =
+            self.add_catalog_entry(&name, base_version.or(replaced_version), &entry_gate);
+        let mut has_entry = false;
+        let save_entry = Box::pin(async {
+            has_entry = entry_gate.run_write(entry_write, check).await?.transpose()?.is_some();
+            Ok::<_, VaultError>(has_entry)
+        });
+        if plaintext.content.len() > MAX_OVERLAPPED_BYTES {
+            save_entry.await?;
+        } else {
             let write = self.write_with_barrier(
                 record_index,
-                content,
+                Some((plaintext.clone(), None)),
                 replaced_version,
                 true,
                 WriteOptions::default(),
-                barrier.notified(),
+                record_gate.wait_until_open(),
             );
-            // A failed write waits for the entry, so that its retry does not claim a second one.
-            let write = async { Ok(write.await) };
-            match tokio::try_join!(allow_commit, write) {
-                Ok(((), result)) => return result,
-                Err(Some(error)) => return Err(error),
-                Err(None) => {}
+            if let Some(result) = record_gate.run_write(write, save_entry).await? {
+                return result.map(Some);
             }
         }
-        entry_write.await?;
-        self.write_record(record_index, Some(plaintext), replaced_version).await
+        if !has_entry {
+            return Ok(None);
+        }
+        self.write_record(record_index, Some(plaintext), replaced_version).await.map(Some)
     }
-}
-
-fn is_new_name(name: &str, index: &Index) -> bool {
-    index.records.values().all(|record| record.get_name() != Some(name))
 }

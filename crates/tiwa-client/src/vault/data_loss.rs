@@ -5,14 +5,18 @@ use std::{
     sync::Mutex,
 };
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::{
     RecordInfo, Vault, VaultError,
-    index::{CachedRecord, CachedValue, Index, NAMED_RECORD_BIT, derive_record_index},
+    catalog_page::CatalogEntry,
+    commit_gate::CommitGate,
+    index::{CachedRecord, Index, NAMED_RECORD_BIT, derive_record_index},
     list_records,
+    remote::MAX_CONCURRENT_READS,
 };
-use crate::{ReadHint, Version};
+use crate::Version;
 
 const VERIFICATION_FILE_NAME: &str = "catalog-verified";
 
@@ -84,27 +88,23 @@ impl Vault {
         if record_index < NAMED_RECORD_BIT || !cached.version.may_be_reclaimed_in(generation) {
             return Ok(false);
         }
-        // A removal also replaces the record's catalog entry, which a rollback does not.
-        let (index, name) = (self.state.load_index()?, cached.get_name());
-        let mut unchanged_entries = Vec::new();
-        for (entry_index, entry) in index.iter_catalog().filter(|(_, it)| it.get_name() == name) {
-            let CachedValue::CatalogEntry { base_version, .. } = entry.value else { continue };
-            match base_version.filter(|&base| base >= cached.version) {
-                None => unchanged_entries.push((entry_index, entry.version)),
-                // A removal has started. It can miss the entry of a concurrent creation.
-                Some(base) if base.generation() == cached.version.generation() => return Ok(true),
-                // The entry of a creation over an absent record says nothing about `cached`.
-                Some(_) => {}
+        // A removal also adds an entry, and then erases all. A rollback of the record does neither.
+        let mut index = self.state.load_index()?;
+        let mut record_indexes = match find_unchanged_pages(&index, cached) {
+            record_indexes if record_indexes.is_empty() => return Ok(true),
+            record_indexes => record_indexes,
+        };
+        record_indexes.extend(index.list_open_pages(u64::MAX));
+        // Pages that follow the cached ones can hold the removal's entry too.
+        for record_index in record_indexes.into_iter().chain(index.find_catalog_end()..) {
+            let is_cached = record_index < index.find_catalog_end();
+            match self.read_page_unchecked(record_index).await? {
+                Some(page) if !page.is_catalog_end() => index.merge_record(record_index, &page),
+                _ if is_cached => {}
+                _ => break,
             }
         }
-        for &(entry_index, version) in unchanged_entries.iter().rev() {
-            let latest =
-                self.client.read(&self.derive_keys(entry_index), ReadHint::HeaderOnly).await;
-            if self.collect_faults(latest, |read| &read.faults)?.version > Some(version) {
-                return Ok(true);
-            }
-        }
-        Ok(unchanged_entries.is_empty())
+        Ok(find_unchanged_pages(&index, cached).is_empty())
     }
 
     /// Reads the catalog again if the network may have lost cached entries. A claim after a lost
@@ -114,24 +114,10 @@ impl Vault {
         self.reload_catalog_after_loss(false).await
     }
 
-    /// Also detects a rollback that was too short to be an outage. Restored members are seated again
-    /// only by a handoff, so this reads the last entry if its committee has changed.
-    pub(super) async fn verify_catalog_before_claim(&self) -> Result<(), VaultError> {
-        self.verify_cached_catalog().await?;
-        let index = self.state.load_index()?;
-        let has_new_committee = index.iter_catalog().last().is_some_and(|(record_index, entry)| {
-            let current =
-                self.network().get_configuration(&self.derive_keys(record_index).record_id());
-            entry.proof.as_ref().is_none_or(|proof| proof.configuration != current)
-        });
-        // An unavailable entry must not block a new name.
-        if has_new_committee && self.is_last_entry_lost().await.unwrap_or(false) {
-            self.reload_catalog_after_loss(true).await?;
-        }
-        Ok(())
-    }
-
-    async fn reload_catalog_after_loss(&self, is_entry_lost: bool) -> Result<(), VaultError> {
+    pub(super) async fn reload_catalog_after_loss(
+        &self,
+        is_entry_lost: bool,
+    ) -> Result<(), VaultError> {
         let network = self.network();
         let events = NetworkEvents {
             outage_ms: network.directory().iter_outages().last().map(|outage| outage.end_ms),
@@ -161,7 +147,7 @@ impl Vault {
         self.state.update_cache(VERIFICATION_FILE_NAME, |it| verification.clone_into(it)).map(drop)
     }
 
-    async fn is_last_entry_lost(&self) -> Result<bool, VaultError> {
+    pub(super) async fn is_last_entry_lost(&self) -> Result<bool, VaultError> {
         let index = self.state.load_index()?;
         let Some((record_index, _)) = index.iter_catalog().last() else { return Ok(false) };
         match self.read_latest_version(&index, record_index).await {
@@ -174,24 +160,32 @@ impl Vault {
     /// Adds an entry for each of `names` whose entry is lost, so that every device reports the name.
     async fn list_names_again(&self, names: &BTreeSet<String>) -> Result<(), VaultError> {
         let index = self.scan_new_entries().await?;
-        for name in names - &index.list_catalog_names() {
-            self.restore_catalog_entry(&index, &name).await?;
-        }
-        Ok(())
+        self.restore_catalog_entries(&index, names - &index.list_catalog_names()).await
     }
 
-    /// Adds an entry for `name`, unless a quorum confirms that it is removed.
-    pub(super) async fn restore_catalog_entry(
+    /// Adds an entry for each of `names`, unless a quorum confirms that it is removed.
+    pub(super) async fn restore_catalog_entries(
         &self,
         index: &Index,
-        name: &str,
+        names: BTreeSet<String>,
     ) -> Result<(), VaultError> {
-        let record_index = derive_record_index(&self.seed, name);
-        let is_removed = match self.read_latest_version(index, record_index).await {
-            Err(error) if error.is_data_loss() || matches!(error, VaultError::Unconfirmed) => false,
-            latest => latest?.is_none_or(|(_, record)| record.as_content().is_none()),
-        };
-        if is_removed { Ok(()) } else { self.claim_catalog_entry(name, None).await }
+        let vault = &self.queue_downloads();
+        let reads = stream::iter(names).map(|name: String| async move {
+            let record_index = derive_record_index(&self.seed, &name);
+            let is_removed = match vault.read_latest_version(index, record_index).await {
+                Err(error) if error.is_data_loss() || matches!(error, VaultError::Unconfirmed) => {
+                    false
+                }
+                latest => latest?.is_none_or(|(_, record)| record.as_content().is_none()),
+            };
+            Ok::<_, VaultError>((!is_removed).then(|| CatalogEntry::new(&name, None)))
+        });
+        let entries: Vec<_> = reads.buffered(MAX_CONCURRENT_READS).try_collect().await?;
+        let entries = Vec::from_iter(entries.into_iter().flatten());
+        if entries.is_empty() {
+            return Ok(());
+        }
+        self.save_catalog_entries(&entries, &CommitGate::new_open()).await
     }
 
     /// Refreshes `record_indexes`, and lists all cached records and the catalog's lost ones.
@@ -226,6 +220,24 @@ impl Vault {
         }
         Ok(records.into_values().collect())
     }
+}
+
+/// Returns the pages whose entries list the content `cached`, or none if its removal has started.
+fn find_unchanged_pages(index: &Index, cached: &CachedRecord) -> BTreeSet<u64> {
+    let mut record_indexes = BTreeSet::new();
+    for (record_index, entry) in
+        index.iter_entries().filter(|(_, it)| Some(&*it.name) == cached.get_name())
+    {
+        match entry.base_version.filter(|&base| base >= cached.version) {
+            None => record_indexes.extend([record_index]),
+            Some(base) if base.generation() == cached.version.generation() => {
+                return BTreeSet::new();
+            }
+            // The entry of a creation over an absent record says nothing about `cached`.
+            Some(_) => {}
+        }
+    }
+    record_indexes
 }
 
 impl RecordInfo {

@@ -9,10 +9,10 @@ use tiwa_crypto::{
 };
 use unicode_normalization::UnicodeNormalization;
 
-use super::{RecordInfo, StoredProof, VaultError};
+use super::{RecordInfo, StoredProof, VaultError, catalog_page::CatalogPage};
 use crate::{Policy, ReleaseNote, Secret, Version};
 
-/// Catalog entries have consecutive record indexes from 0. Named records have this bit set.
+/// Catalog pages have consecutive record indexes from 0. Named records have this bit set.
 pub const NAMED_RECORD_BIT: u64 = 1 << 63;
 /// Beyond this many unresolved writes, the oldest is dropped, and its retry needs an overwrite.
 const MAX_INTENT_COUNT: usize = 1024;
@@ -38,7 +38,7 @@ pub struct CachedRecord {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub enum CachedValue {
     Deleted,
-    /// Lists `name` for a creation that replaces `base_version`: nothing, or a deletion.
+    /// A catalog record of an earlier build, with one entry. Its next write makes it a page.
     CatalogEntry {
         name: String,
         base_version: Option<Version>,
@@ -56,6 +56,7 @@ pub enum CachedValue {
         release: Option<CachedRelease>,
         is_directory: bool,
     },
+    CatalogPage(CatalogPage),
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -163,12 +164,9 @@ impl CachedRecord {
         }
     }
 
-    /// Returns the name that this record has or lists.
+    /// Returns the name of this record's content.
     pub fn get_name(&self) -> Option<&str> {
-        match &self.value {
-            CachedValue::CatalogEntry { name, .. } => Some(name),
-            _ => self.as_content().map(|summary| summary.name.as_str()),
-        }
+        self.as_content().map(|summary| summary.name.as_str())
     }
 
     pub fn mark_seen(&mut self) {
@@ -246,21 +244,14 @@ impl Index {
     }
 
     pub fn list_catalog_names(&self) -> BTreeSet<String> {
-        self.iter_catalog().filter_map(|(_, entry)| entry.get_name()).map(str::to_owned).collect()
-    }
-
-    /// Iterates over the indexes of the erased catalog entries, which a new name can take.
-    pub fn iter_free_entries(&self) -> impl Iterator<Item = u64> {
-        self.iter_catalog()
-            .filter(|(_, entry)| {
-                entry.value == CachedValue::Deleted && **entry != CachedRecord::LOST_ENTRY
-            })
-            .map(|(record_index, _)| record_index)
+        self.iter_entries().map(|(_, entry)| entry.name).collect()
     }
 
     /// Lists every name that has a catalog entry or cached content.
     pub fn list_names(&self) -> BTreeSet<String> {
-        self.records.values().filter_map(CachedRecord::get_name).map(str::to_owned).collect()
+        let cached_names =
+            self.records.values().filter_map(CachedRecord::get_name).map(str::to_owned);
+        cached_names.chain(self.list_catalog_names()).collect()
     }
 
     /// Whether the catalog has entries of which nothing survived, and that is unacknowledged.

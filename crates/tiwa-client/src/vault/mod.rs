@@ -7,8 +7,10 @@
 // The hidden modules are public for the fuzzer only.
 #[doc(hidden)]
 pub mod catalog;
+#[doc(hidden)]
+pub mod catalog_page;
 mod catalog_repair;
-mod catalog_reuse;
+mod catalog_update;
 mod check_in;
 mod checkpoint;
 #[doc(hidden)]

@@ -2,82 +2,108 @@
 //!
 //! Members that see several records read together learn that they share an owner.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     RecordInfo, Vault, VaultError,
-    index::{CachedValue, Index, derive_record_index},
+    catalog_page::CatalogEntry,
+    index::{Index, derive_record_index},
 };
 use crate::Secret;
 
+/// A recovery reads the records only if there are at most this many.
+const MAX_RECOVERY_READ_COUNT: usize = 64;
+
+/// A name whose record the cache does not describe with certainty.
+struct UncertainName {
+    name: String,
+    record_index: u64,
+    /// The name's latest entry, if that proves that the record has content.
+    content_entry: Option<CatalogEntry>,
+}
+
 impl Vault {
-    /// Whether the catalog has an entry that this device has not read, or an entry's creation has
+    /// Whether the catalog lists content that this device has not read, or an entry's creation has
     /// since been completed. It takes two reads, and one for each creation that is incomplete.
     pub async fn has_new_names(&self) -> Result<bool, VaultError> {
-        let index = self.state.load_index()?;
-        let entry = match self.read_catalog_entry(&index, index.find_catalog_end()).await {
-            Err(VaultError::Lost { .. }) => None,
-            result => result?,
-        };
-        if entry.is_some_and(|(_, entry)| !entry.is_catalog_end())
-            || self.find_entry_reuse().await?.is_some()
-        {
-            return Ok(true);
-        }
+        let index = self.refresh_changed_pages().await?;
         let has_content = |index: &Index, record_index: &u64| {
             index.records.get(record_index).is_some_and(|record| record.as_content().is_some())
         };
-        let mut record_indexes = list_uncertain_records(&index, &self.seed);
-        record_indexes.retain(|record_index| !has_content(&index, record_index));
+        let mut names = list_uncertain_names(&index, &self.seed);
+        names.retain(|name| !has_content(&index, &name.record_index));
+        if names.iter().any(|name| name.content_entry.is_some()) {
+            return Ok(true);
+        }
+        let record_indexes = list_record_indexes(&names);
         let index = self.refresh_surviving_records(record_indexes.clone(), |_, _| Ok(())).await?;
         Ok(record_indexes.iter().any(|record_index| has_content(&index, record_index)))
     }
 
-    /// Lists the name of every record, in order. Unlike [`Self::list`], it may include a name whose
-    /// removal another device has started and not completed.
+    /// Lists the name of every record, in order. It reads only the catalog's changed pages, and the
+    /// records whose creation or removal they show as incomplete. Unlike [`Self::list`], it may
+    /// include a name whose removal another device has started and not completed.
     pub async fn list_names(&self) -> Result<Vec<String>, VaultError> {
-        self.refresh_catalog().await?;
-        Ok(self.read_uncertain_records().await?.into_iter().map(|record| record.name).collect())
+        let names = list_uncertain_names(&self.refresh_changed_pages().await?, &self.seed);
+        let is_recovery = self.is_recovery_pending()?;
+        let reads_all = is_recovery && names.len() <= MAX_RECOVERY_READ_COUNT;
+        let (unread, read): (Vec<_>, Vec<_>) =
+            names.into_iter().partition(|name| name.content_entry.is_some() && !reads_all);
+        if is_recovery {
+            let bases = unread.iter().filter_map(|name| {
+                Some((name.record_index, name.content_entry.as_ref()?.base_version?))
+            });
+            self.store_recovered_creations(&bases.collect())?;
+        }
+        let records = self.list_and_recover(list_record_indexes(&read)).await?;
+        let names = records.into_iter().map(|record| record.name);
+        Ok(Vec::from_iter(BTreeSet::from_iter(names.chain(unread.into_iter().map(|it| it.name)))))
+    }
+
+    /// Like [`Self::recover_records`], with the cost of [`Self::list_names`] if there are more than
+    /// 64 names. A record that was ever overwritten then needs a read before this device changes it.
+    pub async fn recover_names(&self) -> Result<Vec<String>, VaultError> {
+        self.begin_recovery()?;
+        self.list_names().await
     }
 
     /// Like [`Self::list_cached`], with the records that other devices have created. It does not
     /// show their other changes; [`Self::refresh_record`] does.
     pub async fn list_cached_and_new(&self) -> Result<Vec<RecordInfo>, VaultError> {
-        self.refresh_changed_entries().await?;
-        self.read_uncertain_records().await
-    }
-
-    async fn read_uncertain_records(&self) -> Result<Vec<RecordInfo>, VaultError> {
-        let uncertain_records = list_uncertain_records(&self.state.load_index()?, &self.seed);
-        self.list_and_recover(uncertain_records).await
+        let names = list_uncertain_names(&self.refresh_changed_pages().await?, &self.seed);
+        self.list_and_recover(list_record_indexes(&names)).await
     }
 }
 
-/// Returns the record index of each name, unless the catalog confirms that its cached content exists.
-fn list_uncertain_records(index: &Index, seed: &Secret) -> Vec<u64> {
-    let mut base_versions = BTreeMap::new();
-    for (_, entry) in index.iter_catalog() {
-        if let CachedValue::CatalogEntry { name, base_version } = &entry.value {
-            let highest = base_versions.entry(name).or_insert(*base_version);
-            *highest = (*base_version).max(*highest);
-        }
-    }
-    let uncertain_records = index.list_names().into_iter().filter_map(|name| {
+fn list_record_indexes(names: &[UncertainName]) -> Vec<u64> {
+    names.iter().map(|name| name.record_index).collect()
+}
+
+/// Returns each name, unless the catalog confirms that its cached content exists.
+fn list_uncertain_names(index: &Index, seed: &Secret) -> Vec<UncertainName> {
+    let mut entries = Vec::from_iter(index.iter_entries().map(|(_, entry)| entry));
+    entries.sort_by_key(|entry| (entry.base_version, entry.has_content));
+    let mut latest_entries = BTreeMap::new();
+    latest_entries.extend(entries.into_iter().map(|entry| (entry.name.clone(), entry)));
+    let intent_indexes = BTreeSet::from_iter(index.intents.iter().map(|it| it.record_index));
+    let uncertain_names = index.list_names().into_iter().filter_map(|name| {
         let record_index = derive_record_index(seed, &name);
-        let cached =
-            index.records.get(&record_index).filter(|record| record.as_content().is_some());
-        let cached_version = cached.map(|record| record.version);
-        let is_confirmed = base_versions.get(&name).is_some_and(|&base| base < cached_version)
-            && index.intents.iter().all(|intent| intent.record_index != record_index);
-        (!is_confirmed).then_some(record_index)
+        let entry =
+            latest_entries.remove(&name).filter(|_| !intent_indexes.contains(&record_index));
+        let later = (index.records.get(&record_index)).filter(|record| {
+            entry.as_ref().is_some_and(|it| it.base_version < Some(record.version))
+        });
+        let content_entry = entry.filter(|entry| entry.has_content && later.is_none());
+        let is_confirmed = later.is_some_and(|record| record.as_content().is_some());
+        (!is_confirmed).then_some(UncertainName { name, record_index, content_entry })
     });
-    uncertain_records.collect()
+    uncertain_names.collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::{
-        super::index::{CachedRecord, ContentSummary, Intent},
+        super::index::{CachedRecord, CachedValue, ContentSummary, Intent},
         *,
     };
     use crate::Version;
@@ -112,7 +138,7 @@ mod tests {
             });
             let index = Index { records: records.into(), intents: Vec::from_iter(intent) };
             assert_eq!(
-                list_uncertain_records(&index, &seed),
+                list_record_indexes(&list_uncertain_names(&index, &seed)),
                 is_read.then_some(record_index).as_slice()
             );
         }

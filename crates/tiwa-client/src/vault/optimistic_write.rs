@@ -22,8 +22,13 @@ impl Vault {
     pub(super) fn may_write_optimistically(&self, write: NamedWrite<'_>, cache: &Index) -> bool {
         let cached = cache.records.get(&write.intent.record_index);
         let vault = Self { consent_handler: None, ..self.clone() };
+        // A listed name without cached content probably has content.
+        let is_predictable = match cached.filter(|record| record.as_content().is_some()) {
+            Some(record) => !record.is_fired(),
+            None => !cache.has_entry(write.name),
+        };
         matches!(write.change, Change::Inline(content) if content.len() <= MAX_OVERLAPPED_BYTES)
-            && cached.is_some_and(|record| record.as_content().is_some() && !record.is_fired())
+            && is_predictable
             && matches!(self.involves_chunks(write.intent.record_index, cached), Ok(false))
             && vault
                 .authorize_write(cache, write.intent, write.mode, write.change.to_kind(), true)
@@ -49,16 +54,27 @@ impl Vault {
             self.authorize_write(&base.index, intent, mode, change.to_kind(), true)?;
             self.update_index(|index| index.add_intent(intent)).map(|_| true)
         };
-        let content = self.build_content(write, cache.records.get(&intent.record_index))?;
-        let staging = self.write_with_barrier(
-            intent.record_index,
-            content,
-            get_version(cache),
-            true,
-            WriteOptions::default(),
-            gate.wait_until_open(),
-        );
-        let result = gate.run_write(staging, Box::pin(confirm_cache)).await?;
+        let (cached, version) = (cache.records.get(&intent.record_index), get_version(cache));
+        let confirm_cache = Box::pin(confirm_cache);
+        let result = match self.build_content(write, cached)? {
+            Some((plaintext, _)) if cached.and_then(CachedRecord::as_content).is_none() => {
+                Box::pin(self.create_after_check(plaintext, version, version, confirm_cache))
+                    .await
+                    .transpose()
+            }
+            content => {
+                let (options, barrier) = (WriteOptions::default(), gate.wait_until_open());
+                let staging = self.write_with_barrier(
+                    intent.record_index,
+                    content,
+                    version,
+                    true,
+                    options,
+                    barrier,
+                );
+                gate.run_write(staging, confirm_cache).await?
+            }
+        };
         match (result, read_base.into_inner()) {
             (Some(Err(error)), _) if error.is_conflict() => Ok(Continue(None)),
             (Some(result), Some(base)) => {
@@ -66,6 +82,7 @@ impl Vault {
                 self.complete_change(write, &base, &record).await;
                 Ok(Break(record))
             }
+            (Some(Err(error)), None) => Err(error),
             (_, base) => Ok(Continue(base)),
         }
     }

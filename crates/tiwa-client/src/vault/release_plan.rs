@@ -204,8 +204,8 @@ impl Vault {
     ) -> Result<(), VaultError> {
         let mut hazards = Vec::from_iter(self.find_unseen_release(record_index, record)?);
         hazards.extend(hazard);
-        if let Some(summary) = record.as_content().filter(|summary| !summary.is_seen) {
-            if !self.is_recovered_content(record_index, summary)? {
+        if record.as_content().is_some_and(|summary| !summary.is_seen) {
+            if !self.is_recovered_content(record_index, record)? {
                 return Err(VaultError::UnseenVersion);
             }
             hazards.push(Hazard::UnreadContent);

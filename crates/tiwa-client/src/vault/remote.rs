@@ -92,6 +92,22 @@ impl Vault {
         self.summarize_read(record_index, None, self.collect_faults(result, |read| &read.faults)?)
     }
 
+    /// Reads a catalog record without comparing it with the cache. One that may be lost is absent.
+    pub(super) async fn read_page_unchecked(
+        &self,
+        record_index: u64,
+    ) -> Result<Option<CachedRecord>, VaultError> {
+        let result =
+            Box::pin(self.client.read(&self.derive_keys(record_index), ReadHint::None)).await;
+        match self.collect_faults(result, |read| &read.faults) {
+            Err(ClientError::Operation {
+                error: OperationError::Unconfirmed(_, Uncertainty::Permanent),
+                ..
+            }) => Ok(None),
+            read => Ok(self.summarize_read(record_index, None, read?)?.map(|(record, _)| record)),
+        }
+    }
+
     pub(super) async fn read_surviving_version(
         &self,
         record_index: u64,

@@ -28,6 +28,8 @@ const STATE_FILE_STEMS: &[&str] = &[
     "application",
     "avoided-peers",
     "catalog",
+    "catalog-read",
+    // Only earlier builds create it.
     "catalog-reuse",
     "catalog-verified",
     "check-in",
@@ -46,6 +48,7 @@ const STATE_FILE_STEMS: &[&str] = &[
     "index",
     "phrase-unconfirmed",
     "recovered",
+    "recovered-counters",
     "recovery-pending",
     "releases",
     "settings",

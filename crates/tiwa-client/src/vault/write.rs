@@ -5,7 +5,6 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{FutureExt, future::join};
 use tokio::time::timeout;
 
 use super::{
@@ -116,7 +115,7 @@ impl Vault {
                 file.ledger = ChunkLedger::default();
                 file.store_ledger()?;
                 // That root also relies on the entry. The intent remains, and permits a repeat.
-                if self.state.load_index()?.list_catalog_names().contains(&name) {
+                if self.state.load_index()?.has_entry(&name) {
                     return Err(VaultError::NameNotErased(Box::new(error)));
                 }
             }
@@ -156,8 +155,8 @@ impl Vault {
                 Continue(base) => first_base = base,
             }
         }
-        let catalog_scan = &Box::pin(self.scan_catalog_before_claim(name, index)).shared();
-        let prefetch = join(self.prefetch_token(name, index), catalog_scan.clone());
+        let prefetch = self.prefetch_token(name, index);
+        let needs_prefetch = first_base.is_none() && !matches!(change, Change::Deletion);
         // The change may be allowed over the conflicting version too.
         let state = (ledger_file, first_base, None);
         let attempts =
@@ -168,18 +167,12 @@ impl Vault {
                         self.read_write_base(name, mode, intent.content_digest.is_some()).await?
                     }
                 };
-                let attempt = self.attempt_change(
-                    write,
-                    base,
-                    conflicting_version,
-                    ledger_file,
-                    catalog_scan.clone(),
-                );
+                let attempt = self.attempt_change(write, base, conflicting_version, ledger_file);
                 Ok(attempt.await?.map_continue(|version| (ledger_file, None, version)))
             });
         tokio::select! {
             biased;
-            (never, ()) = prefetch, if !matches!(change, Change::Deletion) => match never {},
+            never = prefetch, if needs_prefetch => match never {},
             result = Box::pin(attempts) => result,
         }
     }
@@ -191,7 +184,6 @@ impl Vault {
         base: WriteBase,
         conflicting_version: Option<Version>,
         ledger_file: &mut Option<LedgerFile<'a>>,
-        catalog_scan: impl Future<Output = ()>,
     ) -> Result<ControlFlow<CachedRecord, Option<Version>>, VaultError> {
         let NamedWrite { name, change, mode, intent } = write;
         let (record_index, is_confirmed) = (intent.record_index, base.is_confirmed);
@@ -220,7 +212,6 @@ impl Vault {
         let replaced_version = base_version.max(conflicting_version.filter(|_| !is_confirmed));
         let result = match self.build_content(write, latest.filter(|_| is_confirmed))? {
             Some((plaintext, None)) if latest.and_then(CachedRecord::as_content).is_none() => {
-                catalog_scan.await;
                 self.create_record(plaintext, base_version, replaced_version).await
             }
             None if keeps_marker => {
@@ -292,23 +283,26 @@ impl Vault {
         }
     }
 
-    /// Invalidates the catalog entries of `name` before the deletion of `latest`, its version in
-    /// `index`. Returns whether that is saved.
+    /// Adds a catalog entry for the deletion of `latest`, the version of `name` in `index`. Returns
+    /// whether that is saved, or is not needed.
     async fn announce_removal(
         &self,
         name: &str,
         latest: &CachedRecord,
         index: &Index,
     ) -> Result<bool, VaultError> {
-        let invalidation = Box::pin(self.invalidate_catalog_entries(name, latest.version));
+        if latest.as_content().is_none() && !index.has_entry(name) {
+            return Ok(true);
+        }
+        let entry_write = Box::pin(self.add_removal_entry(name, latest.version));
         if latest.as_release().is_some() {
             // An unavailable entry must not stop the cancellation of a release.
             let deadline = self.list_cached_deadlines(index).into_iter().find(|it| it.name == name);
             let delay = Duration::from_millis(deadline.map_or(0, |it| it.remaining_ms) / 100);
             let delay = delay.clamp(MIN_CANCELLATION_DELAY, MAX_CANCELLATION_DELAY);
-            return Ok(matches!(timeout(delay, invalidation).await, Ok(Ok(()))));
+            return Ok(matches!(timeout(delay, entry_write).await, Ok(Ok(()))));
         }
-        match invalidation.await {
+        match entry_write.await {
             // A permanent fault of the catalog must not stop a removal.
             Err(error) if is_transient(&error) && latest.as_content().is_some() => Err(error),
             result => Ok(result.is_ok()),
@@ -352,9 +346,9 @@ impl Vault {
         let (record_index, mut hazards) = (intent.record_index, Vec::new());
         let latest = index.records.get(&record_index);
         let existing = latest.and_then(CachedRecord::as_content);
-        match (check_intent(intent, mode, existing, &index.intents), existing) {
-            (Err(VaultError::UnseenVersion), Some(existing))
-                if self.is_recovered_content(record_index, existing)? =>
+        match (check_intent(intent, mode, existing, &index.intents), latest) {
+            (Err(VaultError::UnseenVersion), Some(latest))
+                if self.is_recovered_content(record_index, latest)? =>
             {
                 hazards.extend(kind.map(|_| Hazard::UnreadContent));
             }

@@ -108,7 +108,7 @@ fn add_network_hint(error: impl std::error::Error) -> anyhow::Error {
 /// `init` cannot be repeated.
 async fn recover_records(vault: &Vault) -> Option<usize> {
     print_progress("Scanning the network for records...");
-    let result = vault.recover_records().await.map(|records| records.len());
+    let result = vault.recover_names().await.map(|names| names.len());
     print_progress(&match &result {
         Ok(0) => "warning: this phrase has no records on this network".to_owned(),
         Ok(record_count) => format!("Records recovered: {record_count}."),

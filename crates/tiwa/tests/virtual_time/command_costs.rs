@@ -75,6 +75,7 @@ pub struct MeteredDevice {
 pub struct Cost {
     /// The call's duration, in durations of a small read.
     pub round_trip_count: u32,
+    pub byte_count: usize,
 }
 
 impl MeteredDevice {
@@ -99,7 +100,7 @@ impl MeteredDevice {
         let (ratio, byte_count) =
             (duration.div_duration_f64(round_trip), self.byte_count.load(Relaxed) - earlier_bytes);
         println!("{label}: {ratio:.2} round trips, {duration:.1?}, {byte_count} bytes");
-        Cost { round_trip_count: ratio.round() as u32 }
+        Cost { round_trip_count: ratio.round() as u32, byte_count }
     }
 }
 
@@ -126,6 +127,6 @@ fn small_saves_take_a_fixed_count_of_round_trips() {
     run_scenario(12, 1, async |cluster| {
         let without_tokens = count_round_trips(cluster, 0).await;
         set_issuers(cluster, 1).await;
-        assert_eq!([without_tokens, count_round_trips(cluster, 4).await], [[1, 2, 4], [1, 2, 5]]);
+        assert_eq!([without_tokens, count_round_trips(cluster, 4).await], [[1, 2, 3]; 2]);
     });
 }

@@ -5,6 +5,7 @@
 
 mod address_exposure;
 mod branch_choice;
+mod catalog_pages;
 mod cluster;
 mod command_costs;
 mod concurrent_uploads;
@@ -28,6 +29,7 @@ mod moved_peers;
 mod network;
 mod new_names;
 mod operator_branch;
+mod optimistic_writes;
 mod overload;
 mod own_changes;
 mod owner;

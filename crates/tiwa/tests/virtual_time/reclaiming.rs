@@ -158,7 +158,6 @@ async fn run_rounds(
 fn deleted_records_and_names_leave_no_rows() {
     run_scenario(12, 1, async |cluster| {
         let usages = run_rounds(cluster, 3, 24).await;
-        // The first reuse of a catalog entry adds the reuse marker.
         assert!(usages[2].row_count <= usages[1].row_count + 2 && usages[2].row_count < 24);
         assert!(usages[2].manifest_bytes < usages[1].manifest_bytes * 11 / 10);
     });

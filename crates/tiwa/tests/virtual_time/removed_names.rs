@@ -31,7 +31,8 @@ pub async fn start_creation(device: &StoredDevice) -> impl Future<Output = ()> {
     let (state, _) = StateDirectory::open(&device.state_path, PASSPHRASE).unwrap();
     let has_saved_entry = move || {
         let index = state.load_index().unwrap();
-        index.iter_catalog().any(|(_, it)| it.proof.is_some() && it.get_name() == Some("notes"))
+        let mut saved_pages = index.iter_catalog().filter(|(_, page)| page.proof.is_some());
+        saved_pages.any(|(_, page)| page.list_entry_names().any(|name| name == "notes"))
     };
     let creation = async {
         let content = vec![7; CONTENT_BYTES];

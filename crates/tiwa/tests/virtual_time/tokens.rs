@@ -96,7 +96,7 @@ fn upload_under_a_removed_name_resumes_after_two_handoffs() {
 
         vault.put_path("story", &path, PutMode::Create, &|_| {}).await.unwrap();
         vault.close().await.unwrap();
-        // The root and the reuse marker take one token each.
+        // At most the root and a catalog page take one token each.
         let spent_count = 7 - vault.get_token_balance().unwrap().available_count;
         assert!(spent_count <= 2, "the repeated upload spent {spent_count} tokens");
     });
@@ -213,7 +213,8 @@ fn stopped_issuer_delays_one_save_by_under_10_s_while_the_directory_is_stalled()
             assert!(elapsed.as_secs() < 10, "record {index} took {elapsed:?} of virtual time");
         }
         // Only the first save that meets the stopped issuer offers it vouchers.
-        let lost_count = 32 - 14 - vault.get_token_balance().unwrap().available_count;
+        // The 7 names and their catalog page take 8 tokens.
+        let lost_count = 32 - 8 - vault.get_token_balance().unwrap().available_count;
         assert!((1..=2).contains(&lost_count), "{lost_count} vouchers were lost");
     });
 }

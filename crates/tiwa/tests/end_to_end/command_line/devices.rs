@@ -130,10 +130,14 @@ async fn removal_erases_the_name_from_the_catalog() {
     let view = Vault::open(&device.get_path("home"), "test passphrase").unwrap().network();
     let entry_keys = RecordKeys::derive(&seed, &view.directory().network_id(), 0);
     let client = Client::new(view, &seed);
-    let read_entry = async || client.read(&entry_keys, ReadHint::None).await.unwrap().value;
+    let has_name = async || {
+        let value = client.read(&entry_keys, ReadHint::None).await.unwrap().value;
+        let ReadValue::Found(page) = value else { panic!("the catalog has no page") };
+        page.name == "notes" || page.content.windows(5).any(|bytes| bytes == b"notes")
+    };
 
     device.build_put("notes", "").expect_exit(0);
-    assert!(matches!(read_entry().await, ReadValue::Found(entry) if entry.name == "notes"));
+    assert!(has_name().await);
     device.build_command("rm notes").expect_exit(0);
-    assert_eq!(read_entry().await, ReadValue::NotFound);
+    assert!(!has_name().await);
 }
