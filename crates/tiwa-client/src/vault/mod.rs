@@ -32,6 +32,7 @@ pub mod inbox;
 mod incomplete_output;
 #[doc(hidden)]
 pub mod index;
+mod index_file;
 mod index_lock;
 mod ledger_file;
 #[doc(hidden)]
@@ -262,6 +263,7 @@ impl Vault {
     pub fn into_ephemeral(self) -> Self {
         let (state, network) = (StateDirectory::in_memory(&self.seed), self.network());
         for file_name in [
+            index_file::CHANGES_FILE_NAME,
             state::INDEX_FILE_NAME,
             deadlines::CHECK_IN_FILE_NAME,
             seen_releases::SEEN_RELEASES_FILE_NAME,

@@ -11,7 +11,7 @@ use std::{
     net::SocketAddr,
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
-    sync::{Mutex, MutexGuard, PoisonError, atomic::AtomicBool},
+    sync::{Arc, Mutex, MutexGuard, PoisonError, atomic::AtomicBool},
 };
 
 use argon2::{Algorithm, Argon2, Block, Params};
@@ -27,7 +27,7 @@ use zeroize::Zeroizing;
 
 use super::{
     VaultError,
-    index::Index,
+    index_file::IndexBase,
     index_lock::IndexLock,
     settings::{SETTINGS_FILE_NAME, Settings},
     wipe::is_state_file,
@@ -36,8 +36,6 @@ use crate::Secret;
 
 pub const IDENTITY_FILE_NAME: &str = "identity";
 pub const INDEX_FILE_NAME: &str = "index";
-/// The associated data of the index's summary.
-const SUMMARY_LABEL: &str = "index/summary";
 pub const INDEX_LOCK_FILE_NAME: &str = "index.lock";
 /// RFC 9106's second recommended option: 64 MiB, 3 passes, 4 lanes.
 const ARGON2_MEMORY_KIB: u32 = 64 << 10;
@@ -46,7 +44,7 @@ const ARGON2_LANE_COUNT: u32 = 4;
 /// Applies to new states only.
 pub const MIN_PASSPHRASE_CHARACTERS: usize = 8;
 /// The index is padded to a power of two of at least this size, which hides the record count.
-const MIN_INDEX_BYTES: usize = 64 << 10;
+pub const MIN_INDEX_BYTES: usize = 64 << 10;
 
 /// The identity file. The variant fixes the Argon2id parameters.
 #[derive(Serialize, Deserialize)]
@@ -57,11 +55,11 @@ enum EncodedIdentity {
 /// The index or checkpoint file. The plaintext is a 64-bit length, the encoded value and zero
 /// padding. The associated data is the file name.
 #[derive(Serialize, Deserialize)]
-enum EncodedCache {
+pub(super) enum EncodedCache {
     V1 {
         ciphertext: ByteBuf,
     },
-    /// The index, after its [`Index::summarize_releases`], which is readable without the rest.
+    /// The index, after its [`super::index::Index::summarize_releases`], which is readable without the rest.
     V2 {
         summary: ByteBuf,
         ciphertext: ByteBuf,
@@ -83,6 +81,8 @@ pub struct StateDirectory {
     identity_salt: Option<[u8; 16]>,
     /// Whether the latest wait for the index lock timed out. The next call then does not wait.
     has_lock_timed_out: AtomicBool,
+    /// The latest base of the index that this process has decoded.
+    pub(super) index_base: Mutex<Arc<IndexBase>>,
     /// If present, it holds the files by name, and `path` is not used.
     memory: Option<Mutex<BTreeMap<String, Vec<u8>>>>,
 }
@@ -117,23 +117,6 @@ pub(super) fn is_identity_file(path: &Path) -> io::Result<bool> {
     Ok(metadata.is_file()
         && metadata.len() <= MAX_IDENTITY_BYTES
         && decode::<EncodedIdentity>(&fs::read(path)?).is_ok())
-}
-
-/// Reads only the `summary` of an [`EncodedCache::V2`].
-fn read_summary(mut reader: impl Read) -> Option<Vec<u8>> {
-    let mut prefix = [0; 6];
-    reader.read_exact(&mut prefix).ok()?;
-    let decode_header = |length| Some((decode::<(u8, u32)>(&prefix[..length]).ok()?, length));
-    let ((1, summary_bytes), header_bytes) = (2..=prefix.len()).find_map(decode_header)? else {
-        return None;
-    };
-    let mut summary = Vec::new();
-    prefix[header_bytes..]
-        .chain(reader)
-        .take(summary_bytes.into())
-        .read_to_end(&mut summary)
-        .ok()?;
-    Some(summary)
 }
 
 fn prepare_state_directory(path: &Path) -> io::Result<()> {
@@ -213,6 +196,7 @@ impl StateDirectory {
             index_key,
             identity_salt: None,
             has_lock_timed_out: false.into(),
+            index_base: Mutex::default(),
             memory: None,
         }
     }
@@ -242,34 +226,6 @@ impl StateDirectory {
         let result = create(&path);
         self.check_identity().inspect_err(|_| drop(fs::remove_file(&path)))?;
         result.map_err(VaultError::for_path(&path))
-    }
-
-    pub fn load_index(&self) -> Result<Index, VaultError> {
-        self.load_cache(INDEX_FILE_NAME)
-    }
-
-    pub fn update_index(&self, update: impl Fn(&mut Index)) -> Result<Index, VaultError> {
-        self.update_file(INDEX_FILE_NAME, update, |index| EncodedCache::V2 {
-            summary: self.encrypt_value(SUMMARY_LABEL, &index.summarize_releases()),
-            ciphertext: self.encrypt_value(INDEX_FILE_NAME, index),
-        })
-    }
-
-    /// Returns a part of the index that has [`Index::summarize_releases`] and whatever is cached of
-    /// `record_indexes`. If those have releases, the cost does not depend on the other records.
-    pub fn load_releases(
-        &self,
-        record_indexes: impl IntoIterator<Item = u64>,
-    ) -> Result<Index, VaultError> {
-        let ciphertext = match self.lock_memory() {
-            Some(files) => files.get(INDEX_FILE_NAME).and_then(|bytes| read_summary(&bytes[..])),
-            None => File::open(self.path.join(INDEX_FILE_NAME)).ok().and_then(read_summary),
-        };
-        let summary = ciphertext.and_then(|bytes| self.decrypt_value(SUMMARY_LABEL, &bytes));
-        let has_all_records = |summary: &Index| {
-            record_indexes.into_iter().all(|key| summary.records.contains_key(&key))
-        };
-        summary.filter(has_all_records).map_or_else(|| self.load_index(), Ok)
     }
 
     pub fn load_cache<T: Default + DeserializeOwned>(
@@ -317,7 +273,16 @@ impl StateDirectory {
         file_name: &str,
         update: impl Fn(&mut T),
     ) -> Result<T, VaultError> {
-        self.update_file(file_name, update, |value| self.encrypt_cache(file_name, value))
+        let previous: T = self.load_cache(file_name)?;
+        let mut value = previous.clone();
+        update(&mut value);
+        if value != previous {
+            let _lock = self.memory.is_none().then(|| self.lock_index()).transpose()?;
+            value = self.load_cache(file_name)?;
+            update(&mut value);
+            self.store_cache(file_name, &value)?;
+        }
+        Ok(value)
     }
 
     /// Like [`Self::update_cache`], but starts from the default value if the file is damaged.
@@ -342,24 +307,6 @@ impl StateDirectory {
         self.update_cache(file_name, update)
     }
 
-    fn update_file<T: Clone + Default + PartialEq + DeserializeOwned>(
-        &self,
-        file_name: &str,
-        update: impl Fn(&mut T),
-        encrypt: impl Fn(&T) -> EncodedCache,
-    ) -> Result<T, VaultError> {
-        let previous: T = self.load_cache(file_name)?;
-        let mut value = previous.clone();
-        update(&mut value);
-        if value != previous {
-            let _lock = self.memory.is_none().then(|| self.lock_index()).transpose()?;
-            value = self.load_cache(file_name)?;
-            update(&mut value);
-            self.write_file(file_name, &encrypt(&value))?;
-        }
-        Ok(value)
-    }
-
     /// Creates or replaces the unencrypted file `file_name`.
     pub fn write_plain_file(&self, file_name: &str, content: &[u8]) -> Result<(), VaultError> {
         debug_assert!(is_state_file(file_name), "a wipe would not remove {file_name}");
@@ -382,13 +329,13 @@ impl StateDirectory {
         })
     }
 
-    fn lock_index(&self) -> Result<IndexLock, VaultError> {
+    pub(super) fn lock_index(&self) -> Result<IndexLock, VaultError> {
         let file = self.open_lock_file(INDEX_LOCK_FILE_NAME)?;
         IndexLock::acquire(file, &self.path, &self.has_lock_timed_out)
             .map_err(VaultError::for_path(&self.path))
     }
 
-    fn lock_memory(&self) -> Option<MutexGuard<'_, BTreeMap<String, Vec<u8>>>> {
+    pub(super) fn lock_memory(&self) -> Option<MutexGuard<'_, BTreeMap<String, Vec<u8>>>> {
         Some(self.memory.as_ref()?.lock().unwrap_or_else(PoisonError::into_inner))
     }
 
@@ -400,7 +347,7 @@ impl StateDirectory {
         EncodedCache::V1 { ciphertext: self.encrypt_value(file_name, value) }
     }
 
-    fn encrypt_value(&self, label: &str, value: &impl Serialize) -> ByteBuf {
+    pub(super) fn encrypt_value(&self, label: &str, value: &impl Serialize) -> ByteBuf {
         let encoded = Zeroizing::new(encode(value));
         let length = (encoded.len() as u64).to_le_bytes();
         let used_bytes = length.len() + encoded.len();
@@ -409,13 +356,21 @@ impl StateDirectory {
         self.index_key.seal_message(label.as_bytes(), &plaintext, &mut rand::rng()).into()
     }
 
-    fn decrypt_cache<T: DeserializeOwned>(&self, file_name: &str, bytes: &[u8]) -> Option<T> {
+    pub(super) fn decrypt_cache<T: DeserializeOwned>(
+        &self,
+        file_name: &str,
+        bytes: &[u8],
+    ) -> Option<T> {
         let (EncodedCache::V1 { ciphertext } | EncodedCache::V2 { ciphertext, .. }) =
             decode(bytes).ok()?;
         self.decrypt_value(file_name, &ciphertext)
     }
 
-    fn decrypt_value<T: DeserializeOwned>(&self, label: &str, ciphertext: &[u8]) -> Option<T> {
+    pub(super) fn decrypt_value<T: DeserializeOwned>(
+        &self,
+        label: &str,
+        ciphertext: &[u8],
+    ) -> Option<T> {
         let plaintext =
             Zeroizing::new(self.index_key.open_message(label.as_bytes(), ciphertext).ok()?);
         let (length, padded) = plaintext.split_first_chunk()?;

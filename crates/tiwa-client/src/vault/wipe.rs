@@ -46,6 +46,7 @@ const STATE_FILE_STEMS: &[&str] = &[
     "listed-releases",
     "loss-history",
     "index",
+    "index-changes",
     "phrase-unconfirmed",
     "recovered",
     "recovered-counters",
