@@ -34,6 +34,8 @@ pub async fn set_issuers(cluster: &Cluster, issuer_count: usize) {
     let issuers = indexes.map(|index| cluster.get_config(index).export_issuer().unwrap());
     cluster.decide_change(|_| ParameterChange::SetIssuers(issuers.collect())).await;
     cluster.wait_until_settled().await;
+    // A connected device learns of them with its guard's next push, which comes once a second.
+    sleep_s(2).await;
 }
 
 pub async fn add_tokens(cluster: &Cluster, vault: &Vault, token_count: u32) {
