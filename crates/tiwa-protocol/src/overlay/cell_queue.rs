@@ -70,6 +70,12 @@ impl CellQueue {
         }
     }
 
+    /// Drops the cells of one message.
+    pub fn remove_message(&mut self, circuit: CircuitHandle, message_cell_count: usize) {
+        let keys = (message_cell_count, circuit, 0)..=(message_cell_count, circuit, u64::MAX);
+        self.cell_counts[message_cell_count] -= self.cells.extract_if(keys, |_, _| true).count();
+    }
+
     /// Removes up to `max_count` cells: those of short messages, and the others. The latter leave
     /// `repeat_count` dummies, unless the queue is long. The circuits are shuffled, so the batch does
     /// not reveal their order of arrival.

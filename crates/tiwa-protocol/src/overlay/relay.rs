@@ -521,6 +521,8 @@ impl Relay {
             && let Some(link) = self.links.get_mut(&link_id)
         {
             link.outbound.remove(&circuit_id);
+            // No reply to the rest of the request could return.
+            link.remove_message(handle, circuit.hop.request_cell_count);
         }
     }
 }

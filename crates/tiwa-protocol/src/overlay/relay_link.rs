@@ -95,6 +95,12 @@ impl Link {
         }
     }
 
+    pub fn remove_message(&mut self, handle: CircuitHandle, message_cell_count: usize) {
+        if let LinkOutput::Padded { queue, .. } = &mut self.output {
+            queue.remove_message(handle, message_cell_count);
+        }
+    }
+
     pub fn push_cell(&mut self, handle: CircuitHandle, message_cell_count: usize, cell: Cell) {
         if let LinkOutput::Padded { queue, .. } = &mut self.output {
             queue.push_cell(handle, message_cell_count, cell);
