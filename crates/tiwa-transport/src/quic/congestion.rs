@@ -34,7 +34,7 @@ const MINIMUM_PERIOD: Duration = Duration::from_secs(10);
 /// Without a queue, the window grows by one part in this many each round trip.
 const GROWTH_DIVISOR: u64 = 4;
 /// Losses are frequent once they exceed one byte in this many by [`MAX_EXCESS_LOSS_BYTES`].
-const BYTES_PER_TOLERATED_LOSS: u64 = 33;
+const BYTES_PER_TOLERATED_LOSS: u64 = 10;
 const MAX_EXCESS_LOSS_BYTES: u64 = 10 * PACKET_BYTES;
 
 #[derive(Clone)]
@@ -171,7 +171,7 @@ mod tests {
     #[test]
     fn loss_shrinks_the_window_only_if_it_is_frequent() {
         for (packets_per_loss, queue_delay_ms, is_congested) in
-            [(50, 20, false), (50, 100, false), (4, 0, true)]
+            [(50, 20, false), (20, 100, false), (4, 0, true)]
         {
             let (mut controller, start) = (LossTolerantController::new(), Instant::now());
             for index in 0..2000 {
