@@ -16,16 +16,15 @@ pub const CELL_BYTES: usize = 1180;
 pub const MAX_MESSAGE_BYTES: usize =
     CREATE_PAYLOAD_BYTES + (MAX_CELLS_PER_MESSAGE - 1) * DATA_PAYLOAD_BYTES - LENGTH_PREFIX_BYTES;
 
-/// Fewest storage peers in a circuit: the entry relay, two relays and the member.
-pub(super) const MIN_HOP_COUNT: usize = 4;
-pub(super) const MAX_HOP_COUNT: usize = 5;
+/// The storage peers of a circuit: the entry, middle and exit relays, and the member.
+pub(super) const HOP_COUNT: usize = 4;
 /// Most cells in each direction of a circuit.
-pub const MAX_CELLS_PER_MESSAGE: usize = 16;
+pub const MAX_CELLS_PER_MESSAGE: usize = 15;
 pub(super) const BODY_BYTES: usize = CELL_BYTES - HEADER_BYTES;
 /// Message bytes in a circuit's first cell.
-pub(super) const CREATE_PAYLOAD_BYTES: usize = get_create_layer_bytes(MAX_HOP_COUNT);
+pub(super) const CREATE_PAYLOAD_BYTES: usize = get_create_layer_bytes(HOP_COUNT);
 /// Message bytes in every cell but a circuit's first.
-pub const DATA_PAYLOAD_BYTES: usize = get_data_layer_bytes(MAX_HOP_COUNT);
+pub const DATA_PAYLOAD_BYTES: usize = get_data_layer_bytes(HOP_COUNT);
 /// The next-hop field of the layer for the member.
 pub(super) const NO_NEXT_HOP: u32 = u32::MAX;
 
@@ -121,7 +120,7 @@ impl CellKind {
             1 => Some(Self::Create),
             2 => Some(Self::Forward),
             0x11 => Some(Self::LastBackward),
-            0x12..=0x20 => Some(Self::Backward(usize::from(byte - 0x10))),
+            0x12..=0x1f => Some(Self::Backward(usize::from(byte - 0x10))),
             _ => None,
         }
     }

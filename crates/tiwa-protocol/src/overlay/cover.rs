@@ -7,7 +7,7 @@ use tiwa_crypto::{onion::CircuitBinding, size_class::SizeClass};
 
 use super::{
     access::{AccessEvent, AccessMessage, BatchSize},
-    cell::{CircuitId, MAX_MESSAGE_BYTES, MIN_HOP_COUNT},
+    cell::{CircuitId, HOP_COUNT, MAX_MESSAGE_BYTES},
     originator::{CircuitRequest, Originator, estimate_circuit_size},
     topology::Topology,
 };
@@ -126,8 +126,7 @@ impl CoverSource {
         let (relay_count, peer_count) =
             (topology.relay_count().max(1), topology.peer_count().max(1));
         // A circuit passes 3 relays, and may also end at one.
-        let relays_per_circuit =
-            (MIN_HOP_COUNT - 1) as f64 + relay_count as f64 / peer_count as f64;
+        let relays_per_circuit = (HOP_COUNT - 1) as f64 + relay_count as f64 / peer_count as f64;
         let total_rate = (MIN_CIRCUITS_PER_RELAY_PER_S * relay_count as f64 / relays_per_circuit)
             .max(MIN_CIRCUITS_PER_MEMBER_PER_S * peer_count as f64);
         let mean_interval_s = guard_count.max(1) as f64 / total_rate;

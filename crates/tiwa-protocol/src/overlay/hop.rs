@@ -6,8 +6,8 @@ use tiwa_crypto::{
 };
 
 use super::cell::{
-    CREATE_PAYLOAD_BYTES, CellBody, DATA_PAYLOAD_BYTES, FailureReason, MAX_CELLS_PER_MESSAGE,
-    MAX_HOP_COUNT, MIN_HOP_COUNT, NO_NEXT_HOP, add_length_prefix, get_create_layer_bytes,
+    CREATE_PAYLOAD_BYTES, CellBody, DATA_PAYLOAD_BYTES, FailureReason, HOP_COUNT,
+    MAX_CELLS_PER_MESSAGE, NO_NEXT_HOP, add_length_prefix, get_create_layer_bytes,
     get_data_layer_bytes, get_reply_status,
 };
 use crate::directory::PeerId;
@@ -35,7 +35,7 @@ impl Hop {
         onion_key: &OnionSecretKey,
     ) -> Result<(Self, Instruction), DecryptionError> {
         let index = usize::from(body.0[0]);
-        if index >= MAX_HOP_COUNT || is_from_guard != (index == 0) {
+        if index >= HOP_COUNT || is_from_guard != (index == 0) {
             return Err(DecryptionError);
         }
         let (plaintext, keys) = onion_key.open_layer(&body.0[1..=get_create_layer_bytes(index)])?;
@@ -44,10 +44,10 @@ impl Hop {
         let request_cell_count = usize::from(cell_count).clamp(1, MAX_CELLS_PER_MESSAGE);
         let hop_count = index + 1;
         let instruction = match u32::from_le_bytes(next_hop) {
-            NO_NEXT_HOP if hop_count >= MIN_HOP_COUNT => {
+            NO_NEXT_HOP if hop_count == HOP_COUNT => {
                 Instruction::Deliver(inner[..CREATE_PAYLOAD_BYTES].to_vec())
             }
-            peer_id if peer_id != NO_NEXT_HOP && hop_count < MAX_HOP_COUNT => Instruction::Extend(
+            peer_id if peer_id != NO_NEXT_HOP && hop_count < HOP_COUNT => Instruction::Extend(
                 PeerId(peer_id),
                 CellBody::from_prefix(&[&[hop_count as u8], inner].concat()),
             ),

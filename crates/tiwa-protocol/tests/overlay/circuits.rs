@@ -18,7 +18,7 @@ const CREATE_CELL_KIND: u8 = 1;
 #[test]
 fn messages_of_every_boundary_length_round_trip() {
     let mut network = TestNetwork::new(16, 1);
-    for length in [0, 1, 907, 908, 1088, 1089, MAX_MESSAGE_BYTES] {
+    for length in [0, 1, 960, 961, 1105, 1106, MAX_MESSAGE_BYTES] {
         let message: Vec<u8> = (0..length).map(|index| index as u8).collect();
         let tokens = network.send_requests(&network.list_members(), &message);
         network.run_ticks(25, |_| {});
@@ -168,7 +168,7 @@ fn wire_format_matches_snapshot() {
     let hash = hash_value("snapshot", &(cells, &network.client_messages));
     assert_eq!(
         format!("{hash:?}"),
-        "85c180f9761a913088505ba35ca6c2faa78afc2575f82785186e4d71e7acb559"
+        "915ad4ba5c0b57e2f265b5a1ee7b303c661fb10d85839aaa5c318e4a0c4ef72b"
     );
 }
 

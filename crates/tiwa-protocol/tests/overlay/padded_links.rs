@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use tiwa_protocol::{
     directory::{LinkRate, PeerId},
     link::LinkId,
-    overlay::{CELL_BYTES, CircuitDirection, PaddedLink, Relay},
+    overlay::{CELL_BYTES, CircuitDirection, MAX_MESSAGE_BYTES, PaddedLink, Relay},
     register::RequestEvent,
     time::MonotonicTime,
 };
@@ -54,4 +54,35 @@ fn circuits_cross_a_link_only_in_its_direction() {
         assert_eq!(frame_count, usize::from(circuits == CircuitDirection::Outbound));
         assert_eq!(network.events[0].last(), Some(&RequestEvent::Failed));
     }
+}
+
+#[test]
+fn backlog_towards_one_leaf_delays_no_circuit_to_another() {
+    let count_reply_ticks = |backlog_count| {
+        let mut network = TestNetwork::new(64, 1);
+        let mut leaves =
+            network.relays.keys().copied().filter(|&id| !network.topology.is_routable(id));
+        let [slow_leaf, other_leaf] = [(); 2].map(|()| leaves.next().unwrap());
+        let slow_rate = LinkRate { tick_ms: 1000, cells_per_frame: 1 };
+        for (link_id, &[leaf, relay]) in (0..).map(LinkId).zip(&network.links) {
+            if leaf == slow_leaf {
+                let link = PaddedLink::symmetric(leaf, slow_rate);
+                network.relays.get_mut(&relay).unwrap().set_padded_link(link_id, link);
+            }
+        }
+        let backlog =
+            network.send_requests(&vec![slow_leaf; backlog_count], &[1; MAX_MESSAGE_BYTES]);
+        network.run_ticks(10, |_| {});
+        let tokens = network.send_requests(&[other_leaf; 8], &[2; 3000]);
+        let tick_count = (1..100).find(|_| {
+            network.run_ticks(1, |_| {});
+            network.events[tokens.clone()]
+                .iter()
+                .all(|it| *it == [RequestEvent::Reply(vec![2; 3000])])
+        });
+        let is_reply = |event: &RequestEvent| matches!(event, RequestEvent::Reply(_));
+        assert!(!network.events[backlog].iter().flatten().any(is_reply));
+        tick_count.unwrap()
+    };
+    assert_eq!(count_reply_ticks(16), count_reply_ticks(0));
 }
