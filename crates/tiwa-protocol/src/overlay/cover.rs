@@ -20,6 +20,8 @@ use crate::{
 const MIN_CIRCUITS_PER_RELAY_PER_S: f64 = 55.0;
 /// The same at a member, for which arriving circuits show that owners can reach it.
 const MIN_CIRCUITS_PER_MEMBER_PER_S: f64 = 3.3;
+/// Clients' circuits may all go to one committee, so they never replace this part of a member's rate.
+const MIN_COVER_PER_MEMBER_PER_S: f64 = 1.0;
 /// How long a burst of real circuits, or a late tick, affects the cover schedule.
 const SCHEDULE_WINDOW: Duration = Duration::from_secs(1);
 /// No encoded request starts with this.
@@ -113,6 +115,9 @@ pub(super) struct CoverSource {
     originator: Originator<(), CoverRequest>,
     mean_interval: Duration,
     next_circuit_at: MonotonicTime,
+    /// The guard's share of [`MIN_COVER_PER_MEMBER_PER_S`].
+    max_interval: Duration,
+    latest_circuit_at: MonotonicTime,
 }
 
 impl CoverSource {
@@ -135,6 +140,10 @@ impl CoverSource {
             originator: Originator::new(entry_relays),
             mean_interval: Duration::from_secs_f64(mean_interval_s),
             next_circuit_at: now,
+            max_interval: Duration::from_secs_f64(
+                guard_count.max(1) as f64 / (MIN_COVER_PER_MEMBER_PER_S * peer_count as f64),
+            ),
+            latest_circuit_at: now,
         }
     }
 
@@ -159,6 +168,17 @@ impl CoverSource {
             self.next_circuit_at = self.next_circuit_at + draw_interval(self.mean_interval, rng);
             let destination = self.topology.draw_peer(rng);
             requests.extend(destination.map(|peer_id| ((), CoverRequest::generate(peer_id, rng))));
+        }
+        if !requests.is_empty()
+            || now > self.latest_circuit_at + self.max_interval + SCHEDULE_WINDOW
+        {
+            self.latest_circuit_at = now;
+        }
+        while self.latest_circuit_at + self.max_interval <= now {
+            self.latest_circuit_at = self.latest_circuit_at + self.max_interval;
+            let destination = self.topology.draw_peer(rng);
+            requests
+                .extend(destination.map(|peer_id| ((), CoverRequest::imitate_read(peer_id, None))));
         }
         self.originator.queue_requests(requests, directory, &self.topology, now, rng);
         self.originator.poll_events(now);

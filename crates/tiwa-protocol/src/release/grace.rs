@@ -212,8 +212,9 @@ impl OutageTracker {
         };
         let start_ms = start_ms.max(self.grace_end_ms);
         match self.observed_at.zip(self.guard_heartbeat_ms) {
-            // Only a later heartbeat shows that no outage of the guards had started by `start_ms`.
-            Some(((_, time_ms), heartbeat_ms)) if heartbeat_ms < start_ms => {
+            // Only a later heartbeat shows that no outage of the guards had started by the deadline.
+            // None is awaited after a grace period, where its random delay would pass for a late quorum.
+            Some(((_, time_ms), heartbeat_ms)) if heartbeat_ms < deadline_ms => {
                 start_ms.max(time_ms + 1)
             }
             _ => start_ms,

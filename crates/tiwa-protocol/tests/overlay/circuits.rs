@@ -139,6 +139,8 @@ fn guard_tops_its_circuits_up_to_a_constant_rate() {
         network.run_ticks(12, |_| {});
         assert!(circuit_count.abs_diff(expected_count) < expected_count / 10, "{circuit_count}");
         assert_eq!(network.delivered_count, 200 * requests_per_tick);
+        // However busy it is, the guard sends its third of one circuit a member and second.
+        assert!(circuit_count >= network.delivered_count + 40, "{circuit_count}");
     }
 }
 

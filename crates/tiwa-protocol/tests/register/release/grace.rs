@@ -291,3 +291,16 @@ fn member_that_restarts_in_a_long_link_outage_takes_no_budget_from_the_others() 
         network.state_link_outages(&members[..3], false);
     });
 }
+
+#[test]
+fn sparse_heartbeats_cause_no_second_grace_period_while_the_directory_is_stalled() {
+    let mut network = Network::start(10);
+    let (draft, members) = (set_release(&mut network, 25), network.list_members());
+    network.is_directory_stalled = true;
+    // Each member gets a circuit every 4.5 s.
+    for member in members.into_iter().cycle().take(2 * (25 + 125)) {
+        network.deliver_cover_circuits(&[member]);
+        network.run_until(network.get_time_ms() + 500);
+    }
+    assert!(network.collect(&draft).is_ok(), "the release is still pending");
+}
