@@ -25,6 +25,8 @@ They were compared by reasoning. Only the last was built.
 No operation knows of the exposure any more: the connection to the guard waits. That deleted the list of avoided peers, the urgent writes, the probe for a known guard and the restaging of a write.
 The first storage peers that a device asks are those that the directory would have promoted, so it usually meets a guard and does not wait.
 
+In the tester's scenario on real processes, the check-in across the restart now took 11 s, both new versions had 9 holders, and the release fired.
+
 ## Wrong guesses
 
 - The search first contacted one storage peer at a time, for 20 s. A blank device after a year then missed the one founder's address, of 13, that still had a peer. It now runs 4 attempts for 25 s.
