@@ -7,7 +7,7 @@ use std::{
 
 use tiwa_crypto::{encoding::encode, secret::Secret};
 use tiwa_protocol::{
-    directory::{MAX_SYNC_RESPONSE_BYTES, PeerId, ViewDownload, ViewRequest},
+    directory::{PeerId, ViewDownload, ViewRequest},
     link::LinkPurpose,
     overlay::{AccessMessage, select_guards},
 };
@@ -139,16 +139,13 @@ async fn receive_update(
     observe: impl Fn(&ViewDownload),
 ) -> Result<Instant, String> {
     let mut first_received_at = None;
-    while download.byte_count() <= MAX_SYNC_RESPONSE_BYTES {
+    loop {
         let part = link.receive_view_part().await.ok_or("it sent no directory")?;
         let received_at = *first_received_at.get_or_insert_with(Instant::now);
-        let is_complete = download
-            .add_part(&part)
-            .map_err(|error| format!("invalid directory update: {error}"))?;
+        let is_complete = download.add_part(&part).map_err(|error| error.to_string())?;
         observe(download);
         if is_complete {
             return Ok(received_at);
         }
     }
-    Err(format!("its directory update exceeds {MAX_SYNC_RESPONSE_BYTES} bytes"))
 }

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, future::BoxFuture};
 use tiwa_protocol::{
-    directory::{MAX_SYNC_RESPONSE_BYTES, PeerId, ViewDownload},
+    directory::{PeerId, ViewDownload},
     overlay::UpdatePacer,
     time::MonotonicTime,
 };
@@ -127,7 +127,7 @@ impl<Start> ViewTracker<Start> {
         }
         self.completed_at = self.clock.now();
         self.is_update_due = !self.unverified.add_part(part).ok()?;
-        (self.unverified.byte_count() <= MAX_SYNC_RESPONSE_BYTES).then_some(())
+        Some(())
     }
 
     /// Verifies and publishes the complete updates if an operation is waiting or `is_running`. Returns

@@ -90,5 +90,6 @@ pub use sync::{
 pub use trust::AuthorityProof;
 pub use validation::{EntryError, MAX_ENTRY_AGE_EPOCHS};
 pub use view::{
-    MAX_VIEW_REQUEST_COUNT, SNAPSHOT_BYTES_PER_S, ViewBase, ViewDownload, ViewPart, ViewRequest,
+    MAX_VIEW_REQUEST_COUNT, SNAPSHOT_BYTES_PER_S, ViewBase, ViewDownload, ViewPart, ViewPartError,
+    ViewRequest,
 };

@@ -6,9 +6,24 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::encoding::{DecodeError, decode};
 
 use super::{
-    ViewBase, ViewPart, ViewRequest,
+    PACKED_TABLES, ViewBase, ViewPart, ViewRequest,
     transfer::{Content, MAX_PROGRESS_STEPS, Progress},
 };
+
+/// No part may follow this many bytes of others, whose decoded form can be 10 times larger. A
+/// snapshot of 65,536 peers and the most shards has about 10 MB.
+const MAX_EARLIER_BYTES: usize = 16 << 20;
+
+/// A sender's part of an update is unusable.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ViewPartError {
+    /// The bytes are not a part.
+    #[error("invalid directory update: {0}")]
+    Malformed(#[from] DecodeError),
+    /// The part has no batch or more than there are tables, or follows too many bytes.
+    #[error("the directory update exceeds {MAX_EARLIER_BYTES} bytes or one batch a table and part")]
+    TooLarge,
+}
 
 /// Unverified parts, in order of arrival. Clones share the parts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -19,14 +34,21 @@ pub struct ViewDownload {
 
 impl ViewDownload {
     /// Decodes and appends a part. Returns whether it ends an update.
-    pub fn add_part(&mut self, bytes: &[u8]) -> Result<bool, DecodeError> {
-        self.parts.push(decode(bytes)?);
+    pub fn add_part(&mut self, bytes: &[u8]) -> Result<bool, ViewPartError> {
+        let part: ViewPart = decode(bytes)?;
+        let max_batch_count = PACKED_TABLES.len() + 2;
+        if self.byte_count > MAX_EARLIER_BYTES
+            || matches!(&part.0, Content::Rows(batches, _) if !(1..=max_batch_count).contains(&batches.len()))
+        {
+            return Err(ViewPartError::TooLarge);
+        }
+        self.parts.push(part.into());
         // Short parts count with the memory that they occupy.
         self.byte_count += bytes.len().max(size_of::<ViewPart>());
         Ok(self.is_complete())
     }
 
-    /// The encoded length of the parts, which the caller bounds.
+    /// The encoded length of the parts.
     pub fn byte_count(&self) -> usize {
         self.byte_count
     }

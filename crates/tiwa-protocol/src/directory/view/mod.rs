@@ -19,7 +19,7 @@ mod summary;
 mod tests;
 mod transfer;
 
-pub use download::ViewDownload;
+pub use download::{ViewDownload, ViewPartError};
 pub(super) use extension_rows::PACKED_TABLES;
 pub(super) use row_batch::RowBatch;
 pub(super) use summary::{ShardSummaries, ShardSummary};

@@ -217,3 +217,13 @@ fn client_sees_rolled_back_shards_until_their_handoffs_and_then_no_longer_downlo
     }
     assert_eq!(model.directory.extensions.iter_rows(TableId::RolledBackShards).count(), 0);
 }
+
+#[test]
+fn update_without_an_end_is_refused() {
+    let model = ChurnModel::new(20, 10_000, 11);
+    let part = encode(&model.directory.serve_view(&ViewRequest::default())[0]);
+    let mut download = ViewDownload::default();
+    let result = (0..1000).try_for_each(|_| download.add_part(&part).map(drop));
+    assert_eq!(result, Err(ViewPartError::TooLarge));
+    assert!(!download.is_complete() && download.byte_count() < 17 << 20);
+}
