@@ -22,12 +22,12 @@ use crate::{Client, TokenError, session::Command};
 /// Each failure adds this much delay to the retry after the next, up to [`MAX_RETRY_DELAY`].
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Fewer failures may be those of relays. An overload is no failure of the issuer.
-const MIN_SILENT_FAILURE_COUNT: usize = 3;
+/// A single failure may be that of a relay. An overload is no failure of the issuer.
+const MIN_SILENT_FAILURE_COUNT: usize = 2;
 /// Trying another issuer costs a voucher, so the directory first gets its 7 s to replace this one.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The timeout while no epoch arrives. An idle directory has one every 3 s.
-const STALLED_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+/// With an epoch of this age the client does not wait for that. An idle directory has one every 3 s.
+const STALLED_EPOCH_AGE_MS: u64 = 4_000;
 /// How long a client avoids a silent issuer.
 const SILENCE_DURATION: Duration = Duration::from_secs(600);
 
@@ -85,7 +85,7 @@ impl Client {
     ) -> Option<IssuerAnswer> {
         let (started_at, first_network) = (Instant::now(), self.network());
         let (peer_id, pending) = build_request(first_network.directory())?;
-        let (mut epoch, mut epoch_received_at) = (first_network.directory().epoch(), started_at);
+        let mut epoch = first_network.directory().epoch();
         let (event_sender, mut events) = mpsc::unbounded_channel();
         let (mut latest_id, mut retry_delay) = (RequestId::default(), Duration::ZERO);
         let mut failure_count = 0;
@@ -113,14 +113,14 @@ impl Client {
             }
             let network = self.network();
             if network.directory().epoch() != epoch {
-                (epoch, epoch_received_at) = (network.directory().epoch(), Instant::now());
+                epoch = network.directory().epoch();
                 build_request(network.directory()).filter(|(next_id, next)| {
                     *next_id == peer_id && next.request.issuer_id == pending.request.issuer_id
                 })?;
             }
+            let epoch_age_ms = network.estimate_time_ms() - network.directory().time_ms();
             if failure_count >= MIN_SILENT_FAILURE_COUNT
-                && (started_at.elapsed() >= SILENCE_TIMEOUT
-                    || epoch_received_at.elapsed() >= STALLED_SILENCE_TIMEOUT)
+                && (started_at.elapsed() >= SILENCE_TIMEOUT || epoch_age_ms >= STALLED_EPOCH_AGE_MS)
             {
                 return Some(IssuerAnswer::Silence(peer_id));
             }
