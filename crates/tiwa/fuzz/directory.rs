@@ -15,6 +15,8 @@ use crate::{
     recorder::{DistinctCases, Recorder},
 };
 
+const RAISED_CELLS_PER_S: u32 = 200;
+
 pub fn build_cases() -> Vec<Case> {
     let (mut cases, epochs, records) = record_nodes();
     let latest = epochs.last().unwrap();
@@ -39,8 +41,18 @@ pub fn build_cases() -> Vec<Case> {
             create_node(GUARD_ID, &[&earlier[..], &[bytes.to_vec()]].concat())
         }));
     }
+    let raised = raise_link_rate(latest);
     for entry in list_entries(latest) {
-        let directory = latest.clone();
+        let directory = match entry {
+            // Only the rules of earlier builds accept it.
+            Entry::Verdict(Verdict { finding: Finding::Utilization(..), .. }) => &FIXTURE.genesis,
+            Entry::Verdict(Verdict {
+                finding: Finding::LowDemand(_) | Finding::MissedTicks(_),
+                ..
+            }) => &raised,
+            _ => latest.as_ref(),
+        }
+        .clone();
         cases.push(Case::from_value("entry", &entry, move |mut entry| {
             let _ = directory.validate_entry(&entry);
             sign_entry(&mut entry, &directory);
@@ -48,6 +60,16 @@ pub fn build_cases() -> Vec<Case> {
         }));
     }
     cases
+}
+
+/// Returns an epoch whose link rate has been [`RAISED_CELLS_PER_S`] for long enough to fall.
+fn raise_link_rate(directory: &Directory) -> Directory {
+    let finding = Finding::HighDemand(RAISED_CELLS_PER_S);
+    let mut entry = Entry::Verdict(Verdict { finding, attestations: Default::default() });
+    sign_entry(&mut entry, directory);
+    let mut raised = directory.apply_entries(&[entry], 0).unwrap();
+    raised.skip_log_time(600_000);
+    raised
 }
 
 fn create_node(peer_id: PeerId, records: &[Vec<u8>]) -> Option<DirectoryNode> {
@@ -141,7 +163,7 @@ fn list_alternatives(message: Message, sender: PeerId) -> Vec<Message> {
             Certificate { ballot, signatures },
         )),
         Message::Report(list_findings().into()),
-        Message::RateVote(Finding::HighDemand(100)),
+        Message::RateVote(Finding::HighDemand(RAISED_CELLS_PER_S)),
         Message::Attest(vec![(
             finding,
             Attestation::sign(genesis, finding, FIXTURE.get_key(sender)),
@@ -160,9 +182,9 @@ fn list_findings() -> [Finding; 7] {
         Finding::Slow(member),
         Finding::SealWithheld(member, configuration.id),
         Finding::Utilization(FIXTURE.genesis.link_rate(), Utilization::High),
-        Finding::HighDemand(100),
+        Finding::HighDemand(RAISED_CELLS_PER_S),
         Finding::LowDemand(0),
-        Finding::MissedTicks(FIXTURE.genesis.link_rate()),
+        Finding::MissedTicks(LinkRate::select_step(RAISED_CELLS_PER_S)),
     ]
 }
 
