@@ -2,14 +2,16 @@
 
 use std::{
     convert::Infallible,
+    iter::successors,
     sync::{Arc, Mutex, PoisonError},
     time::Duration,
 };
 
+use futures_util::future::try_join_all;
 use tiwa_crypto::keys::RecordId;
 use tiwa_protocol::{
     directory::Directory,
-    token::{MalformedInvitation, StorageToken},
+    token::{MAX_BATCH_SIZE, MalformedInvitation, StorageToken, UnblindedBatch, Withdrawal},
 };
 use tokio::time::timeout;
 
@@ -17,6 +19,8 @@ use crate::{Client, Invitation, Secret, TokenBalance, Wallet, issuer_call::Issue
 
 /// Covers the 7 s in which the directory notices that an issuer has stopped.
 const ISSUER_TIMEOUT: Duration = Duration::from_secs(20);
+/// One for each link of an issuer that is a leaf.
+const MAX_CONCURRENT_WITHDRAWALS: usize = 4;
 /// Most vouchers that one write offers, so that a faulty issuer cannot empty the wallet at once.
 const MAX_VOUCHERS_PER_WRITE: usize = 4;
 
@@ -123,24 +127,38 @@ impl Client {
             let Some(withdrawal) = wallet.plan_withdrawal(directory).filter(|_| is_due) else {
                 return is_valid.then_some(balance).ok_or(TokenError::InvalidInvitation);
             };
-            // Few users would hold vouchers under another issuer's key, so it would identify them.
-            let build_request = |latest: &Directory| {
-                let (peer_id, issuer) = latest.find_active_issuer()?;
-                let issuer = latest.issuers().first().filter(|&first| first == issuer)?;
-                Some((peer_id, withdrawal.build_request(issuer)?))
-            };
-            let withdraw_batch = async {
-                loop {
-                    if let IssuerAnswer::Batch(batch) = self.call_issuer(build_request).await? {
-                        return Ok::<_, TokenError>(batch);
-                    }
+            let batch_count = (target_count - balance.available_count).div_ceil(MAX_BATCH_SIZE);
+            let withdrawals: Vec<_> = successors(Some(withdrawal), Withdrawal::plan_successor)
+                .take(batch_count.min(MAX_CONCURRENT_WITHDRAWALS))
+                .collect();
+            let batches = try_join_all(withdrawals.iter().map(|next| self.withdraw_batch(next)));
+            let result = timeout(ISSUER_TIMEOUT, batches).await;
+            let batches = result.map_err(|_| TokenError::IssuerUnavailable)??;
+            is_valid = batches.iter().all(Option::is_some);
+            let batches: Vec<_> = batches.into_iter().map(Option::unwrap_or_default).collect();
+            store.update_wallet(&|wallet| {
+                for (withdrawal, batch) in withdrawals.iter().zip(&batches) {
+                    wallet.complete_withdrawal(withdrawal, batch);
                 }
-            };
-            let result = timeout(ISSUER_TIMEOUT, withdraw_batch).await;
-            let batch = result.map_err(|_| TokenError::IssuerUnavailable)??;
-            is_valid = batch.is_some();
-            let batch = batch.unwrap_or_default();
-            store.update_wallet(&|wallet| wallet.complete_withdrawal(&withdrawal, &batch))?;
+            })?;
+        }
+    }
+
+    /// Returns `None` if the invitation is invalid. The caller applies a timeout.
+    async fn withdraw_batch(
+        &self,
+        withdrawal: &Withdrawal,
+    ) -> Result<Option<UnblindedBatch>, TokenError> {
+        // Few users would hold vouchers under another issuer's key, so it would identify them.
+        let build_request = |latest: &Directory| {
+            let (peer_id, issuer) = latest.find_active_issuer()?;
+            let issuer = latest.issuers().first().filter(|&first| first == issuer)?;
+            Some((peer_id, withdrawal.build_request(issuer)?))
+        };
+        loop {
+            if let IssuerAnswer::Batch(batch) = self.call_issuer(build_request).await? {
+                return Ok(batch);
+            }
         }
     }
 

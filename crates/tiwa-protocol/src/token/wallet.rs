@@ -226,6 +226,18 @@ fn derive_serial(voucher_seed: &Secret) -> Secret {
 }
 
 impl Withdrawal {
+    /// Returns the batch that follows if this one is granted in full, so that both can be requested
+    /// at once. The caller then completes both, in order and in one update of the wallet, or neither.
+    pub fn plan_successor(&self) -> Option<Self> {
+        let remaining_count = self.account.unclaimed_count.checked_sub(MAX_BATCH_SIZE as u32);
+        let account = Account {
+            withdrawal_count: self.account.withdrawal_count + 1,
+            unclaimed_count: remaining_count.filter(|&count| count > 0)?,
+            ..self.account.clone()
+        };
+        Some(Self { account, account_index: self.account_index, issuers: self.issuers.clone() })
+    }
+
     /// Returns `None` if the key of `issuer` is malformed.
     pub fn build_request(&self, issuer: &IssuerInfo) -> Option<PendingRequest> {
         let blindings = self.iter_seeds().map(|seed| {

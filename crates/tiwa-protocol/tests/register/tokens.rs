@@ -363,3 +363,28 @@ fn record_reserves_at_most_one_voucher_for_each_silent_issuer() {
     assert_eq!(select_issuer(&[first, second]), second);
     assert_eq!(wallet.get_balance(directory).available_count, 6);
 }
+
+#[test]
+fn concurrent_withdrawals_yield_the_quota_once_in_either_order() {
+    for shared_count in [0, MAX_BATCH_SIZE] {
+        let (mut issuers, quota) = (Issuers::new(), 2 * MAX_BATCH_SIZE + 3);
+        let [mut wallet, mut other] = [quota as u32; 2].map(|quota| issuers.create_wallet(quota));
+        if shared_count > 0 {
+            issuers.withdraw_batch(&mut other);
+        }
+        let first = wallet.plan_withdrawal(&issuers.directory);
+        let withdrawals = Vec::from_iter(std::iter::successors(first, Withdrawal::plan_successor));
+        assert_eq!(withdrawals.len(), 3);
+        let mut withdraw_batch = |withdrawal: &Withdrawal| {
+            let pending = withdrawal.build_request(&issuers.get_info(0)).unwrap();
+            pending.unblind_batch(&issuers.send_request(0, &pending.request).unwrap()).unwrap()
+        };
+        // The replies to the last two are lost, and the client repeats all three.
+        withdrawals[1..].iter().rev().for_each(|withdrawal| drop(withdraw_batch(withdrawal)));
+        for withdrawal in &withdrawals {
+            wallet.complete_withdrawal(withdrawal, &withdraw_batch(withdrawal));
+        }
+        let balance = wallet.get_balance(&issuers.directory);
+        assert_eq!((balance.available_count, balance.unclaimed_count), (quota - shared_count, 0));
+    }
+}
