@@ -79,8 +79,8 @@ impl RecordAccess {
     }
 }
 
-/// 13 of these names fill a page.
-fn build_long_name(number: usize) -> String {
+/// 14 of these names fill a page.
+pub fn build_long_name(number: usize) -> String {
     format!("{number:03}{}", "x".repeat(252))
 }
 

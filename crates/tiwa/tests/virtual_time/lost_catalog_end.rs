@@ -1,4 +1,4 @@
-//! An abandoned shard held an owner's last catalog entry and release index, but not the release.
+//! An abandoned shard held an owner's first catalog page and release index, but not the later pages.
 
 use std::time::Duration;
 
@@ -11,7 +11,8 @@ use tiwa_protocol::{
 use tiwa_storage::DiskStore;
 
 use crate::{
-    cluster::{run_scenario, sleep_s},
+    catalog_pages::build_long_name,
+    cluster::{Cluster, run_scenario, sleep_s},
     owner::{save_text, set_release},
 };
 
@@ -35,6 +36,28 @@ fn find_seed(directory: &Directory, names: [&str; 2]) -> Secret {
     seed.expect("the seeds never end")
 }
 
+/// Erases [`LOST_SHARD`] on every peer, and returns it to service.
+async fn abandon_lost_shard(cluster: &mut Cluster) {
+    cluster.restart_after(Duration::ZERO).await;
+
+    let indexes = cluster.list_running_peers();
+    cluster.kill_peers(&indexes).await;
+    for &index in &indexes {
+        let mut store = DiskStore::open(&cluster.get_config(index).get_store_path()).unwrap();
+        for id in store.list_configurations().into_iter().filter(|id| id.shard == LOST_SHARD) {
+            store.erase_configuration(id).unwrap();
+        }
+    }
+    cluster.start_peers(&indexes);
+    sleep_s(40).await;
+    let decision = cluster.decide_change(|directory| {
+        ParameterChange::AbandonShards(vec![directory.get_configuration(LOST_SHARD).id])
+    });
+    decision.await;
+    sleep_s(5).await;
+    cluster.wait_until_settled().await;
+}
+
 #[test]
 fn new_name_does_not_hide_that_the_last_catalog_entry_is_lost() {
     run_scenario(12, 2, async |cluster| {
@@ -43,27 +66,31 @@ fn new_name_does_not_hide_that_the_last_catalog_entry_is_lost() {
         save_text(&vault, "will", "content").await;
         set_release(&vault, "will", Duration::from_secs(86_400)).await;
         vault.close().await.unwrap();
-        cluster.restart_after(Duration::ZERO).await;
-
-        let indexes = cluster.list_running_peers();
-        cluster.kill_peers(&indexes).await;
-        for &index in &indexes {
-            let mut store = DiskStore::open(&cluster.get_config(index).get_store_path()).unwrap();
-            for id in store.list_configurations().into_iter().filter(|id| id.shard == LOST_SHARD) {
-                store.erase_configuration(id).unwrap();
-            }
-        }
-        cluster.start_peers(&indexes);
-        sleep_s(40).await;
-        let decision = cluster.decide_change(|directory| {
-            ParameterChange::AbandonShards(vec![directory.get_configuration(LOST_SHARD).id])
-        });
-        decision.await;
-        sleep_s(5).await;
-        cluster.wait_until_settled().await;
+        abandon_lost_shard(cluster).await;
 
         save_text(&cluster.add_device(&owner), "later", "content").await;
         let report = cluster.create_blank_device(&owner.seed).check_in().await.unwrap();
         assert!(report.has_lost_entries, "the check-in omits a release without reporting a loss");
+    });
+}
+
+#[test]
+fn device_that_knows_a_lost_closed_page_lists_its_names_again() {
+    run_scenario(12, 2, async |cluster| {
+        let names = Vec::from_iter((0..17).map(build_long_name));
+        let seed = find_seed(&cluster.fetch_directory().await, [&names[0], &names[16]]);
+        let (owner, vault) = cluster.create_stored_device(seed);
+        for name in &names {
+            save_text(&vault, name, "content").await;
+        }
+        vault.close().await.unwrap();
+        abandon_lost_shard(cluster).await;
+
+        let other_device = cluster.add_device(&owner);
+        assert_eq!(other_device.list_names().await.unwrap(), names[14..]);
+        assert!(other_device.check_in().await.unwrap().has_lost_entries);
+        for device in [&vault, &other_device, &cluster.create_blank_device(&owner.seed)] {
+            assert_eq!(device.list_names().await.unwrap(), names);
+        }
     });
 }
