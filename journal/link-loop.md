@@ -41,13 +41,19 @@ machine with a load average of 100 to 180, so only the ratios are reliable. Each
 The emulator and the keys were not measured apart. The first removes wake-ups that the kernel charged to the peers, which is no gain on a real network. The second saves
 a computed 0.6 ms.
 
-| One run each, on that machine | `0c7fafb` | The loop |
-|---|---|---|
-| `limits/lossy-links.json` (3% loss) on 16 peers: read p50 / p99 (s) | 2.1 / 40.6 | 0.82 / 4.4 |
-| An idle local cluster of 16 peers, share of a core | 109% | 59% |
+One run each, on that machine. The last column also has the relay core, and the other changes up to `33cf98f`.
 
-At 3% loss an entry relay's round trip stays at 0.44 s at p99 for short circuits, and 1.1 s for long ones. The rest of the tail is outside the padded links: on the
-clients' TCP links or the entry links, which was not isolated.
+| | `0c7fafb` | The loop, on rings | On the core |
+|---|---|---|---|
+| `limits/lossy-links.json` (3% loss) on 16 peers: read p50 / p99 (s) | 2.1 / 40.6 | 0.82 / 4.4 | 0.75 / 1.5 |
+| An idle local cluster of 16 peers, share of a core | 109% | 59% | 57% |
+| `reference.json` on 64 peers for 30 s, without churn: peer CPU time an operation (ms) | 70 | Not run | 42 |
+
+On rings the padded links already held: an entry relay's round trip was 0.44 s at p99 for short circuits, and 1.1 s for long ones. Entry links still shrank their window above 3% of loss, and
+now do so above 10%. That is the likely cause of the remaining gain, but it was not measured apart from the core.
+
+In the 64-peer run the loop took 2.8% of a core at each of 43 leaves, 16% at each of 13 relays and 3% at each of 8 guards. That is 27 of the 42 ms. The members' storage threads took 9 ms, and the
+guards' own threads 2.6. In the idle cluster the loop takes under half of the time, and the storage thread a fifth.
 
 ## Where the loop's time goes
 
@@ -78,7 +84,15 @@ A full link at 5% loss spends over 92% of its cells on new ones, in a test with 
 **Jumbo frames.** Padded links first had no MTU discovery. On hosts with 16 peers each, whose network carried 50,000 to 60,000 packets a second, read p50 was then 5 s. They now probe, and put up to 7 cells
 in a packet. If a path's MTU later falls below that, the link closes after 2 s and reopens.
 
-**Missed ticks.** Skipping all of them cost slow machines 30 to 50% of their frames, and making all up raised read p99 from 4.4 to 17.3 s on 320 peers. The bound of 2 was not tuned.
+**Missed ticks.** Skipping all of them cost slow machines 30 to 50% of their frames, and making all up raised read p99 from 4.4 to 17.3 s on 320 peers. These runs compare bounds on 16 peers on the core, of which a fifth were suspended 35% of the time, in slices of 10 to 100 ms. Each cell has seeds 2 and 3.
+
+| Ticks made up | Wait of a long message's cell, p99 (ms) | Read p99 | Save p99 |
+|---|---|---|---|
+| 0 | 441, 623 | 1,399, 1,588 | 3,257, 3,436 |
+| 2 (chosen) | 326, 441 | 1,415, 1,424 | 3,140, 3,361 |
+| 10 | 286, 355 | 1,323, 1,508 | 2,954, 3,127 |
+
+The directory raised the link rate during the second run with 2. Ten shortens the queues further, with no clear gain for reads. It would also hide a slow relay from the count of missed ticks, which includes those that are made up.
 
 **Heavy loss.** A constant rate never backs off, so over 30% of loss for 20 s closes the link for 5 s. That is longer than the 12 s after which a neighbour is reported as slow.
 
@@ -89,6 +103,6 @@ A guard polls instead of waking for each packet, which costs a read a computed 5
 
 ## Failures
 
-- A shorter cell no longer fitted the largest write into 15 cells of a 5-hop circuit. It also moved the smallest bandwidth cap, which was computed from cells and not packets.
+- A shorter cell no longer fitted the largest write into 15 cells of a 5-hop circuit. It also moved the smallest bandwidth cap, which was computed from cells and not packets. The first guess for that test's failure was the next item, which was real but not its cause.
 - The bandwidth cap noticed starved handoffs by the frames in its queue. Frames no longer wait there, so a peer whose cap was below its frames could not have left. It now looks at the bucket's debt.
 - mimalloc was not tried again. [It had doubled a peer's memory](cpu-cost.md), and allocation is under 8% of the loop.
