@@ -107,7 +107,10 @@ impl Shard {
         let may_forward = accepted.len() >= HONEST_COORDINATOR_THRESHOLD
             || context.now >= self.progressed_at + TAKEOVER_TIMEOUT;
         for (&coordinator, accepted) in accepted {
-            if accepted.is_answered || !self.repair.is_idle() {
+            let members = accepted.activation.seats.map(|(member, _)| member);
+            if accepted.is_answered
+                || self.repair.delays_activation(members, |id| context.get_peer_status(id))
+            {
                 continue;
             }
             let unconfirmed =

@@ -389,7 +389,7 @@ fn dispatch_envelope(
     }
 }
 
-/// Runs each shard's timers. Sealed shards, and then those with the fewest live members, are first
+/// Runs each shard's timers. Sealed shards, and then those with the fewest complete members, are first
 /// to take repair bandwidth and slots. Among equals, takeovers come last.
 fn advance_shards(shards: &mut Shards, context: &mut Context) {
     shards.retain(|_, shard| {
@@ -417,18 +417,20 @@ fn advance_shards(shards: &mut Shards, context: &mut Context) {
     let mut ordered: Vec<_> = shards.values_mut().collect();
     ordered.sort_by_cached_key(|shard| {
         let rank = shard.due_since.and_then(|_| shard.find_coordinator_rank(context));
-        (!shard.repair.is_urgent() && shard.sealed_at.is_none(), shard.live_member_count, rank)
+        let complete_count = shard.repair.count_complete_members(shard.live_member_count);
+        (!shard.repair.is_urgent() && shard.sealed_at.is_none(), complete_count, rank)
     });
     context.shared.missing_seals.clear();
     for shard in ordered {
         if let Some(hints) = context.shared.member.take_repair_hints(shard.active.id.shard) {
             shard.handle_repair_hints(context, hints);
         }
+        let result = shard.handle_timeout(context);
+        context.record_error(result);
+        // The timers may have installed a configuration, and queued its missing fragments.
         if shard.may_request_fragments(context) {
             shard.request_fragments(context);
         }
-        let result = shard.handle_timeout(context);
-        context.record_error(result);
         let members = shard.list_missing_seals(context).into_iter();
         context.shared.missing_seals.extend(members.map(|member| (member, shard.active.id)));
     }

@@ -183,7 +183,7 @@ impl Shard {
                 self.serving_period = period.clamp(MIN_SERVING_PERIOD, MAX_SERVING_PERIOD);
             }
             self.retirement = previous.retirement.into_successor();
-            self.repair = previous.repair.into_successor();
+            self.repair = previous.repair.into_successor(previous.live_member_count);
             self.non_signers = previous.non_signers;
             self.non_signers.retain(|&member| self.active.find_member_index(member).is_some());
         } else {

@@ -10,7 +10,7 @@ use tiwa_crypto::{
     onion::OnionSecretKey,
     reshare::{verify_shares, verify_subshare},
     secret::Secret,
-    vss::{Commitments, MemberIndex},
+    vss::{Commitments, MemberIndex, SHARE_COUNT},
 };
 
 use super::{
@@ -122,7 +122,8 @@ impl Shard {
                 return Ok(());
             }
         }
-        if (!self.repair.is_idle() && !self.repair.is_urgent()) || self.is_awaiting_salvage(context)
+        if (!self.repair.is_urgent() && self.must_finish_copy(context))
+            || self.is_awaiting_salvage(context)
         {
             return Ok(());
         }
@@ -259,7 +260,9 @@ impl Shard {
             self.confirmations.accepted.insert(coordinator, accepted);
         }
         self.confirm_shares(context, coordinator);
-        self.request_fragments(context);
+        if self.repair.is_urgent() {
+            self.request_fragments(context);
+        }
         self.advance_signer(context)
     }
 
@@ -412,8 +415,11 @@ impl Shard {
             fragments,
             VersionStatus::Committed,
         );
-        self.repair.mark_urgent();
         self.repair.set_dealers(dealers.into_iter().collect());
+        let members = target.seats.map(|seat| seat.peer_id);
+        if self.repair.delays_activation(members, |id| context.get_peer_status(id)) {
+            self.repair.mark_urgent();
+        }
         Ok(Ok(manifest_hash))
     }
 
@@ -449,22 +455,31 @@ impl Shard {
     /// Whether this peer is an old or a new member. Holders ignore the requests of any other peer,
     /// which would take its repair bandwidth from other shards until this one is handed off.
     pub fn may_request_fragments(&self, context: &Context) -> bool {
-        let (shard, skipped) = (self.active.id.shard, &self.signer.skipped);
-        let is_member = |seats: &Configuration| seats.find_member_index(context.peer_id).is_some();
-        is_member(&self.active)
-            || match *skipped == self.skipped {
-                true => is_member(&self.target),
-                false => {
-                    is_member(&compute_target_configuration(context.directory, shard, skipped))
-                }
-            }
+        self.active.find_member_index(context.peer_id).is_some()
+            || self.list_candidate_members(context).contains(&context.peer_id)
     }
 
     /// Whether this peer is a newcomer whose copy a coordinator may have stopped waiting for.
     pub fn is_copy_overdue(&self, context: &Context) -> bool {
         self.active.find_member_index(context.peer_id).is_none()
-            && !self.repair.is_idle()
             && self.signer.copy_started_at.is_some_and(|at| context.now >= at + COPY_PROBE_TIMEOUT)
+            && self.must_finish_copy(context)
+    }
+
+    /// Whether the latest target committee that seats this peer waits for its fragments.
+    fn must_finish_copy(&self, context: &Context) -> bool {
+        let get_status = |peer_id| context.get_peer_status(peer_id);
+        !self.repair.is_idle()
+            && self.repair.delays_activation(self.list_candidate_members(context), get_status)
+    }
+
+    fn list_candidate_members(&self, context: &Context) -> [PeerId; SHARE_COUNT] {
+        let (shard, skipped) = (self.active.id.shard, &self.signer.skipped);
+        let seats = match *skipped == self.skipped {
+            true => self.target.seats,
+            false => compute_target_configuration(context.directory, shard, skipped).seats,
+        };
+        seats.map(|seat| seat.peer_id)
     }
 
     /// A member that has served the active configuration already has its fragments.

@@ -38,6 +38,8 @@ mod salvage_tests;
 mod scenarios;
 #[cfg(test)]
 mod slow_join_tests;
+#[cfg(test)]
+mod vacancy_tests;
 
 use std::time::Duration;
 

@@ -24,7 +24,7 @@ use task::{RepairTask, Source};
 use tiwa_crypto::{
     encoding::encode,
     erasure::{Piece, PieceCommitment},
-    vss::{MemberIndex, THRESHOLD},
+    vss::{MemberIndex, SHARE_COUNT, THRESHOLD},
 };
 
 use super::{
@@ -32,7 +32,7 @@ use super::{
     durable::{Row, load_ledger},
 };
 use crate::{
-    directory::PeerId,
+    directory::{PeerId, PeerStatus},
     placement::{Configuration, ConfigurationId},
     register::{PieceStore, Proposal, RecordKey, RecordState, RecordStore, StoreError},
     time::MonotonicTime,
@@ -70,12 +70,21 @@ pub(super) struct Repair {
     dealers: BTreeSet<PeerId>,
     /// Whether a sealed shard waits for this queue.
     is_urgent: bool,
+    /// The fewest live members of the earlier configurations since the queue was last idle.
+    earlier_live_count: Option<usize>,
 }
 
 impl Repair {
-    /// Returns the queue with which the next active configuration starts.
-    pub fn into_successor(self) -> Self {
-        Self { history: self.history, ..Self::default() }
+    /// Returns the queue that follows a configuration with `live_count` live members.
+    pub fn into_successor(self, live_count: usize) -> Self {
+        let earlier_live_count = (!self.is_idle()).then(|| self.count_complete_members(live_count));
+        Self { history: self.history, earlier_live_count, ..Self::default() }
+    }
+
+    /// Estimates how many of `live_count` live members have their fragments. Those that have filled
+    /// a vacant seat while this queue was busy probably lack theirs too.
+    pub fn count_complete_members(&self, live_count: usize) -> usize {
+        self.earlier_live_count.map_or(live_count, |it| it.min(live_count))
     }
 
     pub fn is_urgent(&self) -> bool {
@@ -141,6 +150,24 @@ impl Repair {
         self.tasks.keys().all(|id| self.history.has_failed(id))
     }
 
+    /// Whether an activation that seats `members` must wait for this queue, because it unseats a
+    /// source. A departed member is none, so its seat is filled before its fragments are rebuilt.
+    pub fn delays_activation(
+        &self,
+        members: [PeerId; SHARE_COUNT],
+        get_status: impl Fn(PeerId) -> PeerStatus,
+    ) -> bool {
+        let is_source =
+            |holder| self.dealers.contains(&holder) || get_status(holder) != PeerStatus::Removed;
+        let mut tasks = self.tasks.iter().filter(|(id, _)| !self.history.has_failed(id));
+        tasks.any(|(_, task)| {
+            task.holders
+                .into_iter()
+                .zip(members)
+                .any(|(holder, member)| holder != member && is_source(holder))
+        })
+    }
+
     pub fn iter_missing_fragments(&self) -> impl Iterator<Item = &FragmentId> {
         self.tasks.keys().chain(self.unavailable.keys())
     }
@@ -185,6 +212,7 @@ impl Repair {
     ) -> FragmentRequests {
         let (now, mut requests, mut window_bytes) = (peers.now, FragmentRequests::new(), 0);
         let may_retry = self.is_idle();
+        self.earlier_live_count.take_if(|_| may_retry);
         let Self { tasks, unavailable, history, dealers, is_urgent, .. } = self;
         for (&id, task) in tasks.iter_mut() {
             if !may_retry && history.has_failed(&id) {

@@ -6,7 +6,7 @@ use tiwa_crypto::{hash::Digest, keys::RecordKeys, record::Plaintext, secret::Sec
 
 use super::{super::durable::load_ledger, *};
 use crate::{
-    directory::{LinkRate, PeerStatus, generate_local_network},
+    directory::{LinkRate, generate_local_network},
     placement::ShardId,
     register::{EncodedVersion, MemoryStore, Version},
 };
@@ -176,4 +176,39 @@ fn requests_stop_at_the_window_the_rate_limit_and_a_full_store() {
     assert_eq!(count_requests(|_| {}), 5);
     assert_eq!(count_requests(|it| it.budget = RepairBudget::new(400_000)), 2);
     assert_eq!(count_requests(|it| it.store.lacks_piece_space = true), 0);
+}
+
+#[test]
+fn activation_waits_only_if_it_unseats_a_source() {
+    let mut newcomer = Newcomer::new(1, 1);
+    let holders = newcomer.source.seats.map(|seat| seat.peer_id);
+    let delays_activation = |repair: &Repair, replaced_count, removed_count| {
+        let mut members = holders;
+        members[..replaced_count].fill(OWN_ID);
+        repair.delays_activation(members, |id| match holders[..removed_count].contains(&id) {
+            true => PeerStatus::Removed,
+            false => PeerStatus::Silent,
+        })
+    };
+    for (replaced_count, removed_count) in [(0, 0), (1, 0), (1, 1), (2, 1), (3, 3)] {
+        let actual = delays_activation(&newcomer.repair, replaced_count, removed_count);
+        assert_eq!(actual, replaced_count > removed_count);
+    }
+    newcomer.repair.set_dealers([holders[0]].into());
+    assert!(delays_activation(&newcomer.repair, 1, 1));
+    newcomer.deliver_pieces(0, newcomer.get_pieces(0)).unwrap();
+    assert!(!delays_activation(&newcomer.repair, 1, 0));
+}
+
+#[test]
+fn shard_keeps_its_priority_until_the_fragments_have_followed_the_seats() {
+    let mut newcomer = Newcomer::new(1, 1);
+    for live_count in [7, 8] {
+        newcomer.repair = std::mem::take(&mut newcomer.repair).into_successor(live_count);
+        newcomer.queue_versions();
+        assert_eq!([6, 9].map(|count| newcomer.repair.count_complete_members(count)), [6, 7]);
+    }
+    newcomer.deliver_pieces(0, newcomer.get_pieces(0)).unwrap();
+    assert!(newcomer.poll_requests().is_empty());
+    assert_eq!(newcomer.repair.count_complete_members(9), 9);
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tiwa_crypto::{encoding::encode, vss::THRESHOLD};
 use tiwa_protocol::{
     directory::PeerStatus,
-    handoff::{DEFAULT_REPAIR_BYTES_PER_S, Envelope, Message, ShardHost},
+    handoff::{Envelope, Message},
     placement::compute_target_configuration,
     register::RecordStore,
 };
@@ -15,7 +15,7 @@ use crate::simulator::churn::{
     byzantine_scripts::SHARD,
     cluster::{Cluster, Event, Peer},
     redundancy_tests::{add_newcomer, complete_handoff, list_members, measure_copy_bytes},
-    release::splicing::commit_withheld_records,
+    vacancy_tests::run_handoff_with_withheld_fragments,
 };
 use crate::simulator::client::OperationKind;
 
@@ -50,28 +50,17 @@ fn shard_serves_reads_if_the_directory_stalls_during_its_handoff() {
     assert_eq!(refusal_count, 0, "known issue: the sealed shard refuses reads");
 }
 
-/// Returns the cluster after a handoff of records whose fifth fragments a faulty member withholds.
-fn run_handoff_with_withheld_fragments() -> Cluster {
-    let mut cluster = Cluster::start(1, 1, 1);
-    let faulty = commit_withheld_records(&mut cluster);
-    cluster.get_peer(faulty).restart_process();
-    cluster.wait_for_handoff();
-    cluster.run_for(Duration::from_secs(60));
-    assert_eq!(cluster.report.failures, []);
-    cluster
-}
-
 #[test]
 #[should_panic(expected = "known issue: the shard was sealed for")]
-fn owner_and_one_member_keep_a_shard_sealed_for_under_20_s() {
-    let duration = run_handoff_with_withheld_fragments().metrics.max_seal_duration;
+fn owner_and_one_member_keep_a_shard_sealed_for_under_20_s_during_a_join() {
+    let duration = run_handoff_with_withheld_fragments(true).metrics.max_seal_duration;
     assert!(duration.as_secs() < 20, "known issue: the shard was sealed for {duration:?}");
 }
 
 #[test]
 #[should_panic(expected = "known issue: the network is degraded")]
 fn owner_and_one_member_do_not_degrade_the_network_status() {
-    let cluster = run_handoff_with_withheld_fragments();
+    let cluster = run_handoff_with_withheld_fragments(false);
     let statuses = cluster.peers.iter().flat_map(|peer| &peer.host).flat_map(|it| it.get_status());
     let report_count = statuses.filter(|status| status.loss.lacks_fragments).count();
     // The faulty member can add a report of its own.
@@ -90,25 +79,6 @@ fn seal_during_a_slow_join_keeps_9_complete_members() {
     }
     let is_repaired = complete_handoff(cluster).is_repaired();
     assert!(is_repaired, "known issue: the newcomer is seated without its fragments");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the shard waits for the copies")]
-fn shard_with_3_vacant_seats_serves_within_5_minutes_although_its_newcomers_are_slow() {
-    let is_serving = |bytes_per_s| {
-        let mut cluster = Cluster::start(1, 1, 40);
-        cluster.clients.scenario.multi_stripe_probability = 0.0;
-        cluster.save_records();
-        let members = list_members(&cluster);
-        for spare in cluster.list_peer_ids().into_iter().filter(|id| !members.contains(id)) {
-            let peer = cluster.get_peer(spare);
-            peer.host = Some(ShardHost::new(peer.identity_key.clone(), bytes_per_s));
-        }
-        members[..3].iter().for_each(|&member| cluster.get_peer(member).host = None);
-        cluster.run_until(Duration::from_secs(300), |it| it.metrics.handoff_count > 0)
-    };
-    assert!(is_serving(DEFAULT_REPAIR_BYTES_PER_S));
-    assert!(is_serving(measure_copy_bytes() / 1000), "known issue: the shard waits for the copies");
 }
 
 #[test]
