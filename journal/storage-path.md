@@ -92,8 +92,9 @@ On fast disks the peers used 103 to 113 s of CPU time, against 102 to 105 s. Rea
 | | Read p50 / p99 | Sealed p50 / p99 | Repair p50 / p99 |
 |---|---|---|---|
 | `0c7fafb`, 200 operations a second | 2.6 / 36.6 s, 1% refused | 2.6 / 37 s | 104 s / one shard unrepaired |
-| Now, 200 operations a second | 0.77 / 9.0 s | 2.9 / 12 s | 59 / 151 s |
-| Now, fast disks | 0.76 / 2.2 s | 1.0 / 1.9 s | 26 / 39 s |
+| With these changes, 200 operations a second | 0.77 / 9.0 s | 2.9 / 12 s | 59 / 151 s |
+| The same, fast disks | 0.76 / 2.2 s | 1.0 / 1.9 s | 26 / 39 s |
+| On the relay core, with [shares first](shares-before-fragments.md), 200 operations a second | 0.72 / 4.6 s | 3.8 / 7.3 s | 62 / 182 s |
 
 The slow reads coincide with the handoffs. A sealed shard refuses reads, and the syncs of its handoff queue behind the newcomers' copies.
 
