@@ -7,6 +7,7 @@ One 32-core machine cannot answer these. It has no real loss, no network card an
 1. The link loop sends datagrams of about 1,250 bytes, whatever the MTU. Can an 8-core test machine's virtual network carry those of 16 peers? This needs 4 machines.
 2. Where does the time go on the core, at the 320 peers of the earlier figures, and which part is the next bottleneck?
 3. With 3 of those 20 machines starved, the rings collapsed. Does the core?
+4. What do reads see at peak while every disk is slow, and while a machine with relays and guards is cut off?
 
 ## Small datagrams saturate the test network
 
