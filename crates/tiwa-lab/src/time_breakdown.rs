@@ -157,6 +157,12 @@ pub struct MachineShares {
     pub lab_percent: f64,
     /// The datagrams that full receive buffers dropped.
     pub dropped_datagrams_per_s: f64,
+    /// Of the interface that sends most packets, apart from loopback.
+    pub sent_mbit_per_s: f64,
+    /// Its packets.
+    pub sent_packets_per_s: f64,
+    /// The packets that its queue dropped.
+    pub dropped_packets_per_s: f64,
 }
 
 /// The operations that arrived in up to 10 s of the timed part.
@@ -222,6 +228,9 @@ impl MachineShares {
             disk_percent: select_median(|it| it.disk_percent)?,
             idle_percent: select_median(|it| it.idle_percent)?,
             stolen_percent: select_median(|it| it.stolen_percent)?,
+            sent_mbit_per_s: select_median(|it| it.sent_mbit_per_s)?,
+            sent_packets_per_s: select_median(|it| it.sent_packets_per_s)?,
+            dropped_packets_per_s: select_median(|it| it.dropped_packets_per_s)?,
             lab_percent: select_median(|it| it.lab_percent)?,
             dropped_datagrams_per_s: select_median(|it| it.dropped_datagrams_per_s)?,
         })

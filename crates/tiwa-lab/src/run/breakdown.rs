@@ -223,7 +223,12 @@ pub fn compute_shares(machine: &MachineTotals) -> Option<MachineShares> {
     let tick_count = machine.cpu_ticks.into_iter().fold(0, u64::saturating_add);
     let [computing, kernel, disk, idle, stolen] =
         machine.cpu_ticks.map(|ticks| Some(100.0 * divide_counts(ticks, tick_count)?));
+    let [sent_bytes, sent_packets, dropped_packets] = (machine.interface_counters)
+        .map(|count| Some(1000.0 * divide_counts(count, machine.duration_ms)?));
     Some(MachineShares {
+        sent_mbit_per_s: 8e-6 * sent_bytes?,
+        sent_packets_per_s: sent_packets?,
+        dropped_packets_per_s: dropped_packets?,
         computing_percent: computing?,
         kernel_percent: kernel?,
         disk_percent: disk?,

@@ -28,7 +28,7 @@ const LATE_MACHINE_COUNT: usize = 3;
 /// A column of the machines' table, with its decimal places.
 type MachineColumn = (&'static str, usize, fn(&MachineReport) -> Option<f64>);
 
-const MACHINE_COLUMNS: [MachineColumn; 13] = [
+const MACHINE_COLUMNS: [MachineColumn; 16] = [
     ("Cores for peers", 0, |it| Some(it.core_count? as f64)),
     ("Relays", 0, |it| Some(it.peer_counts.get(&PeerClass::Relay).copied().unwrap_or(0.0))),
     ("Own reads", 0, |it| Some(it.read.count as f64)),
@@ -38,6 +38,9 @@ const MACHINE_COLUMNS: [MachineColumn; 13] = [
     ("Stolen (%)", 0, |it| Some(it.shares?.stolen_percent)),
     ("Idle (%)", 0, |it| Some(it.shares?.idle_percent)),
     ("The lab (%)", 0, |it| Some(it.shares?.lab_percent)),
+    ("Sent Mbit/s", 0, |it| Some(it.shares?.sent_mbit_per_s)),
+    ("Packets/s", 0, |it| Some(it.shares?.sent_packets_per_s)),
+    ("Dropped/s", 0, |it| Some(it.shares?.dropped_packets_per_s)),
     ("Link threads waiting (%)", 0, |it| it.link_waiting_percent),
     ("Tick lag p99 (ms)", 0, |it| it.tick_lag_p99_ms),
     ("Long queue (ms)", 0, |it| it.long_queue_wait_ms),

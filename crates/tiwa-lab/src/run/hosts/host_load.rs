@@ -23,7 +23,7 @@ use super::{
     results::{SAVE_INTERVAL, UserResults},
 };
 use crate::{
-    checker::check_history,
+    checker::{ViolationKind, check_history},
     history::write_history,
     report::MAX_PRINTED_VIOLATIONS,
     run::{
@@ -214,7 +214,10 @@ impl HostLoad<'_> {
     fn check_results(self) -> Result<()> {
         let OperationLog { history, saved_versions, .. } = self.users.take_log();
         let check = check_history(&history);
-        let examples = check.violations.iter().take(MAX_PRINTED_VIOLATIONS);
+        // A host that was stopped early has thousands of missing final reads, which would hide the others.
+        let mut examples = Vec::from_iter(&check.violations);
+        examples.sort_by_key(|violation| violation.kind == ViolationKind::MissingFinalRead);
+        let examples = examples.into_iter().take(MAX_PRINTED_VIOLATIONS);
         let mut results = UserResults {
             release_delays: self.storm.count_outcomes(&mut Default::default()),
             saved_versions,

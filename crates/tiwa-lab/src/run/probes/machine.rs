@@ -1,4 +1,4 @@
-//! The CPU and UDP counters of the whole machine.
+//! The CPU and network counters of the whole machine.
 
 use std::{fs, path::Path};
 
@@ -17,6 +17,8 @@ pub struct MachineTotals {
     pub lab_cpu_ticks: u64,
     /// The datagrams that a full receive buffer dropped.
     pub dropped_datagram_count: u64,
+    /// The bytes and the packets that the busiest interface sent, and the packets that its queue dropped.
+    pub interface_counters: [u64; 3],
     /// The length of the period.
     pub duration_ms: u64,
 }
@@ -24,10 +26,11 @@ pub struct MachineTotals {
 impl MachineTotals {
     /// Returns zeros for the counters that the system lacks.
     pub fn read_counters() -> Self {
-        let [stat, snmp] = ["/proc/stat", "/proc/net/snmp"]
+        let [stat, snmp, devices] = ["/proc/stat", "/proc/net/snmp", "/proc/net/dev"]
             .map(|path| fs::read_to_string(path).unwrap_or_default());
         let lab_cpu_ticks = read_cpu_ticks(Path::new("/proc/self")).unwrap_or(0);
-        Self { lab_cpu_ticks, ..Self::parse_counters(&stat, &snmp) }
+        let interface_counters = parse_interfaces(&devices);
+        Self { lab_cpu_ticks, interface_counters, ..Self::parse_counters(&stat, &snmp) }
     }
 
     fn parse_counters(stat: &str, snmp: &str) -> Self {
@@ -47,6 +50,10 @@ impl MachineTotals {
     pub fn subtract_totals(&self, previous: &Self, duration_ms: u64) -> Self {
         Self {
             duration_ms,
+            interface_counters: subtract_counters(
+                self.interface_counters,
+                previous.interface_counters,
+            ),
             lab_cpu_ticks: self.lab_cpu_ticks.saturating_sub(previous.lab_cpu_ticks),
             cpu_ticks: subtract_counters(self.cpu_ticks, previous.cpu_ticks),
             dropped_datagram_count: (self.dropped_datagram_count)
@@ -56,6 +63,7 @@ impl MachineTotals {
 
     pub fn add_totals(&mut self, other: &Self) {
         add_counters(&mut self.cpu_ticks, &other.cpu_ticks);
+        add_counters(&mut self.interface_counters, &other.interface_counters);
         self.lab_cpu_ticks = self.lab_cpu_ticks.saturating_add(other.lab_cpu_ticks);
         self.duration_ms = self.duration_ms.saturating_add(other.duration_ms);
         self.dropped_datagram_count =
@@ -63,9 +71,26 @@ impl MachineTotals {
     }
 }
 
+/// A tunnel's traffic also crosses the interface below it, so only the one with most packets counts.
+fn parse_interfaces(devices: &str) -> [u64; 3] {
+    let rows = devices.lines().filter_map(|line| {
+        let (_, fields) = line.split_once(':').filter(|(name, _)| name.trim() != "lo")?;
+        let fields: Vec<_> = fields.split_whitespace().map_while(|it| it.parse().ok()).collect();
+        Some([*fields.get(8)?, *fields.get(9)?, *fields.get(11)?])
+    });
+    rows.max_by_key(|&[_, packet_count, _]| packet_count).unwrap_or_default()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn busiest_interface_other_than_loopback_counts() {
+        let devices = "Inter-| Receive | Transmit\n   lo: 0 0 0 0 0 0 0 0 900 90 0 0\n\
+                       eth0: 0 0 0 0 0 0 0 0 800 4 0 0\ntun0: 1 2 3 4 5 6 7 8 700 70 0 9\n";
+        assert_eq!(parse_interfaces(devices), [700, 70, 9]);
+    }
 
     #[test]
     fn counters_are_grouped_by_what_the_cores_did() {
