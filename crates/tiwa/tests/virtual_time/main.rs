@@ -35,6 +35,7 @@ mod own_changes;
 mod owner;
 mod padded_links;
 mod reclaiming;
+mod relay_core;
 mod release_deadlines;
 mod release_model;
 mod release_outages;
