@@ -14,8 +14,11 @@ const WINDOW_MS: usize = 500;
 const LATE_WINDOW_PERCENT: usize = 125;
 /// A relay misses ticks if this many consecutive windows were late, which one pause cannot cause.
 const LATE_WINDOW_COUNT: u32 = 4;
-/// A neighbour is slow if it delivers under half its frames in two consecutive periods this long.
+/// A neighbour is slow if it delivers under [`SLOW_PERCENT`] of its frames in two consecutive periods
+/// this long.
 const SLOW_PERIOD_MS: usize = 4000;
+/// Core links are about three quarters full at peak load, so their queues grow without bound below this.
+const SLOW_PERCENT: usize = 75;
 
 /// What a relay has observed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,7 +79,8 @@ impl LinkMonitor {
     fn update_slow_peers(&mut self) {
         let mut links = std::mem::take(&mut self.links);
         links.retain(|_, counts| {
-            10 * counts.sent_ms >= 9 * SLOW_PERIOD_MS && 2 * counts.received_ms < counts.sent_ms
+            10 * counts.sent_ms >= 9 * SLOW_PERIOD_MS
+                && 100 * counts.received_ms < SLOW_PERCENT * counts.sent_ms
         });
         let previous = self.previous_slow_links.iter();
         self.slow_peers = previous.filter_map(|link_id| links.get(link_id)?.neighbor).collect();
@@ -118,6 +122,23 @@ mod tests {
         assert_eq!(count_reports(|index| 110 * index), 0);
         assert_eq!(count_reports(|index| 100 * index + index / 100 * 9000), 0);
         assert_eq!(count_reports(|index| 130 * index), 36);
+    }
+
+    #[test]
+    fn neighbour_that_misses_a_third_of_its_frames_is_slow_but_not_with_a_fifth() {
+        let link_rate = LinkRate { tick_ms: 100, cells_per_frame: 10 };
+        for (period, expected_count) in [(3, 1), (5, 0)] {
+            let mut monitor = LinkMonitor::default();
+            let run_tick = |index: u64| {
+                monitor.count_sent_frame(LinkId(0), &PaddedLink::symmetric(PeerId(0), link_rate));
+                if !index.is_multiple_of(period) {
+                    monitor.count_received_frame(LinkId(0), link_rate);
+                }
+                monitor.handle_tick(link_rate, MonotonicTime(Duration::from_millis(100 * index)))
+            };
+            let report = (0..200).filter_map(run_tick).last().unwrap();
+            assert_eq!(report.slow_peers.len(), expected_count);
+        }
     }
 
     #[test]
