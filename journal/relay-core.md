@@ -1,0 +1,46 @@
+# A core of relays instead of hash rings
+
+## Problem
+
+At `0c7fafb` every storage peer relayed, on 8 hash rings. At 4,000 peers and peak load 27% of reads were refused. A read crossed 45 machines, so it nearly always met a slow one: 3 starved machines
+of 20 reproduced that on 320 peers, and no tuning brought read p99 under 4 s. Each volunteer also sent 45 Mbit/s.
+
+## Limit
+
+A read needs 5 links a round trip, 500 ms on the reference network, and 2 MiB at 50 Mbit/s adds 400 ms. It must depend on 9 members. It need not depend on any other volunteer.
+
+## Options
+
+From a queueing model with 3,500 storage peers, which has no loss, hedge or slow machine:
+
+| Design | Read p50 / p99 (ms) | Bytes per useful byte | A volunteer (Mbit/s) | Verdict |
+|---|---|---|---|---|
+| Rings of all peers, 4 links | 615 / 1,198 | 24.7 | 38 | Replaced |
+| 256 relays on rings, leaves by hash | 507 / 1,068 | 17.3 | 8 | The busiest link is offered 112% of its rate |
+| Polarity graph, leaves by hash | 505 / 1,061 | 17.3 | 8 | 94% |
+| Polarity graph, balanced leaves | 505 / 1,056 | 17.3 | 8 | 84%. Chosen |
+| Full meshes, one link fewer | 414 / 968 | 15.3 | 8 | One entry relay helps an observer 8 times more |
+
+[Privacy](relay-core-privacy.md) has its own entry.
+
+## Decisions
+
+- **Positions and exits are stored in the directory.** Rendezvous hashing needs no table, but gives 42 ± 6 leaves a relay. Choosing the least loaded position depends on history, so it must be certified. It costs a client one row a leaf.
+- **A complete graph up to 13 relays,** not the polarity graph of order 3. Relays hold seats there, and in a polarity graph an entry relay has no path of 3 links to its own neighbours: a third of such members.
+- **Rates.** The level is a leaf's rate towards a relay. The model tuned the other direction to 75% of it, and the core to about 40% of what the leaves could carry: thin links need headroom for one record's pieces
+  (28% use), and shared ones do not (73%). The first plan was 50% and 75%, which would have sent two thirds more on the core and delayed saves. The core has 45%.
+- **A floor of 16 times the level for a relay's core links.** Without it, cover circuits would fill about 70% of the links of 13 relays (computed). Whole cells round that up to 24 at the lowest level, so the smallest networks idle at 11.5 Mbit/s instead of 7.7.
+- **Volunteers relay if designated machines are missing.** Refusing would stop an upgraded network and its pending releases. They are chosen by hash, so a hostile share gains nothing by staying online.
+  The first design made such a volunteer leave if its caps were too low, as on the rings. Each departure would have drafted the next capped volunteer. A peer therefore states that its caps are too low, which can only lose it a position.
+- **The core is reserved before guards.** One peer in eight is a guard, which would otherwise absorb every designated machine, and the core would never grow.
+- **A genesis epoch can select the relays.** Otherwise a generated network of 4,000 would start with about 35,000 handoffs (computed), as its relays gave up their seats.
+- **A hedge takes another exit without any new state:** a circuit prefers the exit with the fewest of the client's unanswered circuits to that member.
+- **Reports of dead relays are preferences, not filters.** A leaf has 4 exits, so a filter could leave no path for 30 s.
+- **No connected standbys yet.** A standby cannot know which position it will inherit, and dialling takes 2 round trips, against 6 s of detection. Seatless standbys would save a planned handoff for each replacement.
+
+## Failure detection
+
+One report starts the authorities' probe of a leaf. The first version dropped that investigation when the leaf stopped being one. A test that cut off a fifth of 96 peers found the case: a dead leaf inherited
+a dead relay's position, and was detected after 13 s instead of 7. An investigation now continues whatever its peer becomes.
+
+A relay was slow below half of its frames. The slow machines of the 4,000-peer run sent 30 to 50% fewer, so the limit is now three quarters, and over half of its linked relays must agree. That change was not measured on slow machines.
