@@ -12,6 +12,12 @@ const FIRST_SLOT_PERCENTILE: usize = 99;
 /// It is at most [`MAX_TAIL_EXTENSION`] above this one, or one busy member would delay every reply.
 const BASE_PERCENTILE: usize = 97;
 const MAX_TAIL_EXTENSION: Duration = Duration::from_millis(40);
+/// It also exceeds this percentile only by a multiple of that one's distance from the median. A relay of
+/// a small core is on a tenth of all circuits, so one slow relay would otherwise delay every reply.
+const BULK_PERCENTILE: usize = 80;
+/// Reaches the 99.8th percentile of a normal distribution, so unequal link delays stay hidden.
+const BULK_SPREAD_FACTOR: f64 = 2.5;
+const MIN_BULK_EXTENSION: Duration = Duration::from_millis(60);
 /// Added to the first slot. An entry relay has only 4 paths to a leaf, so a reply that misses the slot
 /// because of visible frame times names its member. See `journal/relay-core-privacy.md`.
 const FIRST_SLOT_MARGIN: Duration = Duration::from_millis(25);
@@ -77,11 +83,14 @@ impl RoundTrips {
         if self.samples.len().is_multiple_of(SAMPLES_PER_UPDATE) {
             self.samples.drain(..self.samples.len().saturating_sub(MAX_SAMPLE_COUNT));
             let mut samples = Vec::from(self.samples.clone());
-            let [tail, base] = [FIRST_SLOT_PERCENTILE, BASE_PERCENTILE].map(|percentile| {
+            let percentiles = [FIRST_SLOT_PERCENTILE, BASE_PERCENTILE, BULK_PERCENTILE, 50];
+            let [tail, base, bulk, median] = percentiles.map(|percentile| {
                 *samples.select_nth_unstable(self.samples.len() * percentile / 100).1
             });
-            self.first_slot =
-                (tail.min(base + MAX_TAIL_EXTENSION) + FIRST_SLOT_MARGIN).min(MAX_FIRST_SLOT);
+            let bulk_extension =
+                (bulk - median).mul_f64(BULK_SPREAD_FACTOR).max(MIN_BULK_EXTENSION);
+            let first_slot = tail.min(base + MAX_TAIL_EXTENSION).min(bulk + bulk_extension);
+            self.first_slot = (first_slot + FIRST_SLOT_MARGIN).min(MAX_FIRST_SLOT);
         }
     }
 }
@@ -107,6 +116,21 @@ mod tests {
                 .for_each(|index| _ = schedule_ms(if index % 50 == 0 { late_ms } else { 400 }));
             assert_eq!(schedule_ms(400), expected_ms);
         }
+    }
+
+    #[test]
+    fn slow_relay_raises_the_first_slot_little_but_unequal_delays_are_covered() {
+        let compute_first_slot_ms = |get_round_trip_ms: fn(u64) -> u64| {
+            let mut schedule = ReplySchedule::default();
+            let mut schedule_ms = |round_trip_ms| {
+                let round_trip = Duration::from_millis(round_trip_ms);
+                schedule.schedule_reply(round_trip, (0, 0), LinkRate::default()).as_millis()
+            };
+            (0..2000).for_each(|index| _ = schedule_ms(get_round_trip_ms(index % 100)));
+            schedule_ms(0)
+        };
+        assert_eq!(compute_first_slot_ms(|rank| if rank < 85 { 400 } else { 1400 }), 485);
+        assert!(compute_first_slot_ms(|rank| 300 + 4 * rank) >= 300 + 4 * 99);
     }
 
     #[test]
