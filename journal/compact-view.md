@@ -35,7 +35,7 @@ The goal of 300 kB is therefore below the limit of this protocol. It needs both 
 |---|---|---|
 | Whole rows (before) | 2,684 | |
 | Pack each seat in 12 bits | 1,297 (sum of measured tables) | Too large |
-| Send orders and numbers, expand all committees, and check the old hash | As the next row, without a new rule | Expanding took 0.9 s of CPU time, and 229 million scores need at least 0.15 s, and the guard needs as much to encode it. It grows with peers times shards, so 100-fold in a network of 10 times the size. The client still holds 8.5 MB |
+| Send orders and numbers, expand all committees, and check the old hash | As the next row, without a new rule | Expanding took 0.8 s of CPU time, and 229 million scores need at least 0.15 s, and the guard needs as much to encode it. It grows with peers times shards, so 100-fold in a network of 10 times the size. The client still holds 8.5 MB |
 | Certified summaries and exceptions, with 32-byte seeds | 663 (computed) | Too large |
 | The same with 8-byte seeds, and other extension tables as whole rows | 605 | The designated peers alone took 43 kB, which I had not counted |
 | **The same with those tables packed too** | 567 | Chosen |
@@ -70,7 +70,7 @@ epoch, and stays one if the silence is a partition that heals. The peers that ho
 **This is a trade, and neither side keeps 600 kB during a mass repair.** The snapshot reached 835 kB, because a departed peer is skipped by every repaired shard until it has lost its last seat.
 Seat holders won because their exceptions arrive at the rate of handoffs, and because the rule does not depend on how placement changes. Coding an exception as ranks instead of IDs would cut it to about 2 bytes.
 
-The cost is at the authorities: an epoch in which a peer gains its first seat scans all shards, in about 30 ms. Other epochs take 1 ms more.
+The cost is at the authorities: an epoch in which a peer gains its first seat scans all shards, in 23 ms. Other epochs take 1 ms more.
 
 ## One array, not chunks
 
@@ -81,17 +81,17 @@ are therefore one array of 512 KiB, which is copied and hashed whole. Every peer
 
 The limit for the update before an operation is about 1 ms: 9 signatures (0.35 ms), copying and hashing the summaries (0.2 ms), and the 45 changed chunks of peers (0.4 ms, computed).
 
-| On a busy machine | After 36 s (ms) | Memory (MiB) |
+| Medians of three runs | After 36 s (ms) | Memory (MiB) |
 |---|---|---|
-| Whole shard table, one update | 14.9 | 8.5 |
-| Compact, each of 36 pushes verified | 24.9 | |
-| Compact, only the last verified | 3.5 | 2.1 |
+| Whole shard table, one update | 13.0 | 8.5 |
+| Compact, each of 36 pushes verified | 27.1 | |
+| Compact, only the last verified | 2.7 | 2.1 |
 
-The profile of the rest is flat: hashing 16%, signatures 17%, allocation 15%, and the exceptions' table, in which most rows are inserted and removed again before anyone reads them.
-With one further update and the topology, 32 operations a second take 0.14 of a core, so I stopped there. In a run of 320 peers, 1,200 clients with their own views took 0.5 core in all.
+So the compact form alone would have been slower than before, had the client verified every push. The profile of the rest is flat: hashing 16%, signatures 17%, allocation 15%, and the exceptions' table, in which most rows are inserted and removed again before anyone reads them.
+With one further update and the topology, 32 operations a second take 0.11 of a core, so I stopped there. In a run of 320 peers, 1,200 clients with their own views took 0.5 core in all.
 
-A new process was slow because of the genesis, not the checkpoint: computing the founding committees took 635 ms, and loading the table 24 ms. A compact genesis computes none.
-What remains is parsing `network.toml` on each start, which takes 18 ms, and would take a second stored form to avoid. No `get` has been timed on 4,000 real peers with this view.
+A new process was slow because of the genesis, not the checkpoint: computing the founding committees took 729 ms, and loading the table 26 ms. A compact genesis computes none.
+What remains is parsing `network.toml` on each start, which takes 21 ms, and would take a second stored form to avoid. No `get` has been timed on 4,000 real peers with this view.
 
 ## Resuming
 

@@ -30,7 +30,7 @@ In virtual time, `client_waits_for_an_update_only_after_2_idle_minutes` shows a 
 ## Verifying late
 
 The header covers the whole state, so the client applies the rows of all pending pushes and verifies only the last. For 36 pushes that took
-3.0 ms instead of 21.3 ms. It verifies earlier only around a change of the authorities, because trust in a new set must start from a verified state.
+2.7 ms instead of 27.1 ms. It verifies earlier only around a change of the authorities, because trust in a new set must start from a verified state.
 While an operation runs, each push is verified on arrival.
 
 **A bug that this caused.** The pacer, which limits how fast a guard may advance the log, first counted from the time of verification. After 130 idle seconds it saw the old pushes
@@ -59,6 +59,6 @@ backlog of over 20 s, the first standby sees the address of every active client,
 
 ## The guard's cost
 
-Connections from many addresses could make a guard encode snapshots without a limit, on the thread that forwards circuits. A snapshot takes 6 ms.
-All clients that are far behind now share 12 MiB/s, or about 20 snapshots a second and an eighth of a core, and one tick encodes one. Recent clients are not affected.
+Connections from many addresses could make a guard encode snapshots without a limit, on the thread that forwards circuits. A snapshot takes 4.3 ms.
+All clients that are far behind now share 12 MiB/s, or about 20 snapshots a second and a tenth of a core, and one tick encodes one. Recent clients are not affected.
 Bootstrap links have the same limit. A cache of encoded snapshots was not needed for that, and resumed downloads, which all differ, could not use it.

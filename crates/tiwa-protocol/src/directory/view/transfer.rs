@@ -16,7 +16,7 @@ use crate::directory::{
 
 /// The most requests on one link. A client asks again if a resumed update proves to be invalid.
 pub const MAX_VIEW_REQUEST_COUNT: usize = 2;
-/// The rate at which a peer encodes snapshots, which then take about an eighth of a core.
+/// The rate at which a peer encodes snapshots, which then take about a tenth of a core.
 pub const SNAPSHOT_BYTES_PER_S: u64 = 12 << 20;
 
 /// At 4,000 peers, the changes of this many epochs fit in about one part.
