@@ -18,6 +18,8 @@ use crate::time::MonotonicTime;
 const MAX_REPEAT_AGE: u64 = 8;
 /// A packet on which no acknowledgement has reported counts as lost after this long.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Twice as many would make the 16-bit packet numbers ambiguous. At the highest rate they take 3.4 s.
+const MAX_UNACKNOWLEDGED_PACKETS: u64 = 1 << 14;
 
 /// The cells of a link's next frame that earlier cells need.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,6 +34,8 @@ pub struct ReservedCells {
 pub(super) struct FrameSender {
     frame_count: u64,
     packet_count: u64,
+    /// The highest packet number that is known to have arrived, plus 1.
+    acknowledged_end: u64,
     /// The index of the first of `cells`.
     first_index: u64,
     /// `None` once acknowledged.
@@ -122,9 +126,13 @@ impl FrameSender {
         &mut self,
         Acknowledgement { end_number, window_index, bitmap }: Acknowledgement,
     ) -> Result<(), FrameError> {
+        if self.packet_count - self.acknowledged_end > MAX_UNACKNOWLEDGED_PACKETS {
+            return Err(FrameError::HeavyLoss);
+        }
         let end_number = expand_number(end_number, self.packet_count)
             .filter(|&number| number <= self.packet_count)
             .ok_or(FrameError::Malformed)?;
+        self.acknowledged_end = self.acknowledged_end.max(end_number);
         let window_end = end_number.saturating_sub(u64::from(window_index) * ACK_WINDOW_PACKETS);
         let mut next_number = window_end.saturating_sub(ACK_WINDOW_PACKETS);
         while let Some((&number, &Transmission { cell_index, frame_end, .. })) =

@@ -158,6 +158,17 @@ fn sender_without_acknowledgements_stops_taking_cells() {
 }
 
 #[test]
+fn direction_that_loses_everything_ends_as_heavy_loss_before_its_numbers_wrap() {
+    let [mut sender, mut receiver] = <[FrameCodec; 2]>::default();
+    let result = (0..1000).try_for_each(|tick| {
+        encode_frame(&mut sender, &[(0, 0); 48], tick);
+        let packets = encode_frame(&mut receiver, &[(0, 0)], tick);
+        decode_packets(&mut sender, &packets, tick).map(drop).map_err(|error| (tick, error))
+    });
+    assert_eq!(result, Err((341, FrameError::HeavyLoss)));
+}
+
+#[test]
 fn impossible_packets_are_malformed() {
     let packet = build_frames(&[[1, 0]]).remove(0).remove(0);
     // A negative packet number, a cell beyond the window, a predecessor before the first cell, and

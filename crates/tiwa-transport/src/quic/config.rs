@@ -20,6 +20,10 @@ const HANDSHAKE_WINDOW_BYTES: u32 = 16 << 10;
 const MIN_PADDED_DATAGRAM_BYTES: u16 = 1232;
 /// Links probe for up to this length, because a jumbo frame carries 7 cells for the cost of one.
 const MAX_DATAGRAM_BYTES: u16 = 8952;
+/// A search during a burst of losses ends too low.
+const MTU_SEARCH_INTERVAL: Duration = Duration::from_secs(60);
+/// QUIC takes a burst of losses for a smaller MTU. The additional packets would prolong the burst.
+const MTU_FALLBACK_DURATION: Duration = Duration::from_secs(1);
 /// Leaves room for a cell in [`MIN_PADDED_DATAGRAM_BYTES`].
 const CONNECTION_ID_BYTES: usize = 4;
 /// Above the longest frame, with the ticks that it makes up.
@@ -95,7 +99,10 @@ fn build_transport_config(is_padded: bool) -> Arc<TransportConfig> {
             .keep_alive_interval(Some(HEARTBEAT_INTERVAL));
     }
     let mut mtu_discovery = MtuDiscoveryConfig::default();
-    mtu_discovery.upper_bound(MAX_DATAGRAM_BYTES);
+    mtu_discovery
+        .upper_bound(MAX_DATAGRAM_BYTES)
+        .interval(MTU_SEARCH_INTERVAL)
+        .black_hole_cooldown(MTU_FALLBACK_DURATION);
     config
         .mtu_discovery_config(Some(mtu_discovery))
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
