@@ -151,9 +151,12 @@ impl Wallet {
             return;
         };
         account.withdrawal_count += 1;
-        // A standby has its own ledger, so it may report more than this device has left.
-        let local_count = account.unclaimed_count.saturating_sub(batch.signatures.len() as u32);
-        account.unclaimed_count = local_count.min(batch.remaining_count);
+        // A new issuer has its own ledger, so it may report more than this device has left. The
+        // stored count may already exclude this batch, if the issuer charged it before an earlier one.
+        let local_count =
+            withdrawal.account.unclaimed_count.saturating_sub(batch.signatures.len() as u32);
+        account.unclaimed_count =
+            account.unclaimed_count.min(local_count).min(batch.remaining_count);
         let signed_seeds = withdrawal.iter_seeds().zip(batch.signatures.iter().cloned());
         self.vouchers.extend(signed_seeds.map(|(seed, signature)| Voucher {
             account_index,

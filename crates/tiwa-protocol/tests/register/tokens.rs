@@ -366,14 +366,16 @@ fn record_reserves_at_most_one_voucher_for_each_silent_issuer() {
 
 #[test]
 fn concurrent_withdrawals_yield_the_quota_once_in_either_order() {
-    for shared_count in [0, MAX_BATCH_SIZE] {
-        let (mut issuers, quota) = (Issuers::new(), 2 * MAX_BATCH_SIZE + 3);
+    for (quota, shared_count) in [(115, 0), (115, MAX_BATCH_SIZE), (400, 0), (400, MAX_BATCH_SIZE)]
+    {
+        let mut issuers = Issuers::new();
         let [mut wallet, mut other] = [quota as u32; 2].map(|quota| issuers.create_wallet(quota));
         if shared_count > 0 {
             issuers.withdraw_batch(&mut other);
         }
         let first = wallet.plan_withdrawal(&issuers.directory);
-        let withdrawals = Vec::from_iter(std::iter::successors(first, Withdrawal::plan_successor));
+        let withdrawals: Vec<_> =
+            std::iter::successors(first, Withdrawal::plan_successor).take(3).collect();
         assert_eq!(withdrawals.len(), 3);
         let mut withdraw_batch = |withdrawal: &Withdrawal| {
             let pending = withdrawal.build_request(&issuers.get_info(0)).unwrap();
@@ -385,6 +387,10 @@ fn concurrent_withdrawals_yield_the_quota_once_in_either_order() {
             wallet.complete_withdrawal(withdrawal, &withdraw_batch(withdrawal));
         }
         let balance = wallet.get_balance(&issuers.directory);
-        assert_eq!((balance.available_count, balance.unclaimed_count), (quota - shared_count, 0));
+        assert_eq!(balance.available_count, (quota - shared_count).min(3 * MAX_BATCH_SIZE));
+        assert_eq!(
+            balance.available_count + balance.unclaimed_count as usize,
+            quota - shared_count
+        );
     }
 }
