@@ -101,6 +101,6 @@ Twelve peers had a fixed rate of 60 cells a second, and clients of one guard rea
 | 32 | 2,000 | 25 | **32** | 4.0 |
 
 The last row is a collapse: no read completes. The probable cause is that nothing limits how many operations share the links, so each gets too little to avoid a refusal.
-It is not fixed, and [the one attempt](#beyond-the-highest-link-rate) made other loads worse. The first and last rows are the expected failures `reads_of_a_surge_end_within_3_s` and `overload_answers_some_reads_and_refuses_the_others_within_20_s`.
+[Admission](admission.md) later fixed it; [the first attempt](#beyond-the-highest-link-rate) made other loads worse. The first and last rows are the expected failures `reads_of_a_surge_end_within_3_s` and `overload_answers_some_reads_and_refuses_the_others_within_20_s`.
 
 Two further leads come only from reading. The overlay's event loop always prefers its tick, so a peer whose ticks overrun handles little input. A coordinator's timeouts, and the age at which its attempt frees a slot, ignore the peer's own backlog.

@@ -8,7 +8,8 @@ use super::{
 };
 
 /// The rate falls only when it has been unchanged for this long.
-const MIN_HOLD_MS: u64 = 60_000;
+const MIN_HOLD_MS: u64 = 20_000;
+const V4_MIN_HOLD_MS: u64 = 60_000;
 /// A lowered ceiling rises by one step in this time.
 const CEILING_RECOVERY_MS: u64 = 30_000;
 /// Missed ticks lower the rate to the highest step that has at most this share of it.
@@ -37,7 +38,8 @@ impl Directory {
     pub(super) fn evaluate_rate_finding(&self, finding: Finding) -> Option<Change> {
         let Parameters { link_rate: current, min_link_rate, link_rate_changed_ms, .. } =
             *self.get_parameters();
-        let is_held = self.log_time_ms() < link_rate_changed_ms + MIN_HOLD_MS;
+        let hold_ms = if self.has_rules_v5() { MIN_HOLD_MS } else { V4_MIN_HOLD_MS };
+        let is_held = self.log_time_ms() < link_rate_changed_ms + hold_ms;
         let link_rate = match finding {
             Finding::Utilization(link_rate, utilization) => {
                 let is_allowed =

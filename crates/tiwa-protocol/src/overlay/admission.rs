@@ -21,7 +21,7 @@ use crate::time::MonotonicTime;
 pub(super) const MAX_OPERATION_CELLS: usize = 28 * SHARE_COUNT * (MAX_CELLS_PER_MESSAGE + 1);
 
 /// The fraction of its share of the capacity that a guard admits. Fuller links have long queues.
-const MAX_UTILIZATION: f64 = 0.9;
+const MAX_UTILIZATION: f64 = 0.8;
 /// The fraction of that which only control batches may use.
 const RESERVED_FRACTION: f64 = 0.1;
 /// The limit of a ledger's pressure, in seconds of its rate. One address then has a burst of 4 s.
@@ -29,9 +29,16 @@ const PRESSURE_LIMIT_S: f64 = 6.0;
 /// On a small network the limit still allows more than one of the largest operations.
 const MIN_PRESSURE_LIMIT: f64 = 2.0 * MAX_OPERATION_CELLS as f64;
 /// Raises the limit for a client that continues its work, or returns at its retry time.
-const PRIORITY_FACTOR: f64 = 1.2;
+const PRIORITY_FACTOR: f64 = 1.1;
+/// Raises it for retries and hedges. A flood from one address then still leaves room for others.
+const FOLLOW_UP_FACTOR: f64 = 1.4;
+/// Both factors fade out as a connection's debt approaches this much of the limit, or a flood would
+/// have priority over the other users of its address.
+const HEAVY_DEBT_FRACTION: f64 = 1.0 / 16.0;
 /// A client continues its work if its last circuit ended within this time.
 const CONTINUATION_PERIOD: Duration = Duration::from_secs(2);
+/// The longest delay of a client's retry after a relay's refusal.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(6);
 /// A refused client has priority for this long after its retry time.
 const RETURN_PERIOD: Duration = Duration::from_secs(2);
 const MIN_RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -52,7 +59,9 @@ pub(super) enum Account {
 pub(super) struct ClientCredit {
     /// Paid with uploads, and spent on control batches.
     prepaid_cells: usize,
-    /// Retries and hedges up to this size are charged, but never refused.
+    /// Paid for replies that did not come, and spent on their retries.
+    unused_cells: usize,
+    /// Retries and hedges up to this size are charged, but have a higher limit and ignore a backlog.
     follow_up_cells: usize,
     continues_until: MonotonicTime,
     retry_at: Option<MonotonicTime>,
@@ -62,6 +71,12 @@ impl ClientCredit {
     /// Notes that the client has, or has just had, an open circuit.
     pub fn record_activity(&mut self, now: MonotonicTime) {
         self.continues_until = now + CONTINUATION_PERIOD;
+    }
+
+    /// Keeps `cell_count` paid cells for a retry. Refunding them to the ledger would admit more new
+    /// work just when relays are refusing circuits.
+    pub fn add_unused_cells(&mut self, cell_count: usize) {
+        self.unused_cells = (self.unused_cells + cell_count).min(MAX_OPERATION_CELLS);
     }
 
     fn has_priority(&self, now: MonotonicTime) -> bool {
@@ -108,15 +123,22 @@ impl Admission {
             credit.prepaid_cells -= cell_count;
             return Ok(Account::General);
         }
-        if now >= credit.continues_until {
-            credit.follow_up_cells = 0;
+        if now >= credit.continues_until + MAX_RETRY_DELAY {
+            (credit.follow_up_cells, credit.unused_cells) = (0, 0);
+        }
+        if cell_count <= credit.unused_cells {
+            credit.unused_cells -= cell_count;
+            return Ok(Account::General);
         }
         let priority_factor = if credit.has_priority(now) { PRIORITY_FACTOR } else { 1.0 };
-        let compute_excess = |account| {
-            let pressure = self.get_ledger(account).compute_pressure(client_key, cell_count);
-            pressure - priority_factor * self.get_pressure_limit(account)
+        let compute_excess = |account, limit_factor: f64| {
+            let (ledger, limit) = (self.get_ledger(account), self.get_pressure_limit(account));
+            let heavy_debt = (HEAVY_DEBT_FRACTION * limit).max(MAX_OPERATION_CELLS as f64);
+            let weight = (1.0 - ledger.get_client_debt(client_key.1) / heavy_debt).max(0.0);
+            ledger.compute_pressure(client_key, cell_count)
+                - limit * (1.0 + weight * (limit_factor - 1.0))
         };
-        let excess = compute_excess(Account::General);
+        let excess = compute_excess(Account::General, priority_factor);
         let account = if excess <= 0.0 && !is_backlogged {
             credit.follow_up_cells =
                 (credit.follow_up_cells + cell_count / 2).min(MAX_OPERATION_CELLS);
@@ -125,10 +147,12 @@ impl Admission {
                 cell_count += COMMIT_CELLS;
             }
             Account::General
-        } else if cell_count <= credit.follow_up_cells {
+        } else if cell_count <= credit.follow_up_cells
+            && compute_excess(Account::General, FOLLOW_UP_FACTOR) <= 0.0
+        {
             credit.follow_up_cells -= cell_count;
             Account::General
-        } else if batch.is_control() && compute_excess(Account::Reserve) <= 0.0 {
+        } else if batch.is_control() && compute_excess(Account::Reserve, priority_factor) <= 0.0 {
             Account::Reserve
         } else {
             // The random part keeps the clients of one surge from returning together.

@@ -50,13 +50,17 @@ impl CellLedger {
         self.common_debt
     }
 
+    pub fn get_client_debt(&self, link_id: LinkId) -> f64 {
+        self.client_debts.get(&link_id).copied().unwrap_or(0.0)
+    }
+
     /// Returns the debt that a client sees when it asks for `cell_count` more.
     ///
     /// The size counts only as far as the client already has a debt. New clients' large and small
     /// batches are then refused equally often, and a flood's last batch takes no room from others.
     pub fn compute_pressure(&self, (source_id, link_id): ClientKey, cell_count: usize) -> f64 {
         let source_debt = self.source_debts.get(&source_id).copied().unwrap_or(0.0);
-        let client_debt = self.client_debts.get(&link_id).copied().unwrap_or(0.0);
+        let client_debt = self.get_client_debt(link_id);
         let repeated_cells = client_debt.min(cell_count as f64);
         self.total_debt + (source_debt + client_debt) / 2.0 + 2.0 * repeated_cells
     }

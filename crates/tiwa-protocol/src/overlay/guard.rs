@@ -71,6 +71,7 @@ struct Payment {
     declared_cells: f64,
     /// What the circuit takes of the window.
     expected_cells: usize,
+    is_demand: bool,
 }
 
 struct WaitingRequest {
@@ -310,7 +311,7 @@ impl Guard {
     ) {
         let held_cells = bodies.len().clamp(1, MAX_CELLS_PER_MESSAGE);
         let decision = self.decide_request(link_id, held_cells, rng);
-        let Some((client, BatchDecision { declared_cells, account })) =
+        let Some((client, BatchDecision { declared_cells, is_demand, account })) =
             self.clients.get_mut(&link_id).zip(decision)
         else {
             return;
@@ -318,7 +319,9 @@ impl Guard {
         let client_key = (client.source_id, link_id);
         let origin = Origin { circuit_id, client_key: Some(client_key) };
         let is_allowed = client.add_circuit(self.now) && bodies.len() <= MAX_CELLS_PER_MESSAGE;
-        self.demand.add_cells(link_id, declared_cells);
+        if is_demand {
+            self.demand.add_cells(link_id, declared_cells);
+        }
         let account = match account {
             Ok(account) if is_allowed => account,
             Ok(_) => {
@@ -334,7 +337,7 @@ impl Guard {
         self.admission.charge_cells(client_key, account, excess_cells);
         let declared_cells = declared_cells + excess_cells;
         let expected_cells = declared_cells.round() as usize;
-        let payment = Some(Payment { account, declared_cells, expected_cells });
+        let payment = Some(Payment { account, declared_cells, expected_cells, is_demand });
         let request = WaitingRequest { origin, payment, entry_relay, bodies };
         let size = RequestSize { held_cells, expected_cells };
         self.window.push_request(client_key, request, size, self.now);
@@ -424,20 +427,30 @@ impl Guard {
 
     /// Measures the round trip, and settles the difference from the declared size.
     fn record_reply(&mut self, circuit: &Circuit, reply_cells: usize) {
-        // A relay's refusal also has one cell. It must neither shorten the timers nor earn a refund.
-        if reply_cells == 1
-            && circuit.get_expected_cells() > circuit.request_cells + FIRST_PIECE_CELLS
-        {
+        let cell_count = circuit.request_cells + reply_cells;
+        let expected_cells = circuit.get_expected_cells();
+        // A relay's refusal has one cell. It must not shorten the timers, and a retry follows it.
+        if reply_cells == 1 && expected_cells > circuit.request_cells + FIRST_PIECE_CELLS {
+            if let Some((_, link_id)) = circuit.origin.client_key
+                && let Some(client) = self.clients.get_mut(&link_id)
+            {
+                client.credit.add_unused_cells(expected_cells - cell_count);
+                self.demand.record_outcome(link_id, false);
+            }
             return;
         }
-        let cell_count = circuit.request_cells + reply_cells;
         let transmission = self.directory.link_rate().compute_transmission_time(cell_count);
         let round_trip = self.now.duration_since(circuit.opened_at).saturating_sub(transmission);
         self.hedge_control.add_sample(circuit.get_expected_cells(), round_trip, self.now);
         if let Some((client_key, payment)) = circuit.origin.client_key.zip(circuit.payment) {
             let excess_cells = cell_count as f64 - payment.declared_cells;
             self.admission.charge_cells(client_key, payment.account, excess_cells);
-            self.demand.add_cells(client_key.1, excess_cells);
+            if payment.is_demand {
+                self.demand.add_cells(client_key.1, excess_cells);
+            }
+            if reply_cells > 1 {
+                self.demand.record_outcome(client_key.1, true);
+            }
         }
     }
 
@@ -445,6 +458,12 @@ impl Guard {
         let Some((_, link_id)) = client_key else {
             return self.cover.handle_event(circuit_id, event);
         };
+        // A request that the guard itself cannot queue shows demand, and not loss.
+        if let AccessEvent::Overdue
+        | AccessEvent::Failed(FailureReason::NextHopUnreachable | FailureReason::Expired) = event
+        {
+            self.demand.record_outcome(link_id, false);
+        }
         if let Some(client) = self.clients.get_mut(&link_id) {
             client.record_event(&event, self.now);
             self.messages.push((link_id, encode(&AccessMessage::Event { circuit_id, event })));

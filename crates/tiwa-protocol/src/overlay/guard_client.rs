@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{
     link::SourceId,
+    placement::QUORUM,
     rate_limit::{RateLimit, TokenBucket},
     time::MonotonicTime,
 };
@@ -51,6 +52,8 @@ struct OpenBatch {
 pub(super) struct BatchDecision {
     /// The mean of the declared cells.
     pub declared_cells: f64,
+    /// Whether the batch can start an operation. Smaller ones are retries, hedges and commits.
+    pub is_demand: bool,
     /// The error is the retry time.
     pub account: Result<Account, MonotonicTime>,
 }
@@ -80,7 +83,8 @@ impl GuardClient {
         }
         let remaining_count = usize::from(size.circuit_count);
         let declared_cells = size.count_cells() as f64 / remaining_count as f64;
-        let decision = BatchDecision { declared_cells, account };
+        let decision =
+            BatchDecision { declared_cells, is_demand: remaining_count >= QUORUM, account };
         self.batch = Some(OpenBatch { remaining_count, decision, expires_at: now + BATCH_TIMEOUT });
     }
 

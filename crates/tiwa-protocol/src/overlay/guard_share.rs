@@ -8,7 +8,7 @@ use crate::directory::{Directory, LinkRate, Role};
 /// The window holds the share of this many round trips of a full circuit on idle links.
 /// More would wait in the relays' queues,
 /// where no client can be told from another.
-const WINDOW_ROUND_TRIPS: f64 = 1.5;
+const WINDOW_ROUND_TRIPS: f64 = 1.25;
 const MIN_WINDOW_TIME: Duration = Duration::from_secs(1);
 const MAX_WINDOW_TIME: Duration = Duration::from_secs(3);
 /// One guard's burst spreads over the links of at least this many shares, since a network has

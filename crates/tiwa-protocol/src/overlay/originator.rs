@@ -334,7 +334,9 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
             self.forwarding_deadline = Some(now);
         }
         let retry_after = Duration::from_millis(retry_after_ms.into()).min(MAX_RETRY_AFTER);
-        let event = RequestEvent::Busy { retry_after, is_final: !size.is_control() };
+        // A batch for less than a quorum continues an operation, whose admitted work must not be lost.
+        let is_final = !size.is_control() && usize::from(size.circuit_count) >= QUORUM;
+        let event = RequestEvent::Busy { retry_after, is_final };
         while let Some(queued) = self.queue.pop_front_if(|it| it.batch_index == batch_index) {
             self.events.push((queued.token, event.clone()));
         }

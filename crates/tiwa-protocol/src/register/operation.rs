@@ -87,7 +87,7 @@ pub enum RequestEvent {
         /// The time for which the operation must send nothing.
         retry_after: Duration,
         /// Whether the operation ends instead. The originator proposes that for all but control
-        /// batches, and the driver decides.
+        /// batches and small retries, and the driver decides.
         is_final: bool,
     },
 }

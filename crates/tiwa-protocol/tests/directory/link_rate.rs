@@ -39,7 +39,7 @@ fn link_rate_moves_to_the_median_guards_demand_in_one_step() {
     let network = &mut Network::start_peers(PEER_COUNT, 7);
     assert_eq!(run_votes(network, &[900, 900, 50, 50, 50], 0, 5_000), 50);
     assert_eq!(run_votes(network, &[900, 900, 300, 200, 50], 0, 1_000), 300);
-    assert_eq!(run_votes(network, &[50; GUARD_COUNT], 0, 55_000), 300);
+    assert_eq!(run_votes(network, &[50; GUARD_COUNT], 0, 15_000), 300);
     assert_eq!(run_votes(network, &[50, 50, 300, 300, 300], 0, 15_000), 300);
     assert_eq!(run_votes(network, &[50, 50, 100, 300, 300], 0, 5_000), 100);
 }

@@ -2,21 +2,26 @@
 
 use std::time::Duration;
 
-use tiwa_client::{Plaintext, Precondition, ReadHint, RecordKeys, Secret};
+use futures_util::future::join_all;
+use tiwa_client::{Plaintext, Precondition, ReadHint, RecordKeys, Secret, vault::PutMode};
+use tiwa_crypto::size_class::SizeClass;
 use tiwa_protocol::{
-    directory::{ParameterChange, Role},
+    directory::{LinkRate, ParameterChange, Role},
     overlay::Topology,
 };
-use tokio::time::Instant;
+use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
     cluster::{Cluster, run_scenario, sleep_s},
     known_issues::overload::run_simultaneous_reads,
     load::{Load, MIXED_SIZES, create_client},
+    owner::{check_in, save_text, set_release},
 };
 
 const PEER_COUNT: usize = 16;
 const SHARD_COUNT: u32 = 8;
+/// Not one of the users of a [`Load`].
+const FLOODING_USER: usize = 1000;
 /// The mean cells of a read of [`MIXED_SIZES`], and of 4 KiB.
 const MIXED_READ_CELLS: f64 = 147.0;
 const SMALL_READ_CELLS: f64 = 25.0;
@@ -48,6 +53,98 @@ fn below_capacity_nothing_is_refused_and_few_circuits_are_repeated() {
 }
 
 #[test]
+fn three_times_the_capacity_keeps_the_goodput_and_check_ins_and_ends_with_the_load() {
+    run_scenario(PEER_COUNT, SHARD_COUNT, async |cluster| {
+        let (_, vault) = cluster.create_owner();
+        save_text(&vault, "notes", "text").await;
+        set_release(&vault, "notes", Duration::from_secs(86_400)).await;
+        let rate = fix_link_rate(cluster).await / MIXED_READ_CELLS;
+        let load = Load::create(cluster, MIXED_SIZES).await;
+        let run = load.run_phases(&[(20, 0.7 * rate), (30, 3.0 * rate), (15, 0.3 * rate)]);
+        sleep_s(35).await;
+        let started_at = Instant::now();
+        assert_eq!(check_in(&vault).await, ["notes"]);
+        let check_in_duration = started_at.elapsed();
+        println!("the check-in took {check_in_duration:.2?}");
+        let result = run.await;
+        let [full, overloaded, recovered] = [0..20, 30..50, 55..65].map(|it| result.summarize(it));
+        assert!(10 * overloaded.bytes_per_s >= 8 * full.bytes_per_s);
+        assert!(overloaded.max_refusal_delay <= Duration::from_secs(1));
+        assert!(recovered.median <= full.median.mul_f64(1.25));
+        assert_eq!(result.summarize(60..65).refused_count, 0);
+        assert!(check_in_duration <= Duration::from_secs(60));
+        assert_eq!(cluster.fetch_directory().await.iter_unremoved_peers().count(), PEER_COUNT);
+    });
+}
+
+/// Starts 3 connections from one address, which each keep reading 4 records of 1 MiB.
+async fn start_flood(cluster: &Cluster) -> JoinSet<()> {
+    let (mut tasks, network_id) = (JoinSet::new(), cluster.genesis.genesis.compute_network_id());
+    let clients = [FLOODING_USER; 3].map(|user_index| create_client(cluster, user_index));
+    for record_index in 0..4 {
+        let keys = RecordKeys::derive(&Secret::from_bytes([3; 32]), &network_id, record_index);
+        let plaintext = Plaintext { name: String::new(), content: vec![7; 1 << 20] };
+        let writer = clients[0].clone().with_busy_timeout(Duration::from_secs(60));
+        writer.write(&keys, Some(plaintext), Precondition::NotNewerThan(None)).await.unwrap();
+    }
+    for (client, record_index) in
+        clients.iter().flat_map(|it| (0..4).map(|index| (it.clone(), index)))
+    {
+        let keys = RecordKeys::derive(&Secret::from_bytes([3; 32]), &network_id, record_index);
+        let hint = ReadHint::SizeClass(SizeClass::from_content_bytes(1 << 20).unwrap());
+        tasks.spawn(async move {
+            loop {
+                let _ = client.read(&keys, hint).await;
+            }
+        });
+    }
+    tasks
+}
+
+#[test]
+fn flood_from_one_address_gets_no_other_read_refused() {
+    run_scenario(PEER_COUNT, SHARD_COUNT, async |cluster| {
+        let rate = 0.15 * fix_link_rate(cluster).await / SMALL_READ_CELLS;
+        let load = Load::create(cluster, &[4; 8]).await;
+        let _flood = start_flood(cluster).await;
+        let summary = load.run_phases(&[(15, rate)]).await.summarize(0..15);
+        assert!(summary.refused_count == 0 && summary.p99 <= Duration::from_secs(3));
+    });
+}
+
+#[test]
+fn vault_announces_that_the_network_is_busy_and_retries_in_time() {
+    run_scenario(12, 1, async |cluster| {
+        let ((_, vault), content) = (cluster.create_owner(), vec![7; 1 << 20]);
+        let names = ["a", "b", "c", "d", "e", "f"];
+        for name in names {
+            vault.put(name, content.clone(), PutMode::Create).await.unwrap();
+        }
+        let slow_rate = LinkRate { tick_ms: 100, cells_per_frame: 4 };
+        cluster.decide_change(|_| ParameterChange::SetLinkRate(slow_rate)).await;
+        fix_link_rate(cluster).await;
+        let retries = vault.watch_busy_retries();
+        for result in join_all(names.map(|name| vault.get(name))).await {
+            assert_eq!(result.unwrap().1, content);
+        }
+        assert!(retries.has_changed().unwrap());
+    });
+}
+
+#[test]
+fn reads_succeed_while_a_guard_or_a_relay_stops_under_load() {
+    for role in [Role::Guard, Role::Storage] {
+        run_scenario(PEER_COUNT, SHARD_COUNT, async |cluster| {
+            let rate = 0.3 * get_capacity(cluster).await / MIXED_READ_CELLS;
+            let run = Load::create(cluster, MIXED_SIZES).await.run_phases(&[(13, rate)]);
+            sleep_s(4).await;
+            cluster.kill_peers(&cluster.list_peers_with_role(role)[1..2]).await;
+            assert_eq!(run.await.summarize(3..13).refused_count, 0);
+        });
+    }
+}
+
+#[test]
 fn link_rate_follows_a_surge_and_returns_after_it() {
     run_scenario(PEER_COUNT, SHARD_COUNT, async |cluster| {
         let load = Load::create(cluster, MIXED_SIZES).await;
@@ -67,7 +164,7 @@ fn link_rate_follows_a_surge_and_returns_after_it() {
         let (surge, capacity) = (result.summarize(5..20), get_capacity(cluster).await);
         assert!(surge.refused_count == 0 && surge.p99 <= Duration::from_secs(3));
         assert!((2.5..7.0).contains(&(capacity / idle_capacity)));
-        sleep_s(70).await;
+        sleep_s(40).await;
         assert_eq!(get_capacity(cluster).await, idle_capacity);
     });
 }
