@@ -23,6 +23,33 @@ From a queueing model with 3,500 storage peers, which has no loss, hedge or slow
 
 [Privacy](relay-core-privacy.md) has its own entry.
 
+## Its own gain
+
+`reference.json` on 64 healthy peers, 40 s, on one idle 32-core machine, three alternating runs each. Both commits have the new link loop and admission. The core has 13 relays and 43 leaves.
+
+| | Rings (`1d56477`) | Core (`e4c9583`) |
+|---|---|---|
+| Read p50 (ms) | 612 to 618 | 633 to 643 |
+| Read p99 | 1,358 to 1,435 | **1,689 to 1,705** |
+| Save p50 / p99 | 1,464 to 1,519 / 3,716 to 3,934 | **1,976 to 2,012 / 4,667 to 4,937** |
+| A volunteer sends (Mbit/s) | 35 | 11 to 15 |
+| A relay sends | | 129 to 168 |
+| Bytes per useful byte, repair aside | 18.6 to 18.8 | **20.3 to 25.4** |
+| Peer CPU time an operation (ms) | 57 to 62 | 53 to 55 |
+| Level (cells a second) | 200 | 200, then 300 or 400 |
+
+So on a small healthy network the core is slower, and only volunteers' traffic gains. Rings had 3 links there too, so no hop is saved, and 25 ms are the slot's margin. The tail is probably large records on
+4 leaf links instead of 16; that was not isolated. The model's 73% use of the core did not hold either: guards raise the level above 60%, and that raises the leaves' rate with it. The core's
+share should follow the guards' target, or have a level of its own.
+
+The gain is with slow machines. On 320 peers with 3 of 20 machines starved, one run read in 834 / 1,633 ms with no refusal, against a median of 6,297 ms and 7.4% refused at `0c7fafb`. That run has the new link loop and admission too.
+
+## One slow relay set every reply slot
+
+Each of 31 relays is on 9% of circuits, and the first slot followed the 97th percentile. On 320 peers, a machine with 2 relays lost 35 to 40% of its CPU time for 20 s, and the mean wait for a slot rose to 408 ms with an unchanged median round trip.
+The slot is now also bounded by the 80th percentile plus 2.5 times its distance from the median. A fixed distance was rejected, because unequal link delays would then miss the slot and show distant members. Circuits through a slow relay
+now miss it, as they always did among 307 relays. Only a unit test measures the gain so far.
+
 ## Decisions
 
 - **Positions and exits are stored in the directory.** Rendezvous hashing needs no table, but gives 42 ± 6 leaves a relay. Choosing the least loaded position depends on history, so it must be certified. It costs a client one row a leaf.
