@@ -42,13 +42,15 @@ So on a small healthy network the core is slower, and only volunteers' traffic g
 4 leaf links instead of 16; that was not isolated. The model's 73% use of the core did not hold either: guards raise the level above 60%, and that raises the leaves' rate with it. The core's
 share should follow the guards' target, or have a level of its own.
 
-The gain is with slow machines. On 320 peers with 3 of 20 machines starved, one run read in 834 / 1,633 ms with no refusal, against a median of 6,297 ms and 7.4% refused at `0c7fafb`. That run has the new link loop and admission too.
+The intended gain is with slow machines. On 320 peers with 3 of 20 machines starved, one run read in 834 / 1,633 ms with no refusal, against a median of 6,297 ms and 7.4% refused at `0c7fafb`. That run has the new link loop and admission too, and its 2 cores no longer starved the peers, so it does not isolate the core's gain.
+
+Concentration also has a cost in robustness. In another run the level doubled, one machine with 2 relays overflowed its packet queue, and after a second machine was cut off the whole network collapsed.
 
 ## One slow relay set every reply slot
 
 Each of 31 relays is on 9% of circuits, and the first slot followed the 97th percentile. On 320 peers, a machine with 2 relays lost 35 to 40% of its CPU time for 20 s, and the mean wait for a slot rose to 408 ms with an unchanged median round trip.
 The slot is now also bounded by the 80th percentile plus 2.5 times its distance from the median. A fixed distance was rejected, because unequal link delays would then miss the slot and show distant members. Circuits through a slow relay
-now miss it, as they always did among 307 relays. Only a unit test measures the gain so far.
+now miss it, as they always did among 307 relays. The simulated observer scores 0.25% with it, and 0.5% without. Only a unit test measures the gain so far.
 
 ## Decisions
 
