@@ -43,3 +43,15 @@ nothing. The leak is in short replies, whose time the frames predict almost exac
 
 A margin beyond 25 ms buys nothing. The remainder is probably a cell that is lost twice on one link, which is visible and later than any margin; that was not isolated. The simulator loses
 a whole frame with any of its packets, so it has about 9 times as many of those as a link with one cell a packet. It was left so. True positives remain 12.5%, against 2.2% on the rings.
+
+## A real trace
+
+One run of `tiwa-lab adversary workloads/reference.json --peers 64 --users 1000 --duration-s 60 --only observer`, on a busy machine, with the margin. Every control passed. The figures are resampled from 5,585 operations, and chance is 0.1%.
+
+| Observer, top-1 after 100 operations | % (95% interval) |
+|---|---|
+| Timing and volume | 0.14 (0 to 0.8) |
+| Round trips | 0.05 (0 to 0.3) |
+| Handoffs | 7.5 (2.3 to 14) |
+
+A run has at least one departure, which in 60 s is 9 times the planned churn. The rings scored 11% at 5 times. The planned churn, scores 2 to 5 on real traces, and unequal link delays remain unscored.
