@@ -387,7 +387,7 @@ defineStep("an outage is never shown as a saved check-in or a complete inbox", a
     .waitFor();
   owner.page.once("dialog", (dialog) => dialog.accept());
   await owner.page.reload();
-  await owner.waitForText(/NOT.*Still trying.*Check your internet connection/);
+  await owner.waitForText(/NOT.*Still trying.*check in from another network/);
   await owner.dropPaths(writeInput("first", MARKER), writeInput("second", MARKER));
   await owner.waitForText("1 waiting for the connection, 1 queued");
   const report = await owner.callApi("vault", { method: "refresh_record", name: "will.txt" });
