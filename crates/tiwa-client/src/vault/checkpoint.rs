@@ -125,23 +125,3 @@ impl Vault {
         Ok(())
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use std::{fs, path::Path};
-
-    use super::*;
-
-    #[test]
-    #[ignore = "rewrites the fixture; run it after changing the directory's stored format"]
-    fn renew_checkpoint_fixture() {
-        let fixture_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/vault/fixtures/v1");
-        let copy = tempfile::tempdir().unwrap();
-        fs::copy(fixture_path.join("identity"), copy.path().join("identity")).unwrap();
-        let (state, identity) = StateDirectory::open(copy.path(), "fixture").unwrap();
-        let genesis = SignedGenesis::from_toml(&identity.network_toml).unwrap().verify().unwrap();
-        state.save_directory(&genesis.apply_entries(&[], 1).unwrap()).unwrap();
-        fs::copy(copy.path().join(CHECKPOINT_FILE_NAME), fixture_path.join(CHECKPOINT_FILE_NAME))
-            .unwrap();
-    }
-}
