@@ -167,7 +167,7 @@ function uploadEntries(entries, warning) {
  */
 export function acceptDroppedFiles(onDrop) {
   const hasFiles = (/** @type {DragEvent} */ event) =>
-    Boolean(event.dataTransfer?.types.includes("Files") && !document.querySelector("dialog"));
+    Boolean(event.dataTransfer?.types.includes("Files") && !document.querySelector("dialog[open]"));
   const { classList } = document.body;
   window.addEventListener("dragover", (event) => classList.toggle("dragging", hasFiles(event)));
   window.addEventListener("dragleave", () => classList.remove("dragging"));
