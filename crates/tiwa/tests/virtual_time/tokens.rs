@@ -34,15 +34,19 @@ pub async fn set_issuers(cluster: &Cluster, issuer_count: usize) {
     let issuers = indexes.map(|index| cluster.get_config(index).export_issuer().unwrap());
     cluster.decide_change(|_| ParameterChange::SetIssuers(issuers.collect())).await;
     cluster.wait_until_settled().await;
-    // A connected device learns of them with its guard's next push, which comes once a second.
-    sleep_s(2).await;
 }
 
 pub async fn add_tokens(cluster: &Cluster, vault: &Vault, token_count: u32) {
     let (network_id, key) = (cluster.genesis.genesis.compute_network_id(), &cluster.group_keys[0]);
     let invitation = Invitation::sign(network_id, GroupId(0), token_count, rand::random(), key);
     vault.add_invitation(&invitation.to_code()).unwrap();
-    assert_eq!(vault.refill_tokens().await.unwrap().available_count, token_count as usize);
+    let mut balance = vault.refill_tokens().await.unwrap();
+    if !balance.is_required {
+        // A connected device learns of a decision with its guard's next push, within a second.
+        sleep_s(1).await;
+        balance = vault.refill_tokens().await.unwrap();
+    }
+    assert_eq!(balance.available_count, token_count as usize);
 }
 
 #[track_caller]
