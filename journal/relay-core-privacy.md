@@ -44,6 +44,8 @@ nothing. The leak is in short replies, whose time the frames predict almost exac
 A margin beyond 25 ms buys nothing. The remainder is probably a cell that is lost twice on one link, which is visible and later than any margin; that was not isolated. The simulator loses
 a whole frame with any of its packets, so it has about 9 times as many of those as a link with one cell a packet. It was left so. True positives remain 12.5%, against 2.2% on the rings.
 
+Fuller queues add noise, and 320 real peers used only 32% of the core. With 32% and 20% instead of 73% and 30%, the final slots scored 0.25% and 11% true positives, against 0.25% and 13.5%.
+
 ## A real trace
 
 One run of `tiwa-lab adversary workloads/reference.json --peers 64 --users 1000 --duration-s 60 --only observer`, on a busy machine, with the margin. Every control passed. The figures are resampled from 5,585 operations, and chance is 0.1%.
