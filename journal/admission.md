@@ -61,9 +61,21 @@ on 16 peers, and 12 for `overload`. The host took CPU time from one run of each 
 
 `overload` offers only a little more than that network carries. The old build delivered more bytes, by finishing its backlog after the load had fallen.
 
+On the core, with the final rules: one run each of a development build, on a busy 32-core machine with 3 or 4 runs at once. These are only indications. None broke a promise or lost a record.
+
+| Workload | Read p50 / p99 (s) | Circuits for each planned one | Notes |
+|---|---|---|---|
+| `small-reads` | 0.94 / 1.18 | 1.00 | |
+| `surge` | 0.65 / 1.43 | 1.03 | p99 2.3 s in the 10 s with the step. The rate first rose after 2.3 s. **One of 252 writes was refused** in those 10 s. |
+| `paused-guard` | 0.62 / 2.39 | 1.09 | p99 2.7 s in the 10 s with the pause. The rate doubled for 20 s. |
+| `lossy-links` | 0.74 / 1.54 | 1.04 | It no longer gets slower with time |
+| `distant-peers`, 220 ms, 40 s | 1.41 / **4.89** | **1.17** | The cause was not isolated. The window holds only 1.25 round trips, so large operations may wait for it. |
+| `hot-read` | 0.78 / 6.64 | 1.02 | Reads of up to 64 KiB had p99 1.04 s. Other large records were not separated from the hot one. |
+| `overload` | 0.73 / refused | 1.01 | 9% of reads refused, with a delay of p50 0.10 s and **p99 3.0 s**. Check-in p99 3.6 s, none refused. Read p99 0.96 s from 10 s after the load fell. No peer removed; some record had only 7 live shares. |
+
 ## What remains
 
 - A guard cannot use the share of an idle guard. That needs a certified signal that the network is below its ceiling. So `reads_of_a_surge_end_within_3_s`, which sends 30 reads through one guard at a fixed rate, takes about 6.5 s.
 - After an overload the debt drains only with the unused budget, so a few reads can be refused for over 5 s.
 - A guard cannot see destinations, so a flood within its budget can still fill one member's links. A record's own rate limit is above what a leaf's links carry.
-- `lossy-links` gets slower with time in both builds. The cause was not isolated.
+- No run had 3 times the capacity on real peers, half the CPU time that its load needs, or repair under overload.
