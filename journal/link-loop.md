@@ -25,7 +25,23 @@ links each, 2 cells every 10 ms, and 32.5 operations a second.
 With 2.4 ms for the guards, that is 15 ms an operation. It omits QUIC's own bookkeeping. A prototype that only moved packets through `quinn-proto` took 0.6% of a core
 for each such link, which makes the limit with QUIC about 48 ms on rings. On a relay core, where most peers have 4 links, the same sum is 31 ms.
 
-## Runs
+## The loop's own gain
+
+`reference.json` on 64 peers on rings for 25 s, with seed 2, 1,500 preloaded records, 1,200 users, no churn and a 1,500-byte MTU. The two commits ran alternately, three times each, on an otherwise unused 32-core
+virtual machine. An idle local cluster of 16 peers ran beside each set-up. `3493b2c` also has the store's read threads and the lab's probes.
+
+| | `0c7fafb` | `3493b2c` |
+|---|---|---|
+| Peer CPU time an operation (ms) | 98, 90, 89 | 59, 55, 54 |
+| The idle cluster, share of a core | 133%, 125%, 122% | 78%, 70%, 67% |
+| Read p50 (ms) | 595, 580, 585 | 602, 599, 598 |
+| Read p99 | 1,223, 1,185, 1,177 | 1,192, 1,171, 1,196 |
+| Save p50 | 1,382, 1,341, 1,361 | 1,417, 1,390, 1,420 |
+| Save p99 | 5,878, 5,523, 5,527 | 6,436, 6,039, 6,101 |
+
+The loop saves 39% of the CPU time. It costs a read about 15 ms, a save 55 ms, and the slowest saves 10%. The likely causes are the guard's polling and the tick that a member's reply waits; they were not isolated.
+
+## Variants
 
 `reference.json` on 16 peers on rings for 25 s, with 200 preloaded records, no churn and 2 cells every 10 ms. The variants of one seed ran at the same time, on a 32-core virtual
 machine with a load average of 100 to 180, so only the ratios are reliable. Each cell has seeds 2, 3 and 4.
