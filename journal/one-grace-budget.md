@@ -33,14 +33,15 @@ The first build visited each delayed release every 5 s. A visit in the last 5 s 
 
 ## Heartbeats without entry links
 
-Members measured the guards' silence on their entry links, which a storage peer that relays nothing does not have. A flag in each frame could have passed the heartbeat on. Instead, any circuit that ends at a member is the heartbeat:
-only guards open circuits, and their cover reaches each member several times a second. That needs no format, and proves a whole path. It also removed the rule that a member must be an entry relay of 3 guards.
+Members measured the guards' silence on their entry links, which a storage peer that relays nothing does not have. A flag in each frame could have passed the heartbeat on. Instead, any circuit that ended at a member became the heartbeat, on the wrong assumption that
+only guards open circuits. Their cover reaches each member several times a second. That needs no format, and proves a whole path. It also removed the rule that a member must be an entry relay of 3 guards.
 
-Two faults of that change were found afterwards.
+Three faults of that change were found afterwards.
 
 | Fault | How it was found | Fix |
 |---|---|---|
 | Clients' circuits replace cover, so reads of one record could leave a disjoint committee without any circuit. Its releases would wait without a bound | By reading | Guards keep one shortest circuit a member and second. By calculation that adds 3,500 circuits a second at 4,000 peers and peak load |
+| Any relay can open a circuit, so one hostile relay could hide an outage of all guards from every committee | By a model's review | Only cover counts, and the guard signs each circuit's binding and its log time. That costs a signature a cover circuit, and shows its destination which guard sent it |
 | Members awaited a heartbeat after the grace period too. Its random delay passed for a late quorum, which cost 2 more minutes while the directory was stalled | One of 7 seeded runs on the relay core failed | Only a heartbeat after the deadline is awaited. An outage of the guards in the last 10 s of a grace period no longer renews it |
 
 ## Cost

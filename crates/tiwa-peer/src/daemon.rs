@@ -67,8 +67,8 @@ pub(crate) struct PeerContext {
     pub accepts_clients: AtomicBool,
     /// Set to make the storage thread seal its configurations and return.
     pub is_shutting_down: AtomicBool,
-    /// Set when a circuit ends at this peer, and cleared by the storage thread.
-    pub has_circuit_arrived: AtomicBool,
+    /// Set when a guard's valid heartbeat arrives, and cleared by the storage thread.
+    pub has_heartbeat: AtomicBool,
     pub circuit_observer: CircuitObserver,
 }
 
@@ -173,7 +173,7 @@ pub(crate) async fn run_tasks(
         directory_commands,
         accepts_clients: AtomicBool::new(false),
         is_shutting_down: AtomicBool::new(false),
-        has_circuit_arrived: AtomicBool::new(false),
+        has_heartbeat: AtomicBool::new(false),
         circuit_observer,
     });
 

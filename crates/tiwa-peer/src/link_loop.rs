@@ -168,8 +168,12 @@ impl LinkLoop {
                 break false;
             }
         };
-        if self.relay.poll_circuit_arrival() {
-            self.context.has_circuit_arrived.store(true, Ordering::Relaxed);
+        for (heartbeat, binding) in self.relay.poll_heartbeats() {
+            if !self.context.has_heartbeat.load(Ordering::Relaxed)
+                && heartbeat.is_valid(&self.view.borrow().directory, &binding)
+            {
+                self.context.has_heartbeat.store(true, Ordering::Relaxed);
+            }
         }
         for (handle, request) in self.relay.poll_requests() {
             let is_queued = (self.member.issuer_queue.offer_request(handle, &request.message))

@@ -21,7 +21,7 @@ pub async fn run_overlay(context: &PeerContext, mut links: GuardLinks) -> ! {
             biased;
             () = clock.sleep_until(Some(tick_at)) => {
                 guard.handle_tick(clock.now(), &mut rand::rng());
-                guard.send_cover_circuits(clock.now(), &mut rand::rng());
+                guard.send_cover_circuits(&context.identity_key, clock.now(), &mut rand::rng());
                 if let Some(link_rate) = guard.poll_demanded_link_rate(clock.now()) {
                     // The next value replaces one that a full queue drops.
                     let _ = context.directory_commands.try_send(DirectoryCommand::SetDemand(link_rate));

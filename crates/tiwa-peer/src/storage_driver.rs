@@ -249,8 +249,8 @@ impl StorageDriver {
         let clock = self.context.clock;
         self.update_capacity().await;
         let Self { host, store, rng, view, .. } = self;
-        if self.context.has_circuit_arrived.swap(false, Ordering::Relaxed) {
-            host.handle_circuit_arrival(clock.now());
+        if self.context.has_heartbeat.swap(false, Ordering::Relaxed) {
+            host.handle_guard_heartbeat(clock.now());
         }
         host.handle_timeout(store, clock.now(), rng);
         self.overdue_releases.handle_tick(store, &view.directory, clock.now());

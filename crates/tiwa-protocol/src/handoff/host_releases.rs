@@ -26,9 +26,9 @@ impl ShardHost {
         self.releases.handle_feed_request(directory, request, may_wait, now)
     }
 
-    /// Records that a circuit has ended at this peer, which shows that owners can reach it. The driver
-    /// calls this before each tick that follows one, for cover circuits too.
-    pub fn handle_circuit_arrival(&mut self, now: MonotonicTime) {
+    /// Records a valid [`crate::overlay::Heartbeat`], which shows that owners can reach this peer. The
+    /// driver calls this before each tick that follows one.
+    pub fn handle_guard_heartbeat(&mut self, now: MonotonicTime) {
         self.releases.guard_heartbeats.record_heartbeat(now);
     }
 

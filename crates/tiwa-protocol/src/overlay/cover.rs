@@ -3,11 +3,17 @@
 use std::{sync::LazyLock, time::Duration};
 
 use rand::{CryptoRng, RngExt, seq::IndexedRandom};
-use tiwa_crypto::{onion::CircuitBinding, size_class::SizeClass};
+use tiwa_crypto::{
+    encoding::{decode, encode},
+    onion::CircuitBinding,
+    signature::SigningKey,
+    size_class::SizeClass,
+};
 
 use super::{
     access::{AccessEvent, AccessMessage, BatchSize},
     cell::{CircuitId, HOP_COUNT, MAX_MESSAGE_BYTES},
+    heartbeat::Heartbeat,
     originator::{CircuitRequest, Originator, estimate_circuit_size},
     topology::Topology,
 };
@@ -18,7 +24,7 @@ use crate::{
 
 /// The mean rate of circuits at a relay, below which guards add cover circuits.
 const MIN_CIRCUITS_PER_RELAY_PER_S: f64 = 55.0;
-/// The same at a member, for which arriving circuits show that owners can reach it.
+/// The same at a member, for which their heartbeats show that owners can reach it.
 const MIN_CIRCUITS_PER_MEMBER_PER_S: f64 = 3.3;
 /// Clients' circuits may all go to one committee, so they never replace this part of a member's rate.
 const MIN_COVER_PER_MEMBER_PER_S: f64 = 1.0;
@@ -52,6 +58,13 @@ impl CoverRequest {
         Self { destination, request_bytes, reply_bytes: 0 }
     }
 
+    fn encode_message(&self, content: &[u8]) -> Vec<u8> {
+        let mut message =
+            [COVER_PREFIX, &(self.reply_bytes as u16).to_le_bytes(), content].concat();
+        message.resize(self.request_bytes.max(message.len()), 0);
+        message
+    }
+
     /// Draws the sizes from those of all circuits in a busy network.
     fn generate(destination: PeerId, rng: &mut impl CryptoRng) -> Self {
         let size_class = draw_size_class(|class| class.stripe_count().into(), rng);
@@ -76,10 +89,33 @@ impl CircuitRequest for CoverRequest {
     }
 
     fn into_message(self, _binding: &CircuitBinding) -> Vec<u8> {
-        let mut message = [COVER_PREFIX, &(self.reply_bytes as u16).to_le_bytes()].concat();
-        message.resize(self.request_bytes.max(message.len()), 0);
-        message
+        self.encode_message(&[])
     }
+}
+
+/// A guard's cover request, with the key and the log time of its [`Heartbeat`].
+struct SignedCoverRequest(CoverRequest, SigningKey, u64);
+
+impl CircuitRequest for SignedCoverRequest {
+    fn destination(&self) -> PeerId {
+        self.0.destination
+    }
+
+    fn estimate_size(&self) -> BatchSize {
+        self.0.estimate_size()
+    }
+
+    fn into_message(self, binding: &CircuitBinding) -> Vec<u8> {
+        let Self(request, identity_key, log_time_ms) = self;
+        let heartbeat = encode(&Heartbeat::sign(&identity_key, log_time_ms, binding));
+        request.encode_message(&[&[heartbeat.len() as u8], &heartbeat[..]].concat())
+    }
+}
+
+/// Returns the unverified heartbeat in `message`, if that is a guard's cover request.
+pub(super) fn decode_heartbeat(message: &[u8]) -> Option<Heartbeat> {
+    let (&length, bytes) = message.strip_prefix(COVER_PREFIX)?.get(2..)?.split_first()?;
+    decode(bytes.get(..usize::from(length))?).ok()
 }
 
 /// Returns the reply to `message` if that is a cover request.
@@ -112,7 +148,7 @@ pub fn draw_interval(mean: Duration, rng: &mut impl CryptoRng) -> Duration {
 /// Tops one guard's circuits up to its share of the network's lowest rate.
 pub(super) struct CoverSource {
     topology: Topology,
-    originator: Originator<(), CoverRequest>,
+    originator: Originator<(), SignedCoverRequest>,
     mean_interval: Duration,
     next_circuit_at: MonotonicTime,
     /// The guard's share of [`MIN_COVER_PER_MEMBER_PER_S`].
@@ -157,9 +193,13 @@ impl CoverSource {
     pub fn poll_messages(
         &mut self,
         directory: &Directory,
+        identity_key: &SigningKey,
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) -> Vec<AccessMessage> {
+        let sign = |request| {
+            ((), SignedCoverRequest(request, identity_key.clone(), directory.log_time_ms()))
+        };
         if now > self.next_circuit_at + SCHEDULE_WINDOW {
             self.next_circuit_at = now;
         }
@@ -167,7 +207,7 @@ impl CoverSource {
         while self.next_circuit_at <= now {
             self.next_circuit_at = self.next_circuit_at + draw_interval(self.mean_interval, rng);
             let destination = self.topology.draw_peer(rng);
-            requests.extend(destination.map(|peer_id| ((), CoverRequest::generate(peer_id, rng))));
+            requests.extend(destination.map(|peer_id| sign(CoverRequest::generate(peer_id, rng))));
         }
         if !requests.is_empty()
             || now > self.latest_circuit_at + self.max_interval + SCHEDULE_WINDOW
@@ -178,7 +218,7 @@ impl CoverSource {
             self.latest_circuit_at = self.latest_circuit_at + self.max_interval;
             let destination = self.topology.draw_peer(rng);
             requests
-                .extend(destination.map(|peer_id| ((), CoverRequest::imitate_read(peer_id, None))));
+                .extend(destination.map(|peer_id| sign(CoverRequest::imitate_read(peer_id, None))));
         }
         self.originator.queue_requests(requests, directory, &self.topology, now, rng);
         self.originator.poll_events(now);

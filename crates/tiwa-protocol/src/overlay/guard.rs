@@ -7,7 +7,10 @@ use std::{
 };
 
 use rand::CryptoRng;
-use tiwa_crypto::encoding::{decode, encode};
+use tiwa_crypto::{
+    encoding::{decode, encode},
+    signature::SigningKey,
+};
 
 use super::{
     access::{AccessEvent, AccessMessage, BatchSize},
@@ -225,13 +228,20 @@ impl Guard {
     }
 
     /// Opens the cover circuits that are due. The driver calls this every tick.
-    pub fn send_cover_circuits(&mut self, now: MonotonicTime, rng: &mut impl CryptoRng) {
+    pub fn send_cover_circuits(
+        &mut self,
+        identity_key: &SigningKey,
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) {
         self.now = now;
         if !self.has_entry_link() {
             return;
         }
         let entry_relays = self.entry_links.keys().copied();
-        for message in self.cover.poll_messages(&self.directory, entry_relays, now, rng) {
+        for message in
+            self.cover.poll_messages(&self.directory, identity_key, entry_relays, now, rng)
+        {
             if let AccessMessage::Request { circuit_id, entry_relay, bodies } = message {
                 let origin = Origin { circuit_id, client_key: None };
                 let request = WaitingRequest { origin, payment: None, entry_relay, bodies };

@@ -1,6 +1,7 @@
 //! A guard's own cover circuits.
 
 use rand::CryptoRng;
+use tiwa_crypto::signature::SigningKey;
 
 use super::{
     access::{AccessEvent, AccessMessage},
@@ -46,6 +47,7 @@ impl GuardCover {
     pub fn poll_messages(
         &mut self,
         directory: &Directory,
+        identity_key: &SigningKey,
         entry_relays: impl Iterator<Item = PeerId>,
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
@@ -58,6 +60,6 @@ impl GuardCover {
         for (circuit_id, event) in self.events.drain(..) {
             source.handle_event(circuit_id, event, now, rng);
         }
-        source.poll_messages(directory, now, rng)
+        source.poll_messages(directory, identity_key, now, rng)
     }
 }

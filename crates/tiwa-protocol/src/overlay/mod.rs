@@ -25,6 +25,7 @@ mod guard_client;
 mod guard_cover;
 mod guard_share;
 mod guard_subscriptions;
+mod heartbeat;
 mod hedge_control;
 mod hop;
 mod link_monitor;
@@ -51,6 +52,7 @@ pub use cover::{CoverRequest, PIECE_OVERHEAD_BYTES, draw_interval, draw_size_cla
 pub use frame_codec::{FrameCodec, FrameError};
 pub use frame_sender::ReservedCells;
 pub use guard::Guard;
+pub use heartbeat::Heartbeat;
 pub use link_monitor::LinkReport;
 pub use link_rates::{CoreShape, MIN_CORE_MULTIPLE};
 pub use observer::{CircuitEvent, CircuitObserver};

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 use rand::{CryptoRng, seq::SliceRandom};
 use tiwa_crypto::{
     encoding::{decode, encode},
-    onion::{OnionPublicKey, OnionSecretKey},
+    onion::{CircuitBinding, OnionPublicKey, OnionSecretKey},
 };
 
 use super::{
@@ -15,8 +15,9 @@ use super::{
         decode_frame, encode_frame, extract_message,
     },
     cell_queue::CellQueue,
-    cover::build_cover_reply,
+    cover::{build_cover_reply, decode_heartbeat},
     frame_sender::ReservedCells,
+    heartbeat::Heartbeat,
     hop::{Hop, Instruction, split_reply},
     link_monitor::{LinkMonitor, LinkReport},
     observer::{CircuitEvent, CircuitObserver},
@@ -60,7 +61,7 @@ pub struct Relay {
     circuits: BTreeMap<CircuitHandle, Circuit>,
     next_handle: CircuitHandle,
     requests: Vec<(CircuitHandle, IncomingRequest)>,
-    has_circuit_arrived: bool,
+    heartbeats: Vec<(Heartbeat, CircuitBinding)>,
     reply_schedule: ReplySchedule,
     observer: CircuitObserver,
 }
@@ -107,7 +108,7 @@ impl Relay {
             circuits: BTreeMap::new(),
             next_handle: CircuitHandle(0),
             requests: Vec::new(),
-            has_circuit_arrived: false,
+            heartbeats: Vec::new(),
             reply_schedule: ReplySchedule::default(),
             observer: |_, _| {},
         }
@@ -217,9 +218,9 @@ impl Relay {
         }
     }
 
-    /// Returns whether a request, cover included, has ended at this peer since the last call.
-    pub fn poll_circuit_arrival(&mut self) -> bool {
-        std::mem::take(&mut self.has_circuit_arrived)
+    /// Returns the unverified heartbeats that have ended at this peer, each with its circuit's binding.
+    pub fn poll_heartbeats(&mut self) -> Vec<(Heartbeat, CircuitBinding)> {
+        std::mem::take(&mut self.heartbeats)
     }
 
     /// Returns the complete requests for this peer's seats.
@@ -455,7 +456,8 @@ impl Relay {
                 binding: circuit.hop.binding().clone(),
             };
             circuit.next = NextHop::None;
-            self.has_circuit_arrived = true;
+            let heartbeat = decode_heartbeat(&request.message);
+            self.heartbeats.extend(heartbeat.map(|it| (it, request.binding.clone())));
             match build_cover_reply(&request.message) {
                 Some(reply) => self.send_reply(handle, &reply),
                 None => self.requests.push((handle, request)),

@@ -1,7 +1,6 @@
-//! What the arrival of circuits says about owners' access to a member.
+//! What the guards' heartbeats say about owners' access to a member.
 //!
-//! Only guards open circuits, and their cover traffic reaches every member several times a second.
-//! Each circuit is therefore a heartbeat of a guard, and of a whole path from it.
+//! Each cover circuit of a guard carries one, so it proves a whole path from that guard.
 
 use std::time::Duration;
 

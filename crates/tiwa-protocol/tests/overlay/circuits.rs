@@ -145,6 +145,24 @@ fn guard_tops_its_circuits_up_to_a_constant_rate() {
 }
 
 #[test]
+fn only_cover_circuits_of_a_guard_are_heartbeats() {
+    for sends_cover in [false, true] {
+        let mut network = TestNetwork::new(16, 8);
+        network.sends_cover = sends_cover;
+        network.send_requests(&network.list_members(), b"\xffcover\0\0");
+        network.send_requests(&network.list_members(), b"request");
+        network.run_ticks(60, |_| {});
+        assert_eq!(network.delivered_count, 9);
+        for relay in network.relays.values_mut() {
+            let mut heartbeats = relay.poll_heartbeats().into_iter();
+            let has_heartbeat =
+                heartbeats.any(|(it, binding)| it.is_valid(&network.directory, &binding));
+            assert_eq!(has_heartbeat, sends_cover);
+        }
+    }
+}
+
+#[test]
 fn short_message_overtakes_a_backlog_of_long_ones() {
     let mut network = TestNetwork::new(16, 9);
     let member = network.list_members()[0];

@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use tiwa_crypto::{
     encoding::{decode, encode},
     onion::{CircuitBinding, OnionSecretKey},
+    signature::SigningKey,
 };
 use tiwa_protocol::{
     directory::{
@@ -60,6 +61,7 @@ pub struct TestNetwork {
     pub topology: Topology,
     pub relays: BTreeMap<PeerId, Relay>,
     pub guard: Guard,
+    guard_key: SigningKey,
     pub originator: Originator<usize, EchoRequest>,
     /// The events of each request, by the token that `send_requests` returned.
     pub events: Vec<Vec<RequestEvent>>,
@@ -130,6 +132,7 @@ impl TestNetwork {
             topology,
             relays,
             guard,
+            guard_key: PeerKeys::from_seed(&network.peer_seeds[GUARD_ID.0 as usize]).identity_key,
             originator: Originator::new(entry_relays),
             events: Vec::new(),
             client_messages: Vec::new(),
@@ -217,7 +220,7 @@ impl TestNetwork {
         }
         self.guard.handle_tick(self.now, &mut self.rng);
         if self.sends_cover {
-            self.guard.send_cover_circuits(self.now, &mut self.rng);
+            self.guard.send_cover_circuits(&self.guard_key, self.now, &mut self.rng);
         }
         for (link_id, bytes) in self.guard.poll_messages() {
             match decode(&bytes).unwrap() {

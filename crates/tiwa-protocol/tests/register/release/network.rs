@@ -250,7 +250,7 @@ impl Network {
     /// Gives each of `peer_ids` a guard's heartbeat.
     pub fn deliver_cover_circuits(&mut self, peer_ids: &[PeerId]) {
         for peer_id in peer_ids {
-            self.peers[peer_id.0 as usize].host.handle_circuit_arrival(self.now);
+            self.peers[peer_id.0 as usize].host.handle_guard_heartbeat(self.now);
         }
     }
 
