@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use rand::{RngExt, SeedableRng};
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tiwa_protocol::{
     overlay::{CELL_BYTES, FrameCodec, FrameError, PACKET_BYTES},
@@ -75,6 +75,22 @@ fn dummies_repeat_a_lost_frame_once_and_short_messages_first() {
     assert_eq!(receive(3), [(1, 0), (2, 0)]);
     assert_eq!(receive(0), []);
     assert_eq!(receive(1), [(3, 1)]);
+}
+
+#[test]
+fn any_order_of_frames_yields_each_circuit_in_order() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let draw_circuit = |rng: &mut ChaCha8Rng| rng.random_range(0..30u8).saturating_sub(10);
+    let circuits: Vec<_> = (0..200).map(|_| [0; 2].map(|_| draw_circuit(&mut rng))).collect();
+    let mut frames = build_frames(&circuits);
+    let [expected, actual] = [(); 2].map(|()| {
+        let mut cells = decode_packets(&mut FrameCodec::default(), &frames.concat(), 0).unwrap();
+        cells.sort_by_key(|&(circuit, _)| circuit);
+        frames.shuffle(&mut rng);
+        cells
+    });
+    assert_eq!(expected.len(), circuits.concat().iter().filter(|&&circuit| circuit > 0).count());
+    assert_eq!(actual, expected);
 }
 
 /// Two ends whose first always has cells, during `busy_ticks`. Packets take 4 to 6 ticks.
