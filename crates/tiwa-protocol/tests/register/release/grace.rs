@@ -232,8 +232,8 @@ fn replacement_of_a_silent_member_beside_2_link_outages_gives_a_grace_period() {
         network.run_seconds(1);
     }
     // Each statement comes 12 s after its outage began.
-    assert_eq!(network.get_time_ms(), deadline_ms - 1000);
-    network.run_seconds(2);
+    assert_eq!(network.get_time_ms(), deadline_ms - 2000);
+    network.run_seconds(3);
     network.state_link_outages(&members[1..3], true);
     network.run_seconds(60);
     assert!(network.collect(&draft).is_err(), "the release fired within the grace period");
