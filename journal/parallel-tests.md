@@ -48,7 +48,7 @@ and `real_trace_shows_committees_only_without_padding` exited with 1. Tasks were
 (`/proc/pressure/io`), since some 20 clusters synced to one ext4 file system. With a tmpfs that fell to 0.6%, and both passed. The
 disk had other writers in run 1, so this is an inference, and the two changes were not measured separately. The cost is about 400 MB for
 each cluster, and that these tests see no real sync latency. No test of a cluster cuts the power, so none depended on what a sync does. The storage
-tests and the promise check still use the real disk.
+tests and the promise check still use the real disk. After [a review](changed-tests-review.md), so do the two churn tests.
 
 **One test for each seed of a churn scenario**, generated from the enum by `libtest-mimic`. A macro would have needed a second list of the
 scenarios. The seeds and assertions are unchanged.

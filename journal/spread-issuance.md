@@ -57,6 +57,14 @@ between the issuers, which takes as many hashes a voucher as there are issuers.
 epochs arrive, so that the directory usually acts first. When the directory moves a voucher, a modified client can still spend it once more, as before. It can do so once
 after the upgrade too, since earlier charges are only in the first issuer's ledger. Only replicated ledgers would close that.
 
+## Two later corrections
+
+**The wait in a stall.** The client first waited for 3 failed circuits and 4 s without an epoch, counted from its request. With some seeds the first save then took 13 s, in virtual time.
+It now counts from its latest epoch, and needs 2 failures. With that and a new name's [fewer round trips](save-round-trips.md), seeds 1 to 7 all stay under 10 s. The two were not measured separately.
+
+**Refills.** On 320 peers, `tiwa init --invite` took 18 s for 1,000 tokens, in 18 sequential withdrawals. It now sends 4 at once, one for each link of a leaf. The first version subtracted
+a batch twice when the issuer had charged a later one first, and so fetched 344 of 400 tokens. Its unit test exhausted the quota in one round and missed that; the browser test found it.
+
 ## The ledger
 
 A spent voucher must be remembered while its key is valid. Rows now name the issuer that signed the voucher, the directory retires an omitted issuer for good, and
