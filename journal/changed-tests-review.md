@@ -4,32 +4,32 @@ A fault test's limits, timing, workload and seed must not change to get a pass, 
 
 ## Method
 
-The review read the diff from `0c7fafb` to `c298152` for every test, fixture, fuzz case, simulator script and adversary analysis that existed, and for the promises, the architecture and the threat model.
+The review read the diff from `0c7fafb` to `1c22e7e` for every test, fixture, fuzz case, simulator script and adversary analysis that existed, and for the promises, the architecture and the threat model.
 It ran no test. A script compared the names of the Rust tests at both commits, and the bodies of those that had moved.
 
-Of 859 names, 16 are gone, and each is accounted for below. Every test that the README and `docs/` cite exists. The history checker and the existing workloads are unchanged.
+Of 859 names, 16 are gone: the generator of the checkpoint fixture, and 15 that are accounted for below. Every test that the README and `docs/` cite exists. The history checker and the existing workloads are unchanged.
 
 ## Eased tests
 
 | Test | Commit | Change | Status |
 |---|---|---|---|
-| `version_1_fixture_opens` | `f790acc` | The released `vault/fixtures/v1/checkpoint` was overwritten, in a commit on another subject | Open: restore the file |
-| Every test of real peers | `ef2a07c` | A tmpfs removes all sync latency, and was added after 2 failures. The higher priority only replaces running alone | Open: keep the churn tests on the disk |
-| Callers of `set_issuers` | `9561cdd` | Waits 2 s more, because a refill on an older view returns no token and no error | Open: wait only in `add_tokens` |
-| `any_order_of_frames_yields_each_circuit_in_order` | `3493b2c` | Dropped. Its successor loses 5% of packets, but never shuffles 200 frames | Open: restore it |
+| `version_1_fixture_opens` | `f790acc` | The released `vault/fixtures/v1/checkpoint` was overwritten, in a commit on another subject | Restored in `357ec7e` |
+| Every test of real peers | `ef2a07c` | A tmpfs removes all sync latency, and was added after 2 failures. The higher priority only replaces running alone | The churn tests use the disk since `34343f0`. The others still do not |
+| Callers of `set_issuers` | `9561cdd` | Waits 2 s more, because a refill on an older view returns no token and no error | Since `34343f0` only such a refill is repeated, after 1 s, and the limit is documented |
+| `any_order_of_frames_yields_each_circuit_in_order` | `3493b2c` | Dropped. Its successor loses 5% of packets, but never shuffles 200 frames | Restored in `d5609a2` |
 | `forged_suspects_start_probes_with_5_authorities_but_not_with_4` | `84ea4e1` | Its victim is now a relay, because one report starts probes of a leaf | By design; see the promise below |
-| `four_authorities_that_relay_nothing_block_no_entry_or_verdict` | `84ea4e1` | Unchanged, but its peers have 26 neighbours and a leaf has 4 | Open: run it on the core |
-| The simulated adversaries | `84ea4e1` | Core queues are 73% used instead of 50%, which adds noise. Relays' frames were 32% used on 320 peers | Open: score at 30% |
+| `four_authorities_that_relay_nothing_block_no_entry_or_verdict` | `84ea4e1` | Unchanged, but its peers have 26 neighbours and a leaf has 4 | Open, and stated in the promises |
+| The simulated adversaries | `84ea4e1` | Core queues are 73% used instead of 50%, which adds noise. Relays' frames were 32% used on 320 peers | The observer's score is the same at 32% (`ebd9e67`) |
 
 ## Weakened promises
 
 | Promise | Commit | Change | Status |
 |---|---|---|---|
-| After an outage the owner has 2 minutes | `99b307e` | Any circuit is a guard's heartbeat, and a relay can open one. One hostile relay can hide an outage of guards that the directory lists as active. That took a guard or a member | Not stated |
-| The same | `b96cc78` | An outage of the guards in the last 10 s of a grace period does not renew it | Only in the journal |
-| What a member learns of an owner's records | `236f968` | One member of a catalog page can relate records by their creation, with [odds](catalog-pages.md#what-a-member-sees) of up to 38% | Not in the threat model |
-| 99% of short replies return after equal times | `70e1858` | Up to 20% can miss the first slot | Not in the threat model |
-| Four authorities and two groups cannot start probes | `84ea4e1` | False for a leaf | Not in the promises |
+| After an outage the owner has 2 minutes | `99b307e` | Any circuit is a guard's heartbeat, and a relay can open one. One hostile relay can hide an outage of guards that the directory lists as active. That took a guard or a member | Guards sign heartbeats since `cc03d3b`. A relay can still hide 30 s, or more in a stalled directory, which is stated |
+| The same | `b96cc78` | An outage of the guards in the last 10 s of a grace period does not renew it | Stated since `cc03d3b` |
+| What a member learns of an owner's records | `236f968` | One member of a catalog page can relate records by their creation, with [odds](catalog-pages.md#what-a-member-sees) of up to 38% | Open: not in the threat model |
+| 99% of short replies return after equal times | `70e1858` | Up to 20% can miss the first slot | Stated since `ebd9e67` |
+| Four authorities and two groups cannot start probes | `84ea4e1` | False for a leaf | Stated since `ebd9e67` |
 | The user's link and one relay link few records | `84ea4e1` | 19% instead of 1.5% after 100 reads | Stated |
 | An observer of all links is near chance | `84ea4e1` | Top-1 still is. True positives rose from 2.2% to over 10% | Stated |
 | A client fetches a changed shard before it starts | `858fe10` | Its view can be 5 s old | Stated |
@@ -43,6 +43,7 @@ Of 859 names, 16 are gone, and each is accounted for below. Every test that the 
 | `device_without_guards_sends_no_request_…` | `db6896e` | Observes 120 s instead of 60, and lost a clause with which it could pass without an exposure |
 | `avoided_peers_of_an_earlier_release_load` | `db6896e` | Deleted with its file, which mattered for 60 s. An upgrade within that time ends the avoidance |
 | `heartbeat_that_left_its_guard_…`, `long_silence_of_all_guards_…` | `99b307e` | The same bounds, with heartbeats after the outage. The case of one guard moved to `outage_of_all_guards_but_one_delays_no_release` |
+| `replacement_of_a_silent_member_beside_2_link_outages_…` | `1c22e7e` | The handoff ends 1 s sooner. The faults and the assertions on the release keep their times |
 | Three tests in `rollback.rs` | `858fe10` | A crash, instead of an idle connection, leaves the device without a proof. The same assertions |
 | `overloaded_member_refuses_circuits_and_recovers` | `bd59921` | Slower links, so that admitted load still overloads the member. The same assertions |
 | `link_rate_follows_median_utilization`, `only_saturation_is_reported_…` | `bd59921` | That rule is gone. `link_rate.rs` tests its successor, and the old verdict in old logs |
