@@ -4,7 +4,7 @@ A fault test's limits, timing, workload and seed must not change to get a pass, 
 
 ## Method
 
-The review read the diff from `0c7fafb` to `1c22e7e` for every test, fixture, fuzz case, simulator script and adversary analysis that existed, and for the promises, the architecture and the threat model.
+The review read the diff from `0c7fafb` to `8610e71` for every test, fixture, fuzz case, simulator script and adversary analysis that existed, and for the promises, the architecture and the threat model.
 It ran no test. A script compared the names of the Rust tests at both commits, and the bodies of those that had moved.
 
 Of 859 names, 16 are gone: the generator of the checkpoint fixture, and 15 that are accounted for below. Every test that the README and `docs/` cite exists. The history checker and the existing workloads are unchanged.
@@ -27,7 +27,7 @@ Of 859 names, 16 are gone: the generator of the checkpoint fixture, and 15 that 
 |---|---|---|---|
 | After an outage the owner has 2 minutes | `99b307e` | Any circuit is a guard's heartbeat, and a relay can open one. One hostile relay can hide an outage of guards that the directory lists as active. That took a guard or a member | Guards sign heartbeats since `cc03d3b`. A relay can still hide 30 s, or more in a stalled directory, which is stated |
 | The same | `b96cc78` | An outage of the guards in the last 10 s of a grace period does not renew it | Stated since `cc03d3b` |
-| What a member learns of an owner's records | `236f968` | One member of a catalog page can relate records by their creation, with [odds](catalog-pages.md#what-a-member-sees) of up to 38% | Open: not in the threat model |
+| What a member learns of an owner's records | `236f968` | One member of a catalog page can relate records by their creation, with [odds](catalog-pages.md#what-a-member-sees) of up to 38% | Stated since `8610e71` |
 | 99% of short replies return after equal times | `70e1858` | Up to 20% can miss the first slot | Stated since `ebd9e67` |
 | Four authorities and two groups cannot start probes | `84ea4e1` | False for a leaf | Stated since `ebd9e67` |
 | The user's link and one relay link few records | `84ea4e1` | 19% instead of 1.5% after 100 reads | Stated |
