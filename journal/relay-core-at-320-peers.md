@@ -146,3 +146,148 @@ The last column is of the nearest 20 s sample. **The network never recovered.** 
 
 The limit on packets belongs to the test machines. The response to it belongs to the product: a constant-rate link that meets a real limit of bandwidth would get the same.
 Slow disks were imposed from 116 s, during the collapse, so they gave no figure.
+
+## After the changes
+
+`1a1e565` has five changes that those runs led to: the first slot ignores up to 20% of late circuits, a relay is replaced below 75% of its frames, retries are no demand, links aim at a higher
+utilization, and the search for the MTU restarts after 1 s. They were measured only together. These were other machines again, which lost more CPU time.
+
+|  | Limit | Healthy, a third of peak | Healthy, peak | Starved, peak |
+|---|---|---|---|---|
+| Peers / reads / saves a second |  | 320 / 161 / 52 | 320 / 474 / 161 | 320 / 483 / 164 |
+| **Read p50 / p90 / p99** | 500 / / 836 | 1146 / 1555 / 2550 | 1230 / 1631 / 3457 | 1005 / 1260 / 2289 |
+| Save p50 / p99 | 1000 / 1604 | 2579 / 5709 | 2798 / 6566 | 2268 / 5240 |
+| Reads / saves refused (%) | 0 | 0.00 / 0.00 | 0.00 / 0.00 | 0.00 / 0.00 |
+| *Answered reads: a typical one; the slowest 1%* |  |  |  |  |
+| Waiting for the directory | 0 | 2; 5 | 6; 344 | 3; 182 |
+| Until the first request | 0 | 0; 0 | 0; 0 | 0; 0 |
+| Until the first member's reply | 500 | 868; 1292 | 1017; 2974 | 836; 2698 |
+| From then until the seventh | 0 | 269; 626 | 197; 790 | 158; 426 |
+| From then until the end | 0; 336 | 8; 1644 | 11; 1535 | 9; 623 |
+| Circuits sent, for each one planned | 1 | 1.00; 1.09 | 1.01; 1.13 | 1.01; 1.05 |
+| Record size (KiB) |  | 27; 1071 | 42; 490 | 41; 377 |
+| *Answered saves: a typical one; the slowest 1%* |  |  |  |  |
+| Waiting for the directory | 0 | 4; 11 | 19; 9803 | 14; 8293 |
+| Until the first request | 0 | 44; 327 | 11; 347 | 13; 234 |
+| Until the first member's reply | 500 | 996; 1266 | 1097; 1371 | 900; 1028 |
+| From then until the seventh | 0 | 368; 2792 | 330; 1214 | 263; 1143 |
+| From then until the end | 500; 1104 | 1172; 2986 | 1349; 1694 | 1085; 1503 |
+| Circuits sent, for each one planned | 1 | 1.02; 1.04 | 1.03; 1.02 | 1.01; 1.02 |
+| Record size (KiB) |  | 40; 1483 | 62; 347 | 66; 540 |
+| *Inside a circuit: mean / p50 / p99* |  |  |  |  |
+| Entry relay to member and back, short messages | 300 | 457 / 422 / 1004 | 512 / 441 / 1420 | 437 / 422 / 844 |
+| Waiting for the reply slot | 0 | 268 / 251 / 572 | 350 / 371 / 572 | 237 / 240 / 460 |
+| One link's queue, long messages |  | 106 / 19 / 1049 | 32 / 6 / 340 | 35 / 6 / 340 |
+| A member's read |  | 10 / 10 / 26 | 11 / 11 / 25 | 11 / 12 / 18 |
+| *Machines and peers* |  |  |  |  |
+| The median machine: computing / kernel / disk / idle / stolen (%) |  | 13 / 19 / 1 / 36 / 23 | 22 / 23 / 2 / 38 / 9 | 21 / 22 / 2 / 44 / 6 |
+| A leaf: CPU (%) / sent Mbit/s / frames used (%) |  | 6.9 / 3.8 / 30.2 | 8.6 / 10.5 / 28.9 | 7.8 / 9.6 / 31.3 |
+| Its link thread: running / waiting for a core (%) |  | 3.1 / 4.7 | 3.3 / 5.5 | 2.9 / 4.5 |
+| A relay: CPU (%) / sent Mbit/s / frames used (%) |  | 23.0 / 87.2 / 42.5 | 36.2 / 244.0 / 41.7 | 32.6 / 224.5 / 45.4 |
+| Its link thread: running / waiting for a core (%) |  | 21.5 / 7.7 | 34.8 / 12.3 | 31.4 / 11.4 |
+| A guard: CPU (%) / sent Mbit/s / frames used (%) |  | 9.5 / 12.9 / - | 12.6 / 31.1 / - | 11.4 / 30.4 / - |
+| Its link thread: running / waiting for a core (%) |  | 3.2 / 4.5 | 4.0 / 5.6 | 3.6 / 4.8 |
+
+Times are in ms. The limit is 5 links a round trip at 100 ms each, two round trips a save, and for the slowest 1% the largest record at 50 Mbit/s.
+
+![The steps of a read](relay-core-at-320-peers-breakdown.svg)
+
+![Read latency against load](relay-core-at-320-peers-load.svg)
+
+| Phase of Healthy, peak (s) | Half of the machines | 90% | The last | The last host |
+|---|---|---|---|---|
+| Preloading | 4.4 | 7.9 | 9.9 | 14 |
+| Starting the peers | 7.1 | 7.3 | 7.4 | 10 |
+| Signing the vouchers | 0.5 | 0.7 | 1.2 | 8 |
+| Connecting the users | 3.0 | 3.5 | 4.0 | 15 |
+| Writing the releases | 6.7 | 11.5 | 13.5 | 2 |
+| Ending the last operations | 2.7 | 3.3 | 4.7 | 2 |
+| Reading the records back | 52.1 | 64.1 | 77.6 | 9 |
+| A machine's own read p99 | 2.5 | 4.0 | 7.3 | 0 |
+
+| Latest ticks and reads of Healthy, peak | Cores for peers | Relays | Own reads | Their p99 (ms) | Computing (%) | Kernel (%) | Stolen (%) | Idle (%) | The lab (%) | Sent Mbit/s | Packets/s | Dropped/s | Link threads waiting (%) | Tick lag p99 (ms) | Long queue (ms) | Store sync (ms) |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| The median machine | - | 2 | 700 | 2508 | 22 | 23 | 9 | 38 | 7 | 625 | 26087 | 0 | 3 | 4 | 29 | 2.2 |
+| Host 0 | - | 2 | 781 | 7279 | 22 | 23 | 41 | 11 | 9 | 669 | 26625 | 420 | 18 | 34 | 56 | 15.2 |
+| Host 6 | - | 2 | 745 | 5828 | 16 | 18 | 50 | 12 | 7 | 669 | 26347 | 152 | 15 | 33 | 52 | 15.3 |
+| Host 9 | - | 2 | 743 | 3528 | 27 | 26 | 18 | 26 | 8 | 706 | 28821 | 400 | 13 | 25 | 55 | 5.5 |
+
+| Phase of Starved, peak (s) | Half of the machines | 90% | The last | The last host |
+|---|---|---|---|---|
+| Preloading | 3.8 | 7.7 | 12.1 | 9 |
+| Starting the peers | 3.5 | 3.6 | 3.7 | 0 |
+| Signing the vouchers | 0.6 | 0.9 | 1.0 | 0 |
+| Connecting the users | 2.9 | 3.2 | 3.5 | 19 |
+| Writing the releases | 6.4 | 8.4 | 8.7 | 14 |
+| Ending the last operations | 2.0 | 3.0 | 5.5 | 0 |
+| Reading the records back | 43.1 | 53.5 | 56.2 | 10 |
+| A machine's own read p99 | 2.0 | 2.4 | 6.3 | 0 |
+
+| Latest ticks and reads of Starved, peak | Cores for peers | Relays | Own reads | Their p99 (ms) | Computing (%) | Kernel (%) | Stolen (%) | Idle (%) | The lab (%) | Sent Mbit/s | Packets/s | Dropped/s | Link threads waiting (%) | Tick lag p99 (ms) | Long queue (ms) | Store sync (ms) |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| The median machine | - | 2 | 836 | 1964 | 21 | 22 | 6 | 44 | 7 | 583 | 24477 | 0 | 3 | 4 | 36 | 2.0 |
+| Host 10 | - | 2 | 820 | 2181 | 17 | 19 | 35 | 24 | 7 | 583 | 25735 | 57 | 13 | 22 | 43 | 8.4 |
+| Host 6 | - | 2 | 859 | 2445 | 17 | 21 | 40 | 18 | 7 | 635 | 25850 | 12 | 11 | 19 | 37 | 8.5 |
+| Host 9 | - | 2 | 863 | 2380 | 27 | 26 | 8 | 37 | 8 | 655 | 28426 | 387 | 6 | 16 | 48 | 3.4 |
+| Host 0 | - | 2 | 926 | 6255 | 25 | 23 | 17 | 32 | 9 | 633 | 26828 | 0 | 6 | 7 | 29 | 3.7 |
+
+Neither run broke a promise or lost a record. Guards refused 12 and 23 of 66,000 operations, in the 20 s after a rise of the load. A save's long wait "for the directory" is probably its wait for earlier saves of the busiest record.
+
+### The changes lowered the traffic, and not the latency
+
+To separate the build from the machines, `e3c12b9`, which has none of the five, then ran on the same ones. It was stopped after the peak, and read nothing back. These are single runs in this order, not alternated:
+
+| At peak | `1a1e565`, healthy | `1a1e565`, starved | `e3c12b9`, healthy |
+|---|---|---|---|
+| Read p50 / p99 (ms) | 1,230 / 3,457 | 1,005 / 2,289 | 1,007 / 1,869 |
+| Save p50 / p99 (ms) | 2,798 / 6,566 | 2,268 / 5,240 | 2,237 / 4,637 |
+| Read p99 of the median machine; of the one that owns the busiest record (ms) | 2,508; 7,279 | 1,964; 6,255 | 1,850; 2,507 |
+| Mean wait for the reply slot (ms) | 350 | 237 | 259 |
+| Link rate (cells a second) | 300, then 250 | 250 | 300 |
+| Bytes for each useful byte | 22.5 | 21.1 | 24.0 |
+| Stolen CPU time: the median machine; the worst three (%) | 9; 41, 46, 50 | 6; 21, 35, 40 | 12; 31, 32, 36 |
+
+- **Read p99 may have become worse.** The machine with the busiest record had 6 to 7 s in both newer runs, against 2.5 s, although it lost only 17% of its CPU time in one of them, against 13%. That points to the guard's handling of one busy
+  connection, or to the thinner links of that record's members. It was not isolated.
+- **The expectation that the lower percentile would shorten the slot's wait was not met.** With three machines that lose a third of their CPU time, their 5 or 6 relays are on over 40% of the circuits (computed), which exceeds 20% too. No relay was marked as slow.
+
+### A machine cut off, again
+
+The steady peak was repeated on `1a1e565`, with the same machine cut off from 52 to 102 s. **The run is flawed:** its hosts were started late, so their set-up overlapped the load. Most began 7 to 40 s late, the backlog raised the link rate to 500,
+and one host with 5% of the users began only after the load had ended. Its operations count as refused. The slow disks were omitted, and nothing was read back.
+
+| Seconds | Read p50 (ms) | Reads refused, without that host |
+|---|---|---|
+| 20 to 50, before the cut | 2,500 to 3,700 | Not separated |
+| 60 to 100, during it | 9,519 | 5.0% |
+| 130 to 160, from 28 s after it | 2,594 | 0.5% |
+
+It did not collapse: the link rate fell to 250, and no answer was wrong. It missed the goal of 2 s at p99 by far, and had not returned to the healthy figures a minute after the fault. One record had 5 live shares.
+
+## What stands in the way
+
+The limit is 500 ms at the median and 836 at p99. The best peak had 834 and 1,633, and the worst healthy one 1,230 and 3,457. Of a typical read's 1,005 ms in the last starved run:
+
+| Part | ms | Limit |
+|---|---|---|
+| Entry relay to member and back | 422 | 300 |
+| Client to entry relay and back (the remainder) | About 180 | 200 |
+| The reply slot | 237 | 0 |
+| From the first reply to the seventh, probably because entry relays have different slots, and a loss on the client's TCP link delays all later replies | 158 | 0 |
+
+The remainder is under its limit, probably because the first reply is the quickest of nine, and a twentieth of the links stay inside a machine.
+
+1. Slow relays stay in place. No relay whose machine lost a third to a half of its CPU time was marked as slow, and such relays set the slots.
+2. A failed machine at peak costs seconds. The 3,811 handoffs of that run, its hedges and its retries were not separated.
+3. The test machines have little room: one with 2 relays sends 600 to 900 Mbit/s through a tunnel that starts to drop near 30,000 packets a second once CPU time is stolen. A full-size run should put at most one relay on a machine where it can.
+
+## Commands
+
+New `tiwa` processes on one of the machines, during the peak, with 4 KiB files and three runs each:
+
+| Seconds | `init` with an invitation for 1,000 records | `get` | Overwrite | New name |
+|---|---|---|---|---|
+| First runs | 18.5 | 1.4 to 2.5 | 2.4 to 2.8 | 4.5 to 5.2 |
+| `1a1e565` | 12.2 | 1.9 to 2.0 | 3.0 to 3.7 | 4.7 to 8.0 |
+
+All runs on this page and those of the [preload](preload-at-full-size.md) took 88 core-hours.
