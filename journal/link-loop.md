@@ -123,5 +123,5 @@ A guard polls instead of waking for each packet, which costs a read a computed 5
 - The bandwidth cap noticed starved handoffs by the frames in its queue. Frames no longer wait there, so a peer whose cap was below its frames could not have left. It now looks at the bucket's debt.
 - 320 peers at peak collapsed after one machine's packet queue overflowed and another was cut off. The mean packet fell from 3.3 to 1.2 kB, probably because QUIC took the losses for a smaller MTU and
   kept that for 60 s. It now searches again after 1 s. Some core links closed with a malformed packet; a direction that loses 32,768 packets in a row causes that, and now ends earlier as heavy loss.
-  Neither fix was measured on that cluster. Links that reopen after heavy loss still start at the full rate.
+  Neither fix was measured on that cluster, and [they were not sufficient](links-under-congestion.md).
 - mimalloc was not tried again. [It had doubled a peer's memory](cpu-cost.md), and allocation is under 8% of the loop.

@@ -19,6 +19,7 @@ mod embedded;
 mod error;
 mod feed_server;
 mod files;
+mod frame_throttle;
 mod guard_links;
 mod handshake_budget;
 mod issuer_driver;

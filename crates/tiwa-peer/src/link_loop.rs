@@ -1,7 +1,7 @@
 //! The thread that runs the relay and all QUIC links. No packet wakes it.
 //!
-//! At each tick it sends frames that it has already encrypted, so their time shows no real work.
-//! It processes input and prepares those frames shortly before, and stops in time for the tick.
+//! At each tick it sends datagrams that it has already encrypted, so their time shows no real work.
+//! It processes input and prepares them shortly before, and stops in time for the tick.
 
 use std::{
     collections::BTreeMap,
@@ -28,6 +28,7 @@ use crate::{
     PeerError,
     daemon::PeerContext,
     directory_driver::DirectoryCommand,
+    frame_throttle::FrameThrottle,
     guard_links::{EntryLinkQueues, LinkEvent, Remote},
     handshake_budget::HandshakeBudget,
     issuer_driver::IssuerQueue,
@@ -38,6 +39,8 @@ use crate::{
 };
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(400);
+/// Above the time within which QUIC detects a loss.
+const LOSS_SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
 /// A guard sends no frames. It polls its entry links twice a tick, within these bounds.
 const POLL_INTERVALS: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(25)];
 
@@ -54,8 +57,10 @@ pub struct LinkLoop {
     endpoint: QuicEndpoint,
     relay: Relay,
     links: PeerLinks,
-    /// One for each open padded link.
-    codecs: BTreeMap<LinkId, FrameCodec>,
+    padded_links: BTreeMap<LinkId, PaddedState>,
+    /// The throttles of assigned links that have closed. Each reopens at the rate that it had.
+    closed_throttles: BTreeMap<AssignedLink, FrameThrottle>,
+    loss_sample_at: MonotonicTime,
     handshake_budget: HandshakeBudget,
     outage_reporter: LinkOutageReporter,
     member: MemberQueues,
@@ -63,6 +68,12 @@ pub struct LinkLoop {
     lead: TickLead,
     maintenance_at: MonotonicTime,
     packet_buffer: BytesMut,
+}
+
+/// The state of an open padded link.
+struct PaddedState {
+    codec: FrameCodec,
+    throttle: FrameThrottle,
 }
 
 impl LinkLoop {
@@ -79,7 +90,9 @@ impl LinkLoop {
             endpoint: context.connector.create_quic_endpoint(socket),
             relay,
             links: PeerLinks::default(),
-            codecs: BTreeMap::new(),
+            padded_links: BTreeMap::new(),
+            closed_throttles: BTreeMap::new(),
+            loss_sample_at: MonotonicTime::default(),
             handshake_budget: HandshakeBudget::default(),
             outage_reporter: LinkOutageReporter::default(),
             member,
@@ -95,7 +108,7 @@ impl LinkLoop {
     /// its thread.
     pub async fn run(mut self) -> Result<(), PeerError> {
         while !self.guard.is_closed() {
-            if self.codecs.is_empty() {
+            if self.padded_links.is_empty() {
                 self.run_poll().await;
             } else {
                 self.run_tick().await;
@@ -112,12 +125,12 @@ impl LinkLoop {
         let has_backlog = self.process_input(self.lead.get_input_deadline(tick_at, started_at));
         let processed_at = clock.now();
         self.prepare_frames(tick_at.max(processed_at));
+        self.endpoint.prepare_links(tick_at.max(processed_at));
         let preparation = clock.now().duration_since(processed_at);
         self.lead.record_tick(processed_at.duration_since(started_at), preparation, has_backlog);
         self.sleep_until(tick_at).await;
         probe::record_duration(probe::TICK_LAG, clock.now().duration_since(tick_at));
-        self.endpoint.send_frames();
-        self.endpoint.flush_links(clock.now());
+        self.endpoint.send_datagrams();
     }
 
     /// Replaces [`Self::run_tick`] while no padded link is open.
@@ -131,9 +144,9 @@ impl LinkLoop {
         self.process_input(clock.now() + interval);
         if clock.now() >= self.relay.get_next_tick_time() {
             self.prepare_frames(clock.now());
-            self.endpoint.send_frames();
         }
-        self.endpoint.flush_links(clock.now());
+        self.endpoint.prepare_links(clock.now());
+        self.endpoint.send_datagrams();
     }
 
     /// The runtime's timers count whole milliseconds from the start of the sleep, so they would show
@@ -196,16 +209,22 @@ impl LinkLoop {
 
     fn prepare_frames(&mut self, send_time: MonotonicTime) {
         let can_send = self.endpoint.can_send_frames();
-        let get_reserved_cells = |link_id| match self.codecs.get(&link_id) {
-            Some(codec) if can_send => codec.get_reserved_cells(),
+        let get_reserved_cells = |link_id| match self.padded_links.get(&link_id) {
+            Some(PaddedState { codec, throttle }) if can_send && throttle.can_send_frame() => {
+                codec.get_reserved_cells()
+            }
             _ => ReservedCells { required_count: usize::MAX, repeat_count: 0 },
         };
         let outputs = self.relay.handle_tick(send_time, get_reserved_cells, &mut rand::rng());
         for RelayOutput { link_id, bytes, short_cell_count } in outputs {
-            let Some(codec) = self.codecs.get_mut(&link_id) else {
+            let Some(PaddedState { codec, throttle }) = self.padded_links.get_mut(&link_id) else {
                 self.endpoint.send_message(link_id, bytes, send_time);
                 continue;
             };
+            // QUIC's acknowledgements also wait, or they would replace the frame's packet.
+            if !throttle.poll_frame() {
+                continue;
+            }
             let buffer = &mut self.packet_buffer;
             if can_send {
                 codec.encode_frame(&bytes, short_cell_count, send_time, |part| {
@@ -244,7 +263,7 @@ impl LinkLoop {
     }
 
     fn handle_packet(&mut self, link_id: LinkId, packet: &[u8], now: MonotonicTime) {
-        let Some(codec) = self.codecs.get_mut(&link_id) else { return };
+        let Some(PaddedState { codec, .. }) = self.padded_links.get_mut(&link_id) else { return };
         let handle_cell =
             |cell: &[u8]| self.relay.handle_message(link_id, cell, now, &mut rand::rng());
         if let Err(error) = codec.decode_packet(packet, now, handle_cell) {
@@ -267,7 +286,9 @@ impl LinkLoop {
             self.close_link(earlier_id, CloseReason::Unassigned, now);
         }
         if let Some(padding) = padding {
-            self.codecs.insert(link_id, FrameCodec::default());
+            let throttle = self.closed_throttles.remove(&link).unwrap_or_default();
+            self.padded_links
+                .insert(link_id, PaddedState { codec: FrameCodec::default(), throttle });
             self.relay.set_padded_link(link_id, padding);
         } else if is_guard_link(link) {
             self.guard.push_event(link_id, LinkEvent::Opened(Remote::EntryRelay(link.remote_id)));
@@ -282,10 +303,12 @@ impl LinkLoop {
     }
 
     fn remove_link(&mut self, link_id: LinkId, has_heavy_loss: bool, now: MonotonicTime) {
-        if self.links.remove_link(link_id, has_heavy_loss, now).is_some_and(is_guard_link) {
+        let assignment = self.links.remove_link(link_id, has_heavy_loss, now);
+        if assignment.is_some_and(is_guard_link) {
             self.guard.push_event(link_id, LinkEvent::Closed);
         }
-        self.codecs.remove(&link_id);
+        let throttle = self.padded_links.remove(&link_id).map(|state| state.throttle);
+        self.closed_throttles.extend(assignment.zip(throttle));
         self.relay.remove_link(link_id);
     }
 
@@ -305,6 +328,14 @@ impl LinkLoop {
         if self.view.has_changed().unwrap_or(false) {
             self.apply_view();
             self.maintenance_at = now;
+        }
+        if now >= self.loss_sample_at {
+            self.loss_sample_at = now + LOSS_SAMPLE_INTERVAL;
+            for (&link_id, state) in &mut self.padded_links {
+                state
+                    .throttle
+                    .record_sample(self.endpoint.take_packet_counts(link_id).unwrap_or_default());
+            }
         }
         if now >= self.maintenance_at {
             self.maintenance_at = now + MAINTENANCE_INTERVAL;
@@ -331,6 +362,7 @@ impl LinkLoop {
         let view = self.view.borrow_and_update();
         self.relay.set_link_rate(view.directory.link_rate());
         self.relay.set_onion_keys(&view.onion_keys);
+        self.closed_throttles.retain(|link, _| view.links.contains(link));
         for (link_id, link) in self.links.iter_open_links() {
             if let Some(padding) = view.describe_padding(link) {
                 self.relay.set_padded_link(link_id, padding);

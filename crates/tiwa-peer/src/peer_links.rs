@@ -18,8 +18,12 @@ use crate::peer_view::PeerView;
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
-/// Lets a congested path drain, and clients choose other links.
-const HEAVY_LOSS_RECONNECT_DELAY: Duration = Duration::from_secs(5);
+/// Lets a congested path drain, and clients choose other links. The delay doubles with each such close,
+/// and has up to half as much again as jitter, so that the links of one path do not return together.
+const MIN_HEAVY_LOSS_DELAY: Duration = Duration::from_secs(5);
+const MAX_HEAVY_LOSS_DELAY: Duration = Duration::from_secs(40);
+/// A connection that has lasted this long resets both delays.
+const STABLE_DURATION: Duration = Duration::from_secs(60);
 /// How long a link stays open after the directory stops assigning it.
 const LINGER_DURATION: Duration = Duration::from_secs(60);
 
@@ -36,6 +40,7 @@ struct Dialer {
     link_id: Option<LinkId>,
     connect_at: MonotonicTime,
     reconnect_delay: Duration,
+    heavy_loss_delay: Duration,
 }
 
 impl PeerLinks {
@@ -74,10 +79,7 @@ impl PeerLinks {
         now: MonotonicTime,
     ) -> Option<AssignedLink> {
         if let Some(dialer) = self.dialers.values_mut().find(|it| it.link_id == Some(link_id)) {
-            dialer.schedule_retry(now);
-            if has_heavy_loss {
-                dialer.connect_at = now + HEAVY_LOSS_RECONNECT_DELAY;
-            }
+            dialer.schedule_retry(has_heavy_loss, now);
         }
         self.open_links.remove(&link_id).map(|(assignment, _)| assignment)
     }
@@ -92,7 +94,7 @@ impl PeerLinks {
                 match endpoint.connect(remote.address, remote.identity_key, assignment.purpose, now)
                 {
                     Ok(link_id) => dialer.link_id = Some(link_id),
-                    Err(_) => dialer.schedule_retry(now),
+                    Err(_) => dialer.schedule_retry(false, now),
                 }
             }
         }
@@ -118,9 +120,7 @@ impl PeerLinks {
             is_needed
         });
         for &assignment in view.links.iter().filter(|it| it.is_outgoing && !is_withdrawn) {
-            let reconnect_delay = MIN_RECONNECT_DELAY;
-            let dialer = Dialer { link_id: None, connect_at: now, reconnect_delay };
-            self.dialers.entry(assignment).or_insert(dialer);
+            self.dialers.entry(assignment).or_insert(Dialer::new(now));
         }
         let mut expired_ids = Vec::new();
         for (&link_id, (assignment, last_assigned_at)) in &mut self.open_links {
@@ -150,9 +150,27 @@ impl PeerLinks {
 }
 
 impl Dialer {
-    fn schedule_retry(&mut self, now: MonotonicTime) {
-        (self.link_id, self.connect_at) = (None, now + self.reconnect_delay);
-        self.reconnect_delay = (2 * self.reconnect_delay).min(MAX_RECONNECT_DELAY);
+    fn new(now: MonotonicTime) -> Self {
+        Self {
+            link_id: None,
+            connect_at: now,
+            reconnect_delay: MIN_RECONNECT_DELAY,
+            heavy_loss_delay: MIN_HEAVY_LOSS_DELAY,
+        }
+    }
+
+    fn schedule_retry(&mut self, has_heavy_loss: bool, now: MonotonicTime) {
+        if now >= self.connect_at + STABLE_DURATION {
+            *self = Self::new(now);
+        }
+        self.link_id = None;
+        if has_heavy_loss {
+            self.connect_at = now + self.heavy_loss_delay.mul_f64(rand::random_range(1.0..1.5));
+            self.heavy_loss_delay = (2 * self.heavy_loss_delay).min(MAX_HEAVY_LOSS_DELAY);
+        } else {
+            self.connect_at = now + self.reconnect_delay;
+            self.reconnect_delay = (2 * self.reconnect_delay).min(MAX_RECONNECT_DELAY);
+        }
     }
 }
 
@@ -170,4 +188,23 @@ pub fn find_incoming_assignment(
     let (remote_id, _) = view.directory.find_peer(remote_key)?;
     Some(AssignedLink { remote_id, purpose, is_outgoing: false })
         .filter(|assignment| view.links.contains(assignment))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_after_heavy_loss_doubles_until_a_connection_lasts() {
+        let mut dialer = Dialer::new(MonotonicTime::default());
+        for (lifetime_s, min_delay_s) in [(20, 5), (20, 10), (20, 20), (20, 40), (20, 40), (60, 5)]
+        {
+            let now = dialer.connect_at + Duration::from_secs(lifetime_s);
+            dialer.schedule_retry(true, now);
+            let min_delay = Duration::from_secs(min_delay_s);
+            assert!(
+                (min_delay..=min_delay * 3 / 2).contains(&dialer.connect_at.duration_since(now))
+            );
+        }
+    }
 }

@@ -20,7 +20,7 @@ pub use datagram_socket::{DatagramBatch, DatagramSocket, UdpSockets};
 pub use dialer::{ByteStream, Dialer};
 pub use endpoint::{Acceptor, Connection, Connector, TransportError, check_congestion_control};
 pub use link::{LinkOptions, LinkSender, LinkWriter};
-pub use quic::{CloseReason, QuicEndpoint, QuicEvent, QuicProbe};
+pub use quic::{CloseReason, PacketCounts, QuicEndpoint, QuicEvent, QuicProbe};
 // Public for the fuzzer only.
 #[doc(hidden)]
 pub use receiver::Decoder;

@@ -78,8 +78,8 @@ impl Pair {
             }
             for endpoint in &mut self.endpoints {
                 while endpoint.receive_datagrams(self.now, &mut |_| true) {}
-                endpoint.send_frames();
-                endpoint.flush_links(self.now);
+                endpoint.prepare_links(self.now);
+                endpoint.send_datagrams();
             }
         }
         panic!("side {side} has no event after 20 s");

@@ -22,8 +22,9 @@ const MIN_PADDED_DATAGRAM_BYTES: u16 = 1232;
 const MAX_DATAGRAM_BYTES: u16 = 8952;
 /// A search during a burst of losses ends too low.
 const MTU_SEARCH_INTERVAL: Duration = Duration::from_secs(60);
-/// QUIC takes a burst of losses for a smaller MTU. The additional packets would prolong the burst.
-const MTU_FALLBACK_DURATION: Duration = Duration::from_secs(1);
+/// QUIC takes a burst of losses for a smaller MTU. The additional packets would prolong the burst, so
+/// the search restarts at once.
+const MTU_FALLBACK_DURATION: Duration = Duration::ZERO;
 /// Leaves room for a cell in [`MIN_PADDED_DATAGRAM_BYTES`].
 const CONNECTION_ID_BYTES: usize = 4;
 /// Above the longest frame, with the ticks that it makes up.

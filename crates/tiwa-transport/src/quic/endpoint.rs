@@ -18,7 +18,7 @@ use tiwa_protocol::{
 };
 
 use super::{
-    CloseReason, config,
+    CloseReason, PacketCounts, config,
     link::{LinkState, QuicLink},
     outbox::{Outbox, send_transmit},
 };
@@ -31,7 +31,7 @@ use crate::{
 
 /// A driver numbers its other links from 0.
 const FIRST_LINK_ID: LinkId = LinkId(1 << 63);
-/// Bounds the burst that an entry link sends in one flush, since no timer paces it.
+/// Bounds the burst that an entry link sends at once, since no timer paces it.
 const MAX_FLUSH_BYTES: usize = 256 << 10;
 
 /// What happened on a link.
@@ -143,6 +143,11 @@ impl QuicEndpoint {
         Some(self.links.get(&link_id)?.last_received_at)
     }
 
+    /// Returns the link's packets since the previous call.
+    pub fn take_packet_counts(&mut self, link_id: LinkId) -> Option<PacketCounts> {
+        Some(self.links.get_mut(&link_id)?.take_packet_counts())
+    }
+
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<QuicEvent> {
         self.events.pop_front()
@@ -193,7 +198,7 @@ impl QuicEndpoint {
         has_more
     }
 
-    /// Queues `message` on an entry link, until [`Self::flush_links`].
+    /// Queues `message` on an entry link, until [`Self::prepare_links`].
     pub fn send_message(&mut self, link_id: LinkId, message: Vec<u8>, now: MonotonicTime) {
         if let Some(link) = self.links.get_mut(&link_id).filter(|it| it.state == LinkState::Open) {
             let result = link.queue_message(message);
@@ -206,7 +211,7 @@ impl QuicEndpoint {
         has_tokens(Direction::Send, Priority::Control)
     }
 
-    /// Encrypts the `packets` of a padded link's frame, which [`Self::send_frames`] will send at
+    /// Encrypts the `packets` of a padded link's frame, which [`Self::send_datagrams`] will send at
     /// `send_time`.
     pub fn prepare_frame(
         &mut self,
@@ -236,13 +241,13 @@ impl QuicEndpoint {
         self.poll_link(link_id, send_time);
     }
 
-    /// Sends the prepared frames.
-    pub fn send_frames(&mut self) {
+    /// Sends what has been prepared.
+    pub fn send_datagrams(&mut self) {
         self.outbox.send_all(&mut *self.socket);
     }
 
-    /// Handles the timeouts of all links but the open padded ones, and sends what they have queued.
-    pub fn flush_links(&mut self, now: MonotonicTime) {
+    /// Handles the timeouts of all links but the open padded ones, and encrypts what they have queued.
+    pub fn prepare_links(&mut self, now: MonotonicTime) {
         let (instant, mut active_ids) = (self.origin + now.0, Vec::new());
         for (&link_id, link) in &mut self.links {
             let result = match link.state {
@@ -262,7 +267,6 @@ impl QuicEndpoint {
             if link.is_dirty || link.has_unread_streams() {
                 link.is_dirty =
                     self.outbox.collect_datagrams(&mut link.connection, MAX_FLUSH_BYTES, instant);
-                self.outbox.send_all(&mut *self.socket);
                 active_ids.push(link_id);
             }
         }

@@ -38,6 +38,15 @@ pub enum CloseReason {
     HeavyLoss,
 }
 
+/// The packets that one end of a link has sent, and those of them that QUIC has declared lost.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PacketCounts {
+    /// All packets.
+    pub sent_count: u64,
+    /// Lags `sent_count` by up to two round trips.
+    pub lost_count: u64,
+}
+
 pub struct QuicLink {
     pub handle: ConnectionHandle,
     pub connection: Connection,
@@ -46,6 +55,8 @@ pub struct QuicLink {
     pub last_received_at: MonotonicTime,
     /// Whether the connection may have something to send, apart from a timer's effects.
     pub is_dirty: bool,
+    /// The totals at the last [`Self::take_packet_counts`].
+    taken_counts: PacketCounts,
     /// The start of each message that is incomplete.
     partial_messages: BTreeMap<StreamId, Vec<u8>>,
     readable_streams: BTreeSet<StreamId>,
@@ -81,6 +92,7 @@ impl QuicLink {
             state,
             last_received_at: MonotonicTime::default(),
             is_dirty: true,
+            taken_counts: PacketCounts::default(),
             partial_messages: BTreeMap::new(),
             readable_streams: BTreeSet::new(),
             unsent_messages: VecDeque::new(),
@@ -100,6 +112,16 @@ impl QuicLink {
         self.connection.close(now, (reason as u32).into(), Bytes::new());
         (self.state, self.is_dirty) = (LinkState::Closed, true);
         self.unsent_messages.clear();
+    }
+
+    pub fn take_packet_counts(&mut self) -> PacketCounts {
+        let path = self.connection.stats().path;
+        let totals = PacketCounts { sent_count: path.sent_packets, lost_count: path.lost_packets };
+        let taken = std::mem::replace(&mut self.taken_counts, totals);
+        PacketCounts {
+            sent_count: totals.sent_count - taken.sent_count,
+            lost_count: totals.lost_count - taken.lost_count,
+        }
     }
 
     pub fn queue_message(&mut self, message: Vec<u8>) -> Result<(), TransportError> {

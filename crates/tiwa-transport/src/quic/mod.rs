@@ -11,5 +11,5 @@ mod outbox;
 mod probe;
 
 pub use endpoint::{QuicEndpoint, QuicEvent};
-pub use link::CloseReason;
+pub use link::{CloseReason, PacketCounts};
 pub use probe::QuicProbe;

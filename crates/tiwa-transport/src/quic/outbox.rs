@@ -1,8 +1,9 @@
 //! Encrypted datagrams that wait to be sent, in buffers that are reused.
 
-use std::time::Instant;
+use std::{ops::Range, time::Instant};
 
 use quinn_proto::{Connection, Transmit};
+use rand::seq::SliceRandom;
 
 use crate::{DatagramBatch, DatagramSocket};
 
@@ -14,6 +15,8 @@ pub struct Outbox {
     transmits: Vec<Transmit>,
     /// The first ones belong to `transmits`.
     buffers: Vec<Vec<u8>>,
+    /// The indexes of each link's transmits.
+    link_ranges: Vec<Range<usize>>,
 }
 
 impl Outbox {
@@ -25,7 +28,7 @@ impl Outbox {
         max_bytes: usize,
         now: Instant,
     ) -> bool {
-        let mut byte_count = 0;
+        let (start, mut byte_count) = (self.transmits.len(), 0);
         while byte_count < max_bytes {
             if self.buffers.len() == self.transmits.len() {
                 self.buffers.push(Vec::new());
@@ -34,18 +37,22 @@ impl Outbox {
             buffer.clear();
             let max_datagram_count = MAX_BATCH_BYTES / usize::from(connection.current_mtu());
             let Some(transmit) = connection.poll_transmit(now, max_datagram_count, buffer) else {
-                return false;
+                break;
             };
             byte_count += transmit.size;
             self.transmits.push(transmit);
         }
-        true
+        self.link_ranges.push(start..self.transmits.len());
+        byte_count >= max_bytes
     }
 
+    /// A full queue drops the end of a burst, so in a fixed order the last links would lose everything.
     pub fn send_all(&mut self, socket: &mut dyn DatagramSocket) {
-        for (transmit, buffer) in self.transmits.drain(..).zip(&self.buffers) {
-            send_transmit(socket, &transmit, buffer);
+        self.link_ranges.shuffle(&mut rand::rng());
+        for index in self.link_ranges.drain(..).flatten() {
+            send_transmit(socket, &self.transmits[index], &self.buffers[index]);
         }
+        self.transmits.clear();
     }
 }
 

@@ -53,7 +53,8 @@ impl QuicProbe {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
             self.endpoint.receive_datagrams(self.clock.now(), &mut |_| accepts_connections);
-            self.endpoint.flush_links(self.clock.now());
+            self.endpoint.prepare_links(self.clock.now());
+            self.endpoint.send_datagrams();
         }
     }
 }

@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     net::SocketAddr,
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 
 use tiwa_transport::{DatagramBatch, DatagramSocket};
@@ -13,6 +14,8 @@ use crate::network::DEFAULT_DELAY;
 
 /// A socket that is not read drops further batches.
 const MAX_QUEUED_BATCHES: usize = 4096;
+/// A host with a limit of packets drops those that would queue for longer.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Default)]
 pub struct DatagramNetwork(Arc<Mutex<State>>);
@@ -28,7 +31,30 @@ struct State {
 #[derive(Debug, Default)]
 struct Host {
     path: PathConditions,
+    /// In order of arrival time.
     inbox: VecDeque<(Instant, SocketAddr, usize, Vec<u8>)>,
+    /// When the last packet leaves the host's queue.
+    queue_end: Option<Instant>,
+}
+
+impl Host {
+    /// Returns the datagrams of a batch that leave the host, and when the last does.
+    fn queue_datagrams<'a>(
+        &mut self,
+        batch: DatagramBatch<'a>,
+        now: Instant,
+    ) -> (Vec<&'a [u8]>, Instant) {
+        let PathConditions { loss_probability, max_packets_per_s, .. } = self.path;
+        let interval =
+            max_packets_per_s.map_or(Duration::ZERO, |rate| Duration::from_secs(1) / rate);
+        let queue_end = self.queue_end.insert(self.queue_end.unwrap_or(now).max(now));
+        let is_sent = |_: &&[u8]| {
+            let has_room = *queue_end <= now + MAX_QUEUE_DELAY;
+            *queue_end += interval * u32::from(has_room);
+            has_room && !(loss_probability > 0.0 && rand::random_bool(loss_probability))
+        };
+        (batch.bytes.chunks(batch.datagram_bytes).filter(is_sent).collect(), *queue_end)
+    }
 }
 
 /// What happens to the datagrams from and to one host.
@@ -36,6 +62,8 @@ struct Host {
 pub struct PathConditions {
     /// Of the datagrams that it sends.
     pub loss_probability: f64,
+    /// The rate of a tail-drop queue for the datagrams that it sends.
+    pub max_packets_per_s: Option<u32>,
     /// Longer UDP payloads are dropped without an ICMP message.
     pub max_datagram_bytes: Option<usize>,
     /// The port that a NAT gives to the flows that the host starts.
@@ -49,6 +77,8 @@ pub struct SentBatch {
     pub sent_at: Instant,
     pub byte_count: usize,
     pub datagram_bytes: usize,
+    /// The datagrams that the source's path dropped.
+    pub dropped_count: usize,
     /// Whether it starts with a long QUIC header.
     pub is_handshake: bool,
 }
@@ -89,7 +119,8 @@ impl DatagramSocket for VirtualSocket {
     fn send_batch(&mut self, batch: DatagramBatch) {
         let DatagramBatch { remote_address: destination, bytes, datagram_bytes, .. } = batch;
         let (State { hosts, trace }, now) = (&mut *self.network.lock_state(), Instant::now());
-        let Some(path) = hosts.get(&self.address).map(|host| host.path) else { return };
+        let Some(host) = hosts.get_mut(&self.address) else { return };
+        let (path, (datagrams, departs_at)) = (host.path, host.queue_datagrams(batch, now));
         let mut source = self.address;
         if let Some(trace) = trace {
             let (byte_count, is_handshake) = (bytes.len(), bytes[0] & 0x80 != 0);
@@ -99,6 +130,7 @@ impl DatagramSocket for VirtualSocket {
                 sent_at: now,
                 byte_count,
                 datagram_bytes,
+                dropped_count: byte_count.div_ceil(datagram_bytes) - datagrams.len(),
                 is_handshake,
             });
         }
@@ -115,14 +147,15 @@ impl DatagramSocket for VirtualSocket {
         };
         let limits = [path, target.path].map(|path| path.max_datagram_bytes.unwrap_or(usize::MAX));
         let mut delivered = Vec::with_capacity(bytes.len());
-        for datagram in bytes.chunks(datagram_bytes) {
-            let is_lost = path.loss_probability > 0.0 && rand::random_bool(path.loss_probability);
-            if !is_lost && datagram.len() <= limits[0].min(limits[1]) {
+        for datagram in datagrams {
+            if datagram.len() <= limits[0].min(limits[1]) {
                 delivered.extend_from_slice(datagram);
             }
         }
         if target.inbox.len() < MAX_QUEUED_BATCHES {
-            target.inbox.push_back((now + DEFAULT_DELAY, source, datagram_bytes, delivered));
+            let arrives_at = departs_at + DEFAULT_DELAY;
+            let index = target.inbox.partition_point(|(other, ..)| *other <= arrives_at);
+            target.inbox.insert(index, (arrives_at, source, datagram_bytes, delivered));
         }
     }
 

@@ -139,3 +139,40 @@ fn lasting_heavy_loss_ends_a_link_and_a_short_one_does_not() {
         cluster.wait_until_settled().await;
     });
 }
+
+/// Returns the packets that `addresses` sent, and those of them that were dropped.
+fn count_packets(trace: &[SentBatch], addresses: &[SocketAddr]) -> [usize; 2] {
+    let batches = trace.iter().filter(|batch| addresses.contains(&batch.source));
+    batches.fold([0; 2], |[sent_count, dropped_count], batch| {
+        let packet_count = batch.byte_count.div_ceil(batch.datagram_bytes);
+        [sent_count + packet_count, dropped_count + batch.dropped_count]
+    })
+}
+
+#[test]
+fn links_behind_a_queue_of_half_their_packets_stay_open_and_return_to_their_rate() {
+    run_scenario(13, 1, async |cluster| {
+        let addresses = list_storage_addresses(cluster);
+        let [full_count, _] = count_packets(&trace_period(cluster, async {}).await, &addresses);
+        let limit = full_count / addresses.len() / PERIOD_S as usize / 2;
+        let set_limit = |max_packets_per_s| {
+            let path = PathConditions { max_packets_per_s, ..Default::default() };
+            addresses.iter().for_each(|&address| cluster.network.datagrams.set_path(address, path));
+        };
+        set_limit(Some(limit as u32));
+        let mut trace = trace_period(cluster, async {}).await;
+        let settled_trace = trace_period(cluster, save_and_read(cluster)).await;
+        let [sent_count, dropped_count] = count_packets(&settled_trace, &addresses);
+        trace.extend(settled_trace);
+        eprintln!(
+            "FIG full {full_count} limit {limit} sent {sent_count} dropped {dropped_count} hs {}",
+            count_handshake_batches(&trace)
+        );
+        assert_eq!(count_handshake_batches(&trace), 0);
+        assert!(100 * dropped_count < 15 * sent_count, "{dropped_count} of {sent_count}");
+        set_limit(None);
+        sleep_s(2 * PERIOD_S).await;
+        let [sent_count, _] = count_packets(&trace_period(cluster, async {}).await, &addresses);
+        assert!(100 * sent_count > 95 * full_count, "{sent_count} of {full_count}");
+    });
+}
