@@ -1,7 +1,8 @@
-//! Onion layers: HPKE for a circuit's first cell, and one AEAD layer a hop for later cells.
+//! Onion layers: HPKE for the start of a request, and symmetric layers for its rest and for the reply.
 
 use std::fmt;
 
+use aws_lc_rs::cipher::{AES_256, EncryptingKey, EncryptionContext, UnboundCipherKey};
 use hpke::{
     Deserializable, Kem, OpModeR, OpModeS, Serializable, aead::ChaCha20Poly1305, kdf::HkdfSha256,
 };
@@ -23,6 +24,9 @@ pub const HPKE_OVERHEAD_BYTES: usize = ENCAPSULATED_KEY_BYTES + TAG_BYTES;
 
 const HPKE_INFO: &[u8] = b"tiwa/1/onion";
 const EXPORT_CONTEXT: &[u8] = b"hop-secret";
+const AES_BLOCK_BYTES: usize = 16;
+/// A reply key seals one message.
+const REPLY_NONCE: [u8; NONCE_BYTES] = [0; NONCE_BYTES];
 
 /// A relay's private X25519 key.
 #[derive(Clone)]
@@ -49,19 +53,29 @@ pub struct PendingLayer {
 
 /// The keys that the client shares with one hop.
 pub struct HopKeys {
-    /// For cells that travel towards the member.
-    pub forward: LayerCipher,
-    /// For cells that travel towards the client.
-    pub backward: LayerCipher,
+    /// For the segments of the request.
+    pub request: RequestCipher,
+    /// For the reply.
+    pub reply: ReplyCipher,
     /// Identifies this hop of this circuit.
     pub binding: CircuitBinding,
 }
 
-/// One direction of one hop. The nonce is the cell's sequence number, so a repeated, reordered or
-/// modified cell fails authentication.
-pub struct LayerCipher {
+/// One hop's layer of a request. The nonce is the segment's sequence number, so a repeated, reordered
+/// or modified segment fails authentication.
+pub struct RequestCipher {
     key: AeadKey,
-    cell_count: u32,
+    segment_count: u32,
+}
+
+/// One hop's layer of a reply, which has one tag.
+///
+/// A relay encrypts with AES-256-CTR and then authenticates the ciphertext, so it can forward the start
+/// of a reply before the end arrives. The member's layer is AES-256-GCM-SIV, which protects the content
+/// even if a key repeats.
+pub struct ReplyCipher {
+    key: AeadKey,
+    stream_key: EncryptingKey,
 }
 
 impl OnionSecretKey {
@@ -129,40 +143,101 @@ impl HopKeys {
         let mut exported = Zeroizing::new([0; 32]);
         export(&mut *exported).expect("32 bytes is within the export limit");
         let secret = Secret::from_bytes(*exported);
-        let derive_cipher = |domain| LayerCipher {
-            key: AeadKey::new(&secret.derive_secret(domain, &())),
-            cell_count: 0,
-        };
+        let derive_key = |domain| AeadKey::new(&secret.derive_secret(domain, &()));
+        let stream_secret = secret.derive_secret("tiwa/1/hop-backward-stream", &());
+        let stream_key = UnboundCipherKey::new(&AES_256, stream_secret.expose_bytes())
+            .and_then(EncryptingKey::ctr)
+            .expect("the key has 32 bytes");
         Self {
-            forward: derive_cipher("tiwa/1/hop-forward"),
-            backward: derive_cipher("tiwa/1/hop-backward"),
+            request: RequestCipher { key: derive_key("tiwa/1/hop-forward"), segment_count: 0 },
+            reply: ReplyCipher { key: derive_key("tiwa/1/hop-backward"), stream_key },
             binding: CircuitBinding(secret.derive_secret("tiwa/1/hop-binding", &())),
         }
     }
 }
 
-impl LayerCipher {
-    /// Encrypts the next cell. The last [`TAG_BYTES`] of `layer` receive the tag.
-    pub fn seal_cell(&mut self, layer: &mut [u8]) {
-        self.key.seal_in_place(self.get_nonce(), &[], layer);
-        self.cell_count += 1;
+impl RequestCipher {
+    /// Encrypts the next segment. The last [`TAG_BYTES`] of `segment` receive the tag.
+    pub fn seal_segment(&mut self, segment: &mut [u8]) {
+        let nonce = self.take_nonce();
+        self.key.seal_in_place(nonce, &[], segment);
     }
 
-    /// Decrypts the next cell. An error does not advance the sequence number.
-    pub fn open_cell(&mut self, layer: &mut [u8]) -> Result<(), DecryptionError> {
-        self.key.open_in_place(self.get_nonce(), &[], layer)?;
-        self.cell_count += 1;
+    /// Decrypts the next segment.
+    pub fn open_segment(&mut self, segment: &mut [u8]) -> Result<(), DecryptionError> {
+        let nonce = self.take_nonce();
+        self.key.open_in_place(nonce, &[], segment)
+    }
+
+    fn take_nonce(&mut self) -> [u8; NONCE_BYTES] {
+        let mut nonce = [0; NONCE_BYTES];
+        nonce[..4].copy_from_slice(&self.segment_count.to_le_bytes());
+        self.segment_count += 1;
+        nonce
+    }
+}
+
+impl ReplyCipher {
+    /// Encrypts or decrypts a relay's layer of `reply` from `offset`, which is a multiple of 16.
+    pub fn apply_keystream(&self, reply: &mut [u8], offset: usize) {
+        assert!(offset.is_multiple_of(AES_BLOCK_BYTES), "offset {offset} splits a block");
+        let counter = ((offset / AES_BLOCK_BYTES) as u128).to_be_bytes();
+        self.stream_key
+            .less_safe_encrypt(&mut reply[offset..], EncryptionContext::Iv128(counter.into()))
+            .expect("counter mode accepts any length");
+    }
+
+    /// Encrypts the complete `reply` from `offset`, and appends the tag of all of it.
+    pub fn finish_relay_layer(&self, reply: &mut Vec<u8>, offset: usize) {
+        self.apply_keystream(reply, offset);
+        let mut tag = [0; TAG_BYTES];
+        self.key.seal_in_place(REPLY_NONCE, reply, &mut tag);
+        reply.extend_from_slice(&tag);
+    }
+
+    /// Verifies and removes a relay's layer.
+    pub fn open_relay_layer(&self, reply: &mut Vec<u8>) -> Result<(), DecryptionError> {
+        let (ciphertext, tag) = reply.split_last_chunk_mut::<TAG_BYTES>().ok_or(DecryptionError)?;
+        self.key.open_in_place(REPLY_NONCE, ciphertext, tag)?;
+        self.apply_keystream(ciphertext, 0);
+        reply.truncate(reply.len() - TAG_BYTES);
         Ok(())
     }
 
-    /// Number of cells sealed or opened so far.
-    pub fn cell_count(&self) -> usize {
-        self.cell_count as usize
+    /// Encrypts `reply`, and appends the tag.
+    pub fn seal_member_layer(&self, reply: &mut Vec<u8>) {
+        reply.extend_from_slice(&[0; TAG_BYTES]);
+        self.key.seal_in_place(REPLY_NONCE, &[], reply);
     }
 
-    fn get_nonce(&self) -> [u8; NONCE_BYTES] {
-        let mut nonce = [0; NONCE_BYTES];
-        nonce[..4].copy_from_slice(&self.cell_count.to_le_bytes());
-        nonce
+    /// Reverses [`Self::seal_member_layer`].
+    pub fn open_member_layer(&self, reply: &mut Vec<u8>) -> Result<(), DecryptionError> {
+        self.key.open_in_place(REPLY_NONCE, &[], reply)?;
+        reply.truncate(reply.len() - TAG_BYTES);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn relay_layer_that_is_sealed_in_parts_opens_and_covers_every_byte_and_the_length() {
+        let cipher = HopKeys::from_exporter(|_| Ok(())).reply;
+        let mut sealed = vec![7; 100];
+        cipher.apply_keystream(&mut sealed[..48], 0);
+        cipher.finish_relay_layer(&mut sealed, 48);
+        let open_layer =
+            |mut bytes: Vec<u8>| cipher.open_relay_layer(&mut bytes).map(|()| bytes.clone());
+        assert_eq!(open_layer(sealed.clone()), Ok(vec![7; 100]));
+        assert_ne!(sealed[..16], sealed[48..64]);
+        for index in 0..sealed.len() {
+            let mut modified = sealed.clone();
+            modified[index] ^= 1;
+            assert!(open_layer(modified).is_err());
+            assert!(open_layer(sealed[..index].to_vec()).is_err());
+        }
+        assert!(open_layer([&sealed[..100], &[0], &sealed[100..]].concat()).is_err());
     }
 }

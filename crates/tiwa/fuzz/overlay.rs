@@ -21,8 +21,8 @@ use crate::{
 };
 
 const CLIENT_ID: PeerId = PeerId(u32::MAX);
-/// In a create cell, the layer follows the kind, the circuit ID and the hop index.
-const LAYER_OFFSET: usize = 6;
+/// In a request's first chunk, the layer follows the header and the hop index.
+const LAYER_OFFSET: usize = CHUNK_HEADER_BYTES + 1;
 
 /// Each party names a link after its other end.
 fn get_link_id(neighbor: PeerId) -> LinkId {
@@ -63,7 +63,11 @@ pub fn build_cases() -> Vec<Case> {
     let hello = Hello::new(FIXTURE.genesis.network_id(), LinkPurpose::Core);
     cases
         .into_values()
-        .chain([build_packet_case(frames), Case::from_value("hello", &hello, Some)])
+        .chain([
+            build_chunk_case(&frames),
+            build_packet_case(frames),
+            Case::from_value("hello", &hello, Some),
+        ])
         .collect()
 }
 
@@ -146,15 +150,12 @@ fn run_circuit(
     panic!("the client has no reply after 100 ticks");
 }
 
-/// If `frame` starts with a create cell, adds a case for its plaintext, which a client chooses.
+/// If `frame` starts with a request, adds a case for its plaintext, which a client chooses.
 fn add_layer_case(relay: &mut Recorder<Relay>, peer_id: PeerId, frame: Vec<u8>) {
     let key = FIXTURE.get_onion_key(peer_id);
-    // Only zeros follow the layer.
-    let last_index = frame[..CELL_BYTES].iter().rposition(|&byte| byte != 0).unwrap();
-    let open_layer = |end| Some((end, key.open_layer(&frame[LAYER_OFFSET..end]).ok()?.0));
-    let Some((end, plaintext)) = (last_index + 1..last_index + 5).find_map(open_layer) else {
-        return;
-    };
+    // The request has no segment, so its chunk ends with the layer.
+    let end = CHUNK_HEADER_BYTES + usize::from(u16::from_le_bytes([frame[5], frame[6]]));
+    let Ok((plaintext, _)) = key.open_layer(&frame[LAYER_OFFSET..end]) else { return };
     let plaintext_bytes = plaintext.len();
     relay.add_case("onion-layer", &plaintext, move |bytes| {
         let (mut plaintext, mut frame) = (bytes.to_vec(), frame.clone());
@@ -163,6 +164,33 @@ fn add_layer_case(relay: &mut Recorder<Relay>, peer_id: PeerId, frame: Vec<u8>) 
         frame[LAYER_OFFSET..end].copy_from_slice(&layer.seal_layer(&plaintext));
         Some(frame)
     });
+}
+
+/// The input is the starts of the packets that one link receives. Each cell has several short chunks.
+fn build_chunk_case(frames: &[Vec<u8>]) -> Case {
+    const CHUNK_BYTES: usize = CHUNK_HEADER_BYTES + 1;
+    const CHUNK_COUNT: usize = 3;
+    const START_BYTES: usize = PACKET_BYTES - CELL_BYTES + CHUNK_COUNT * CHUNK_BYTES;
+    let (mut codec, mut packets) = (FrameCodec::default(), Vec::<u8>::new());
+    let chunks = frames.iter().map(|frame| [&frame[..5], &[1, 0, 0, 0, 0]].concat());
+    for chunks in Vec::from_iter(chunks).windows(CHUNK_COUNT) {
+        let mut cell = chunks.concat();
+        cell.resize(CELL_BYTES, 0);
+        codec.encode_frame(&cell, 1, MonotonicTime::default(), |bytes| packets.extend(bytes));
+    }
+    let starts = packets.chunks(PACKET_BYTES).rev().flat_map(|packet| &packet[..START_BYTES]);
+    Case::new("chunk-headers", Vec::from_iter(starts.copied()), |starts| {
+        let (mut codec, mut byte_count) = (FrameCodec::default(), 0);
+        for (index, start) in starts.chunks(START_BYTES).enumerate() {
+            let mut packet = start.to_vec();
+            packet.resize(PACKET_BYTES, 0);
+            codec
+                .decode_packet(&packet, MonotonicTime::default(), |it| byte_count += it.len())
+                .ok()?;
+            assert!(byte_count <= (index + 1) * CELL_BYTES);
+        }
+        Some(())
+    })
 }
 
 /// The input is the headers of the packets that one link receives, while it sends the same `frames`.
@@ -184,15 +212,17 @@ fn build_packet_case(frames: Vec<Vec<u8>>) -> Case {
         }
     }
     Case::new("packet-headers", headers, move |headers| {
-        let (mut codec, mut cell_count) = (FrameCodec::default(), 0);
+        let (mut codec, mut byte_count) = (FrameCodec::default(), 0);
         let packets = headers.chunks(PACKET_BYTES - CELL_BYTES).zip(cells.iter().cycle());
         for (index, (header, cell)) in packets.enumerate() {
             let frame = &frames[index % frames.len()];
             let sent_bytes = encode_frame(&mut codec, frame).len();
             assert_eq!(sent_bytes, frame.len() / CELL_BYTES * PACKET_BYTES);
             let packet = [header, cell].concat();
-            codec.decode_packet(&packet, MonotonicTime::default(), |_| cell_count += 1).ok()?;
-            assert!(cell_count <= index + 1);
+            codec
+                .decode_packet(&packet, MonotonicTime::default(), |it| byte_count += it.len())
+                .ok()?;
+            assert!(byte_count <= (index + 1) * CELL_BYTES);
         }
         Some(())
     })

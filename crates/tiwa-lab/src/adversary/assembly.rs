@@ -6,7 +6,7 @@ use std::{
 };
 
 use tiwa_crypto::keys::RecordId;
-use tiwa_protocol::{overlay::CELL_BYTES, placement::compute_shard};
+use tiwa_protocol::{overlay::MIN_REQUEST_BYTES, placement::compute_shard};
 
 use super::{
     owners::OwnerCommands,
@@ -151,7 +151,7 @@ fn measure_burst(connection: &TappedConnection, period: Range<i64>) -> Option<(i
         &transmissions[first..end]
     });
     let get_bytes = |transmission: &Transmission| u64::from(transmission.byte_count);
-    let first_circuit = sent.iter().find(|sent| get_bytes(sent) >= CELL_BYTES as u64)?;
+    let first_circuit = sent.iter().find(|sent| get_bytes(sent) >= MIN_REQUEST_BYTES as u64)?;
     Some((first_circuit.get_arrival_us(), sent.iter().chain(received).map(get_bytes).sum()))
 }
 

@@ -26,14 +26,14 @@ impl ClientLog {
     fn add_message(&self, record_id: RecordId, message: &AccessMessage) {
         let mut circuits = self.0.lock().expect("no holder of the lock panics");
         match message {
-            AccessMessage::Request { circuit_id, bodies, .. } => {
-                let (sent_us, request_cell_count) = (get_unix_time_us(), bodies.len());
+            AccessMessage::Request { circuit_id, onion, .. } => {
+                let (sent_us, request_cell_count) = (get_unix_time_us(), onion.count_cells());
                 let circuit = ClientCircuit { sent_us, request_cell_count, reply_cell_count: 0 };
                 circuits.insert((record_id, circuit_id.0), circuit);
             }
-            AccessMessage::Event { circuit_id, event: AccessEvent::Reply(bodies) } => {
+            AccessMessage::Event { circuit_id, event: AccessEvent::Reply(onion) } => {
                 let circuit = circuits.entry((record_id, circuit_id.0));
-                circuit.and_modify(|circuit| circuit.reply_cell_count = bodies.len());
+                circuit.and_modify(|circuit| circuit.reply_cell_count = onion.count_cells());
             }
             _ => {}
         }

@@ -15,8 +15,8 @@ use tiwa_protocol::{
         generate_local_network,
     },
     overlay::{
-        CELL_BYTES, DATA_PAYLOAD_BYTES, MAX_CELLS_PER_MESSAGE, PIECE_OVERHEAD_BYTES, Path,
-        PathSelector, ReplySchedule, Topology,
+        CELL_BYTES, MAX_CELLS_PER_MESSAGE, PIECE_OVERHEAD_BYTES, Path, PathSelector, ReplyClass,
+        ReplySchedule, Topology,
     },
     register::count_requested_pieces,
 };
@@ -154,7 +154,7 @@ fn get_size_class(arrival: &Arrival) -> SizeClass {
 }
 
 fn count_piece_cells(size_class: SizeClass) -> usize {
-    (size_class.piece_bytes() + PIECE_OVERHEAD_BYTES).div_ceil(DATA_PAYLOAD_BYTES)
+    ReplyClass::for_message(size_class.piece_bytes() + PIECE_OVERHEAD_BYTES).count_cells()
 }
 
 fn add_unobserved_operation(

@@ -5,7 +5,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{encoding::encode, vss::SHARE_COUNT};
 
-use super::cell::{CELL_BYTES, CellBody, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE};
+use super::{
+    Onion,
+    cell::{CELL_BYTES, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE},
+};
 use crate::{
     directory::{PeerId, RollbackProof, SyncRequest, ViewPart, ViewRequest},
     placement::ShardId,
@@ -29,8 +32,8 @@ pub enum AccessMessage {
         circuit_id: CircuitId,
         /// The first hop.
         entry_relay: PeerId,
-        /// All forward cells, starting with the create cell.
-        bodies: Vec<CellBody>,
+        /// The whole request.
+        onion: Onion,
     },
     /// Reports on a circuit. Travels towards the client.
     Event {
@@ -146,8 +149,8 @@ pub struct PeerHealth {
 /// What happened to a circuit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AccessEvent {
-    /// All backward cells. Ends the circuit.
-    Reply(Vec<CellBody>),
+    /// The whole reply. Ends the circuit.
+    Reply(Onion),
     /// The guard has waited longer than a working circuit takes.
     Overdue,
     /// The guard or the entry relay ended the circuit.

@@ -1,53 +1,23 @@
 //! The layout of cells and frames.
 //!
-//! A cell is a kind (1 byte), a circuit ID (4) and a body (1,175). A frame is a fixed number of
-//! cells. The layer of hop `i` covers a prefix of the body that is shorter for each further hop,
-//! and every hop zeroes the rest, so no unauthenticated byte passes an honest relay.
+//! A frame is a fixed number of cells. A cell is a sequence of chunks, followed by zeros. A chunk is a
+//! header and the next bytes of one circuit's request or reply, which may be split at any offset.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteArray;
-use tiwa_crypto::{aead::TAG_BYTES, onion::HPKE_OVERHEAD_BYTES};
+
+use super::onion_layout::ReplyClass;
 
 /// Length of a cell.
-pub const CELL_BYTES: usize = 1180;
-/// Longest request or reply that a circuit carries.
-pub const MAX_MESSAGE_BYTES: usize =
-    CREATE_PAYLOAD_BYTES + (MAX_CELLS_PER_MESSAGE - 1) * DATA_PAYLOAD_BYTES - LENGTH_PREFIX_BYTES;
-
-/// The storage peers of a circuit: the entry, middle and exit relays, and the member.
-pub(super) const HOP_COUNT: usize = 4;
-/// Most cells in each direction of a circuit.
+pub const CELL_BYTES: usize = 1182;
+/// Most cells that a request or reply fills.
 pub const MAX_CELLS_PER_MESSAGE: usize = 15;
-pub(super) const BODY_BYTES: usize = CELL_BYTES - HEADER_BYTES;
-/// Message bytes in a circuit's first cell.
-pub(super) const CREATE_PAYLOAD_BYTES: usize = get_create_layer_bytes(HOP_COUNT);
-/// Message bytes in every cell but a circuit's first.
-pub const DATA_PAYLOAD_BYTES: usize = get_data_layer_bytes(HOP_COUNT);
-/// The next-hop field of the layer for the member.
-pub(super) const NO_NEXT_HOP: u32 = u32::MAX;
+/// A chunk's kind (1 byte), circuit ID (4), payload length (2) and previous distance (2).
+pub const CHUNK_HEADER_BYTES: usize = 9;
 
-const HEADER_BYTES: usize = 1 + size_of::<u32>();
-const LENGTH_PREFIX_BYTES: usize = size_of::<u16>();
-
-/// Length of the HPKE layer of hop `hop_index`. In the body it follows one byte with `hop_index`.
-/// Its plaintext is the next hop's peer ID, the request's cell count and the next layer.
-pub(super) const fn get_create_layer_bytes(hop_index: usize) -> usize {
-    BODY_BYTES - 1 - hop_index * (HPKE_OVERHEAD_BYTES + size_of::<u32>() + 1)
-}
-
-/// Length of the AEAD layer of hop `hop_index`: the next layer, a status byte and a tag. A backward
-/// status is [`get_reply_status`], or the [`FailureReason`] with which this hop ends the circuit.
-pub(super) const fn get_data_layer_bytes(hop_index: usize) -> usize {
-    BODY_BYTES - hop_index * (1 + TAG_BYTES)
-}
-
-/// Tells the client which length a hop saw declared, so a relay that marks a reply with a wrong one
-/// breaks the circuit.
-pub(super) fn get_reply_status(cell_count: usize) -> u8 {
-    0x10 + cell_count as u8
-}
+const PREVIOUS_DISTANCE_OFFSET: usize = 7;
+const FIRST_BACKWARD_KIND: u8 = 0x10;
 
 /// Names a circuit on one link. The side that is nearer to the client draws it at random.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,25 +44,6 @@ impl fmt::Debug for CircuitId {
     }
 }
 
-/// The encrypted part of a cell.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CellBody(pub Box<ByteArray<BODY_BYTES>>);
-
-impl CellBody {
-    /// Builds a body that starts with `prefix` and continues with zeros.
-    pub(super) fn from_prefix(prefix: &[u8]) -> Self {
-        let mut body = Self(Box::new(ByteArray::new([0; BODY_BYTES])));
-        body.0[..prefix.len()].copy_from_slice(prefix);
-        body
-    }
-}
-
-impl fmt::Debug for CellBody {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("CellBody(redacted)")
-    }
-}
-
 /// Why a guard or a relay ended a circuit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FailureReason {
@@ -105,23 +56,22 @@ pub enum FailureReason {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum CellKind {
+pub(super) enum ChunkKind {
+    /// The start of a request.
     Create,
+    /// Any later part of a request.
     Forward,
-    LastBackward,
-    /// Any but the last cell of a reply that has this many.
-    Backward(usize),
+    /// Any part of a reply.
+    Backward(ReplyClass),
 }
 
-impl CellKind {
-    /// Byte 0 is a dummy.
+impl ChunkKind {
+    /// Byte 0 ends a cell's chunks.
     fn from_byte(byte: u8) -> Option<Self> {
         match byte {
             1 => Some(Self::Create),
             2 => Some(Self::Forward),
-            0x11 => Some(Self::LastBackward),
-            0x12..=0x1f => Some(Self::Backward(usize::from(byte - 0x10))),
-            _ => None,
+            _ => ReplyClass::from_index(byte.checked_sub(FIRST_BACKWARD_KIND)?).map(Self::Backward),
         }
     }
 
@@ -129,57 +79,122 @@ impl CellKind {
         match self {
             Self::Create => 1,
             Self::Forward => 2,
-            Self::LastBackward => 0x11,
-            Self::Backward(cell_count) => 0x10 + cell_count as u8,
+            Self::Backward(class) => FIRST_BACKWARD_KIND + class.to_index(),
         }
     }
-}
 
-pub(super) struct Cell {
-    pub kind: CellKind,
-    pub circuit_id: CircuitId,
-    pub body: CellBody,
-}
-
-/// Encodes `cells` and pads with dummies to `cells_per_frame`.
-pub(super) fn encode_frame(cells: impl Iterator<Item = Cell>, cells_per_frame: usize) -> Vec<u8> {
-    let mut frame = Vec::with_capacity(cells_per_frame * CELL_BYTES);
-    for cell in cells {
-        frame.push(cell.kind.to_byte());
-        frame.extend_from_slice(&cell.circuit_id.0);
-        frame.extend_from_slice(&cell.body.0[..]);
+    /// Returns the kind of the chunk that follows one of this kind.
+    pub fn to_continuation(self) -> Self {
+        if self == Self::Create { Self::Forward } else { self }
     }
-    frame.resize(cells_per_frame * CELL_BYTES, 0);
-    frame
 }
 
-/// Iterates over the cells of `frame`, skipping dummies, unknown kinds and a truncated cell.
-pub(super) fn decode_frame(frame: &[u8]) -> impl Iterator<Item = Cell> {
-    frame.chunks_exact(CELL_BYTES).filter_map(|cell| {
-        let kind = CellKind::from_byte(cell[0])?;
-        let (circuit_id, body) = cell[1..].split_first_chunk()?;
-        Some(Cell { kind, circuit_id: CircuitId(*circuit_id), body: CellBody::from_prefix(body) })
+/// A part of one message.
+#[derive(Clone, Copy)]
+pub(super) struct Chunk<'a> {
+    pub kind: ChunkKind,
+    pub circuit_id: CircuitId,
+    pub payload: &'a [u8],
+}
+
+/// A chunk in a received cell.
+pub(super) struct DecodedChunk<'a> {
+    pub chunk: Chunk<'a>,
+    /// From the cell's index on its link back to that of the circuit's previous chunk, or 0.
+    pub previous_distance: u16,
+    /// The header and the payload.
+    pub bytes: &'a [u8],
+}
+
+/// Returns the bytes of chunks, each with one header, that fit `cell_count` cells in any order.
+pub(super) fn compute_frame_capacity(cell_count: usize) -> usize {
+    cell_count * CELL_BYTES - cell_count.saturating_sub(1) * CHUNK_HEADER_BYTES
+}
+
+/// Appends `chunk` to the cells in `frame`, and splits it where a cell ends.
+pub(super) fn append_chunk(frame: &mut Vec<u8>, mut chunk: Chunk) {
+    while !chunk.payload.is_empty() {
+        let free_bytes = CELL_BYTES - frame.len() % CELL_BYTES;
+        if free_bytes <= CHUNK_HEADER_BYTES {
+            frame.resize(frame.len() + free_bytes, 0);
+            continue;
+        }
+        let payload_bytes = chunk.payload.len().min(free_bytes - CHUNK_HEADER_BYTES);
+        let (payload, remainder) = chunk.payload.split_at(payload_bytes);
+        frame.push(chunk.kind.to_byte());
+        frame.extend_from_slice(&chunk.circuit_id.0);
+        frame.extend_from_slice(&(payload_bytes as u16).to_le_bytes());
+        frame.extend_from_slice(&[0; 2]);
+        frame.extend_from_slice(payload);
+        (chunk.kind, chunk.payload) = (chunk.kind.to_continuation(), remainder);
+    }
+}
+
+/// Decodes the chunk at the start of `bytes`. Returns `None` for padding, an unknown kind, and an
+/// empty or truncated payload.
+pub(super) fn decode_chunk(bytes: &[u8]) -> Option<DecodedChunk<'_>> {
+    let &[kind, circuit_id @ .., length_low, length_high, distance_low, distance_high] =
+        bytes.first_chunk::<CHUNK_HEADER_BYTES>()?;
+    let kind = ChunkKind::from_byte(kind)?;
+    let payload_bytes = usize::from(u16::from_le_bytes([length_low, length_high]));
+    let bytes = bytes.get(..CHUNK_HEADER_BYTES + payload_bytes).filter(|_| payload_bytes > 0)?;
+    let chunk =
+        Chunk { kind, circuit_id: CircuitId(circuit_id), payload: &bytes[CHUNK_HEADER_BYTES..] };
+    let previous_distance = u16::from_le_bytes([distance_low, distance_high]);
+    Some(DecodedChunk { chunk, previous_distance, bytes })
+}
+
+/// Iterates over the chunks of `cell`, up to the first bytes that are none.
+pub(super) fn iter_chunks(mut cell: &[u8]) -> impl Iterator<Item = DecodedChunk<'_>> {
+    std::iter::from_fn(move || {
+        decode_chunk(cell).inspect(|decoded| cell = &cell[decoded.bytes.len()..])
     })
 }
 
-/// Returns the circuit of an encoded cell, or `None` for a dummy.
-pub(super) fn get_circuit_id(cell: &[u8]) -> Option<CircuitId> {
-    let &[kind, circuit_id @ ..] = cell.first_chunk::<HEADER_BYTES>()?;
-    CellKind::from_byte(kind).map(|_| CircuitId(circuit_id))
+/// Sets the previous distance of each chunk in `cell` to what `get_distance` returns for its circuit.
+pub(super) fn set_previous_distances(
+    mut cell: &mut [u8],
+    mut get_distance: impl FnMut(CircuitId) -> u16,
+) {
+    while let Some(DecodedChunk { chunk, bytes, .. }) = decode_chunk(cell) {
+        let (distance, chunk_bytes) = (get_distance(chunk.circuit_id), bytes.len());
+        cell[PREVIOUS_DISTANCE_OFFSET..CHUNK_HEADER_BYTES].copy_from_slice(&distance.to_le_bytes());
+        cell = &mut cell[chunk_bytes..];
+    }
 }
 
-/// Returns the bytes that the payloads of a message's cells hold, before padding.
-pub(super) fn add_length_prefix(message: &[u8]) -> Vec<u8> {
-    assert!(
-        message.len() <= MAX_MESSAGE_BYTES,
-        "a message of {} bytes exceeds a circuit",
-        message.len()
-    );
-    [&(message.len() as u16).to_le_bytes(), message].concat()
-}
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
 
-/// Returns the message once `payloads` holds all of it.
-pub(super) fn extract_message(payloads: &[u8]) -> Option<&[u8]> {
-    let (length, remainder) = payloads.split_first_chunk::<LENGTH_PREFIX_BYTES>()?;
-    remainder.get(..usize::from(u16::from_le_bytes(*length)))
+    use super::*;
+
+    #[test]
+    fn chunks_within_the_capacity_fit_the_frame_and_decode() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for cell_count in (1..=5).cycle().take(2000) {
+            let (mut frame, mut expected) = (Vec::new(), Vec::new());
+            let mut free_bytes = compute_frame_capacity(cell_count);
+            while free_bytes > CHUNK_HEADER_BYTES {
+                let length = rng.random_range(1..1500).min(free_bytes - CHUNK_HEADER_BYTES);
+                let (circuit_id, payload) = (CircuitId(rng.random()), vec![rng.random(); length]);
+                append_chunk(
+                    &mut frame,
+                    Chunk { kind: ChunkKind::Create, circuit_id, payload: &payload },
+                );
+                expected.push((circuit_id, payload));
+                free_bytes -= CHUNK_HEADER_BYTES + length;
+            }
+            assert!(frame.len() <= cell_count * CELL_BYTES);
+            let mut messages = Vec::<(CircuitId, Vec<u8>)>::new();
+            for DecodedChunk { chunk, .. } in frame.chunks(CELL_BYTES).flat_map(iter_chunks) {
+                match chunk.kind {
+                    ChunkKind::Create => messages.push((chunk.circuit_id, chunk.payload.to_vec())),
+                    _ => messages.last_mut().unwrap().1.extend(chunk.payload),
+                }
+            }
+            assert!(messages == expected);
+        }
+    }
 }

@@ -1,4 +1,4 @@
-//! The cells that wait for one padded link: shortest message first, then oldest circuit first.
+//! The messages that wait for one padded link: shortest message first, then oldest circuit first.
 //!
 //! Small operations then never wait behind large ones. Messages of one length are sent one after
 //! another, which completes all but the last sooner than taking turns would. A flood of short
@@ -9,7 +9,10 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::{CryptoRng, seq::SliceRandom};
 
 use super::{
-    cell::{Cell, MAX_CELLS_PER_MESSAGE},
+    cell::{
+        CELL_BYTES, CHUNK_HEADER_BYTES, Chunk, ChunkKind, CircuitId, MAX_CELLS_PER_MESSAGE,
+        append_chunk, compute_frame_capacity,
+    },
     relay::CircuitHandle,
 };
 use crate::{
@@ -17,7 +20,7 @@ use crate::{
     probe::{LONG_QUEUE_WAIT, ProbeTimer, SHORT_QUEUE_WAIT},
 };
 
-/// A link drops the cells of admitted messages beyond this many.
+/// A link drops the chunks of admitted messages beyond this many cells.
 const MAX_QUEUED_CELLS: usize = 4096;
 /// A message's first link refuses it if the cells ahead of it take longer than this to send.
 const MAX_ADMISSION_DELAY_MS: usize = 800;
@@ -29,20 +32,48 @@ const MAX_SHORT_MESSAGE_CELLS: usize = 5;
 /// A queue that takes longer than this to send leaves no cell for repeats.
 const MAX_DELAY_WITH_REPEATS: Duration = Duration::from_millis(200);
 
+/// Orders the messages of a queue.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct MessageKey {
+    /// The length of the whole message.
+    pub cell_count: usize,
+    pub circuit: CircuitHandle,
+    /// A client can route a circuit back over the link on which it arrived.
+    pub is_request: bool,
+}
+
+/// The bytes of a message that have reached this peer.
+struct QueuedMessage {
+    /// That of its next chunk.
+    kind: ChunkKind,
+    circuit_id: CircuitId,
+    bytes: Vec<u8>,
+    sent_bytes: usize,
+    /// The queue's `popped_bytes` when it was added.
+    arrival: usize,
+    timer: ProbeTimer,
+}
+
+/// The chunks of one frame, without the padding after the last.
+pub(super) struct PackedCells {
+    pub bytes: Vec<u8>,
+    /// The number of cells with a chunk of a short message. They come first.
+    pub short_cell_count: usize,
+}
+
 #[derive(Default)]
 pub(super) struct CellQueue {
-    /// Keyed by the message's cell count, the circuit and the order of arrival. The value
-    /// has `popped_count` at that arrival.
-    cells: BTreeMap<(usize, CircuitHandle, u64), (usize, Cell, ProbeTimer)>,
-    /// Indexed by the message's cell count.
-    cell_counts: [usize; MAX_CELLS_PER_MESSAGE + 1],
-    pushed_count: u64,
-    popped_count: usize,
+    /// Each has unsent bytes.
+    messages: BTreeMap<MessageKey, QueuedMessage>,
+    /// The unsent bytes, indexed by their messages' cell count.
+    byte_counts: [usize; MAX_CELLS_PER_MESSAGE + 1],
+    popped_bytes: usize,
 }
 
 impl CellQueue {
-    pub fn cell_count(&self) -> usize {
-        self.cells.len()
+    /// Returns the cells that the unsent bytes fill.
+    pub fn count_cells(&self) -> usize {
+        self.byte_counts.iter().sum::<usize>().div_ceil(CELL_BYTES)
     }
 
     /// Whether a message of `message_cell_count` cells may be queued. Later links allow twice the
@@ -53,76 +84,112 @@ impl CellQueue {
         is_first_link: bool,
         link_rate: LinkRate,
     ) -> bool {
-        let limit = get_admission_limit(link_rate);
-        let shorter_count: usize = self.cell_counts[..message_cell_count].iter().sum();
-        let ahead_count = self.cell_counts[message_cell_count] + shorter_count.min(limit / 2);
-        ahead_count <= if is_first_link { limit } else { 2 * limit }
+        let limit = get_admission_bytes(link_rate);
+        let shorter_bytes: usize = self.byte_counts[..message_cell_count].iter().sum();
+        let ahead_bytes = self.byte_counts[message_cell_count] + shorter_bytes.min(limit / 2);
+        ahead_bytes <= if is_first_link { limit } else { 2 * limit }
     }
 
-    pub fn push_cell(&mut self, circuit: CircuitHandle, message_cell_count: usize, cell: Cell) {
-        if self.cells.len() < MAX_QUEUED_CELLS {
-            self.pushed_count += 1;
-            self.cell_counts[message_cell_count] += 1;
-            self.cells.insert(
-                (message_cell_count, circuit, self.pushed_count),
-                (self.popped_count, cell, ProbeTimer::start()),
-            );
+    /// Queues the next bytes of the message `key`.
+    pub fn push_chunk(&mut self, key: MessageKey, Chunk { kind, circuit_id, payload }: Chunk) {
+        if payload.is_empty() || self.count_cells() >= MAX_QUEUED_CELLS {
+            return;
+        }
+        self.byte_counts[key.cell_count] += payload.len();
+        let message = self.messages.entry(key).or_insert_with(|| QueuedMessage {
+            kind,
+            circuit_id,
+            bytes: Vec::new(),
+            sent_bytes: 0,
+            arrival: self.popped_bytes,
+            timer: ProbeTimer::start(),
+        });
+        message.bytes.extend_from_slice(payload);
+    }
+
+    /// Drops the unsent bytes of one message.
+    pub fn remove_message(&mut self, key: MessageKey) {
+        if let Some(message) = self.messages.remove(&key) {
+            self.byte_counts[key.cell_count] -= message.bytes.len() - message.sent_bytes;
         }
     }
 
-    /// Drops the cells of one message.
-    pub fn remove_message(&mut self, circuit: CircuitHandle, message_cell_count: usize) {
-        let keys = (message_cell_count, circuit, 0)..=(message_cell_count, circuit, u64::MAX);
-        self.cell_counts[message_cell_count] -= self.cells.extract_if(keys, |_, _| true).count();
-    }
-
-    /// Removes up to `max_count` cells: those of short messages, and the others. The latter leave
-    /// `repeat_count` dummies, unless the queue is long. The circuits are shuffled, so the batch does
+    /// Packs up to `max_count` cells: chunks of short messages, and then the others. The latter leave
+    /// `repeat_count` dummies, unless the queue is long. The circuits are shuffled, so the frame does
     /// not reveal their order of arrival.
-    pub fn pop_batch(
+    pub fn pop_cells(
         &mut self,
         link_rate: LinkRate,
         max_count: usize,
         repeat_count: usize,
         rng: &mut impl CryptoRng,
-    ) -> [Vec<Cell>; 2] {
+    ) -> PackedCells {
         let has_backlog =
-            link_rate.compute_transmission_time(self.cells.len()) > MAX_DELAY_WITH_REPEATS;
-        let mut circuits = BTreeMap::<_, Vec<Cell>>::new();
-        for free_count in (1..=max_count).rev() {
-            let Some(key @ (message_cell_count, circuit, _)) = self.select_cell(link_rate) else {
-                break;
+            link_rate.compute_transmission_time(self.count_cells()) > MAX_DELAY_WITH_REPEATS;
+        let long_count = max_count.saturating_sub(if has_backlog { 0 } else { repeat_count });
+        let mut selected = BTreeMap::<MessageKey, (ChunkKind, CircuitId, Vec<u8>)>::new();
+        let mut used_bytes = 0usize;
+        while let Some(key) = self.select_message(link_rate) {
+            let cell_count = match key.is_short() {
+                true => max_count,
+                false => long_count.max(used_bytes.div_ceil(CELL_BYTES)).min(max_count),
             };
-            let is_long = message_cell_count > MAX_SHORT_MESSAGE_CELLS;
-            if is_long && free_count <= repeat_count && !has_backlog {
+            let header_bytes = if selected.contains_key(&key) { 0 } else { CHUNK_HEADER_BYTES };
+            let free_bytes =
+                compute_frame_capacity(cell_count).saturating_sub(used_bytes + header_bytes);
+            if free_bytes == 0 {
                 break;
             }
-            self.popped_count += 1;
-            self.cell_counts[message_cell_count] -= 1;
-            let cell = self.cells.remove(&key).map(|(_, cell, timer)| {
-                timer.record_elapsed(if is_long { LONG_QUEUE_WAIT } else { SHORT_QUEUE_WAIT });
-                cell
+            self.pop_chunk(key, free_bytes, |Chunk { kind, circuit_id, payload }| {
+                used_bytes += header_bytes + payload.len();
+                let (.., bytes) = selected.entry(key).or_insert((kind, circuit_id, Vec::new()));
+                bytes.extend_from_slice(payload);
             });
-            circuits.entry((is_long, circuit)).or_default().extend(cell);
         }
-        let (mut circuits, mut batch) = (Vec::from_iter(circuits), [Vec::new(), Vec::new()]);
-        circuits.shuffle(rng);
-        for ((is_long, _), cells) in circuits {
-            batch[usize::from(is_long)].extend(cells);
-        }
-        batch
+        let mut selected = Vec::from_iter(selected);
+        let short_count = selected.partition_point(|(key, _)| key.is_short());
+        let (short, long) = selected.split_at_mut(short_count);
+        let mut bytes = Vec::with_capacity(max_count * CELL_BYTES);
+        let [short_cell_count, _] = [short, long].map(|messages| {
+            messages.shuffle(rng);
+            for &(_, (kind, circuit_id, ref payload)) in &*messages {
+                append_chunk(&mut bytes, Chunk { kind, circuit_id, payload });
+            }
+            bytes.len().div_ceil(CELL_BYTES)
+        });
+        PackedCells { bytes, short_cell_count }
     }
 
-    fn select_cell(&self, link_rate: LinkRate) -> Option<(usize, CircuitHandle, u64)> {
-        let mut key = *self.cells.first_key_value()?.0;
-        if self.popped_count.is_multiple_of(2) {
-            let lengths =
-                (key.0..=MAX_CELLS_PER_MESSAGE).filter(|&length| self.cell_counts[length] > 0);
-            let heads = lengths.filter_map(|length| {
-                self.cells.range((length, CircuitHandle::default(), 0)..).next()
-            });
-            let (&oldest_key, &(arrival, ..)) = heads.min_by_key(|(_, (arrival, ..))| *arrival)?;
-            if self.popped_count - arrival > get_admission_limit(link_rate) {
+    /// Removes up to `max_bytes` of the message `key`, and no more than completes a turn of one cell.
+    fn pop_chunk(&mut self, key: MessageKey, max_bytes: usize, handle_chunk: impl FnOnce(Chunk)) {
+        let Some(message) = self.messages.get_mut(&key) else { return };
+        let unsent = &message.bytes[message.sent_bytes..];
+        let length = unsent.len().min(max_bytes).min(CELL_BYTES - self.popped_bytes % CELL_BYTES);
+        let (kind, circuit_id) = (message.kind, message.circuit_id);
+        handle_chunk(Chunk { kind, circuit_id, payload: &unsent[..length] });
+        message.kind = kind.to_continuation();
+        message.sent_bytes += length;
+        self.popped_bytes += length;
+        self.byte_counts[key.cell_count] -= length;
+        if message.sent_bytes == message.bytes.len() {
+            let probe_name = if key.is_short() { SHORT_QUEUE_WAIT } else { LONG_QUEUE_WAIT };
+            message.timer.record_elapsed(probe_name);
+            self.messages.remove(&key);
+        }
+    }
+
+    fn select_message(&self, link_rate: LinkRate) -> Option<MessageKey> {
+        let mut key = *self.messages.first_key_value()?.0;
+        if (self.popped_bytes / CELL_BYTES).is_multiple_of(2) {
+            let cell_counts = key.cell_count..=MAX_CELLS_PER_MESSAGE;
+            let heads =
+                cell_counts.filter(|&count| self.byte_counts[count] > 0).filter_map(|count| {
+                    self.messages
+                        .range(MessageKey { cell_count: count, ..Default::default() }..)
+                        .next()
+                });
+            let (&oldest_key, oldest) = heads.min_by_key(|(_, message)| message.arrival)?;
+            if self.popped_bytes - oldest.arrival > get_admission_bytes(link_rate) {
                 key = oldest_key;
             }
         }
@@ -130,9 +197,15 @@ impl CellQueue {
     }
 }
 
-fn get_admission_limit(link_rate: LinkRate) -> usize {
-    (link_rate.cells_per_s() as usize * MAX_ADMISSION_DELAY_MS / 1000)
-        .clamp(MIN_ADMITTED_CELLS, MAX_QUEUED_CELLS / 4)
+impl MessageKey {
+    fn is_short(self) -> bool {
+        self.cell_count <= MAX_SHORT_MESSAGE_CELLS
+    }
+}
+
+fn get_admission_bytes(link_rate: LinkRate) -> usize {
+    let cell_count = link_rate.cells_per_s() as usize * MAX_ADMISSION_DELAY_MS / 1000;
+    cell_count.clamp(MIN_ADMITTED_CELLS, MAX_QUEUED_CELLS / 4) * CELL_BYTES
 }
 
 #[cfg(test)]
@@ -141,43 +214,71 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
-    use crate::overlay::{CellBody, CircuitId, cell::CellKind};
+    use crate::overlay::cell::iter_chunks;
 
-    fn push_cell(queue: &mut CellQueue, message_cell_count: usize, kind: CellKind) {
-        let cell = Cell { kind, circuit_id: CircuitId([0; 4]), body: CellBody::from_prefix(&[]) };
-        queue.push_cell(CircuitHandle::default(), message_cell_count, cell);
+    const PAYLOAD_BYTES: usize = CELL_BYTES - CHUNK_HEADER_BYTES;
+
+    /// Every byte of the message is its cell count.
+    fn push_message(queue: &mut CellQueue, number: u32, cell_count: usize, byte_count: usize) {
+        let circuit = CircuitHandle(number.into());
+        let (circuit_id, payload) =
+            (CircuitId(number.to_le_bytes()), &vec![cell_count as u8; byte_count]);
+        let chunk = Chunk { kind: ChunkKind::Create, circuit_id, payload };
+        queue.push_chunk(MessageKey { cell_count, circuit, is_request: true }, chunk);
     }
 
     #[test]
     fn only_long_messages_without_a_backlog_leave_dummies_for_repeats() {
         let link_rate = LinkRate { tick_ms: 10, cells_per_frame: 2 };
-        for (message_cell_count, queued_count, expected) in
-            [(5, 5, [2, 0]), (6, 6, [0, 1]), (15, 45, [0, 2])]
+        for (cell_count, message_count, expected) in
+            [(5, 1, [2, 0]), (6, 1, [0, 1]), (15, 3, [0, 2])]
         {
             let mut queue = CellQueue::default();
-            (0..queued_count)
-                .for_each(|_| push_cell(&mut queue, message_cell_count, CellKind::Forward));
-            let batch = queue.pop_batch(link_rate, 2, 1, &mut ChaCha8Rng::seed_from_u64(1));
-            assert_eq!(batch.map(|cells| cells.len()), expected);
+            for number in 0..message_count {
+                push_message(&mut queue, number, cell_count, cell_count * PAYLOAD_BYTES);
+            }
+            let PackedCells { bytes, short_cell_count } =
+                queue.pop_cells(link_rate, 2, 1, &mut ChaCha8Rng::seed_from_u64(1));
+            let long_cell_count = bytes.len().div_ceil(CELL_BYTES) - short_cell_count;
+            assert_eq!([short_cell_count, long_cell_count], expected);
         }
+    }
+
+    #[test]
+    fn short_messages_share_a_cell_in_random_order_and_a_long_one_fills_it() {
+        let orders = (0..40).map(|seed| {
+            let mut queue = CellQueue::default();
+            push_message(&mut queue, 0, 15, 16_000);
+            (1..=3).for_each(|number| push_message(&mut queue, number, 1, 300));
+            let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+            let cells = queue.pop_cells(LinkRate::default(), 1, 1, rng);
+            assert_eq!((cells.bytes.len(), cells.short_cell_count), (CELL_BYTES, 1));
+            let order =
+                Vec::from_iter(iter_chunks(&cells.bytes).map(|it| it.chunk.circuit_id.0[0]));
+            assert_eq!(order[3..], [0]);
+            order
+        });
+        assert_eq!(std::collections::BTreeSet::from_iter(orders).len(), 6);
     }
 
     #[test]
     fn flood_of_short_messages_delays_a_long_one_but_does_not_block_it() {
         let (mut queue, link_rate) = (CellQueue::default(), LinkRate::default());
-        let mut long_cell_times = Vec::new();
+        let (mut numbers, mut long_chunks) = (1.., Vec::new());
         for time in 0..100 {
             while queue.has_capacity(1, true, link_rate) {
-                push_cell(&mut queue, 1, CellKind::Create);
+                push_message(&mut queue, numbers.next().unwrap(), 1, PAYLOAD_BYTES);
             }
             if time == 0 {
                 assert!(queue.has_capacity(15, true, link_rate));
-                (0..15).for_each(|_| push_cell(&mut queue, 15, CellKind::Forward));
+                push_message(&mut queue, 0, 15, 15 * PAYLOAD_BYTES);
             }
-            let [_, long_cells] =
-                queue.pop_batch(link_rate, 1, 0, &mut ChaCha8Rng::seed_from_u64(1));
-            long_cell_times.extend(long_cells.iter().map(|_| time));
+            let cells = queue.pop_cells(link_rate, 1, 0, &mut ChaCha8Rng::seed_from_u64(1));
+            let payloads = iter_chunks(&cells.bytes).map(|decoded| decoded.chunk.payload);
+            long_chunks.extend(payloads.filter(|it| it[0] == 15).map(|it| (time, it.len())));
         }
-        assert_eq!(long_cell_times, (62..92).step_by(2).collect::<Vec<_>>());
+        let sent_bytes: usize = long_chunks.iter().map(|(_, length)| length).sum();
+        assert_eq!(sent_bytes, 15 * PAYLOAD_BYTES);
+        assert!(long_chunks.iter().all(|(time, _)| (61..92).contains(time)), "{long_chunks:?}");
     }
 }

@@ -1,12 +1,17 @@
 //! The client's side of one circuit's layers.
 
 use rand::CryptoRng;
-use tiwa_crypto::onion::{CircuitBinding, HopKeys, InvalidOnionKey, OnionPublicKey};
+use tiwa_crypto::{
+    aead::TAG_BYTES,
+    onion::{CircuitBinding, HopKeys, InvalidOnionKey, OnionPublicKey},
+};
 
-use super::cell::{
-    CREATE_PAYLOAD_BYTES, CellBody, DATA_PAYLOAD_BYTES, FailureReason, NO_NEXT_HOP,
-    add_length_prefix, extract_message, get_create_layer_bytes, get_data_layer_bytes,
-    get_reply_status,
+use super::{
+    cell::FailureReason,
+    onion_layout::{
+        CREATE_PAYLOAD_BYTES, NO_NEXT_HOP, Onion, RequestClass, SEGMENT_PAYLOAD_BYTES,
+        SUCCESS_STATUS, pad_message, remove_padding,
+    },
 };
 use crate::directory::PeerId;
 
@@ -14,24 +19,25 @@ pub(super) struct ClientCircuit {
     hops: Vec<(PeerId, HopKeys)>,
 }
 
-/// The backward cells hold no reply.
+/// The returned onion holds no reply.
 pub(super) enum CircuitError {
     /// The hop before this peer reported that it has no link to it.
     Unreachable(PeerId),
     /// A hop has no capacity.
     Overloaded,
-    /// Cells were modified or lost.
+    /// Bytes were modified or lost.
     Broken,
 }
 
 impl ClientCircuit {
-    /// Returns the circuit and all its forward cells. `path` starts at the entry relay and ends at
-    /// the member. `build_message` receives the binding of the member's hop.
+    /// Returns the circuit and its request. `path` starts at the entry relay and ends at the member.
+    /// `build_message` receives the binding of the member's hop.
     pub fn build(
         path: &[(PeerId, OnionPublicKey)],
         build_message: impl FnOnce(&CircuitBinding) -> Vec<u8>,
+        expects_piece: bool,
         rng: &mut impl CryptoRng,
-    ) -> Result<(Self, Vec<CellBody>), InvalidOnionKey> {
+    ) -> Result<(Self, Onion), InvalidOnionKey> {
         let (mut hops, mut pending_layers) = (Vec::new(), Vec::new());
         for (peer_id, onion_key) in path {
             let (pending_layer, keys) = onion_key.start_layer(rng)?;
@@ -39,64 +45,55 @@ impl ClientCircuit {
             pending_layers.push((*peer_id, pending_layer));
         }
         let (_, member_keys) = hops.last().expect("a path has hops");
-        let payloads = add_length_prefix(&build_message(&member_keys.binding));
-        let (first_payload, later_payloads) =
-            payloads.split_at(payloads.len().min(CREATE_PAYLOAD_BYTES));
+        let message = build_message(&member_keys.binding);
+        let class = RequestClass::for_message(message.len(), expects_piece);
+        let padded = pad_message(&message, class.get_padded_bytes());
+        let (first_payload, later_payloads) = padded.split_at(CREATE_PAYLOAD_BYTES);
 
-        let mut layer = first_payload.to_vec();
-        layer.resize(get_create_layer_bytes(path.len()), 0);
-        let cell_count = 1 + later_payloads.len().div_ceil(DATA_PAYLOAD_BYTES) as u8;
-        let mut next_hop = NO_NEXT_HOP;
+        let (mut layer, mut next_hop) = (first_payload.to_vec(), NO_NEXT_HOP);
         for (peer_id, pending_layer) in pending_layers.into_iter().rev() {
             layer = pending_layer
-                .seal_layer(&[&next_hop.to_le_bytes()[..], &[cell_count], &layer].concat());
+                .seal_layer(&[&next_hop.to_le_bytes()[..], &[class.to_index()], &layer].concat());
             next_hop = peer_id.0;
         }
-        let mut bodies = vec![CellBody::from_prefix(&[&[0], &layer[..]].concat())];
+        let mut onion = Vec::with_capacity(class.compute_onion_bytes(0));
+        onion.push(0);
+        onion.extend_from_slice(&layer);
 
-        for payload in later_payloads.chunks(DATA_PAYLOAD_BYTES) {
-            let mut body = CellBody::from_prefix(payload);
-            for (hop_index, (_, keys)) in hops.iter_mut().enumerate().rev() {
-                keys.forward.seal_cell(&mut body.0[..get_data_layer_bytes(hop_index)]);
+        for payload in later_payloads.chunks(SEGMENT_PAYLOAD_BYTES) {
+            let start = onion.len();
+            onion.extend_from_slice(payload);
+            for (_, keys) in hops.iter_mut().rev() {
+                onion.extend_from_slice(&[0; TAG_BYTES]);
+                keys.request.seal_segment(&mut onion[start..]);
             }
-            bodies.push(body);
         }
-        Ok((Self { hops }, bodies))
+        Ok((Self { hops }, Onion(onion)))
     }
 
-    /// Removes every layer from all backward cells, and returns the member's reply.
-    pub fn open_reply(mut self, bodies: Vec<CellBody>) -> Result<Vec<u8>, CircuitError> {
-        let mut payloads = Vec::with_capacity(bodies.len() * DATA_PAYLOAD_BYTES);
-        let mut is_marked = false;
-        let expected_status = get_reply_status(bodies.len());
-        for mut body in bodies {
-            for hop_index in 0..self.hops.len() {
-                let layer = &mut body.0[..get_data_layer_bytes(hop_index)];
-                self.hops[hop_index]
-                    .1
-                    .backward
-                    .open_cell(layer)
-                    .map_err(|_| CircuitError::Broken)?;
-                match (layer[get_data_layer_bytes(hop_index + 1)], self.hops.get(hop_index + 1)) {
-                    (status, _) if status >= get_reply_status(1) => {
-                        is_marked |= status != expected_status
-                    }
-                    (status, Some(&(next_hop, _)))
-                        if status == FailureReason::NextHopUnreachable as u8 =>
-                    {
-                        return Err(CircuitError::Unreachable(next_hop));
-                    }
-                    (status, _) if status == FailureReason::Overloaded as u8 => {
-                        return Err(CircuitError::Overloaded);
-                    }
-                    _ => return Err(CircuitError::Broken),
-                }
+    /// Removes every layer, and returns the member's reply. Each tag covers the length that its hop
+    /// saw, so a relay that marks a reply with another length breaks the circuit.
+    pub fn open_reply(self, Onion(mut bytes): Onion) -> Result<Vec<u8>, CircuitError> {
+        for (hop_index, (_, keys)) in self.hops.iter().enumerate() {
+            let next_hop = self.hops.get(hop_index + 1).map(|&(peer_id, _)| peer_id);
+            match next_hop {
+                Some(_) => keys.reply.open_relay_layer(&mut bytes),
+                None => keys.reply.open_member_layer(&mut bytes),
             }
-            payloads.extend_from_slice(&body.0[..DATA_PAYLOAD_BYTES]);
+            .map_err(|_| CircuitError::Broken)?;
+            match (bytes.pop(), next_hop) {
+                (Some(SUCCESS_STATUS), _) => {}
+                (Some(status), Some(next_hop))
+                    if status == FailureReason::NextHopUnreachable as u8 =>
+                {
+                    return Err(CircuitError::Unreachable(next_hop));
+                }
+                (Some(status), _) if status == FailureReason::Overloaded as u8 => {
+                    return Err(CircuitError::Overloaded);
+                }
+                _ => return Err(CircuitError::Broken),
+            }
         }
-        extract_message(&payloads)
-            .filter(|_| !is_marked)
-            .map(<[u8]>::to_vec)
-            .ok_or(CircuitError::Broken)
+        remove_padding(bytes).ok_or(CircuitError::Broken)
     }
 }

@@ -12,8 +12,9 @@ use tiwa_crypto::{
 
 use super::{
     access::{AccessEvent, AccessMessage, BatchSize},
-    cell::{CircuitId, HOP_COUNT, MAX_MESSAGE_BYTES},
+    cell::CircuitId,
     heartbeat::Heartbeat,
+    onion_layout::{HOP_COUNT, MAX_MESSAGE_BYTES},
     originator::{CircuitRequest, Originator, estimate_circuit_size},
     topology::Topology,
 };

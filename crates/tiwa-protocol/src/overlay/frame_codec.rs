@@ -2,7 +2,7 @@
 //!
 //! A frame is one packet for each cell, dummies included. A lost cell is sent again in a later frame,
 //! which does not grow. Recent cells are also sent a second time instead of dummies, so a loss usually
-//! costs a tick and not a round trip. A missing cell delays only the later cells of its own circuit.
+//! costs a tick and not a round trip. A missing cell delays only the circuits that have a chunk in it.
 
 use std::time::Duration;
 
@@ -47,7 +47,7 @@ impl FrameCodec {
     }
 
     /// Writes one packet of [`PACKET_BYTES`] for each cell of `frame`, and replaces the frame's
-    /// dummies with earlier cells. The first `short_cell_count` cells belong to short messages.
+    /// dummies with earlier cells. The first `short_cell_count` cells have chunks of short messages.
     pub fn encode_frame(
         &mut self,
         frame: &[u8],
@@ -64,18 +64,19 @@ impl FrameCodec {
         });
     }
 
-    /// Passes the cells that `packet` puts in order to `handle_cell`, or a dummy for a duplicate.
+    /// Passes the chunks that `packet` puts in order to `handle_bytes`, with the cell's padding, or a
+    /// dummy for a duplicate. Each packet thus yields [`CELL_BYTES`] in all, now or later.
     pub fn decode_packet(
         &mut self,
         packet: &[u8],
         now: MonotonicTime,
-        handle_cell: impl FnMut(&[u8]),
+        handle_bytes: impl FnMut(&[u8]),
     ) -> Result<(), FrameError> {
         let packet = <&[u8; PACKET_BYTES]>::try_from(packet).map_err(|_| FrameError::Malformed)?;
         let header = PacketHeader::decode(packet.first_chunk().expect("a packet has a header"));
         self.sender.handle_acknowledgement(header.acknowledgement)?;
         let cell = &packet[PACKET_BYTES - CELL_BYTES..];
-        self.receiver.receive_packet(header.position, cell, handle_cell)?;
+        self.receiver.receive_packet(header.position, cell, handle_bytes)?;
         self.check_loss(now)
     }
 

@@ -1,9 +1,9 @@
-//! Records which packets of a padded link have arrived, and restores the order of each circuit's cells.
+//! Records which packets of a padded link have arrived, and restores the order of each circuit's chunks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{
-    cell::{CELL_BYTES, get_circuit_id},
+    cell::{CELL_BYTES, CircuitId, DecodedChunk, decode_chunk, iter_chunks},
     frame_codec::FrameError,
     packet::{
         ACK_WINDOW_COUNT, Acknowledgement, MAX_CELLS_IN_FLIGHT, PacketPosition, expand_number,
@@ -19,19 +19,17 @@ pub(super) struct FrameReceiver {
     /// `end_number` when the loss was last taken, and the packets that have arrived since.
     period_start_number: u64,
     period_packet_count: u64,
-    /// Every cell below this index has been passed on. `states` starts here.
+    /// Every cell below this index has been passed on. `arrivals` starts here.
     first_index: u64,
-    states: VecDeque<CellState>,
-    /// Each waiting cell and its index, by the index of the cell that it waits for.
-    held_cells: BTreeMap<u64, (u64, Box<[u8]>)>,
+    arrivals: VecDeque<bool>,
+    /// Each waiting chunk and its cell's index, by the cell and the circuit that it waits for.
+    held_chunks: BTreeMap<ChunkKey, (u64, Box<[u8]>)>,
+    /// The own cell and the circuit of each of those.
+    held_keys: BTreeSet<ChunkKey>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum CellState {
-    Missing,
-    Held,
-    Delivered,
-}
+/// A cell's index and a circuit.
+type ChunkKey = (u64, CircuitId);
 
 impl FrameReceiver {
     /// Returns the acknowledgement for the packet at `packet_index` in a frame.
@@ -52,43 +50,60 @@ impl FrameReceiver {
         100 * lost_count / sent_count.max(1)
     }
 
+    /// Passes each byte of `cell` to `handle_bytes` once, in runs of whole chunks or of padding.
     pub fn receive_packet(
         &mut self,
         position: PacketPosition,
         cell: &[u8],
-        mut handle_cell: impl FnMut(&[u8]),
+        mut handle_bytes: impl FnMut(&[u8]),
     ) -> Result<(), FrameError> {
         let number = expand_number(position.packet_number, self.end_number);
         self.record_packet(number.ok_or(FrameError::Malformed)?);
-        if get_circuit_id(cell).is_none() {
-            handle_cell(cell);
+        if decode_chunk(cell).is_none() {
+            handle_bytes(cell);
             return Ok(());
         }
-        let mut index = expand_number(position.cell_index, self.first_index)
+        let index = expand_number(position.cell_index, self.first_index)
             .filter(|&index| index < self.first_index + MAX_CELLS_IN_FLIGHT as u64)
             .ok_or(FrameError::Malformed)?;
-        if self.get_state(index) != CellState::Missing {
-            handle_cell(&[0; CELL_BYTES]);
+        if self.has_arrived(index) {
+            handle_bytes(&[0; CELL_BYTES]);
             return Ok(());
         }
-        let previous_index =
-            index.checked_sub(position.previous_distance.into()).ok_or(FrameError::Malformed)?;
-        if previous_index < index && self.get_state(previous_index) != CellState::Delivered {
-            self.set_state(index, CellState::Held);
-            let other_successor = self.held_cells.insert(previous_index, (index, cell.into()));
-            return other_successor.map_or(Ok(()), |_| Err(FrameError::Malformed));
+        let (mut run_start, mut offset) = (0, 0);
+        for DecodedChunk { chunk, previous_distance, bytes } in iter_chunks(cell) {
+            let previous_index =
+                index.checked_sub(previous_distance.into()).ok_or(FrameError::Malformed)?;
+            let previous_key = (previous_index, chunk.circuit_id);
+            if previous_index < index
+                && (!self.has_arrived(previous_index) || self.held_keys.contains(&previous_key))
+            {
+                if self.held_chunks.insert(previous_key, (index, bytes.into())).is_some() {
+                    return Err(FrameError::Malformed);
+                }
+                self.held_keys.insert((index, chunk.circuit_id));
+                handle_bytes(&cell[run_start..offset]);
+                run_start = offset + bytes.len();
+            }
+            offset += bytes.len();
         }
-        handle_cell(cell);
-        self.set_state(index, CellState::Delivered);
-        while let Some((next_index, cell)) = self.held_cells.remove(&index) {
-            index = next_index;
-            handle_cell(&cell);
-            self.set_state(index, CellState::Delivered);
-        }
-        while self.states.pop_front_if(|state| *state == CellState::Delivered).is_some() {
-            self.first_index += 1;
-        }
+        handle_bytes(&cell[run_start..]);
+        self.record_arrival(index);
+        self.release_successors(index, handle_bytes);
         Ok(())
+    }
+
+    /// Passes on the chunks that waited only for the cell at `index`, and those that follow them.
+    fn release_successors(&mut self, index: u64, mut handle_bytes: impl FnMut(&[u8])) {
+        let keys = (index, CircuitId([0; 4]))..=(index, CircuitId([u8::MAX; 4]));
+        let keys = self.held_chunks.range(keys).map(|(&key, _)| key);
+        for mut key in Vec::from_iter(keys.filter(|key| !self.held_keys.contains(key))) {
+            while let Some((next_index, bytes)) = self.held_chunks.remove(&key) {
+                key.0 = next_index;
+                self.held_keys.remove(&key);
+                handle_bytes(&bytes);
+            }
+        }
     }
 
     fn record_packet(&mut self, number: u64) {
@@ -110,16 +125,17 @@ impl FrameReceiver {
         }
     }
 
-    fn get_state(&self, index: u64) -> CellState {
-        match index.checked_sub(self.first_index) {
-            Some(offset) => self.states.get(offset as usize).copied().unwrap_or(CellState::Missing),
-            None => CellState::Delivered,
-        }
+    fn has_arrived(&self, index: u64) -> bool {
+        let offset = index.checked_sub(self.first_index);
+        offset.is_none_or(|offset| self.arrivals.get(offset as usize) == Some(&true))
     }
 
-    fn set_state(&mut self, index: u64, state: CellState) {
+    fn record_arrival(&mut self, index: u64) {
         let offset = (index - self.first_index) as usize;
-        self.states.resize(self.states.len().max(offset + 1), CellState::Missing);
-        self.states[offset] = state;
+        self.arrivals.resize(self.arrivals.len().max(offset + 1), false);
+        self.arrivals[offset] = true;
+        while self.arrivals.pop_front_if(|has_arrived| *has_arrived).is_some() {
+            self.first_index += 1;
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use super::{
-    cell::{CELL_BYTES, CircuitId, get_circuit_id},
+    cell::{CELL_BYTES, CircuitId, decode_chunk, set_previous_distances},
     frame_codec::FrameError,
     packet::{
         ACK_WINDOW_PACKETS, Acknowledgement, MAX_CELLS_IN_FLIGHT, PacketPosition, expand_number,
@@ -45,13 +45,12 @@ pub(super) struct FrameSender {
     lost_indexes: BTreeSet<u64>,
     /// The frame and the index of each cell that was sent once: of short messages, and of others.
     repeats: [VecDeque<(u64, u64)>; 2],
-    /// The index of the last cell of each recent circuit.
+    /// The index of the last cell with a chunk of each recent circuit.
     last_indexes: BTreeMap<CircuitId, u64>,
 }
 
 struct SentCell {
     bytes: Box<[u8]>,
-    previous_distance: u16,
     last_packet_number: u64,
 }
 
@@ -82,25 +81,19 @@ impl FrameSender {
     ) {
         let frame_end = self.packet_count + (frame.len() / CELL_BYTES) as u64;
         for (offset, bytes) in frame.chunks_exact(CELL_BYTES).enumerate() {
-            let cell_index = match get_circuit_id(bytes) {
-                Some(circuit_id) => {
-                    Some(self.add_cell(circuit_id, bytes, offset < short_cell_count))
-                }
+            let cell_index = match decode_chunk(bytes) {
+                Some(_) => Some(self.add_cell(bytes, offset < short_cell_count)),
                 None => self.lost_indexes.pop_first().or_else(|| self.pop_repeat()),
             };
             let packet_number = self.packet_count;
             self.packet_count += 1;
-            let mut position = PacketPosition {
-                packet_number: packet_number as u16,
-                cell_index: 0,
-                previous_distance: 0,
-            };
+            let mut position =
+                PacketPosition { packet_number: packet_number as u16, cell_index: 0 };
             if let Some(cell_index) = cell_index
                 && let Some(cell) = &mut self.cells[(cell_index - self.first_index) as usize]
             {
                 cell.last_packet_number = packet_number;
-                (position.cell_index, position.previous_distance) =
-                    (cell_index as u16, cell.previous_distance);
+                position.cell_index = cell_index as u16;
                 send_packet(position, &cell.bytes);
                 let transmission = Transmission { cell_index, frame_end, sent_at: now };
                 self.transmissions.insert(packet_number, transmission);
@@ -163,16 +156,18 @@ impl FrameSender {
     }
 
     /// Returns the cell's index.
-    fn add_cell(&mut self, circuit_id: CircuitId, bytes: &[u8], is_short: bool) -> u64 {
+    fn add_cell(&mut self, bytes: &[u8], is_short: bool) -> u64 {
         let cell_index = self.first_index + self.cells.len() as u64;
         if cell_index.is_multiple_of(1024) {
             self.last_indexes.retain(|_, index| *index >= self.first_index);
         }
-        // The other side has passed on every cell before the first that is unacknowledged.
-        let previous_index = (self.last_indexes.insert(circuit_id, cell_index))
-            .filter(|&index| index >= self.first_index);
-        let previous_distance = previous_index.map_or(0, |index| (cell_index - index) as u16);
-        let cell = SentCell { bytes: bytes.into(), previous_distance, last_packet_number: 0 };
+        let mut cell = SentCell { bytes: bytes.into(), last_packet_number: 0 };
+        set_previous_distances(&mut cell.bytes, |circuit_id| {
+            // The other side has passed on every cell before the first that is unacknowledged.
+            let previous_index = (self.last_indexes.insert(circuit_id, cell_index))
+                .filter(|&index| index >= self.first_index);
+            previous_index.map_or(0, |index| (cell_index - index) as u16)
+        });
         self.cells.push_back(Some(cell));
         self.repeats[usize::from(!is_short)].push_back((self.frame_count, cell_index));
         cell_index

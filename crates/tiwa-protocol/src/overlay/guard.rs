@@ -15,7 +15,7 @@ use tiwa_crypto::{
 use super::{
     access::{AccessEvent, AccessMessage, BatchSize},
     admission::{Account, Admission},
-    cell::{CellBody, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE},
+    cell::{CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE},
     demand::DemandMeter,
     fair_queue::{ClientKey, FairQueue, RequestSize},
     guard_client::{BatchDecision, GuardClient},
@@ -23,6 +23,7 @@ use super::{
     guard_share::GuardShare,
     guard_subscriptions::Subscriptions,
     hedge_control::HedgeControl,
+    onion_layout::Onion,
     originator::FIRST_PIECE_CELLS,
     relay::CIRCUIT_LIFETIME,
 };
@@ -81,7 +82,7 @@ struct WaitingRequest {
     origin: Origin,
     payment: Option<Payment>,
     entry_relay: PeerId,
-    bodies: Vec<CellBody>,
+    onion: Onion,
 }
 
 struct Circuit {
@@ -188,8 +189,8 @@ impl Guard {
         self.now = now;
         match decode(message) {
             Ok(AccessMessage::Batch(size)) => self.handle_batch(link_id, size, rng),
-            Ok(AccessMessage::Request { circuit_id, entry_relay, bodies }) => {
-                self.handle_request(link_id, circuit_id, entry_relay, bodies, rng)
+            Ok(AccessMessage::Request { circuit_id, entry_relay, onion }) => {
+                self.handle_request(link_id, circuit_id, entry_relay, onion, rng)
             }
             // Only a guard refuses, so an entry relay cannot make clients wait.
             Ok(AccessMessage::Event { event: AccessEvent::Refused { .. }, .. }) | Err(_) => {}
@@ -242,9 +243,9 @@ impl Guard {
         for message in
             self.cover.poll_messages(&self.directory, identity_key, entry_relays, now, rng)
         {
-            if let AccessMessage::Request { circuit_id, entry_relay, bodies } = message {
+            if let AccessMessage::Request { circuit_id, entry_relay, onion } = message {
                 let origin = Origin { circuit_id, client_key: None };
-                let request = WaitingRequest { origin, payment: None, entry_relay, bodies };
+                let request = WaitingRequest { origin, payment: None, entry_relay, onion };
                 self.open_circuit(request, Duration::ZERO, rng);
             }
         }
@@ -316,10 +317,10 @@ impl Guard {
         link_id: LinkId,
         circuit_id: CircuitId,
         entry_relay: PeerId,
-        bodies: Vec<CellBody>,
+        onion: Onion,
         rng: &mut impl CryptoRng,
     ) {
-        let held_cells = bodies.len().clamp(1, MAX_CELLS_PER_MESSAGE);
+        let held_cells = onion.count_cells().min(MAX_CELLS_PER_MESSAGE);
         let decision = self.decide_request(link_id, held_cells, rng);
         let Some((client, BatchDecision { declared_cells, is_demand, account })) =
             self.clients.get_mut(&link_id).zip(decision)
@@ -328,7 +329,8 @@ impl Guard {
         };
         let client_key = (client.source_id, link_id);
         let origin = Origin { circuit_id, client_key: Some(client_key) };
-        let is_allowed = client.add_circuit(self.now) && bodies.len() <= MAX_CELLS_PER_MESSAGE;
+        let is_allowed =
+            client.add_circuit(self.now) && onion.count_cells() <= MAX_CELLS_PER_MESSAGE;
         if is_demand {
             self.demand.add_cells(link_id, declared_cells);
         }
@@ -348,7 +350,7 @@ impl Guard {
         let declared_cells = declared_cells + excess_cells;
         let expected_cells = declared_cells.round() as usize;
         let payment = Some(Payment { account, declared_cells, expected_cells, is_demand });
-        let request = WaitingRequest { origin, payment, entry_relay, bodies };
+        let request = WaitingRequest { origin, payment, entry_relay, onion };
         let size = RequestSize { held_cells, expected_cells };
         self.window.push_request(client_key, request, size, self.now);
         while let Some(dropped) = self.window.take_overflow() {
@@ -370,14 +372,14 @@ impl Guard {
 
     fn open_circuit(
         &mut self,
-        WaitingRequest { origin, payment, entry_relay, bodies }: WaitingRequest,
+        WaitingRequest { origin, payment, entry_relay, onion }: WaitingRequest,
         queue_time: Duration,
         rng: &mut impl CryptoRng,
     ) {
         let mut circuit = Circuit {
             origin,
             payment,
-            request_cells: bodies.len(),
+            request_cells: onion.count_cells(),
             opened_at: self.now,
             queue_time,
             is_overdue: false,
@@ -394,7 +396,7 @@ impl Guard {
             CircuitId::generate_unused(rng, |id| self.circuits.contains_key(&(link_id, id)));
         self.circuits.insert((link_id, circuit_id), circuit);
         self.messages
-            .push((link_id, encode(&AccessMessage::Request { circuit_id, entry_relay, bodies })));
+            .push((link_id, encode(&AccessMessage::Request { circuit_id, entry_relay, onion })));
     }
 
     fn report_late_circuits(&mut self) {
@@ -424,10 +426,9 @@ impl Guard {
         let origin = circuit.origin;
         if event != AccessEvent::Overdue {
             circuit.leave_window(&mut self.window);
-            if let (Some(circuit), AccessEvent::Reply(bodies)) =
-                (self.circuits.remove(&key), &event)
+            if let (Some(circuit), AccessEvent::Reply(onion)) = (self.circuits.remove(&key), &event)
             {
-                self.record_reply(&circuit, bodies.len().min(MAX_CELLS_PER_MESSAGE));
+                self.record_reply(&circuit, onion.count_cells().min(MAX_CELLS_PER_MESSAGE));
             }
         } else if std::mem::replace(&mut circuit.is_overdue, true) {
             return;

@@ -32,6 +32,7 @@ mod link_monitor;
 mod link_rates;
 mod observer;
 mod onion_keys;
+mod onion_layout;
 mod originator;
 mod packet;
 mod padded_link;
@@ -44,10 +45,7 @@ mod topology;
 mod update_pacer;
 
 pub use access::{AccessEvent, AccessMessage, BatchSize, MAX_ACCESS_MESSAGE_BYTES, PeerHealth};
-pub use cell::{
-    CELL_BYTES, CellBody, CircuitId, DATA_PAYLOAD_BYTES, FailureReason, MAX_CELLS_PER_MESSAGE,
-    MAX_MESSAGE_BYTES,
-};
+pub use cell::{CELL_BYTES, CHUNK_HEADER_BYTES, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE};
 pub use cover::{CoverRequest, PIECE_OVERHEAD_BYTES, draw_interval, draw_size_class};
 pub use frame_codec::{FrameCodec, FrameError};
 pub use frame_sender::ReservedCells;
@@ -56,6 +54,7 @@ pub use heartbeat::Heartbeat;
 pub use link_monitor::LinkReport;
 pub use link_rates::{CoreShape, MIN_CORE_MULTIPLE};
 pub use observer::{CircuitEvent, CircuitObserver};
+pub use onion_layout::{MAX_MESSAGE_BYTES, MIN_REQUEST_BYTES, Onion, ReplyClass, RequestClass};
 pub use originator::{CircuitRequest, Originator};
 pub use packet::PACKET_BYTES;
 pub use padded_link::{CircuitDirection, PaddedLink};

@@ -1,4 +1,4 @@
-//! A relay's valid onion keys, each with a filter for repeated create cells.
+//! A relay's valid onion keys, each with a filter for repeated circuits.
 
 use std::collections::BTreeSet;
 
@@ -7,12 +7,9 @@ use tiwa_crypto::{
     onion::{OnionPublicKey, OnionSecretKey},
 };
 
-use super::{
-    cell::CellBody,
-    hop::{Hop, Instruction},
-};
+use super::hop::{Hop, Instruction};
 
-/// A key opens at most this many circuits. No tag is evicted, since its cell could then be replayed.
+/// A key opens at most this many circuits. No tag is evicted, since its circuit could then be replayed.
 const MAX_CIRCUITS_PER_KEY: usize = 1 << 21;
 
 #[derive(Default)]
@@ -39,14 +36,14 @@ impl OnionKeys {
         filter.is_half_full().then_some(*public_key)
     }
 
-    /// Tries the keys from last to first. Returns `None` if none fits, or the cell is a replay.
-    pub fn open_create_cell(
+    /// Tries the keys from last to first. Returns `None` if none fits, or `create` is a replay.
+    pub fn open_create_layer(
         &mut self,
-        body: &CellBody,
+        create: &[u8],
         is_from_guard: bool,
     ) -> Option<(Hop, Instruction)> {
         self.0.iter_mut().rev().find_map(|(_, key, filter)| {
-            let opened = Hop::open_create_cell(body, is_from_guard, key).ok();
+            let opened = Hop::open_create_layer(create, is_from_guard, key).ok();
             opened.filter(|(hop, _)| {
                 filter.insert_tag(hash_value("tiwa/1/replay-tag", hop.binding()).to_u64())
             })

@@ -14,11 +14,12 @@ use tiwa_crypto::{
 use super::{
     access::{AccessEvent, AccessMessage, BatchSize, MAX_BATCH_CIRCUITS, MAX_RETRY_AFTER},
     backoff::Backoff,
-    cell::{CREATE_PAYLOAD_BYTES, CircuitId, DATA_PAYLOAD_BYTES, FailureReason},
+    cell::{CircuitId, FailureReason},
     client_circuit::{CircuitError, ClientCircuit},
     fair_queue::MAX_QUEUE_DELAY,
     guard_client::MAX_CIRCUITS_PER_CLIENT,
     hedge_control::MAX_OVERDUE_TIMEOUT,
+    onion_layout::RequestClass,
     path::{AvoidedPeers, PathReports},
     topology::Topology,
 };
@@ -48,13 +49,15 @@ const LATER_PIECE_CELLS: usize = 14;
 /// Returns the size to declare for a request of `request_bytes`, whose reply has the piece of
 /// `stripe_index`, or no piece.
 pub(super) fn estimate_circuit_size(request_bytes: usize, stripe_index: Option<u8>) -> BatchSize {
-    let later_bytes = request_bytes.saturating_sub(CREATE_PAYLOAD_BYTES);
     let reply_cells = match stripe_index {
         None => 1,
         Some(0) => FIRST_PIECE_CELLS,
         Some(_) => LATER_PIECE_CELLS,
     };
-    BatchSize::for_circuit(1 + later_bytes.div_ceil(DATA_PAYLOAD_BYTES), reply_cells)
+    BatchSize::for_circuit(
+        RequestClass::for_message(request_bytes, false).count_cells(),
+        reply_cells,
+    )
 }
 
 /// A request that a circuit can carry.
@@ -64,6 +67,11 @@ pub trait CircuitRequest {
 
     /// Returns the size that the client declares to its guard.
     fn estimate_size(&self) -> BatchSize;
+
+    /// Whether the declared reply is longer than a control message.
+    fn expects_piece(&self) -> bool {
+        self.estimate_size().reply_cells > 1
+    }
 
     /// Returns at most [`super::MAX_MESSAGE_BYTES`] for the circuit whose last hop has `binding`.
     fn into_message(self, binding: &CircuitBinding) -> Vec<u8>;
@@ -234,9 +242,13 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
                 return Some(AccessMessage::Batch(self.declared_batch.1));
             }
             let QueuedRequest { token, request, path, .. } = self.queue.pop_front()?;
-            let Ok((circuit, bodies)) =
-                ClientCircuit::build(&path, |binding| request.into_message(binding), rng)
-            else {
+            let expects_piece = request.expects_piece();
+            let Ok((circuit, onion)) = ClientCircuit::build(
+                &path,
+                |binding| request.into_message(binding),
+                expects_piece,
+                rng,
+            ) else {
                 self.events.push((token, RequestEvent::Failed));
                 continue;
             };
@@ -249,7 +261,7 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
                 self.silent_since = now;
             }
             self.awaited_count += 1;
-            return Some(AccessMessage::Request { circuit_id, entry_relay, bodies });
+            return Some(AccessMessage::Request { circuit_id, entry_relay, onion });
         }
         None
     }
@@ -295,7 +307,7 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
             AccessEvent::Refused { retry_after_ms } => {
                 Some(self.handle_refusal(open.batch, retry_after_ms, now))
             }
-            AccessEvent::Reply(bodies) => match open.circuit.open_reply(bodies) {
+            AccessEvent::Reply(onion) => match open.circuit.open_reply(onion) {
                 Ok(message) => {
                     self.backoff.record_reply();
                     self.refusal_period = None;

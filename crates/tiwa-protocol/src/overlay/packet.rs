@@ -13,7 +13,7 @@ pub(super) const ACK_WINDOW_COUNT: usize = 16;
 /// A sender's newest cell is less than this far from its oldest unacknowledged one.
 pub(super) const MAX_CELLS_IN_FLIGHT: usize = 4096;
 
-const HEADER_BYTES: usize = 13;
+const HEADER_BYTES: usize = 11;
 
 pub(super) struct PacketHeader {
     pub position: PacketPosition,
@@ -26,8 +26,6 @@ pub(super) struct PacketPosition {
     pub packet_number: u16,
     /// Counts the cells that are not dummies. A cell that is sent again keeps its index.
     pub cell_index: u16,
-    /// From the cell's index back to that of its circuit's previous cell, or 0 if there is none.
-    pub previous_distance: u16,
 }
 
 #[derive(Clone, Copy)]
@@ -42,23 +40,23 @@ pub(super) struct Acknowledgement {
 
 impl PacketHeader {
     pub fn encode(&self) -> [u8; HEADER_BYTES] {
-        let PacketPosition { packet_number, cell_index, previous_distance } = self.position;
+        let PacketPosition { packet_number, cell_index } = self.position;
         let Acknowledgement { end_number, window_index, bitmap } = self.acknowledgement;
         let mut bytes = [0; HEADER_BYTES];
-        let numbers = [packet_number, cell_index, previous_distance, end_number];
-        bytes[..8].copy_from_slice(numbers.map(u16::to_le_bytes).as_flattened());
-        bytes[8..12].copy_from_slice(&bitmap.to_le_bytes());
-        bytes[12] = window_index;
+        let numbers = [packet_number, cell_index, end_number];
+        bytes[..6].copy_from_slice(numbers.map(u16::to_le_bytes).as_flattened());
+        bytes[6..10].copy_from_slice(&bitmap.to_le_bytes());
+        bytes[10] = window_index;
         bytes
     }
 
     pub fn decode(bytes: &[u8; HEADER_BYTES]) -> Self {
-        let [packet_number, cell_index, previous_distance, end_number] =
-            [0, 2, 4, 6].map(|offset| u16::from_le_bytes([bytes[offset], bytes[offset + 1]]));
-        let bitmap = u32::from_le_bytes([bytes[8], bytes[9], bytes[10], bytes[11]]);
+        let [packet_number, cell_index, end_number] =
+            [0, 2, 4].map(|offset| u16::from_le_bytes([bytes[offset], bytes[offset + 1]]));
+        let bitmap = u32::from_le_bytes([bytes[6], bytes[7], bytes[8], bytes[9]]);
         Self {
-            position: PacketPosition { packet_number, cell_index, previous_distance },
-            acknowledgement: Acknowledgement { end_number, window_index: bytes[12], bitmap },
+            position: PacketPosition { packet_number, cell_index },
+            acknowledgement: Acknowledgement { end_number, window_index: bytes[10], bitmap },
         }
     }
 }

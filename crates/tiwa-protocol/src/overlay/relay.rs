@@ -10,18 +10,16 @@ use tiwa_crypto::{
 
 use super::{
     access::{AccessEvent, AccessMessage},
-    cell::{
-        CELL_BYTES, Cell, CellBody, CellKind, CircuitId, DATA_PAYLOAD_BYTES, FailureReason,
-        decode_frame, encode_frame, extract_message,
-    },
-    cell_queue::CellQueue,
+    cell::{CELL_BYTES, Chunk, ChunkKind, CircuitId, FailureReason, iter_chunks},
+    cell_queue::{CellQueue, MessageKey, PackedCells},
     cover::{build_cover_reply, decode_heartbeat},
     frame_sender::ReservedCells,
     heartbeat::Heartbeat,
-    hop::{Hop, Instruction, split_reply},
+    hop::{Hop, Instruction, find_create_bytes},
     link_monitor::{LinkMonitor, LinkReport},
     observer::{CircuitEvent, CircuitObserver},
     onion_keys::OnionKeys,
+    onion_layout::{Onion, ReplyClass, SUCCESS_STATUS, pad_message, remove_padding},
     padded_link::{PaddedLink, TickTimer},
     relay_link::{HeldReply, Link, LinkOutput},
     reply_schedule::ReplySchedule,
@@ -38,7 +36,7 @@ const MIN_EVICTION_AGE: Duration = Duration::from_secs(2);
 
 /// Names a circuit at one relay. It is never reused, so a late reply cannot enter another circuit.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct CircuitHandle(u64);
+pub struct CircuitHandle(pub(super) u64);
 
 impl fmt::Debug for CircuitHandle {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -72,7 +70,7 @@ pub struct RelayOutput {
     pub link_id: LinkId,
     /// The cells of a frame, dummies last, or an encoded [`AccessMessage`].
     pub bytes: Vec<u8>,
-    /// The number of cells of short messages, with which a frame starts.
+    /// The number of cells with chunks of short messages, with which a frame starts.
     pub short_cell_count: usize,
 }
 
@@ -80,18 +78,16 @@ struct Circuit {
     hop: Hop,
     previous: (LinkId, CircuitId),
     next: NextHop,
-    /// The length that the first backward cell declared. Further cells are dropped.
-    reply_cell_count: Option<usize>,
-    /// At the entry relay, the backward cells so far.
-    reply_bodies: Vec<CellBody>,
     opened_at: MonotonicTime,
 }
 
 enum NextHop {
-    Relay(LinkId, CircuitId),
-    /// This peer is the member, and has received these payloads.
+    /// The bytes are the next hop's HPKE layers. They wait for the first segment, so that no part of a
+    /// modified or truncated control message passes, which would mark it for its member.
+    Relay(LinkId, CircuitId, Option<Vec<u8>>),
+    /// This peer is the member, and has received this part of the padded request.
     Member(Vec<u8>),
-    /// No further forward cell is expected.
+    /// No further part of the request is expected.
     None,
 }
 
@@ -148,7 +144,7 @@ impl Relay {
                 let (timer, queue) = (TickTimer::default(), CellQueue::default());
                 self.add_link(
                     link_id,
-                    LinkOutput::Padded { link, timer, queue, received_cell_count: 0 },
+                    LinkOutput::Padded { link, timer, queue, received_bytes: 0 },
                 );
             }
         }
@@ -184,7 +180,7 @@ impl Relay {
         }
     }
 
-    /// Handles cells from a padded link, or an encoded [`AccessMessage`] from a guard.
+    /// Handles cells or whole chunks from a padded link, or an encoded [`AccessMessage`] from a guard.
     pub fn handle_message(
         &mut self,
         link_id: LinkId,
@@ -193,25 +189,23 @@ impl Relay {
         rng: &mut impl CryptoRng,
     ) {
         match self.links.get_mut(&link_id).map(|link| &mut link.output) {
-            Some(LinkOutput::Padded { link, received_cell_count, .. }) => {
-                *received_cell_count += message.len() / CELL_BYTES;
-                while let Some(remainder) =
-                    received_cell_count.checked_sub(link.receive_rate.cells_per_frame.max(1).into())
-                {
-                    *received_cell_count = remainder;
+            Some(LinkOutput::Padded { link, received_bytes, .. }) => {
+                *received_bytes += message.len();
+                let frame_bytes =
+                    usize::from(link.receive_rate.cells_per_frame.max(1)) * CELL_BYTES;
+                while let Some(remainder) = received_bytes.checked_sub(frame_bytes) {
+                    *received_bytes = remainder;
                     self.monitor.count_received_frame(link_id, link.receive_rate);
                 }
-                for cell in decode_frame(message) {
-                    self.handle_cell(link_id, cell, now, rng);
+                for decoded in message.chunks(CELL_BYTES).flat_map(iter_chunks) {
+                    self.handle_chunk(link_id, decoded.chunk, now, rng);
                 }
             }
             Some(LinkOutput::Guard { .. }) => {
-                let Ok(AccessMessage::Request { circuit_id, bodies, .. }) = decode(message) else {
-                    return;
-                };
-                for (index, body) in bodies.into_iter().enumerate() {
-                    let kind = if index == 0 { CellKind::Create } else { CellKind::Forward };
-                    self.handle_cell(link_id, Cell { kind, circuit_id, body }, now, rng);
+                if let Ok(AccessMessage::Request { circuit_id, onion, .. }) = decode(message)
+                    && find_create_bytes(&onion.0).is_some_and(|length| length <= onion.0.len())
+                {
+                    self.start_request(link_id, circuit_id, &onion.0, now, rng);
                 }
             }
             None => {}
@@ -230,21 +224,18 @@ impl Relay {
 
     /// Queues the member's reply, of at most [`super::MAX_MESSAGE_BYTES`], and ends the circuit.
     pub fn send_reply(&mut self, handle: CircuitHandle, message: &[u8]) {
-        let bodies = split_reply(message);
-        let kind = CellKind::Backward(bodies.len());
-        for body in bodies {
-            self.send_backward(handle, body, kind, None);
-        }
+        let class = ReplyClass::for_message(message.len());
+        let padded = pad_message(message, class.get_padded_bytes());
+        self.send_backward(handle, class, &padded, SUCCESS_STATUS);
     }
 
-    /// Ends a circuit with a report that only its client can read.
+    /// Ends a circuit with a report that only its client can read. Zeros replace the rest of its reply.
     pub fn fail_circuit(&mut self, handle: CircuitHandle, reason: FailureReason) {
-        self.send_backward(
-            handle,
-            CellBody::from_prefix(&[]),
-            CellKind::LastBackward,
-            Some(reason),
-        );
+        if let Some(Circuit { hop, .. }) = self.circuits.get(&handle) {
+            let class = hop.reply_class.unwrap_or(ReplyClass::CONTROL);
+            let zeros = vec![0; hop.count_missing_reply_bytes(class)];
+            self.send_backward(handle, class, &zeros, reason as u8);
+        }
     }
 
     /// Returns one frame for every padded link whose tick is due, and the due replies for guards.
@@ -273,11 +264,10 @@ impl Relay {
                     let ReservedCells { required_count, repeat_count } =
                         get_reserved_cells(link_id);
                     let max_count = capacity.saturating_sub(required_count);
-                    let [short, long] =
-                        queue.pop_batch(link.send_rate, max_count, repeat_count, rng);
-                    let (short_cell_count, cell_count) = (short.len(), short.len() + long.len());
-                    crate::probe::record_frame(cell_count, capacity);
-                    let bytes = encode_frame(short.into_iter().chain(long), capacity);
+                    let PackedCells { mut bytes, short_cell_count } =
+                        queue.pop_cells(link.send_rate, max_count, repeat_count, rng);
+                    crate::probe::record_frame(bytes.len(), capacity * CELL_BYTES);
+                    bytes.resize(capacity * CELL_BYTES, 0);
                     messages.push(RelayOutput { link_id, bytes, short_cell_count });
                     for _ in 0..tick_count {
                         self.monitor.count_sent_frame(link_id, link);
@@ -290,9 +280,9 @@ impl Relay {
                         })
                         .collect();
                     due.shuffle(rng);
-                    for HeldReply { circuit_id, bodies, .. } in due {
+                    for HeldReply { circuit_id, onion, .. } in due {
                         (self.observer)(circuit_id, CircuitEvent::Returned);
-                        let event = AccessEvent::Reply(bodies);
+                        let event = AccessEvent::Reply(onion);
                         let bytes = encode(&AccessMessage::Event { circuit_id, event });
                         messages.push(RelayOutput { link_id, bytes, short_cell_count: 0 });
                     }
@@ -306,38 +296,61 @@ impl Relay {
     }
 
     fn add_link(&mut self, link_id: LinkId, output: LinkOutput) {
-        self.links
-            .insert(link_id, Link { inbound: BTreeMap::new(), outbound: BTreeMap::new(), output });
+        self.links.insert(link_id, Link::new(output));
     }
 
-    /// Returns `None` if it drops the cell.
-    fn handle_cell(
+    /// Returns `None` if it drops the chunk.
+    fn handle_chunk(
         &mut self,
         link_id: LinkId,
-        cell: Cell,
+        Chunk { kind, circuit_id, payload }: Chunk,
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) -> Option<()> {
-        let link = self.links.get(&link_id)?;
-        match cell.kind {
-            CellKind::Create => self.create_circuit(link_id, cell, now, rng),
-            CellKind::Forward => self.send_forward(*link.inbound.get(&cell.circuit_id)?, cell.body),
-            CellKind::Backward(_) | CellKind::LastBackward => {
-                let handle = *link.outbound.get(&cell.circuit_id)?;
-                self.send_backward(handle, cell.body, cell.kind, None)
+        let link = self.links.get_mut(&link_id)?;
+        match kind {
+            ChunkKind::Create => self.start_request(link_id, circuit_id, payload, now, rng),
+            ChunkKind::Forward => match link.inbound.get(&circuit_id) {
+                Some(&handle) => self.send_forward(handle, payload),
+                None => {
+                    let bytes = [&link.take_partial_request(circuit_id)?, payload].concat();
+                    self.start_request(link_id, circuit_id, &bytes, now, rng)
+                }
+            },
+            ChunkKind::Backward(class) => {
+                let handle = *link.outbound.get(&circuit_id)?;
+                self.send_backward(handle, class, payload, SUCCESS_STATUS)
             }
         }
+    }
+
+    /// Handles the first `bytes` of a request, or keeps them until its HPKE layers are complete.
+    fn start_request(
+        &mut self,
+        link_id: LinkId,
+        circuit_id: CircuitId,
+        bytes: &[u8],
+        now: MonotonicTime,
+        rng: &mut impl CryptoRng,
+    ) -> Option<()> {
+        let Some((create, segments)) = bytes.split_at_checked(find_create_bytes(bytes)?) else {
+            self.links.get_mut(&link_id)?.add_partial_request(circuit_id, bytes);
+            return Some(());
+        };
+        let handle = self.create_circuit(link_id, circuit_id, create, now, rng)?;
+        self.send_forward(handle, segments)
     }
 
     fn create_circuit(
         &mut self,
         link_id: LinkId,
-        cell: Cell,
+        circuit_id: CircuitId,
+        create: &[u8],
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
-    ) -> Option<()> {
+    ) -> Option<CircuitHandle> {
         let link = self.links.get(&link_id)?;
-        if !link.accepts_circuits() || link.inbound.contains_key(&cell.circuit_id) {
+        if !link.accepts_circuits() || link.inbound.contains_key(&circuit_id) {
             return None;
         }
         if link.count_inbound_circuits() >= MAX_CIRCUITS_PER_LINK {
@@ -349,61 +362,44 @@ impl Relay {
         }
         let link = self.links.get_mut(&link_id)?;
         let is_from_guard = matches!(link.output, LinkOutput::Guard { .. });
-        let (hop, instruction) = self.onion_keys.open_create_cell(&cell.body, is_from_guard)?;
+        let (hop, instruction) = self.onion_keys.open_create_layer(create, is_from_guard)?;
         let handle = self.next_handle;
         self.next_handle.0 += 1;
-        link.inbound.insert(cell.circuit_id, handle);
-        let previous = (link_id, cell.circuit_id);
+        link.inbound.insert(circuit_id, handle);
+        let previous = (link_id, circuit_id);
         let next_peer = match instruction {
             Instruction::Extend(peer_id, _) => Some(peer_id),
             Instruction::Deliver(_) => None,
         };
-        let result = self.follow_instruction(
-            handle,
-            hop.request_cell_count,
-            is_from_guard,
-            instruction,
-            rng,
-        );
+        let key = get_request_key(handle, &hop);
+        let result = self.follow_instruction(key, is_from_guard, instruction, rng);
         let (next, failure) = match result {
             Ok(next) => (next, None),
             Err(reason) => (NextHop::None, Some(reason)),
         };
         let next_hop = match next {
-            NextHop::Relay(_, circuit_id) => next_peer.zip(Some(circuit_id)),
+            NextHop::Relay(_, circuit_id, _) => next_peer.zip(Some(circuit_id)),
             _ => None,
         };
-        let (is_entry, cell_count) = (is_from_guard, hop.request_cell_count);
-        (self.observer)(cell.circuit_id, CircuitEvent::Opened { is_entry, cell_count, next_hop });
-        self.circuits.insert(
-            handle,
-            Circuit {
-                hop,
-                previous,
-                next,
-                reply_cell_count: None,
-                reply_bodies: Vec::new(),
-                opened_at: now,
-            },
-        );
-        match failure {
-            Some(reason) => self.fail_circuit(handle, reason),
-            None => self.deliver_if_complete(handle),
+        let (is_entry, cell_count) = (is_from_guard, key.cell_count);
+        (self.observer)(circuit_id, CircuitEvent::Opened { is_entry, cell_count, next_hop });
+        self.circuits.insert(handle, Circuit { hop, previous, next, opened_at: now });
+        if let Some(reason) = failure {
+            self.fail_circuit(handle, reason);
         }
-        Some(())
+        Some(handle)
     }
 
     fn follow_instruction(
         &mut self,
-        handle: CircuitHandle,
-        request_cell_count: usize,
+        key: MessageKey,
         is_first_link: bool,
         instruction: Instruction,
         rng: &mut impl CryptoRng,
     ) -> Result<NextHop, FailureReason> {
-        let (peer_id, body) = match instruction {
+        let (peer_id, create) = match instruction {
             Instruction::Deliver(payload) => return Ok(NextHop::Member(payload)),
-            Instruction::Extend(peer_id, body) => (peer_id, body),
+            Instruction::Extend(peer_id, create) => (peer_id, create),
         };
         let (&link_id, link) = self
             .links
@@ -411,103 +407,96 @@ impl Relay {
             .filter(|(_, link)| link.extends_to(peer_id))
             .min_by_key(|(_, link)| link.get_queued_cell_count() + link.outbound.len())
             .ok_or(FailureReason::NextHopUnreachable)?;
-        if !link.has_capacity(request_cell_count, is_first_link) {
+        if !link.has_capacity(key.cell_count, is_first_link) {
             return Err(FailureReason::Overloaded);
         }
         let circuit_id = CircuitId::generate_unused(rng, |id| link.outbound.contains_key(&id));
-        link.outbound.insert(circuit_id, handle);
-        link.push_cell(
-            handle,
-            request_cell_count,
-            Cell { kind: CellKind::Create, circuit_id, body },
-        );
-        Ok(NextHop::Relay(link_id, circuit_id))
+        link.outbound.insert(circuit_id, key.circuit);
+        Ok(NextHop::Relay(link_id, circuit_id, Some(create)))
     }
 
-    fn send_forward(&mut self, handle: CircuitHandle, mut body: CellBody) -> Option<()> {
-        let circuit = self.circuits.get_mut(&handle)?;
-        circuit.hop.open_forward_cell(&mut body).ok()?;
-        match &mut circuit.next {
-            &mut NextHop::Relay(link_id, circuit_id) => {
-                let cell = Cell { kind: CellKind::Forward, circuit_id, body };
-                self.links.get_mut(&link_id)?.push_cell(
-                    handle,
-                    circuit.hop.request_cell_count,
-                    cell,
-                );
+    fn send_forward(&mut self, handle: CircuitHandle, bytes: &[u8]) -> Option<()> {
+        let Circuit { hop, next, .. } = self.circuits.get_mut(&handle)?;
+        match next {
+            &mut NextHop::Relay(link_id, circuit_id, ref mut create) => {
+                let (link, key) = (self.links.get_mut(&link_id)?, get_request_key(handle, hop));
+                let mut forward_segment = |payload: &[u8]| {
+                    if let Some(ref payload) = create.take() {
+                        link.push_chunk(
+                            key,
+                            Chunk { kind: ChunkKind::Create, circuit_id, payload },
+                        );
+                    }
+                    link.push_chunk(key, Chunk { kind: ChunkKind::Forward, circuit_id, payload });
+                };
+                if hop.has_whole_request() {
+                    forward_segment(&[]);
+                }
+                hop.open_request_bytes(bytes, forward_segment);
             }
-            NextHop::Member(payloads) => {
-                payloads.extend_from_slice(&body.0[..DATA_PAYLOAD_BYTES]);
-                self.deliver_if_complete(handle);
+            NextHop::Member(padded) => {
+                hop.open_request_bytes(bytes, |payload| padded.extend_from_slice(payload));
+                // An earlier reply would show how much of the request is padding.
+                if hop.has_whole_request() {
+                    let padded = std::mem::take(padded);
+                    *next = NextHop::None;
+                    self.deliver_request(handle, remove_padding(padded)?)?;
+                }
             }
             NextHop::None => return None,
         }
         Some(())
     }
 
-    fn deliver_if_complete(&mut self, handle: CircuitHandle) {
-        if let Some(circuit) = self.circuits.get_mut(&handle)
-            && let NextHop::Member(payloads) = &circuit.next
-            && let Some(message) = extract_message(payloads)
-        {
-            (self.observer)(circuit.previous.1, CircuitEvent::Delivered(message));
-            let request = IncomingRequest {
-                message: message.to_vec(),
-                binding: circuit.hop.binding().clone(),
-            };
-            circuit.next = NextHop::None;
-            let heartbeat = decode_heartbeat(&request.message);
-            self.heartbeats.extend(heartbeat.map(|it| (it, request.binding.clone())));
-            match build_cover_reply(&request.message) {
-                Some(reply) => self.send_reply(handle, &reply),
-                None => self.requests.push((handle, request)),
-            }
+    fn deliver_request(&mut self, handle: CircuitHandle, message: Vec<u8>) -> Option<()> {
+        let circuit = self.circuits.get(&handle)?;
+        (self.observer)(circuit.previous.1, CircuitEvent::Delivered(&message));
+        let request = IncomingRequest { message, binding: circuit.hop.binding().clone() };
+        let heartbeat = decode_heartbeat(&request.message);
+        self.heartbeats.extend(heartbeat.map(|it| (it, request.binding.clone())));
+        match build_cover_reply(&request.message) {
+            Some(reply) => self.send_reply(handle, &reply),
+            None => self.requests.push((handle, request)),
         }
+        Some(())
     }
 
+    /// Adds `bytes` to a circuit's reply. Only its first bytes' `declared_class` counts, and only its
+    /// last bytes' `status`.
     fn send_backward(
         &mut self,
         handle: CircuitHandle,
-        mut body: CellBody,
-        kind: CellKind,
-        failure: Option<FailureReason>,
+        declared_class: ReplyClass,
+        bytes: &[u8],
+        status: u8,
     ) -> Option<()> {
-        let circuit = self.circuits.get_mut(&handle)?;
-        let (link_id, circuit_id) = circuit.previous;
+        let Circuit { hop, previous, next, opened_at } = self.circuits.get_mut(&handle)?;
+        let (link_id, circuit_id) = *previous;
         let link = self.links.get_mut(&link_id)?;
-        let cell_count = match (circuit.reply_cell_count, kind) {
-            (Some(cell_count), _) => cell_count,
-            (None, CellKind::Backward(cell_count @ 2..)) => {
-                let is_first_link = !matches!(circuit.next, NextHop::Relay(..));
-                if !link.has_capacity(cell_count, is_first_link) {
-                    self.fail_circuit(handle, FailureReason::Overloaded);
-                    return None;
-                }
-                cell_count
-            }
-            (None, _) => 1,
-        };
-        circuit.reply_cell_count = Some(cell_count);
-        circuit.hop.seal_backward_cell(&mut body, cell_count, failure);
-        let is_last =
-            kind == CellKind::LastBackward || circuit.hop.backward_cell_count() == cell_count;
-        if let LinkOutput::Guard { replies } = &mut link.output {
-            circuit.reply_bodies.push(body);
-            if is_last {
+        let class = hop.reply_class.unwrap_or(declared_class);
+        let (cell_count, is_first_link) =
+            (class.count_cells(), !matches!(next, NextHop::Relay(..)));
+        if hop.reply_class.is_none()
+            && class != ReplyClass::CONTROL
+            && !link.has_capacity(cell_count, is_first_link)
+        {
+            self.fail_circuit(handle, FailureReason::Overloaded);
+            return None;
+        }
+        let is_last = bytes.len() >= hop.count_missing_reply_bytes(class);
+        let payload = hop.seal_reply_bytes(class, bytes, status);
+        let key = MessageKey { cell_count, circuit: handle, is_request: false };
+        link.push_chunk(key, Chunk { kind: ChunkKind::Backward(class), circuit_id, payload });
+        if is_last {
+            if let LinkOutput::Guard { replies } = &mut link.output {
                 replies.push(HeldReply {
                     circuit_id,
-                    bodies: std::mem::take(&mut circuit.reply_bodies),
-                    request_cell_count: circuit.hop.request_cell_count,
-                    opened_at: circuit.opened_at,
+                    onion: Onion(hop.take_reply()),
+                    request_cell_count: hop.request_class.count_cells(),
+                    opened_at: *opened_at,
                     due_at: None,
                 });
             }
-        } else {
-            let kind =
-                if is_last { CellKind::LastBackward } else { CellKind::Backward(cell_count) };
-            link.push_cell(handle, cell_count, Cell { kind, circuit_id, body });
-        }
-        if is_last {
             (self.observer)(circuit_id, CircuitEvent::Answered { cell_count });
             self.remove_circuit(handle);
         }
@@ -519,12 +508,16 @@ impl Relay {
         if let Some(link) = self.links.get_mut(&circuit.previous.0) {
             link.inbound.remove(&circuit.previous.1);
         }
-        if let NextHop::Relay(link_id, circuit_id) = circuit.next
+        if let NextHop::Relay(link_id, circuit_id, _) = circuit.next
             && let Some(link) = self.links.get_mut(&link_id)
         {
             link.outbound.remove(&circuit_id);
             // No reply to the rest of the request could return.
-            link.remove_message(handle, circuit.hop.request_cell_count);
+            link.remove_message(get_request_key(handle, &circuit.hop));
         }
     }
+}
+
+fn get_request_key(circuit: CircuitHandle, hop: &Hop) -> MessageKey {
+    MessageKey { cell_count: hop.request_class.count_cells(), circuit, is_request: true }
 }

@@ -1,10 +1,11 @@
-//! A relay's state for one link: its circuits, and the cells or replies that wait for it.
+//! A relay's state for one link: its circuits, and the messages or replies that wait for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::{
-    cell::{Cell, CellBody, CircuitId},
-    cell_queue::CellQueue,
+    cell::{Chunk, CircuitId},
+    cell_queue::{CellQueue, MessageKey},
+    onion_layout::Onion,
     padded_link::{CircuitDirection, PaddedLink, TickTimer},
     relay::CircuitHandle,
     reply_schedule::ReplySchedule,
@@ -14,11 +15,16 @@ use crate::{
     time::MonotonicTime,
 };
 
+/// An honest neighbour has one partial request for each frame's end and each missing cell.
+const MAX_PARTIAL_REQUESTS: usize = 256;
+
 pub(super) struct Link {
     /// Circuits that reach this peer over the link.
     pub inbound: BTreeMap<CircuitId, CircuitHandle>,
     /// Circuits that this peer extended over the link.
     pub outbound: BTreeMap<CircuitId, CircuitHandle>,
+    /// The starts of the requests whose HPKE layers have not all arrived, oldest first.
+    partial_requests: VecDeque<(CircuitId, Vec<u8>)>,
     pub output: LinkOutput,
 }
 
@@ -28,7 +34,7 @@ pub(super) enum LinkOutput {
         timer: TickTimer,
         queue: CellQueue,
         /// Those since the last whole frame.
-        received_cell_count: usize,
+        received_bytes: usize,
     },
     Guard {
         replies: Vec<HeldReply>,
@@ -38,7 +44,7 @@ pub(super) enum LinkOutput {
 /// A complete reply that waits at the entry relay for its slot.
 pub(super) struct HeldReply {
     pub circuit_id: CircuitId,
-    pub bodies: Vec<CellBody>,
+    pub onion: Onion,
     pub request_cell_count: usize,
     pub opened_at: MonotonicTime,
     /// Set at the first tick after the reply's arrival.
@@ -52,8 +58,10 @@ impl HeldReply {
         rate: LinkRate,
         now: MonotonicTime,
     ) -> bool {
-        let (round_trip, cell_counts) =
-            (now.duration_since(self.opened_at), (self.request_cell_count, self.bodies.len()));
+        let (round_trip, cell_counts) = (
+            now.duration_since(self.opened_at),
+            (self.request_cell_count, self.onion.count_cells()),
+        );
         let compute_due_time =
             || self.opened_at + schedule.schedule_reply(round_trip, cell_counts, rate);
         *self.due_at.get_or_insert_with(compute_due_time) <= now
@@ -61,6 +69,23 @@ impl HeldReply {
 }
 
 impl Link {
+    pub fn new(output: LinkOutput) -> Self {
+        let (inbound, outbound, partial_requests) = Default::default();
+        Self { inbound, outbound, partial_requests, output }
+    }
+
+    pub fn add_partial_request(&mut self, circuit_id: CircuitId, bytes: &[u8]) {
+        if self.partial_requests.len() == MAX_PARTIAL_REQUESTS {
+            self.partial_requests.pop_front();
+        }
+        self.partial_requests.push_back((circuit_id, bytes.to_vec()));
+    }
+
+    pub fn take_partial_request(&mut self, circuit_id: CircuitId) -> Option<Vec<u8>> {
+        let index = self.partial_requests.iter().rposition(|&(id, _)| id == circuit_id)?;
+        self.partial_requests.remove(index).map(|(_, bytes)| bytes)
+    }
+
     pub fn count_inbound_circuits(&self) -> usize {
         match &self.output {
             LinkOutput::Padded { .. } => self.inbound.len(),
@@ -70,7 +95,7 @@ impl Link {
 
     pub fn get_queued_cell_count(&self) -> usize {
         match &self.output {
-            LinkOutput::Padded { queue, .. } => queue.cell_count(),
+            LinkOutput::Padded { queue, .. } => queue.count_cells(),
             LinkOutput::Guard { .. } => 0,
         }
     }
@@ -95,15 +120,15 @@ impl Link {
         }
     }
 
-    pub fn remove_message(&mut self, handle: CircuitHandle, message_cell_count: usize) {
+    pub fn remove_message(&mut self, key: MessageKey) {
         if let LinkOutput::Padded { queue, .. } = &mut self.output {
-            queue.remove_message(handle, message_cell_count);
+            queue.remove_message(key);
         }
     }
 
-    pub fn push_cell(&mut self, handle: CircuitHandle, message_cell_count: usize, cell: Cell) {
+    pub fn push_chunk(&mut self, key: MessageKey, chunk: Chunk) {
         if let LinkOutput::Padded { queue, .. } = &mut self.output {
-            queue.push_cell(handle, message_cell_count, cell);
+            queue.push_chunk(key, chunk);
         }
     }
 }

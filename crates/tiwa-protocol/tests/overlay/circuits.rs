@@ -4,21 +4,23 @@ use std::collections::BTreeSet;
 
 use tiwa_crypto::{encoding::encode, hash::hash_value, secret::Secret};
 use tiwa_protocol::{
-    directory::PeerId,
+    directory::{LinkRate, PeerId},
+    link::LinkId,
     overlay::{
-        AccessMessage, CELL_BYTES, MAX_ACCESS_MESSAGE_BYTES, MAX_MESSAGE_BYTES, select_guards,
+        AccessMessage, CELL_BYTES, CHUNK_HEADER_BYTES, MAX_ACCESS_MESSAGE_BYTES, MAX_MESSAGE_BYTES,
+        PaddedLink, select_guards,
     },
     register::RequestEvent,
 };
 
-use crate::network::TestNetwork;
+use crate::network::{TestNetwork, iter_chunks};
 
-const CREATE_CELL_KIND: u8 = 1;
+const CREATE_CHUNK_KIND: u8 = 1;
 
 #[test]
 fn messages_of_every_boundary_length_round_trip() {
     let mut network = TestNetwork::new(16, 1);
-    for length in [0, 1, 960, 961, 1105, 1106, MAX_MESSAGE_BYTES] {
+    for length in [0, 1, 158, 159, 654, 655, 862, 863, 2174, 2206, 2207, MAX_MESSAGE_BYTES] {
         let message: Vec<u8> = (0..length).map(|index| index as u8).collect();
         let tokens = network.send_requests(&network.list_members(), &message);
         network.run_ticks(25, |_| {});
@@ -44,7 +46,7 @@ fn paths_have_three_links_no_repeated_peer_and_pass_only_through_relays() {
             let token = network.send_requests(&[member], b"request").start;
             let mut hops = Vec::new();
             network.run_ticks(11, |frames| {
-                let creates = frames.iter().filter(|frame| frame.bytes[0] == CREATE_CELL_KIND);
+                let creates = frames.iter().filter(|frame| frame.bytes[0] == CREATE_CHUNK_KIND);
                 hops.extend(creates.map(|frame| [frame.sender, frame.receiver]));
             });
             assert_eq!(network.events[token], [RequestEvent::Reply(b"request".to_vec())]);
@@ -94,8 +96,8 @@ fn no_cell_content_repeats_between_links() {
     network.send_requests(&network.list_members()[..1], &[0xab; 5000]);
     let mut blocks = BTreeSet::from([vec![0xab; 16]]);
     network.run_ticks(12, |frames| {
-        let cells = frames.iter().flat_map(|frame| frame.bytes.chunks(CELL_BYTES));
-        for block in cells.filter(|cell| cell[0] != 0).flat_map(|cell| cell[..1000].windows(16)) {
+        let payloads = iter_chunks(frames).map(|chunk| &chunk[CHUNK_HEADER_BYTES..]);
+        for block in payloads.flat_map(|payload| payload.windows(16)) {
             assert!(blocks.insert(block.to_vec()));
         }
     });
@@ -131,9 +133,8 @@ fn guard_tops_its_circuits_up_to_a_constant_rate() {
         for _ in 0..200 {
             network.send_requests(&network.list_members()[..requests_per_tick], b"request");
             network.run_ticks(1, |frames| {
-                let cells = frames.iter().flat_map(|frame| frame.bytes.chunks(CELL_BYTES));
-                circuit_count +=
-                    cells.filter(|cell| cell[0] == CREATE_CELL_KIND && cell[5] == 1).count();
+                let creates = iter_chunks(frames).filter(|chunk| chunk[0] == CREATE_CHUNK_KIND);
+                circuit_count += creates.filter(|chunk| chunk[CHUNK_HEADER_BYTES] == 1).count();
             });
         }
         network.run_ticks(12, |_| {});
@@ -174,6 +175,46 @@ fn short_message_overtakes_a_backlog_of_long_ones() {
     assert!(network.events[long_tokens].iter().filter(|events| events.is_empty()).count() > 250);
 }
 
+#[test]
+fn control_messages_of_any_length_look_the_same_on_every_link() {
+    let record_chunk_lengths = |length| {
+        let (mut network, mut lengths) = (TestNetwork::new(16, 7), Vec::new());
+        network.send_requests(&network.list_members()[..1], &vec![1; length]);
+        network.run_ticks(12, |frames| lengths.extend(iter_chunks(frames).map(|it| it.len())));
+        lengths
+    };
+    for length in [0, 120, 654] {
+        assert_eq!(record_chunk_lengths(length), [1081, 1012, 943, 682, 699, 716]);
+    }
+}
+
+#[test]
+fn frames_of_one_cell_carry_messages_that_are_split_at_any_offset() {
+    let mut network = TestNetwork::new(16, 10);
+    let rate = LinkRate { tick_ms: 50, cells_per_frame: 1 };
+    for (link_id, &[first, second]) in (0..).map(LinkId).zip(&network.links) {
+        if network.relays.contains_key(&first) {
+            for (peer_id, neighbor) in [(first, second), (second, first)] {
+                let link = PaddedLink::symmetric(neighbor, rate);
+                network.relays.get_mut(&peer_id).unwrap().set_padded_link(link_id, link);
+            }
+        }
+    }
+    let messages = Vec::from_iter((0..120).map(|index| vec![index as u8; 29 * index]));
+    for message in &messages {
+        network.send_requests(&network.list_members()[..2], message);
+    }
+    let mut split_create_count = 0;
+    network.run_ticks(150, |frames| {
+        let creates = iter_chunks(frames).filter(|chunk| chunk[0] == CREATE_CHUNK_KIND);
+        split_create_count += creates.filter(|chunk| chunk.len() < 200).count();
+    });
+    assert!(split_create_count > 10, "{split_create_count}");
+    for (token, events) in network.events.iter().enumerate() {
+        assert_eq!(events.last(), Some(&RequestEvent::Reply(messages[token / 2].clone())));
+    }
+}
+
 /// A change of this hash is a change of the wire format, or of the order of random draws.
 #[test]
 fn wire_format_matches_snapshot() {
@@ -184,11 +225,11 @@ fn wire_format_matches_snapshot() {
         let all_cells = frames.iter().flat_map(|frame| frame.bytes.chunks(CELL_BYTES));
         cells.extend(all_cells.filter(|cell| cell[0] != 0).map(<[u8]>::to_vec));
     });
-    assert_eq!(cells.len(), 12);
+    assert_eq!(cells.len(), 13);
     let hash = hash_value("snapshot", &(cells, &network.client_messages));
     assert_eq!(
         format!("{hash:?}"),
-        "915ad4ba5c0b57e2f265b5a1ee7b303c661fb10d85839aaa5c318e4a0c4ef72b"
+        "0e3d7b295afb1b81bb1edcaf00ad3a81f6ceab8baa8534adfcb5ab2f6df81bfc"
     );
 }
 

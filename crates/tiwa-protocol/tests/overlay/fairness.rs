@@ -3,7 +3,7 @@
 use tiwa_crypto::encoding::encode;
 use tiwa_protocol::{
     link::{LinkId, SourceId},
-    overlay::{AccessMessage, MAX_MESSAGE_BYTES, Originator, select_entry_relays},
+    overlay::{AccessMessage, CELL_BYTES, MAX_MESSAGE_BYTES, Originator, select_entry_relays},
     register::RequestEvent,
 };
 
@@ -67,8 +67,8 @@ fn has_reply_after_flood(cell_count: usize) -> bool {
             members.iter().cycle().take(40).map(|&id| ((), EchoRequest(id, vec![1; 2000])));
         originator.queue_requests(requests.collect(), directory, topology, *now, rng);
         while let Some(mut message) = originator.poll_message(*now, rng) {
-            if let AccessMessage::Request { bodies, .. } = &mut message {
-                bodies.truncate(cell_count);
+            if let AccessMessage::Request { onion, .. } = &mut message {
+                onion.0.truncate(cell_count.saturating_mul(CELL_BYTES));
             }
             guard.handle_message(FLOOD_LINK, &encode(&message), *now, rng);
         }

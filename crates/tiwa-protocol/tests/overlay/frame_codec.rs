@@ -8,26 +8,36 @@ use std::{
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tiwa_protocol::{
-    overlay::{CELL_BYTES, FrameCodec, FrameError, PACKET_BYTES},
+    overlay::{CELL_BYTES, CHUNK_HEADER_BYTES, FrameCodec, FrameError, PACKET_BYTES},
     time::MonotonicTime,
 };
 
-const HEADER_BYTES: usize = PACKET_BYTES - CELL_BYTES;
+use crate::network::split_chunks;
 
-/// A cell's circuit and serial number. Circuit 0 is a dummy, and 9 has a short message.
-type TestCell = (u8, u32);
+const HEADER_BYTES: usize = PACKET_BYTES - CELL_BYTES;
+const CHUNK_BYTES: usize = CHUNK_HEADER_BYTES + size_of::<u32>();
+
+/// A chunk's circuit and serial number. Circuit 0 is a dummy, and 9 has a short message.
+type TestChunk = (u8, u32);
 
 fn get_tick_time(tick: u64) -> MonotonicTime {
     MonotonicTime(Duration::from_millis(10 * tick))
 }
 
-fn encode_frame(codec: &mut FrameCodec, cells: &[TestCell], tick: u64) -> Vec<Vec<u8>> {
+/// Encodes one cell for each of `chunks`.
+fn encode_frame(codec: &mut FrameCodec, chunks: &[TestChunk], tick: u64) -> Vec<Vec<u8>> {
+    encode_cells(codec, &Vec::from_iter(chunks.chunks(1)), tick)
+}
+
+fn encode_cells(codec: &mut FrameCodec, cells: &[&[TestChunk]], tick: u64) -> Vec<Vec<u8>> {
     let (mut frame, mut packets) = (vec![0; cells.len() * CELL_BYTES], Vec::new());
-    for (cell, &(circuit, serial)) in frame.chunks_mut(CELL_BYTES).zip(cells) {
-        cell[..2].copy_from_slice(&[circuit.min(1), circuit]);
-        cell[5..9].copy_from_slice(&serial.to_le_bytes());
+    for (cell, &chunks) in frame.chunks_mut(CELL_BYTES).zip(cells) {
+        for (chunk, &(circuit, serial)) in cell.chunks_mut(CHUNK_BYTES).zip(chunks) {
+            chunk[..6].copy_from_slice(&[circuit.min(1), circuit, 0, 0, 0, 4]);
+            chunk[CHUNK_HEADER_BYTES..].copy_from_slice(&serial.to_le_bytes());
+        }
     }
-    let short_count = usize::from(cells[0].0 == 9);
+    let short_count = usize::from(cells[0][0].0 == 9);
     codec
         .encode_frame(&frame, short_count, get_tick_time(tick), |it| packets.extend_from_slice(it));
     assert_eq!(packets.len(), cells.len() * PACKET_BYTES);
@@ -38,12 +48,13 @@ fn decode_packets(
     codec: &mut FrameCodec,
     packets: &[Vec<u8>],
     tick: u64,
-) -> Result<Vec<TestCell>, FrameError> {
+) -> Result<Vec<TestChunk>, FrameError> {
     let mut cells = Vec::new();
     for packet in packets {
-        codec.decode_packet(packet, get_tick_time(tick), |cell| {
-            let serial = u32::from_le_bytes(cell[5..9].try_into().unwrap());
-            cells.extend((cell[0] != 0).then_some((cell[1], serial)));
+        codec.decode_packet(packet, get_tick_time(tick), |bytes| {
+            for chunk in split_chunks(&mut bytes.to_vec()) {
+                cells.push((chunk[1], u32::from_le_bytes(*chunk.last_chunk().unwrap())));
+            }
         })?;
     }
     Ok(cells)
@@ -59,11 +70,49 @@ fn build_frames(circuits: &[[u8; 2]]) -> Vec<Vec<Vec<u8>>> {
 #[test]
 fn late_frame_delays_only_its_own_circuits() {
     let (frames, mut codec) = (build_frames(&[[1, 0], [1, 2], [2, 1]]), FrameCodec::default());
-    assert_eq!(frames[2][1][..HEADER_BYTES], [5, 0, 4, 0, 3, 0, 0, 0, 0, 0, 0, 0, 1]);
+    assert_eq!(frames[2][1][..HEADER_BYTES], [5, 0, 4, 0, 0, 0, 0, 0, 0, 0, 1]);
+    assert_eq!(frames[2][1][HEADER_BYTES..][..CHUNK_HEADER_BYTES], [1, 1, 0, 0, 0, 4, 0, 3, 0]);
     let mut receive = |index: usize| decode_packets(&mut codec, &frames[index], 0).unwrap();
     assert_eq!(receive(1), [(2, 1)]);
     assert_eq!(receive(2), [(2, 2)]);
     assert_eq!(receive(0), [(1, 0), (1, 1), (1, 2)]);
+}
+
+#[test]
+fn chunk_that_waits_for_a_lost_cell_delays_no_other_chunk_of_its_own_cell() {
+    let cells: [&[_]; 3] = [&[(1, 0)], &[(2, 1), (1, 1), (3, 1)], &[(1, 2), (2, 2), (3, 2)]];
+    let packets = encode_cells(&mut FrameCodec::default(), &cells, 0);
+    let mut codec = FrameCodec::default();
+    let mut receive =
+        |index: usize| decode_packets(&mut codec, &packets[index..=index], 0).unwrap();
+    assert_eq!(receive(2), []);
+    assert_eq!(receive(1), [(2, 1), (3, 1), (2, 2), (3, 2)]);
+    assert_eq!(receive(0), [(1, 0), (1, 1), (1, 2)]);
+}
+
+#[test]
+fn any_order_of_shared_cells_yields_each_byte_once_and_each_circuit_in_order() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    let mut circuits = Vec::from_iter(10..30);
+    let cells = Vec::from_iter((0..300).map(|serial| {
+        circuits.shuffle(rng);
+        Vec::from_iter(circuits[..rng.random_range(1..5)].iter().map(|&it| (it, serial)))
+    }));
+    let mut packets = encode_cells(
+        &mut FrameCodec::default(),
+        &Vec::from_iter(cells.iter().map(Vec::as_slice)),
+        0,
+    );
+    packets.shuffle(rng);
+    let mut chunks =
+        [cells.concat(), decode_packets(&mut FrameCodec::default(), &packets, 0).unwrap()];
+    chunks.iter_mut().for_each(|chunks| chunks.sort_by_key(|&(circuit, _)| circuit));
+    assert_eq!(chunks[0], chunks[1]);
+    let (mut codec, mut byte_count) = (FrameCodec::default(), 0);
+    for packet in &packets {
+        codec.decode_packet(packet, get_tick_time(0), |bytes| byte_count += bytes.len()).unwrap();
+    }
+    assert_eq!(byte_count, packets.len() * CELL_BYTES);
 }
 
 #[test]
@@ -103,7 +152,7 @@ struct TestLink {
 
 impl TestLink {
     /// Returns the cells that were sent and those that were received, or the tick of an error.
-    fn run(&self, seed: u64) -> Result<[Vec<TestCell>; 2], (u64, FrameError)> {
+    fn run(&self, seed: u64) -> Result<[Vec<TestChunk>; 2], (u64, FrameError)> {
         let (mut codecs, rng) =
             (<[FrameCodec; 2]>::default(), &mut ChaCha8Rng::seed_from_u64(seed));
         let mut in_flight = [(); 2].map(|()| BTreeMap::<u64, VecDeque<Vec<u8>>>::new());
@@ -189,11 +238,12 @@ fn impossible_packets_are_malformed() {
     let packet = build_frames(&[[1, 0]]).remove(0).remove(0);
     // A negative packet number, a cell beyond the window, a predecessor before the first cell, and
     // an acknowledgement of a packet that was not sent.
-    let mut packets = Vec::from([(1, 0x80), (3, 0x10), (4, 1), (6, 1)].map(|(offset, byte)| {
-        let mut packet = packet.clone();
-        packet[offset] = byte;
-        packet
-    }));
+    let mut packets =
+        Vec::from([(1, 0x80), (3, 0x10), (HEADER_BYTES + 7, 1), (4, 1)].map(|(offset, byte)| {
+            let mut packet = packet.clone();
+            packet[offset] = byte;
+            packet
+        }));
     packets.extend([packet[1..].to_vec(), [&packet[..], &[0]].concat(), Vec::new()]);
     for packet in packets {
         let result = decode_packets(&mut FrameCodec::default(), &[packet], 0);

@@ -16,8 +16,8 @@ use tiwa_protocol::{
     },
     link::{LinkId, LinkPurpose, SourceId},
     overlay::{
-        AccessMessage, AssignedLink, BatchSize, CELL_BYTES, CircuitRequest, Guard, Originator,
-        Relay, RelayOutput, Topology, select_entry_relays,
+        AccessMessage, AssignedLink, BatchSize, CELL_BYTES, CHUNK_HEADER_BYTES, CircuitRequest,
+        Guard, Originator, Relay, RelayOutput, Topology, select_entry_relays,
     },
     register::RequestEvent,
     time::MonotonicTime,
@@ -45,6 +45,20 @@ impl CircuitRequest for EchoRequest {
     fn into_message(self, _binding: &CircuitBinding) -> Vec<u8> {
         self.1
     }
+}
+
+/// Splits a cell into its chunks, each with its header.
+pub fn split_chunks(mut cell: &mut [u8]) -> impl Iterator<Item = &mut [u8]> {
+    std::iter::from_fn(move || {
+        let header = cell.first_chunk::<CHUNK_HEADER_BYTES>().filter(|header| header[0] != 0)?;
+        let payload_bytes = usize::from(u16::from_le_bytes([header[5], header[6]]));
+        cell.split_off_mut(..CHUNK_HEADER_BYTES + payload_bytes)
+    })
+}
+
+/// Iterates over the chunks of all `frames`.
+pub fn iter_chunks(frames: &mut [Frame]) -> impl Iterator<Item = &mut [u8]> {
+    frames.iter_mut().flat_map(|frame| frame.bytes.chunks_mut(CELL_BYTES)).flat_map(split_chunks)
 }
 
 /// A frame in transit between two relays.

@@ -8,29 +8,35 @@ use tiwa_protocol::{
     directory::LinkRate,
     link::LinkId,
     overlay::{
-        AccessEvent, AccessMessage, CELL_BYTES, FailureReason, MAX_MESSAGE_BYTES, PaddedLink,
-        UpdatePacer,
+        AccessEvent, AccessMessage, CELL_BYTES, CHUNK_HEADER_BYTES, FailureReason,
+        MAX_MESSAGE_BYTES, PaddedLink, UpdatePacer,
     },
     register::RequestEvent,
     time::MonotonicTime,
 };
 
-use crate::network::{CLIENT_LINK, CLIENT_SOURCE, TestNetwork};
+use crate::network::{CLIENT_LINK, CLIENT_SOURCE, Frame, TestNetwork, iter_chunks};
+
+/// The kind of the chunks of a reply of 2,000 bytes.
+const REPLY_KIND: u8 = 0x12;
 
 #[test]
-fn first_honest_relay_drops_a_modified_cell() {
-    for modified_cell_index in [0, 1] {
+fn first_honest_relay_drops_a_modified_layer_or_segment() {
+    // Each request has 320 bytes of HPKE layers here. Only a segment before the modified one passes.
+    for (request_bytes, offset, expected_bytes) in [
+        (100, 100, 0),
+        (100, 500, 0),
+        (2000, CELL_BYTES + 500, 0),
+        (3000, 2 * CELL_BYTES + 500, (267 + 2080) + (214 + 2064)),
+    ] {
         let mut network = TestNetwork::new(16, 1);
-        network.send_requests(&network.list_members()[..1], &[1; 2000]);
-        let mut transit_count = 0;
+        network.send_requests(&network.list_members()[..1], &vec![1; request_bytes]);
+        network.run_ticks(1, |frames| frames[0].bytes[offset] ^= 1);
+        let mut lengths = Vec::<usize>::new();
         network.run_ticks(220, |frames| {
-            let offset = modified_cell_index * CELL_BYTES;
-            for frame in frames.iter_mut().filter(|frame| frame.bytes[offset] != 0) {
-                frame.bytes[offset + 500] ^= 1;
-                transit_count += 1;
-            }
+            lengths.extend(iter_chunks(frames).map(|chunk| chunk.len() - CHUNK_HEADER_BYTES))
         });
-        assert_eq!((transit_count, network.delivered_count), (1, 0));
+        assert_eq!((lengths.iter().sum(), network.delivered_count), (expected_bytes, 0));
         assert_eq!(network.events[0], [RequestEvent::Overdue, RequestEvent::Failed]);
     }
 }
@@ -47,16 +53,50 @@ fn client_rejects_a_modified_reply() {
 }
 
 #[test]
-fn client_rejects_a_reply_whose_declared_length_was_raised() {
+fn client_rejects_a_reply_whose_declared_length_was_changed() {
+    for marked_tick in 3..6 {
+        for marked_kind in [REPLY_KIND - 1, REPLY_KIND + 1] {
+            let mut network = TestNetwork::new(16, 2);
+            network.send_requests(&network.list_members()[..1], &[1; 2000]);
+            network.run_ticks(marked_tick, |_| {});
+            network.run_ticks(1, |frames| {
+                frames[0].bytes.copy_within(..CELL_BYTES, 3 * CELL_BYTES);
+                for chunk in iter_chunks(frames) {
+                    assert_eq!(std::mem::replace(&mut chunk[0], marked_kind), REPLY_KIND);
+                }
+            });
+            network.run_ticks(8, |_| {});
+            assert_eq!(network.events[0], [RequestEvent::Failed]);
+        }
+    }
+}
+
+#[test]
+fn client_rejects_a_reply_whose_modification_a_later_relay_undoes() {
+    let mut network = TestNetwork::new(16, 2);
+    network.send_requests(&network.list_members()[..1], b"request");
+    network.run_ticks(4, |_| {});
+    network.run_ticks(2, |frames| frames[0].bytes[500] ^= 1);
+    network.run_ticks(8, |_| {});
+    assert_eq!(network.events[0], [RequestEvent::Failed]);
+}
+
+#[test]
+fn relay_hides_the_chunk_boundaries_of_a_reply_and_reports_a_link_that_closes_during_it() {
     let mut network = TestNetwork::new(16, 2);
     network.send_requests(&network.list_members()[..1], &[1; 2000]);
-    network.run_ticks(12, |frames| {
-        frames
-            .iter_mut()
-            .filter(|frame| frame.bytes[0] == 0x12)
-            .for_each(|frame| frame.bytes[0] = 0x19)
+    network.run_ticks(3, |_| {});
+    let mut member_frame = None::<Frame>;
+    network.run_ticks(1, |frames| {
+        frames[0].bytes.truncate(CELL_BYTES);
+        member_frame = frames.first().cloned();
     });
-    assert_eq!(network.events[0], [RequestEvent::Failed]);
+    let mut lengths = Vec::new();
+    network.run_ticks(2, |frames| lengths.extend(iter_chunks(frames).map(|chunk| chunk.len())));
+    assert_eq!(lengths, [CHUNK_HEADER_BYTES + 1024; 2]);
+    network.kill_relay(member_frame.unwrap().sender);
+    network.run_ticks(8, |_| {});
+    assert_eq!(network.events[0], [RequestEvent::Unreachable]);
 }
 
 #[test]
@@ -143,7 +183,7 @@ fn mutated_frames_never_produce_a_wrong_reply() {
         for frame in frames.iter_mut().filter(|frame| frame.bytes[0] != 0) {
             match rng.random_range(0..12) {
                 0 => frame.bytes[0] = rng.random_range(0..6),
-                1 => frame.bytes[5] = rng.random_range(0..6),
+                1 => frame.bytes[rng.random_range(5..=CHUNK_HEADER_BYTES)] = rng.random_range(0..6),
                 2 => frame.bytes.truncate(rng.random_range(0..4000)),
                 3 => frame.bytes.copy_within(..3 * CELL_BYTES, CELL_BYTES),
                 _ => {}

@@ -7,6 +7,7 @@ mod dealer;
 mod encoding;
 mod member;
 mod memory_limit;
+mod message_lengths;
 mod operations;
 mod read_server;
 mod release;

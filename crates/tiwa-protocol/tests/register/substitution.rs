@@ -5,7 +5,7 @@ use std::{net::SocketAddr, time::Duration};
 use tiwa_crypto::{encoding::encode, onion::OnionSecretKey, size_class::SizeClass};
 use tiwa_protocol::{
     directory::{Directory, Entry, PeerKeys, Statement, StatementKind},
-    overlay::{CircuitRequest, DATA_PAYLOAD_BYTES},
+    overlay::{CircuitRequest, ReplyClass, RequestClass},
     register::*,
 };
 
@@ -26,13 +26,13 @@ fn build_directory(committee: &Committee, unreachable_count: usize) -> Directory
     genesis.apply_entries(&announcements.collect::<Vec<_>>(), 1).unwrap()
 }
 
-/// Runs one round trip, and returns each circuit's request bytes and reply cells, sorted.
+/// Runs one round trip, and returns each circuit's request class and reply class, sorted.
 fn run_round(
     committee: &mut Committee,
     operation: &mut impl Operation,
     substitution: &mut Substitution,
     directory: &Directory,
-) -> Vec<(usize, usize)> {
+) -> Vec<(RequestClass, ReplyClass)> {
     let now = committee.now;
     assert_eq!(substitution.update_members(operation, directory, now, &mut committee.rng), []);
     let (mut requests, mut lengths) = (operation.poll_requests(now), Vec::new());
@@ -42,6 +42,7 @@ fn run_round(
         let (request_id, is_replaced) =
             (request.request_id, request.destination() != request.peer_id);
         let index = committee.configuration.find_member_index(request.peer_id).unwrap().to_usize();
+        let expects_piece = request.expects_piece();
         let message = request.into_message(&build_binding(0));
         let reply = if is_replaced {
             let reply_bytes = message.strip_prefix(b"\xffcover").unwrap().first_chunk().unwrap();
@@ -49,8 +50,8 @@ fn run_round(
         } else {
             encode(&committee.send_bytes(index, message.clone(), build_binding(0)))
         };
-        let request_bytes = message.len().max(DATA_PAYLOAD_BYTES / 2);
-        lengths.push((request_bytes, (2 + reply.len()).div_ceil(DATA_PAYLOAD_BYTES)));
+        let request_class = RequestClass::for_message(message.len(), expects_piece);
+        lengths.push((request_class, ReplyClass::for_message(reply.len())));
         let event = substitution.filter_event(request_id, RequestEvent::Reply(reply), now);
         assert_eq!(event.is_none(), is_replaced);
         event
@@ -66,7 +67,7 @@ fn list_rounds(
     committee: &mut Committee,
     mut operation: impl Operation,
     directory: &Directory,
-) -> [Vec<(usize, usize)>; 4] {
+) -> [Vec<(RequestClass, ReplyClass)>; 4] {
     let mut substitution = Substitution::default();
     let rounds =
         [(); 4].map(|()| run_round(committee, &mut operation, &mut substitution, directory));
