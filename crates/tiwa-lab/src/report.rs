@@ -158,6 +158,10 @@ pub enum DirectoryChange {
     Slow,
     Promoted,
     Removed,
+    /// It got a position in the core.
+    Relay,
+    /// It lost its position.
+    Leaf,
 }
 
 /// A peer that left silently and permanently.

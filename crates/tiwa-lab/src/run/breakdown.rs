@@ -260,6 +260,8 @@ mod tests {
         Sample {
             offset_s: 0,
             kind: OperationKind::Read,
+            record_index: 0,
+            guard_id: None,
             scheduler_lag: Duration::ZERO,
             outcome,
             content_bytes: 4096,

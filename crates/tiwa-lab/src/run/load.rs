@@ -7,6 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tiwa_client::{ClientError, OperationObserver, OperationStep};
+use tiwa_protocol::directory::PeerId;
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep_until},
@@ -27,6 +28,9 @@ pub struct Sample {
     /// The scheduled arrival, in whole seconds of the timed part.
     pub offset_s: u32,
     pub kind: OperationKind,
+    pub record_index: usize,
+    /// The owner's first guard, at the end of the operation.
+    pub guard_id: Option<PeerId>,
     /// From the scheduled arrival until the operation's task ran.
     pub scheduler_lag: Duration,
     pub outcome: Outcome,
@@ -67,11 +71,16 @@ impl SampleLog {
     }
 
     /// Returns the index of the new sample.
-    fn add_arrival(&self, Arrival { offset, kind, content_bytes, .. }: Arrival) -> usize {
+    fn add_arrival(
+        &self,
+        Arrival { offset, kind, record_index, content_bytes, .. }: Arrival,
+    ) -> usize {
         let mut samples = self.lock_samples();
         samples.push(Sample {
             offset_s: offset.as_secs() as u32,
             kind,
+            record_index,
+            guard_id: None,
             scheduler_lag: Duration::ZERO,
             outcome: Outcome::Open,
             content_bytes,
@@ -113,10 +122,13 @@ pub async fn run_arrivals(
         tasks.spawn(OBSERVER.scope(observer, async move {
             log.lock_samples()[index].scheduler_lag = arrival_time.elapsed();
             let result = run_operation(&users, arrival).await;
+            let (delay, guard_id) =
+                (arrival_time.elapsed(), users.find_guard(arrival.record_index));
             let sample = &mut log.lock_samples()[index];
+            sample.guard_id = guard_id;
             sample.outcome = match &result {
-                Ok(_) => Outcome::Answered(arrival_time.elapsed()),
-                Err(error) => Outcome::Refused(arrival_time.elapsed(), classify_error(error)),
+                Ok(_) => Outcome::Answered(delay),
+                Err(error) => Outcome::Refused(delay, classify_error(error)),
             };
             let transferred_bytes = result.ok().flatten();
             sample.content_bytes = transferred_bytes.unwrap_or(sample.content_bytes);

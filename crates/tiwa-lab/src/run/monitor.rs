@@ -1,6 +1,9 @@
 //! Follows the directory and the peers' status files through a run.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::Result;
 use tiwa::cluster::{ClusterPeer, LocalCluster};
@@ -148,6 +151,12 @@ impl Monitor {
         if link_rate != previous.link_rate() {
             self.summary.link_rates.push(LinkRateChange { at_s, link_rate });
         }
+        let [old_relays, new_relays] = [&previous, &self.directory].map(list_relays);
+        for &peer_id in old_relays.symmetric_difference(&new_relays) {
+            let is_relay = new_relays.contains(&peer_id);
+            let change = if is_relay { DirectoryChange::Relay } else { DirectoryChange::Leaf };
+            self.summary.directory_events.push(DirectoryEvent { at_s, peer_id, change });
+        }
         let peers: BTreeMap<_, _> =
             previous.iter_peers().chain(self.directory.iter_peers()).collect();
         for peer_id in peers.into_keys() {
@@ -180,6 +189,10 @@ pub fn summarize_seal_durations(
         Some(durations[durations.len() / 2])
     });
     medians.collect()
+}
+
+pub fn list_relays(directory: &Directory) -> BTreeSet<PeerId> {
+    directory.iter_relays().map(|(peer_id, _)| peer_id).collect()
 }
 
 pub fn count_handoffs(directory: &Directory) -> u64 {

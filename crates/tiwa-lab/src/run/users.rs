@@ -13,7 +13,9 @@ use tiwa_client::{
     Version,
 };
 use tiwa_crypto::{keys::RecordId, size_class::SizeClass};
-use tiwa_protocol::{directory::PeerId, placement::Configuration, register::FaultKind};
+use tiwa_protocol::{
+    directory::PeerId, overlay::select_guards, placement::Configuration, register::FaultKind,
+};
 use tokio::{task::JoinSet, time::Instant};
 
 use super::{preload::PreloadedWrite, user_releases::Release};
@@ -122,6 +124,12 @@ impl Users {
 
     pub async fn connect_user(&self, user_index: usize) -> Result<(), ClientError> {
         self.users[user_index].client.connect().await
+    }
+
+    /// Returns the first guard of the record's owner.
+    pub fn find_guard(&self, record_index: usize) -> Option<PeerId> {
+        let User { seed, client } = &self.users[self.records[record_index].user_index];
+        select_guards(client.network().directory(), seed).first().copied()
     }
 
     /// Returns the content size that the record's owner last saw, or 0.

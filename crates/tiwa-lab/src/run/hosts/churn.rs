@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tiwa_protocol::{directory::PeerId, placement::ShardId};
 
 use super::{plan::Plan, results::PeerResults};
@@ -14,6 +14,15 @@ use crate::{
 
 /// The periods in which each peer's shares do not count.
 type Outages = BTreeMap<PeerId, Vec<Range<Duration>>>;
+
+/// The latest epoch that one host had at an offset in the timed part.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DirectoryProgress {
+    pub at_s: f64,
+    pub epoch: u64,
+    /// Since the genesis.
+    pub handoff_count: u64,
+}
 
 #[derive(Debug, Serialize)]
 pub struct MergedChurn {
@@ -30,6 +39,7 @@ pub struct MergedChurn {
     /// This and the following fields cover the whole run.
     pub seal_to_activation: LatencySummary,
     pub handoff_count: u64,
+    pub directory_progress: Vec<DirectoryProgress>,
     pub link_rates: Vec<LinkRateChange>,
     pub directory_event_counts: BTreeMap<DirectoryChange, usize>,
     pub directory_events: Vec<DirectoryEvent>,
@@ -84,7 +94,8 @@ pub fn merge_churn(
             .filter_map(|(timeline, versions)| timeline.compute_min_live_shares(versions))
             .min(),
         seal_to_activation: summarize_seal_durations(seal_durations),
-        handoff_count: observer.handoff_count,
+        handoff_count: observer.directory_progress.last().map_or(0, |it| it.handoff_count),
+        directory_progress: observer.directory_progress.clone(),
         link_rates: (observer.link_rates.iter())
             .map(|&(at_s, link_rate)| LinkRateChange { at_s, link_rate })
             .collect(),

@@ -1,6 +1,6 @@
 //! Runs one host's share of the workload, and checks its history.
 
-use std::{cell::RefCell, fs::File, pin::pin, sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::HashSet, fs::File, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use tiwa::{cluster::is_directory_settled, directory_client::DirectoryClient};
@@ -35,7 +35,7 @@ use crate::{
         user_releases::get_unix_time_ms,
         users::{OperationLog, Users},
     },
-    schedule::{Arrival, Schedule, count_recipients},
+    schedule::{Arrival, OperationKind, Schedule, count_recipients},
 };
 
 const SPARE_VOUCHER_COUNT: usize = 16;
@@ -162,6 +162,8 @@ impl HostLoad<'_> {
         results.borrow_mut().start_lag = start.elapsed();
         sleep_until(start).await;
         let recipient_tasks = storm.start_recipients();
+        let writes = arrivals.iter().filter(|arrival| arrival.kind != OperationKind::Read);
+        let written: HashSet<_> = writes.map(|arrival| arrival.record_index).collect();
         // Writing the results blocks this task, which must not delay an arrival.
         let load =
             JoinSet::from_iter([run_arrivals(users.clone(), arrivals, start, samples.clone())]);
@@ -175,7 +177,11 @@ impl HostLoad<'_> {
         }
         storm.stop_recipients(recipient_tasks, get_unix_time_ms()).await;
         let indexes = (0..users.records.len()).filter(|&it| is_read_back.get(it) != Some(&false));
-        self.time_phase(Phase::FinalReads, read_back_records(users, indexes.collect())).await?;
+        // If the host is stopped early, it has read the records that are most at risk.
+        let (mut indexes, unwritten): (Vec<_>, Vec<_>) =
+            indexes.partition(|index| written.contains(index) || *index >= is_read_back.len());
+        indexes.extend(unwritten);
+        self.time_phase(Phase::FinalReads, read_back_records(users, indexes)).await?;
         results.borrow_mut().is_complete = true;
         Ok(())
     }

@@ -1,8 +1,16 @@
 //! `tiwa-lab hosts merge`: combines the results of all hosts.
 
-use std::{collections::BTreeMap, ops::Range, path::PathBuf, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{self, BufWriter, Write},
+    ops::Range,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
 use tiwa_protocol::directory::Role;
 
 use super::{
@@ -46,6 +54,9 @@ pub struct MergeOptions {
     /// They and the live shares are measured until this offset [default: the end of the run].
     #[arg(long, value_name = "SECONDS")]
     until_s: Option<u32>,
+    /// Where to write the steps of every timed operation, one a line.
+    #[arg(long, value_name = "OPERATIONS.jsonl")]
+    operations: Option<PathBuf>,
     /// Prints the report instead of the summary.
     #[arg(long)]
     json: bool,
@@ -53,7 +64,7 @@ pub struct MergeOptions {
 
 /// Writes the report. Returns an error if a promise was broken, or a host's results are incomplete.
 pub fn merge_results(options: &MergeOptions) -> Result<()> {
-    check_output_paths(vec![&options.plan], [&options.report])?;
+    check_output_paths(vec![&options.plan], options.operations.iter().chain([&options.report]))?;
     ensure!(
         options.until_s.is_none_or(|end| end > options.from_s),
         "--until-s must exceed --from-s"
@@ -65,6 +76,9 @@ pub fn merge_results(options: &MergeOptions) -> Result<()> {
         users.iter().all(|results| results.len() <= 1),
         "{directory:?} holds the results of several runs of the plan; keep those of one"
     );
+    if let Some(path) = &options.operations {
+        write_operations(path, &plan, &users).with_context(|| format!("cannot write {path:?}"))?;
+    }
     let stores: Vec<Vec<StoreResults>> = read_results(directory, &plan)?;
     let unread_records = plan.untouched_sample.map(|_| compare_digests(stores.iter().flatten()));
     let report = build_report(plan, &peers, users, unread_records, options);
@@ -86,6 +100,30 @@ pub fn merge_results(options: &MergeOptions) -> Result<()> {
          checks its stores only once it has been stopped"
     );
     Ok(())
+}
+
+/// `users` is indexed by host.
+fn write_operations(path: &Path, plan: &Plan, users: &[Vec<UserResults>]) -> io::Result<()> {
+    let (mut file, locations) = (BufWriter::new(File::create(path)?), plan.locate_peers());
+    for (host_index, results) in users.iter().enumerate() {
+        for sample in results.iter().flat_map(|results| &results.samples) {
+            let guard_location = sample.guard_id.and_then(|id| locations.get(id.0 as usize));
+            let line = json!({
+                "host": host_index,
+                "offset_s": sample.offset_s,
+                "kind": sample.kind,
+                "record_index": sample.record_index,
+                "content_bytes": sample.content_bytes,
+                "guard_id": sample.guard_id,
+                "guard_host": guard_location.map(|&(index, _)| index),
+                "latency_ms": sample.get_latency().map(|latency| latency.as_millis()),
+                "refusal_cause": sample.get_refusal().map(|(_, cause)| cause),
+                "steps": sample.steps,
+            });
+            writeln!(file, "{line}")?;
+        }
+    }
+    file.flush()
 }
 
 fn select_samples(users: &[UserResults], offsets_s: &Range<u32>) -> Vec<Sample> {

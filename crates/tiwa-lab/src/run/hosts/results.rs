@@ -19,7 +19,10 @@ use tiwa_protocol::{
     placement::ConfigurationId,
 };
 
-use super::{audit::StoreResults, machines::PhaseDurations, peer_usage::PeerUsage, plan::Plan};
+use super::{
+    audit::StoreResults, churn::DirectoryProgress, machines::PhaseDurations, peer_usage::PeerUsage,
+    plan::Plan,
+};
 use crate::{
     live_shares::{SavedVersion, ShareTimeline},
     report::{Departure, DirectoryEvent},
@@ -48,7 +51,7 @@ pub struct PeerResults {
     pub directory_events: Vec<DirectoryEvent>,
     /// Each with its offset in the timed part, in seconds.
     pub link_rates: Vec<(f64, LinkRate)>,
-    pub handoff_count: u64,
+    pub directory_progress: Vec<DirectoryProgress>,
     /// By process ID.
     pub usage: BTreeMap<u32, PeerUsage>,
     /// The peers whose process has ended.

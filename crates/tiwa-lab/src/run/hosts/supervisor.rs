@@ -15,6 +15,7 @@ use tokio::{
 };
 
 use super::{
+    churn::DirectoryProgress,
     host::HostContext,
     peer_usage::PeerUsage,
     results::{PeerResults, SAVE_INTERVAL},
@@ -231,7 +232,11 @@ impl Supervisor<'_> {
         results.directory_events.clone_from(&monitor.summary.directory_events);
         let link_rates = monitor.summary.link_rates.iter();
         results.link_rates = link_rates.map(|change| (change.at_s, change.link_rate)).collect();
-        results.handoff_count = count_handoffs(monitor.get_directory());
+        results.directory_progress.push(DirectoryProgress {
+            at_s: (monitor.get_time().as_secs_f64() - f64::from(self.context.plan.setup_s)),
+            epoch: monitor.get_directory().epoch(),
+            handoff_count: count_handoffs(monitor.get_directory()),
+        });
         self.context.writer.write_results(results)
     }
 }

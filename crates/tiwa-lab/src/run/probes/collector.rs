@@ -1,7 +1,7 @@
 //! Reads the probe logs of one machine's peers while they grow.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     io::{self, Read, Seek, SeekFrom},
     ops::Range,
@@ -10,10 +10,16 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tiwa::cluster::{ClusterPeer, LocalCluster};
-use tiwa_protocol::directory::{Directory, PeerClass};
+use tiwa_protocol::directory::{Directory, PeerClass, PeerId};
 
-use super::{HostTotals, MachineTotals, PeerTotals, peer::get_log_path};
-use crate::{emulator::Emulator, run::user_releases::get_unix_time_ms};
+use super::{
+    HostTotals, MachineTotals, PeerTotals,
+    peer::{get_log_path, save_relay_list},
+};
+use crate::{
+    emulator::Emulator,
+    run::{monitor::list_relays, user_releases::get_unix_time_ms},
+};
 
 const INTERVAL_S: u64 = 10;
 
@@ -28,6 +34,8 @@ pub struct ProbeCollector {
     peers: BTreeMap<usize, PeerCursor>,
     /// The Unix time and the counters of the previous sample.
     machine: (u64, MachineTotals),
+    /// As the peers were last told.
+    relays: BTreeSet<PeerId>,
     pub log: ProbeLog,
 }
 
@@ -55,6 +63,7 @@ impl ProbeCollector {
             period_ms: start_ms..start_ms + (1000.0 * duration_s) as u64,
             peers: BTreeMap::new(),
             machine: (get_unix_time_ms(), MachineTotals::read_counters()),
+            relays: BTreeSet::new(),
             log: ProbeLog::default(),
         }
     }
@@ -68,6 +77,11 @@ impl ProbeCollector {
         directory: &Directory,
         emulator: Option<&Emulator>,
     ) {
+        let relays = list_relays(directory);
+        // The next sample repeats a write that fails.
+        if relays != self.relays && save_relay_list(&cluster.get_config_path(0), &relays).is_ok() {
+            self.relays = relays;
+        }
         for peer in peers {
             let cursor = self.peers.entry(peer.index).or_default();
             cursor.role = peer.peer_id.and_then(|id| directory.get_peer_class(id)).or(cursor.role);

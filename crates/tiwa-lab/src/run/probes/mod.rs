@@ -3,6 +3,7 @@
 //! Each peer appends a [`PeerTotals`] to its log every second. A [`ProbeCollector`] adds those up by
 //! role and interval.
 
+mod circuit;
 mod collector;
 mod machine;
 mod operation;
@@ -10,13 +11,11 @@ mod peer;
 
 use std::collections::BTreeMap;
 
+pub use circuit::{ENTRY_ROUND_TRIP_SHORT, MEMBER_READ, REPLY_SLOT_WAIT_SHORT};
 pub use collector::{ProbeCollector, ProbeLog};
 pub use machine::MachineTotals;
 pub use operation::{OperationSteps, StepRecorder};
-pub use peer::{
-    ENTRY_ROUND_TRIP_SHORT, LINK_THREAD_NAME, MEMBER_READ, PeerSettings, REPLY_SLOT_WAIT_SHORT,
-    enable_probes, start_probes,
-};
+pub use peer::{LINK_THREAD_NAME, PeerSettings, enable_probes, start_probes};
 use serde::{Deserialize, Serialize};
 use tiwa_protocol::directory::PeerClass;
 

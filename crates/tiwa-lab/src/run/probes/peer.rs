@@ -1,7 +1,7 @@
 //! The probes inside a peer that the lab's executable runs.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
@@ -16,33 +16,19 @@ use nix::time::ClockId;
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{
-    overlay::{CircuitEvent, CircuitId, CircuitObserver},
+    directory::PeerId,
+    overlay::CircuitObserver,
     probe::{self, ProbeSink},
 };
 
-use super::{PeerTotals, add_counters, subtract_counters};
+use super::{PeerTotals, add_counters, circuit::CircuitTimer, subtract_counters};
 use crate::{histogram::Histogram, run::user_releases::get_unix_time_ms};
 
-/// From an entry relay to the member and back, for at most [`MAX_SHORT_CIRCUIT_CELLS`].
-pub const ENTRY_ROUND_TRIP_SHORT: &str = "entry_round_trip_short_us";
-const ENTRY_ROUND_TRIP_LONG: &str = "entry_round_trip_long_us";
-/// From then until the entry relay sends the reply to the guard.
-pub const REPLY_SLOT_WAIT_SHORT: &str = "reply_slot_wait_short_us";
-const REPLY_SLOT_WAIT_LONG: &str = "reply_slot_wait_long_us";
-/// From a complete request until the member's reply.
-pub const MEMBER_READ: &str = "member_read_us";
-const MEMBER_STORE: &str = "member_store_us";
-const MEMBER_COMMIT: &str = "member_commit_us";
-const MEMBER_OTHER: &str = "member_other_us";
 /// The peer's thread that runs its QUIC links.
 pub const LINK_THREAD_NAME: &str = "links";
 
-/// Of the request and the reply together.
-const MAX_SHORT_CIRCUIT_CELLS: usize = 6;
 /// Windows end at multiples of this Unix time.
 const WINDOW_MS: u64 = 1000;
-/// Longer than a relay keeps a circuit.
-const CIRCUIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 static SINK: LazyLock<Sink> = LazyLock::new(|| Sink {
     origin: Instant::now(),
@@ -64,21 +50,8 @@ pub struct PeerSettings {
 struct Sink {
     origin: Instant,
     histograms: Mutex<BTreeMap<&'static str, Histogram>>,
-    circuits: Mutex<HashMap<[u8; 4], TimedCircuit>>,
+    circuits: Mutex<CircuitTimer>,
     sync_delay_us: AtomicU64,
-}
-
-/// A circuit at its entry relay or at its member.
-struct TimedCircuit {
-    stage: Stage,
-    stage_start: Instant,
-}
-
-#[derive(Clone, Copy)]
-enum Stage {
-    RoundTrip { request_cell_count: usize },
-    ReplySlot { probe_name: &'static str },
-    Member { probe_name: &'static str },
 }
 
 /// The counters of this process at the end of the previous window.
@@ -105,6 +78,20 @@ pub(super) fn get_log_path(config_path: &Path) -> PathBuf {
     get_probe_path(config_path, "log")
 }
 
+fn get_relay_list_path(config_path: &Path) -> PathBuf {
+    get_log_path(config_path).with_file_name("relays")
+}
+
+/// Tells every peer in the cluster of `config_path` which of its next hops are relays.
+pub(super) fn save_relay_list(config_path: &Path, relays: &BTreeSet<PeerId>) -> io::Result<()> {
+    replace_file(&get_relay_list_path(config_path), &encode(relays))
+}
+
+fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let temporary_path = path.with_extension("new");
+    fs::write(&temporary_path, bytes).and_then(|()| fs::rename(temporary_path, path))
+}
+
 /// Makes every peer in the cluster of `config_path` log its probes from its next start.
 pub fn enable_probes(config_path: &Path) -> io::Result<()> {
     fs::create_dir_all(get_log_path(config_path).with_file_name(""))
@@ -122,7 +109,7 @@ pub fn start_probes(config_path: &Path, observer: CircuitObserver) -> CircuitObs
     let thread = std::thread::Builder::new().name("probes".to_owned());
     thread.spawn(move || write_windows(log, &config_path)).expect("cannot start the probe thread");
     |circuit_id, event| {
-        SINK.time_circuit(circuit_id, &event);
+        lock_mutex(&SINK.circuits).handle_event(circuit_id, &event, &*SINK);
         NEXT_OBSERVER.wait()(circuit_id, event);
     }
 }
@@ -134,16 +121,17 @@ fn write_windows(mut log: File, config_path: &Path) {
         std::thread::sleep(Duration::from_millis(WINDOW_MS - get_unix_time_ms() % WINDOW_MS));
         // A full disk loses measurements, and must not stop the peer.
         let _ = log.write_all(&encode(&(get_unix_time_ms(), writer.end_window())));
-        lock_mutex(&SINK.circuits).retain(|_, it| it.stage_start.elapsed() < CIRCUIT_TIMEOUT);
+        let bytes = fs::read(get_relay_list_path(config_path)).unwrap_or_default();
+        let mut circuits = lock_mutex(&SINK.circuits);
+        circuits.relays = decode(&bytes).unwrap_or_default();
+        circuits.remove_expired(SINK.get_time());
     }
 }
 
 impl PeerSettings {
     /// Replaces the settings of the peer with `config_path`.
     pub fn save(&self, config_path: &Path) -> io::Result<()> {
-        let [temporary_path, path] =
-            ["new", "settings"].map(|extension| get_probe_path(config_path, extension));
-        fs::write(&temporary_path, encode(self)).and_then(|()| fs::rename(temporary_path, path))
+        replace_file(&get_probe_path(config_path, "settings"), &encode(self))
     }
 
     fn load(config_path: &Path) -> Self {
@@ -192,58 +180,6 @@ impl ProbeSink for Sink {
     }
 }
 
-impl Sink {
-    fn time_circuit(&self, circuit_id: CircuitId, event: &CircuitEvent) {
-        if matches!(event, CircuitEvent::Opened { is_entry: false, .. }) {
-            return;
-        }
-        let mut circuits = lock_mutex(&self.circuits);
-        let previous = circuits.remove(&circuit_id.0);
-        let (ended_probe, next_stage) = advance_stage(previous.as_ref().map(|it| it.stage), event);
-        if let Some((name, circuit)) = ended_probe.zip(previous) {
-            self.record_value(name, circuit.stage_start.elapsed().as_micros() as u64);
-        }
-        if let Some(stage) = next_stage {
-            circuits.insert(circuit_id.0, TimedCircuit { stage, stage_start: Instant::now() });
-        }
-    }
-}
-
-/// Returns the probe of the stage that `event` ends, and the stage that it starts.
-fn advance_stage(
-    stage: Option<Stage>,
-    event: &CircuitEvent,
-) -> (Option<&'static str>, Option<Stage>) {
-    match (stage, event) {
-        (_, &CircuitEvent::Opened { cell_count, .. }) => {
-            (None, Some(Stage::RoundTrip { request_cell_count: cell_count }))
-        }
-        (_, CircuitEvent::Delivered(request)) => {
-            // The first byte is the index of the `Request` variant. Decoding would delay the links.
-            let probe_name = match request.first() {
-                Some(0) => MEMBER_READ,
-                Some(1 | 6) => MEMBER_STORE,
-                Some(2) => MEMBER_COMMIT,
-                _ => MEMBER_OTHER,
-            };
-            (None, Some(Stage::Member { probe_name }))
-        }
-        (Some(Stage::RoundTrip { request_cell_count }), CircuitEvent::Answered { cell_count }) => {
-            let (name, probe_name) =
-                match request_cell_count + cell_count <= MAX_SHORT_CIRCUIT_CELLS {
-                    true => (ENTRY_ROUND_TRIP_SHORT, REPLY_SLOT_WAIT_SHORT),
-                    false => (ENTRY_ROUND_TRIP_LONG, REPLY_SLOT_WAIT_LONG),
-                };
-            (Some(name), Some(Stage::ReplySlot { probe_name }))
-        }
-        (Some(Stage::Member { probe_name }), CircuitEvent::Answered { .. })
-        | (Some(Stage::ReplySlot { probe_name }), CircuitEvent::Returned) => {
-            (Some(probe_name), None)
-        }
-        _ => (None, None),
-    }
-}
-
 impl WindowWriter {
     /// Returns what was measured since the previous call.
     fn end_window(&mut self) -> PeerTotals {
@@ -276,38 +212,4 @@ fn read_thread_times(path: &Path) -> Option<(String, [u64; 2])> {
     let text = fs::read_to_string(path.join("schedstat")).ok()?;
     let mut times_ns = text.split_whitespace().map_while(|field| field.parse::<u64>().ok());
     Some((name, [times_ns.next()? / 1000, times_ns.next()? / 1000]))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn list_ended_probes(events: &[CircuitEvent]) -> Vec<&'static str> {
-        let mut stage = None;
-        let end_stage = |event| {
-            let ended_probe;
-            (ended_probe, stage) = advance_stage(stage, event);
-            ended_probe
-        };
-        events.iter().filter_map(end_stage).collect()
-    }
-
-    #[test]
-    fn each_stage_of_a_circuit_ends_in_its_probe() {
-        use CircuitEvent::{Answered, Delivered, Opened, Returned};
-        let open_circuit = || Opened { is_entry: true, cell_count: 1, next_hop: None };
-        assert_eq!(
-            list_ended_probes(&[open_circuit(), Answered { cell_count: 5 }, Returned]),
-            [ENTRY_ROUND_TRIP_SHORT, REPLY_SLOT_WAIT_SHORT]
-        );
-        assert_eq!(
-            list_ended_probes(&[open_circuit(), Answered { cell_count: 6 }, Returned]),
-            [ENTRY_ROUND_TRIP_LONG, REPLY_SLOT_WAIT_LONG]
-        );
-        assert_eq!(
-            list_ended_probes(&[Delivered(&[0]), Answered { cell_count: 1 }]),
-            [MEMBER_READ]
-        );
-        assert!(list_ended_probes(&[Answered { cell_count: 1 }]).is_empty());
-    }
 }
