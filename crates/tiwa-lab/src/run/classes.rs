@@ -40,10 +40,15 @@ pub struct ClassEmulator {
     staller: Staller,
 }
 
+/// Returns how many of `peer_count` founding peers are guards. They have the lowest IDs.
+pub fn count_guards(peer_count: usize) -> usize {
+    (peer_count / 8).max(3)
+}
+
 /// Returns how many of `peer_count` founding peers are designated. They have the lowest IDs, and
 /// include the authorities and the guards.
 pub fn count_designated_peers(workload: &Workload, peer_count: usize) -> usize {
-    let guard_count = (peer_count / 8).max(3);
+    let guard_count = count_guards(peer_count);
     let count = match workload.designated_fraction {
         Some(fraction) => (fraction * peer_count as f64).round() as usize,
         None => guard_count + compute_designated_target(peer_count.saturating_sub(guard_count)),

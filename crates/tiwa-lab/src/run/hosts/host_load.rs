@@ -103,7 +103,7 @@ async fn wait_for_directory(
     }
 }
 
-/// Waits until every peer is announced or silent. The first host with users then fixes the link
+/// Waits until every peer is announced or silent. The first host with users then limits the link
 /// rate and names the issuers.
 async fn wait_for_network(
     HostContext { plan, host_index, .. }: &HostContext,
@@ -118,7 +118,7 @@ async fn wait_for_network(
     let issuers = list_issuers(plan, &network.genesis.genesis);
     let requires_tokens = !issuers.is_empty();
     let changes = [
-        plan.is_link_rate_fixed.then_some(ParameterChange::SetMaxLinkRate(plan.link_rate)),
+        plan.max_link_rate.map(ParameterChange::SetMaxLinkRate),
         requires_tokens.then_some(ParameterChange::SetIssuers(issuers)),
     ];
     for change in

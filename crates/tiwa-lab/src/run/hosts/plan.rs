@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use rand::{SeedableRng, seq::index};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -44,7 +44,8 @@ pub struct PlanOptions {
     /// The workload file, sized for 64 peers.
     #[arg(value_name = "WORKLOAD.json")]
     workload: PathBuf,
-    /// One line for each host: `NAME PEER_COUNT [no-users] [designated | volunteers] [cores=COUNT]`.
+    /// One line for each host: `NAME PEER_COUNT [no-users] [no-guards] [designated | volunteers]
+    /// [cores=COUNT]`.
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
     /// Where to write the plan.
@@ -65,6 +66,9 @@ pub struct PlanOptions {
     /// Makes that rate the highest too.
     #[arg(long)]
     fixed_link_rate: bool,
+    /// Makes the step that carries this many cells a second the highest link rate.
+    #[arg(long, value_name = "COUNT", conflicts_with = "fixed_link_rate")]
+    max_cells_per_s: Option<u32>,
     /// Each host's peers listen on consecutive TCP and UDP ports from this one.
     #[arg(long, value_name = "PORT", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..=50_000))]
     first_port: u16,
@@ -93,7 +97,7 @@ pub struct Plan {
     pub workload: Workload,
     pub shard_count: Option<u32>,
     pub link_rate: LinkRate,
-    pub is_link_rate_fixed: bool,
+    pub max_link_rate: Option<LinkRate>,
     pub first_port: u16,
     pub setup_s: u16,
     pub recovery_s: u16,
@@ -118,17 +122,25 @@ pub fn write_plan(options: &PlanOptions) -> Result<()> {
         workload.release_storm = None;
     }
     let step = select_link_rate(&workload, peer_count);
+    let link_rate = LinkRate {
+        tick_ms: options.tick_ms.unwrap_or(step.tick_ms),
+        cells_per_frame: options.cells_per_frame.unwrap_or(step.cells_per_frame),
+    };
+    let max_link_rate = (options.max_cells_per_s.map(LinkRate::select_step))
+        .or(options.fixed_link_rate.then_some(link_rate));
+    ensure!(
+        max_link_rate.is_none_or(|rate| rate.cells_per_s() >= link_rate.cells_per_s()),
+        "--max-cells-per-s must be at least the initial rate, {}",
+        link_rate.cells_per_s()
+    );
     let issuer_count = if options.no_tokens { 0 } else { ISSUER_COUNT };
     let plan = Plan {
         seed: Secret::generate(&mut rand::rng()),
         hosts,
         workload,
         shard_count: options.shards,
-        link_rate: LinkRate {
-            tick_ms: options.tick_ms.unwrap_or(step.tick_ms),
-            cells_per_frame: options.cells_per_frame.unwrap_or(step.cells_per_frame),
-        },
-        is_link_rate_fixed: options.fixed_link_rate,
+        link_rate,
+        max_link_rate,
         first_port: options.first_port,
         setup_s: options.setup_s,
         recovery_s: options.recovery_s,
