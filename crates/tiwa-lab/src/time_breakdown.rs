@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, fmt};
 use serde::{Deserialize, Serialize};
 use tiwa_protocol::directory::PeerClass;
 
-use crate::report::{LatencySummary, format_value};
+use crate::{
+    report::{LatencySummary, format_value},
+    run::{DelayCause, SizeLatency},
+};
 
 /// The fields that a run on one machine and a run on several have in common.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,7 +57,17 @@ pub struct TimeBreakdown {
     pub read: OperationBreakdown,
     /// Timed writes.
     pub save: OperationBreakdown,
-    /// From an entry relay to the member and back, for circuits of at most 6 cells.
+    /// Each cause's percentage of the slowest 1% of the reads, and of any further refused ones.
+    #[serde(default)]
+    pub slow_read_causes: BTreeMap<DelayCause, f64>,
+    /// Timed reads, by the size of their record.
+    #[serde(default)]
+    pub reads_by_size: Vec<SizeLatency>,
+    /// From an exit relay to a leaf and back, for circuits of at most 6 cells.
+    pub exit_round_trip_ms: Option<Distribution>,
+    /// The same from a middle relay.
+    pub middle_round_trip_ms: Option<Distribution>,
+    /// The same from an entry relay.
     pub short_round_trip_ms: Option<Distribution>,
     /// The wait of those circuits for their reply slot.
     pub reply_slot_wait_ms: Option<Distribution>,

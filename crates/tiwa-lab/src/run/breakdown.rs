@@ -7,9 +7,10 @@ use tiwa_protocol::{directory::PeerClass, probe};
 use super::{
     load::Sample,
     probes::{
-        ENTRY_ROUND_TRIP_SHORT, HostTotals, LINK_THREAD_NAME, MEMBER_READ, MachineTotals,
-        OperationSteps, PeerTotals, REPLY_SLOT_WAIT_SHORT,
+        ENTRY_ROUND_TRIP_SHORT, EXIT_ROUND_TRIP_SHORT, HostTotals, LINK_THREAD_NAME, MEMBER_READ,
+        MIDDLE_ROUND_TRIP_SHORT, MachineTotals, OperationSteps, PeerTotals, REPLY_SLOT_WAIT_SHORT,
     },
+    read_causes::{count_slow_read_causes, summarize_sizes},
 };
 use crate::{
     report::LatencySummary,
@@ -91,6 +92,10 @@ fn build_breakdown(
     TimeBreakdown {
         read: break_down_operations(samples, OperationKind::Read, duration_s),
         save: break_down_operations(samples, OperationKind::Write, duration_s),
+        slow_read_causes: count_slow_read_causes(samples),
+        reads_by_size: summarize_sizes(samples),
+        exit_round_trip_ms: summarize_probe(&all_peers, EXIT_ROUND_TRIP_SHORT),
+        middle_round_trip_ms: summarize_probe(&all_peers, MIDDLE_ROUND_TRIP_SHORT),
         short_round_trip_ms: summarize_probe(&all_peers, ENTRY_ROUND_TRIP_SHORT),
         reply_slot_wait_ms: summarize_probe(&all_peers, REPLY_SLOT_WAIT_SHORT),
         long_queue_wait_ms: summarize_probe(&all_peers, probe::LONG_QUEUE_WAIT),
@@ -241,13 +246,13 @@ pub fn compute_shares(machine: &MachineTotals) -> Option<MachineShares> {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use std::time::Duration;
 
     use super::*;
     use crate::{run::load::Outcome, time_breakdown::RefusalCause};
 
-    fn build_read(outcome: Outcome, circuit_count: u32) -> Sample {
+    pub fn build_read(outcome: Outcome, circuit_count: u32) -> Sample {
         let steps = OperationSteps {
             start_ms: 20,
             first_request_ms: 21,
@@ -262,6 +267,7 @@ mod tests {
             kind: OperationKind::Read,
             record_index: 0,
             guard_id: None,
+            is_guard_local: false,
             scheduler_lag: Duration::ZERO,
             outcome,
             content_bytes: 4096,

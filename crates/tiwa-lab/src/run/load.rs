@@ -31,6 +31,8 @@ pub struct Sample {
     pub record_index: usize,
     /// The owner's first guard, at the end of the operation.
     pub guard_id: Option<PeerId>,
+    /// Whether that guard ran on the owner's host. Only a merge of several hosts sets it.
+    pub is_guard_local: bool,
     /// From the scheduled arrival until the operation's task ran.
     pub scheduler_lag: Duration,
     pub outcome: Outcome,
@@ -81,6 +83,7 @@ impl SampleLog {
             kind,
             record_index,
             guard_id: None,
+            is_guard_local: false,
             scheduler_lag: Duration::ZERO,
             outcome: Outcome::Open,
             content_bytes,

@@ -7,7 +7,7 @@ use tiwa_protocol::directory::PeerClass;
 use super::Run;
 use crate::{
     report::format_value,
-    run::{MachineReport, MachineSpread, Phase},
+    run::{DelayCause, MachineReport, MachineSpread, Phase},
     time_breakdown::{
         Distribution, MachineShares, OperationBreakdown, StepMeans, TimeBreakdown, compute_median,
         get_role_name,
@@ -45,6 +45,17 @@ const MACHINE_COLUMNS: [MachineColumn; 16] = [
     ("Tick lag p99 (ms)", 0, |it| it.tick_lag_p99_ms),
     ("Long queue (ms)", 0, |it| it.long_queue_wait_ms),
     ("Store sync (ms)", 1, |it| it.store_sync_ms),
+];
+
+const CAUSE_LABELS: [(DelayCause, &str); 8] = [
+    (DelayCause::Start, "Waited for a connection or the directory"),
+    (DelayCause::Handoff, "Met a handoff"),
+    (DelayCause::Overload, "A guard or a relay had no capacity"),
+    (DelayCause::FailedCircuit, "A circuit failed"),
+    (DelayCause::LargeRecord, "A record over 256 KiB"),
+    (DelayCause::OverdueCircuit, "A circuit was overdue"),
+    (DelayCause::SecondBatch, "Needed a second round trip"),
+    (DelayCause::Other, "None of these"),
 ];
 
 /// A Markdown table with a column for each run.
@@ -144,6 +155,27 @@ impl RunTable<'_> {
         });
     }
 
+    fn add_read_causes(&mut self, circuit_ms: f64) {
+        self.add_heading("The slowest 1% of reads, by the first cause that applies (%)");
+        for (cause, label) in CAUSE_LABELS {
+            self.add_row(label, "", |run| {
+                let causes = &run.profile.time_breakdown.slow_read_causes;
+                format_value(causes.get(&cause).copied().or(causes.values().next().map(|_| 0.0)), 0)
+            });
+        }
+        self.add_heading("Reads by size: p50 / p99; p50 with the guard on the client's machine");
+        for (index, size) in self.runs[0].profile.time_breakdown.reads_by_size.iter().enumerate() {
+            let limit_ms = circuit_ms + (size.max_kib << 10) as f64 / CLIENT_BYTES_PER_MS;
+            let label = format!("Up to {} KiB", size.max_kib);
+            self.add_row(&label, &format!("{limit_ms:.0}"), |run| {
+                let breakdown = &run.profile.time_breakdown;
+                let Some(size) = breakdown.reads_by_size.get(index) else { return "-".to_owned() };
+                let latencies = join_values([size.read.p50_ms, size.read.p99_ms], 0);
+                format!("{latencies}; {}", format_value(size.local_guard_read.p50_ms, 0))
+            });
+        }
+    }
+
     fn add_role(&mut self, role: PeerClass) {
         let label = format!("A {}: CPU (%) / sent Mbit/s / frames used (%)", get_role_name(role));
         self.add_row(&label, "", |Run { profile, .. }| {
@@ -190,6 +222,7 @@ fn format_breakdown(runs: &[Run]) -> String {
     let circuit_limit = format!("{circuit_ms:.0}");
     table.add_heading("Answered reads: a typical one; the slowest 1%");
     table.add_steps(|it| &it.read, [&circuit_limit, &format!("0; {transfer_ms:.0}")]);
+    table.add_read_causes(circuit_ms);
     table.add_heading("Answered saves: a typical one; the slowest 1%");
     let limit = format!("{circuit_ms:.0}; {:.0}", circuit_ms + upload_ms);
     table.add_steps(|it| &it.save, [&circuit_limit, &limit]);
@@ -198,6 +231,10 @@ fn format_breakdown(runs: &[Run]) -> String {
     table.add_probe("Entry relay to member and back, short messages", &limit, |it| {
         it.short_round_trip_ms
     });
+    let limit = format!("{:.0}", 2.0 * round_trip_ms);
+    table.add_probe("The same from the middle relay", &limit, |it| it.middle_round_trip_ms);
+    let limit = format!("{round_trip_ms:.0}");
+    table.add_probe("The same from the exit relay", &limit, |it| it.exit_round_trip_ms);
     table.add_probe("Waiting for the reply slot", "0", |it| it.reply_slot_wait_ms);
     table.add_probe("One link's queue, long messages", "", |it| it.long_queue_wait_ms);
     table.add_probe("A member's read", "", |it| it.member_read_ms);

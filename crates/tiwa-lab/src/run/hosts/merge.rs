@@ -70,7 +70,8 @@ pub fn merge_results(options: &MergeOptions) -> Result<()> {
         "--until-s must exceed --from-s"
     );
     let (plan, directory) = (Plan::load(&options.plan)?, &options.results);
-    let (peers, users) = (read_results(directory, &plan)?, read_results(directory, &plan)?);
+    let (peers, mut users) = (read_results(directory, &plan)?, read_results(directory, &plan)?);
+    mark_local_guards(&plan, &mut users);
     ensure!(peers.iter().flatten().next().is_some(), "{directory:?} holds no results");
     ensure!(
         users.iter().all(|results| results.len() <= 1),
@@ -100,6 +101,17 @@ pub fn merge_results(options: &MergeOptions) -> Result<()> {
          checks its stores only once it has been stopped"
     );
     Ok(())
+}
+
+/// `users` is indexed by host.
+fn mark_local_guards(plan: &Plan, users: &mut [Vec<UserResults>]) {
+    let locations = plan.locate_peers();
+    for (host_index, results) in users.iter_mut().enumerate() {
+        for sample in results.iter_mut().flat_map(|results| &mut results.samples) {
+            let location = sample.guard_id.and_then(|id| locations.get(id.0 as usize));
+            sample.is_guard_local = location.is_some_and(|&(index, _)| index == host_index);
+        }
+    }
 }
 
 /// `users` is indexed by host.

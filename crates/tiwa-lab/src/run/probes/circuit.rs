@@ -25,7 +25,7 @@ const EXIT_ROUND_TRIP_LONG: &str = "exit_round_trip_long_us";
 pub const REPLY_SLOT_WAIT_SHORT: &str = "reply_slot_wait_short_us";
 const REPLY_SLOT_WAIT_LONG: &str = "reply_slot_wait_long_us";
 /// The round trip and the wait for the slot together.
-pub const ENTRY_TOTAL_SHORT: &str = "entry_total_short_us";
+const ENTRY_TOTAL_SHORT: &str = "entry_total_short_us";
 const ENTRY_TOTAL_LONG: &str = "entry_total_long_us";
 /// From a complete request until the member's reply.
 pub const MEMBER_READ: &str = "member_read_us";

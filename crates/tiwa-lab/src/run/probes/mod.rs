@@ -11,7 +11,10 @@ mod peer;
 
 use std::collections::BTreeMap;
 
-pub use circuit::{ENTRY_ROUND_TRIP_SHORT, MEMBER_READ, REPLY_SLOT_WAIT_SHORT};
+pub use circuit::{
+    ENTRY_ROUND_TRIP_SHORT, EXIT_ROUND_TRIP_SHORT, MEMBER_READ, MIDDLE_ROUND_TRIP_SHORT,
+    REPLY_SLOT_WAIT_SHORT,
+};
 pub use collector::{ProbeCollector, ProbeLog};
 pub use machine::MachineTotals;
 pub use operation::{OperationSteps, StepRecorder};
