@@ -9,7 +9,7 @@ use tiwa_protocol::{
         encode_rejoin_record,
     },
     link::DirectChannel,
-    overlay::LinkReport,
+    overlay::{LinkReport, NeighborReport},
     placement::ConfigurationId,
     register::StoreError,
     time::MonotonicTime,
@@ -38,8 +38,9 @@ const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Input from the peer's other threads.
 pub enum DirectoryCommand {
-    /// When each overlay link last received bytes, and the relay's measurement if it has a new one.
-    ReportLinks(Vec<(PeerId, MonotonicTime)>, Option<LinkReport>),
+    /// When each overlay link last received bytes, the relay's measurement if it has a new one, and the
+    /// neighbours that delay its frames.
+    ReportLinks(Vec<(PeerId, MonotonicTime)>, Option<LinkReport>, NeighborReport),
     /// The link rate that fits this guard's demand.
     SetDemand(LinkRate),
     SubmitEntry(Box<Entry>),
@@ -278,7 +279,8 @@ fn handle_command(
     now: MonotonicTime,
 ) {
     match command {
-        DirectoryCommand::ReportLinks(received_times, report) => {
+        DirectoryCommand::ReportLinks(received_times, report, neighbors) => {
+            node.set_stalled_peers(neighbors.stalled_peers, now);
             for (peer_id, received_at) in received_times {
                 node.handle_bytes_received(peer_id, received_at);
             }
@@ -286,7 +288,7 @@ fn handle_command(
                 if report.is_missing_ticks {
                     node.report_missed_ticks(report.link_rate, now);
                 }
-                node.set_slow_peers(report.slow_peers);
+                node.set_slow_peers([report.slow_peers, neighbors.slow_peers].concat());
             }
         }
         DirectoryCommand::SetDemand(link_rate) => node.set_demanded_link_rate(link_rate, now),

@@ -14,8 +14,8 @@ use bytes::BytesMut;
 use tiwa_protocol::{
     link::LinkId,
     overlay::{
-        AssignedLink, CircuitHandle, FailureReason, FrameCodec, FrameError, PACKET_BYTES, Relay,
-        RelayOutput, ReservedCells,
+        AssignedLink, CircuitHandle, FailureReason, FrameCodec, FrameError, NeighborMonitor,
+        PACKET_BYTES, Relay, RelayOutput, ReservedCells,
     },
     probe,
     register::IncomingRequest,
@@ -61,6 +61,7 @@ pub struct LinkLoop {
     /// The throttles of assigned links that have closed. Each reopens at the rate that it had.
     closed_throttles: BTreeMap<AssignedLink, FrameThrottle>,
     loss_sample_at: MonotonicTime,
+    neighbor_monitor: NeighborMonitor,
     handshake_budget: HandshakeBudget,
     outage_reporter: LinkOutageReporter,
     member: MemberQueues,
@@ -93,6 +94,7 @@ impl LinkLoop {
             padded_links: BTreeMap::new(),
             closed_throttles: BTreeMap::new(),
             loss_sample_at: MonotonicTime::default(),
+            neighbor_monitor: NeighborMonitor::default(),
             handshake_budget: HandshakeBudget::default(),
             outage_reporter: LinkOutageReporter::default(),
             member,
@@ -231,10 +233,25 @@ impl LinkLoop {
                     buffer.extend_from_slice(part)
                 });
             }
+            if let Some(AssignedLink { remote_id, purpose, .. }) =
+                self.links.get_assignment(link_id)
+            {
+                let progress = codec.get_progress();
+                self.neighbor_monitor.record_frame(
+                    (remote_id, purpose),
+                    link_id,
+                    progress,
+                    send_time,
+                );
+            }
             let packet_count = buffer.len() / PACKET_BYTES;
             let packets = (0..packet_count).map(|_| buffer.split_to(PACKET_BYTES).freeze());
             self.endpoint.prepare_frame(link_id, packets, send_time);
             buffer.clear();
+        }
+        if self.neighbor_monitor.handle_tick(send_time).is_some() {
+            self.relay.set_stalled_relays(self.neighbor_monitor.list_stalled_relays());
+            self.maintenance_at = MonotonicTime::default();
         }
     }
 
@@ -361,6 +378,7 @@ impl LinkLoop {
     fn apply_view(&mut self) {
         let view = self.view.borrow_and_update();
         self.relay.set_link_rate(view.directory.link_rate());
+        self.neighbor_monitor.handle_directory(&view.directory, view.get_peer_id());
         self.relay.set_onion_keys(&view.onion_keys);
         self.closed_throttles.retain(|link, _| view.links.contains(link));
         for (link_id, link) in self.links.iter_open_links() {
@@ -377,7 +395,12 @@ impl LinkLoop {
         let commands = &self.context.directory_commands;
         // The next report replaces one that a full queue drops.
         let report = self.relay.poll_link_report();
-        let _ = commands.try_send(DirectoryCommand::ReportLinks(received_times.collect(), report));
+        let neighbors = self.neighbor_monitor.get_report().clone();
+        let _ = commands.try_send(DirectoryCommand::ReportLinks(
+            received_times.collect(),
+            report,
+            neighbors,
+        ));
         if let Some(key) = self.relay.find_depleted_onion_key() {
             let _ = commands.try_send(DirectoryCommand::ExpireOnionKey(key));
         }

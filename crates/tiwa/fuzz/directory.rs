@@ -174,12 +174,13 @@ fn list_alternatives(message: Message, sender: PeerId) -> Vec<Message> {
     ]
 }
 
-fn list_findings() -> [Finding; 7] {
+fn list_findings() -> [Finding; 8] {
     let configuration = FIXTURE.genesis.get_configuration(ShardId(0));
     let member = configuration.seats[0].peer_id;
     [
         Finding::Silent(member),
         Finding::Slow(member),
+        Finding::Stalled(member),
         Finding::SealWithheld(member, configuration.id),
         Finding::Utilization(FIXTURE.genesis.link_rate(), Utilization::High),
         Finding::HighDemand(RAISED_CELLS_PER_S),

@@ -173,7 +173,7 @@ pub struct Activation {
 pub enum Finding {
     /// The peer sends nothing.
     Silent(PeerId),
-    /// The peer cannot hold the link rate.
+    /// The relay or standby delays frames, or cannot hold the link rate.
     Slow(PeerId),
     /// The peer supplies no seal for this active configuration.
     SealWithheld(PeerId, ConfigurationId),
@@ -189,6 +189,8 @@ pub enum Finding {
     LowDemand(u32),
     /// Most relays miss ticks at this rate.
     MissedTicks(LinkRate),
+    /// The relay or standby has stopped acknowledging frames.
+    Stalled(PeerId),
 }
 
 /// One authority's confirmation of a finding.

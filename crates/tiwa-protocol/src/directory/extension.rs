@@ -67,6 +67,8 @@ pub(super) enum TableId {
     LeafExits,
     /// Keyed by the ID of a listed peer.
     RelayRefusals,
+    /// Keyed by the ID of a leaf.
+    RelayStandbys,
 }
 
 /// One variant for each [`TableId`].
@@ -95,6 +97,7 @@ pub(super) enum ExtensionRow {
     RelayPosition { holder: Option<PeerId> },
     LeafExits { exits: Exits },
     RelayRefusal { stated_ms: u64 },
+    RelayStandby { proven_ms: u64 },
 }
 
 /// The changed tables.

@@ -91,7 +91,7 @@ impl PeerInfo {
         self.status == PeerStatus::Active && self.onion_key.is_some()
     }
 
-    /// Whether the peer was found unable to hold the link rate.
+    /// Whether the peer's linked relays have recently found it slow or stalled.
     pub fn is_slow(&self) -> bool {
         self.slow_until_ms.is_some()
     }

@@ -1,10 +1,17 @@
-//! The rule that sizes the core and fills its positions.
+//! The rule that sizes the core, fills its positions and selects its standbys.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use tiwa_crypto::hash::hash_value;
 
-use super::{Directory, PeerId, PeerInfo, PeerStatus, Role, core_graph::COMPLETE_CORE_SIZE};
+use super::{
+    CoreLayout, Directory, PeerId, PeerInfo, PeerStatus, Role,
+    core_graph::COMPLETE_CORE_SIZE,
+    relay_standbys::{PROBATION_MS, Standby},
+};
 use crate::placement::compute_score;
 
 /// Each size of the core, and the number of storage peers from which it is the target.
@@ -12,9 +19,10 @@ const CORE_SIZES: [(usize, usize); 6] =
     [(COMPLETE_CORE_SIZE, 0), (31, 200), (57, 450), (133, 1000), (183, 2200), (307, 3000)];
 /// Beyond this the core grows even without designated machines, or no relay could hold its links.
 const MAX_STORAGE_PEERS_PER_POSITION: usize = 48;
-/// A core keeps a spare designated machine for this many positions.
-const POSITIONS_PER_SPARE: usize = 10;
-/// An epoch replaces one working relay for this many positions, since each change fails circuits.
+/// A core keeps a standby for this many positions.
+const POSITIONS_PER_STANDBY: usize = 10;
+/// An epoch replaces one working relay and one working standby for this many positions, since each
+/// change fails circuits or moves seats.
 const POSITIONS_PER_OPTIONAL_CHANGE: usize = 32;
 
 /// Returns the number of relays that a network with `storage_count` storage peers should have.
@@ -26,7 +34,7 @@ pub fn compute_relay_target(storage_count: usize) -> usize {
 /// Returns the designated storage peers that a network with `storage_count` of them should have.
 pub fn compute_designated_target(storage_count: usize) -> usize {
     let relay_count = compute_relay_target(storage_count);
-    relay_count + relay_count.div_ceil(POSITIONS_PER_SPARE)
+    relay_count + relay_count.div_ceil(POSITIONS_PER_STANDBY)
 }
 
 /// A storage peer's claim to a position. Lower is better.
@@ -39,91 +47,206 @@ enum Priority {
     Volunteer,
     /// Its caps are too low for a relay's traffic at the highest level.
     Refusing,
+    /// It may resume within seconds, so it only changes places with a standby, which moves no seat.
+    Stalled,
     /// A holder that is silent, slow, leaving or without links. It stays if nobody can replace it.
     Unfit,
 }
 
-/// One group's relays, and its peers that could become relays.
-#[derive(Clone, Default)]
-struct GroupState {
-    relay_count: usize,
-    /// The best is last. The number orders peers of equal priority.
-    candidates: Vec<(Priority, u64, PeerId)>,
+/// How well a candidate's links are known. Lower is better.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Readiness {
+    /// A relay, or a standby after its probation.
+    Proven,
+    OnProbation,
+    Unmeasured,
 }
 
-/// Returns the next epoch's holder of each position, given the `current` ones.
+/// A storage peer, with what the selection needs to know of it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Candidate {
+    priority: Priority,
+    /// Orders peers of equal priority.
+    rank: u64,
+    peer_id: PeerId,
+    group_index: usize,
+}
+
+/// The state of one epoch's selection.
+struct Selection<'a> {
+    directory: &'a Directory,
+    /// Each with the log time at which its probation ends.
+    standbys: Vec<(Candidate, u64)>,
+    /// Each group's other fit peers. The best is last.
+    pools: Vec<Vec<Candidate>>,
+    /// Each group's relays, and once the positions are filled also its standbys.
+    group_counts: Vec<usize>,
+    group_limit: usize,
+    /// Standbys of any group replace failed relays, so only a larger imbalance replaces a working one.
+    tolerated_imbalance: usize,
+}
+
+/// Returns the next epoch's holder of each position, and its standbys in ID order.
 pub(super) fn select_relays(
     directory: &Directory,
-    current: &[Option<PeerId>],
-) -> Vec<Option<PeerId>> {
+    current: &CoreLayout,
+) -> (Vec<Option<PeerId>>, Vec<Standby>) {
     let storage_peers: Vec<_> = directory.iter_peers_with_role(Role::Storage).collect();
-    let find_peer = |peer_id: PeerId| {
-        let index = storage_peers.binary_search_by_key(&peer_id, |&(id, _)| id).ok()?;
-        Some(storage_peers[index])
-    };
-    let mut holders: Vec<_> = current.iter().map(|&holder| find_peer(holder?)).collect();
-    holders.resize(select_core_size(directory, &storage_peers, current.len()), None);
-    let group_limit = compute_group_limit(directory, holders.len());
-
-    let mut groups = vec![GroupState::default(); directory.groups().len()];
-    let holder_ids: BTreeSet<_> = holders.iter().flatten().map(|&(peer_id, _)| peer_id).collect();
+    let position_count = select_core_size(directory, &storage_peers, current.relays.len());
     let key = hash_value("tiwa/5/relay-rank", &directory.network_id).to_u64();
-    for &(peer_id, peer) in &storage_peers {
-        let group = &mut groups[usize::from(peer.group.0)];
-        match get_priority(directory, peer_id, peer) {
-            _ if holder_ids.contains(&peer_id) => group.relay_count += 1,
-            Priority::Unfit => {}
+    let describe_peer = |&(peer_id, peer): &(PeerId, &PeerInfo)| {
+        let priority = get_priority(directory, peer_id, peer);
+        let rank = match priority {
+            Priority::DesignatedIssuer | Priority::Designated => peer_id.0.into(),
             // By age, volunteers that never leave would soon hold every such position.
-            priority @ (Priority::Volunteer | Priority::Refusing) => {
-                let score = compute_score(key, peer.placement_seed.to_u64());
-                group.candidates.push((priority, score, peer_id));
-            }
-            priority => group.candidates.push((priority, peer_id.0.into(), peer_id)),
-        }
-    }
-    groups.iter_mut().for_each(|group| group.candidates.sort_unstable_by(|a, b| b.cmp(a)));
-
-    // The cost of giving a position to a peer whose group has `relay_count` others.
-    let compute_cost = |priority: Priority, relay_count: usize| {
-        (priority.max(Priority::Volunteer), relay_count >= group_limit, priority, relay_count)
+            _ => compute_score(key, peer.placement_seed.to_u64()),
+        };
+        (peer_id, Candidate { priority, rank, peer_id, group_index: peer.group.0.into() })
     };
-    let mut optional_count = holders.len().div_ceil(POSITIONS_PER_OPTIONAL_CHANGE);
-    let get_holder_priority = |(peer_id, peer)| get_priority(directory, peer_id, peer);
-    let priorities: Vec<_> = holders.iter().map(|it| it.map(get_holder_priority)).collect();
-    let mut positions: Vec<_> = (0..holders.len()).collect();
-    positions.sort_by_key(|&position| priorities[position].map(std::cmp::Reverse));
-    for position in positions {
-        let group_index = holders[position].map(|(_, peer)| usize::from(peer.group.0));
-        group_index.into_iter().for_each(|index| groups[index].relay_count -= 1);
-        let holder_cost = (priorities[position].zip(group_index))
-            .map(|(priority, index)| compute_cost(priority, groups[index].relay_count));
-        let best = groups.iter().enumerate().filter_map(|(index, group)| {
-            let &(priority, rank, peer_id) = group.candidates.last()?;
-            Some((compute_cost(priority, group.relay_count), rank, peer_id, index))
+    let mut others = BTreeMap::from_iter(storage_peers.iter().map(describe_peer));
+    let kept_holders = current.relays.iter().take(position_count);
+    let mut holders = Vec::from_iter(kept_holders.map(|&holder| others.remove(&holder?)));
+    holders.resize(position_count, None);
+    let standbys = (current.standbys.iter())
+        .filter_map(|&(peer_id, proven_ms)| Some((others.remove(&peer_id)?, proven_ms)))
+        .filter(|(it, _)| it.priority <= Priority::Volunteer || it.priority == Priority::Stalled);
+
+    let (standby_count, group_count) =
+        (position_count.div_ceil(POSITIONS_PER_STANDBY), directory.groups().len());
+    let mut selection = Selection {
+        directory,
+        standbys: standbys.collect(),
+        pools: vec![Vec::new(); group_count],
+        group_counts: vec![0; group_count],
+        group_limit: compute_group_limit(directory, position_count),
+        tolerated_imbalance: 1 + standby_count / group_count,
+    };
+    for candidate in others.into_values().filter(|it| it.priority <= Priority::Refusing) {
+        selection.pools[candidate.group_index].push(candidate);
+    }
+    selection.pools.iter_mut().for_each(|pool| pool.sort_unstable_by(|a, b| b.cmp(a)));
+    let optional_count = position_count.div_ceil(POSITIONS_PER_OPTIONAL_CHANGE);
+    selection.fill_positions(&mut holders, optional_count);
+    // The first relays are not measured either.
+    let probation_ms = if current.relays.is_empty() { 0 } else { PROBATION_MS };
+    let standbys = selection.fill_standbys(standby_count, optional_count, probation_ms);
+    (holders.into_iter().map(|holder| Some(holder?.peer_id)).collect(), standbys)
+}
+
+impl Selection<'_> {
+    /// Returns the cost of giving a position to `candidate`, if its group had `extra_count` more.
+    fn compute_cost(
+        &self,
+        candidate: Candidate,
+        readiness: Readiness,
+        extra_count: usize,
+    ) -> impl Ord + use<> {
+        let (priority, count) = (candidate.priority, self.group_counts[candidate.group_index]);
+        let is_over_limit = count >= self.group_limit;
+        (priority.max(Priority::Volunteer), is_over_limit, readiness, priority, count + extra_count)
+    }
+
+    /// Returns the cheapest fit standby or other peer within `readiness_range`.
+    fn find_best(&self, readiness_range: RangeInclusive<Readiness>) -> Option<Candidate> {
+        let now_ms = self.directory.log_time_ms();
+        let fit_standbys = self.standbys.iter().filter(|it| it.0.priority != Priority::Stalled);
+        let standbys = fit_standbys.map(|&(standby, proven_ms)| {
+            (standby, if proven_ms <= now_ms { Readiness::Proven } else { Readiness::OnProbation })
         });
-        let is_optional = priorities[position].is_some_and(|it| it != Priority::Unfit);
-        if let Some((cost, _, peer_id, index)) = best.min()
-            && holder_cost.is_none_or(|holder_cost| cost < holder_cost)
-            && (!is_optional || optional_count > 0)
-        {
-            optional_count -= usize::from(is_optional);
-            groups[index].candidates.pop();
-            holders[position] = find_peer(peer_id);
-        }
-        if let Some((_, peer)) = holders[position] {
-            groups[usize::from(peer.group.0)].relay_count += 1;
+        let others = self.pools.iter().filter_map(|it| Some((*it.last()?, Readiness::Unmeasured)));
+        let candidates = standbys.chain(others).filter(|it| readiness_range.contains(&it.1));
+        let best =
+            candidates.min_by_key(|&(it, readiness)| (self.compute_cost(it, readiness, 0), it));
+        best.map(|(candidate, _)| candidate)
+    }
+
+    /// Whether `candidate` should replace the working `holder`, which `group_counts` must exclude.
+    fn is_improvement(&self, candidate: Candidate, holder: Candidate) -> bool {
+        self.compute_cost(candidate, Readiness::Proven, self.tolerated_imbalance)
+            < self.compute_cost(holder, Readiness::Proven, 0)
+    }
+
+    fn take_candidate(&mut self, candidate: Candidate) {
+        self.standbys.retain(|&(standby, _)| standby != candidate);
+        self.pools[candidate.group_index].pop_if(|last| *last == candidate);
+    }
+
+    /// Replaces the worst holders first, and at most `optional_count` that work.
+    fn fill_positions(&mut self, holders: &mut [Option<Candidate>], mut optional_count: usize) {
+        holders.iter().flatten().for_each(|holder| self.group_counts[holder.group_index] += 1);
+        let mut positions = Vec::from_iter(holders);
+        positions.sort_by_key(|holder| holder.map(|it| std::cmp::Reverse(it.priority)));
+        for position in positions {
+            position.iter().for_each(|holder| self.group_counts[holder.group_index] -= 1);
+            let replacement = match *position {
+                None | Some(Candidate { priority: Priority::Unfit, .. }) => {
+                    self.find_best(Readiness::Proven..=Readiness::Unmeasured)
+                }
+                Some(holder @ Candidate { priority: Priority::Stalled, .. }) => self
+                    .find_best(Readiness::Proven..=Readiness::OnProbation)
+                    .inspect(|_| self.standbys.push((holder, 0))),
+                Some(_) if optional_count == 0 => None,
+                Some(holder) => (self.find_best(Readiness::Proven..=Readiness::Proven))
+                    .filter(|&candidate| self.is_improvement(candidate, holder))
+                    .inspect(|_| {
+                        optional_count -= 1;
+                        let pool = &mut self.pools[holder.group_index];
+                        pool.insert(pool.partition_point(|other| *other > holder), holder);
+                    }),
+            };
+            if let Some(candidate) = replacement {
+                self.take_candidate(candidate);
+                *position = Some(candidate);
+            }
+            position.iter().for_each(|holder| self.group_counts[holder.group_index] += 1);
         }
     }
-    holders.into_iter().map(|holder| Some(holder?.0)).collect()
+
+    /// Returns up to `standby_count` standbys, of which at most `optional_count` replace one that works.
+    fn fill_standbys(
+        mut self,
+        standby_count: usize,
+        mut optional_count: usize,
+        probation_ms: u64,
+    ) -> Vec<Standby> {
+        let mut slots = Vec::from_iter(std::mem::take(&mut self.standbys).into_iter().map(Some));
+        slots.sort_unstable();
+        slots.resize(standby_count, None);
+        slots.iter().flatten().for_each(|(standby, _)| self.group_counts[standby.group_index] += 1);
+        for slot in slots.iter_mut().rev() {
+            slot.iter().for_each(|(standby, _)| self.group_counts[standby.group_index] -= 1);
+            let is_replaced = |candidate: &Candidate| {
+                candidate.priority <= Priority::Volunteer
+                    && slot.is_none_or(|(standby, _)| {
+                        optional_count > 0
+                            && standby.priority != Priority::Stalled
+                            && self.is_improvement(*candidate, standby)
+                    })
+            };
+            let best = self.find_best(Readiness::Unmeasured..=Readiness::Unmeasured);
+            if let Some(candidate) = best.filter(is_replaced) {
+                optional_count -= usize::from(slot.is_some());
+                self.take_candidate(candidate);
+                *slot = Some((candidate, self.directory.log_time_ms() + probation_ms));
+            }
+            slot.iter().for_each(|(standby, _)| self.group_counts[standby.group_index] += 1);
+        }
+        let standbys = slots.into_iter().flatten().map(|(Candidate { peer_id, .. }, proven_ms)| {
+            let resumed_ms = self.directory.get_listed_peer(peer_id).slow_until_ms;
+            (peer_id, resumed_ms.map_or(proven_ms, |time_ms| time_ms + PROBATION_MS))
+        });
+        BTreeSet::from_iter(standbys).into_iter().collect()
+    }
 }
 
 fn get_priority(directory: &Directory, peer_id: PeerId, peer: &PeerInfo) -> Priority {
     if peer.status != PeerStatus::Active
-        || peer.is_slow()
         || peer.drain.is_some()
         || directory.has_link_outage(peer_id)
     {
         Priority::Unfit
+    } else if peer.is_slow() {
+        if directory.is_stalled(peer) { Priority::Stalled } else { Priority::Unfit }
     } else if directory.refuses_to_relay(peer_id) {
         Priority::Refusing
     } else if !directory.counts_as_designated(peer_id) {
@@ -158,7 +281,7 @@ fn count_supply(
     counts.into_iter().map(|count| limit.min(count)).sum()
 }
 
-/// The core grows once it would have spares, and shrinks well below the counts at which it grew,
+/// The core grows once it would have standbys, and shrinks well below the counts at which it grew,
 /// because a change of its size replaces every link between relays.
 fn select_core_size(
     directory: &Directory,
@@ -176,17 +299,18 @@ fn select_core_size(
         sizes[last_index].max(sizes.into_iter().rfind(|&size| is_supplied(size)).unwrap_or(0))
     };
     let storage_count = storage_peers.len();
-    let grown_size = select_size(storage_count, |size| size + size / POSITIONS_PER_SPARE);
+    let grown_size = select_size(storage_count, |size| size + size / POSITIONS_PER_STANDBY);
     let kept_size = select_size(storage_count * 5 / 4, |size| size * 3 / 4);
     current_size.min(kept_size).max(grown_size)
 }
 
 impl Directory {
-    /// Lists the peers that guard selection must leave to the core: its relays, and the designated
-    /// machines that it needs to reach its target. While most storage peers relay, there are none.
+    /// Lists the peers that guard selection must leave to the core: its relays and standbys, and the
+    /// designated machines that it needs to reach its target. While most storage peers relay, there are none.
     pub(super) fn list_reserved_for_core(&self) -> BTreeSet<PeerId> {
         let storage_count = self.iter_peers_with_role(Role::Storage).count();
-        let mut reserved: BTreeSet<_> = self.iter_positions().flatten().collect();
+        let mut reserved: BTreeSet<_> =
+            self.iter_positions().flatten().chain(self.iter_standby_relays()).collect();
         if reserved.is_empty() || storage_count <= 2 * COMPLETE_CORE_SIZE {
             return BTreeSet::new();
         }
@@ -201,7 +325,7 @@ impl Directory {
         reserved
     }
 
-    /// Returns how many more designated storage peers the core needs for its target and its spares.
+    /// Returns how many more designated storage peers the core needs for its relays and its standbys.
     pub fn count_missing_relay_machines(&self) -> usize {
         let storage_peers: Vec<_> = self.iter_peers_with_role(Role::Storage).collect();
         let relay_count = compute_relay_target(storage_peers.len());

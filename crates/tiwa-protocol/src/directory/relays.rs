@@ -1,5 +1,7 @@
 //! Which storage peers are relays, and to which of them each leaf is linked.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -8,6 +10,7 @@ use super::{
     exit_assignment::assign_exits,
     extension::{ExtensionRow, TableId},
     relay_selection::select_relays,
+    relay_standbys::Standby,
 };
 
 /// The number of relays to which a leaf is linked.
@@ -33,6 +36,8 @@ pub enum PeerClass {
 pub(crate) struct CoreLayout {
     /// Indexed by position.
     pub relays: Vec<Option<PeerId>>,
+    /// In ID order. They are leaves too.
+    pub standbys: Vec<Standby>,
     /// In ID order.
     pub leaves: Vec<(PeerId, Exits)>,
 }
@@ -64,16 +69,37 @@ impl Directory {
 
     /// Lists the relays that are linked to the relay `peer_id`.
     pub(super) fn list_core_neighbors(&self, peer_id: PeerId) -> Vec<PeerId> {
-        let holders: Vec<_> = self.iter_positions().collect();
-        let graph = get_core_graph(holders.len());
-        let neighbors = self.find_position(peer_id).and_then(|position| graph.get(position));
-        neighbors.into_iter().flatten().filter_map(|&it| *holders.get(usize::from(it))?).collect()
+        let graph = get_core_graph(self.iter_positions().count());
+        let neighbors = self.find_position(peer_id).and_then(|it| graph.get(usize::from(it)));
+        neighbors.into_iter().flatten().filter_map(|&it| self.get_holder(it)).collect()
     }
 
-    /// Iterates over the peers to which placement gives no seat because of their position.
+    pub(super) fn get_holder(&self, position: Position) -> Option<PeerId> {
+        match *self.extensions.get_row(TableId::RelayPositions, position.into())? {
+            ExtensionRow::RelayPosition { holder } => holder,
+            _ => None,
+        }
+    }
+
+    /// Iterates over the exits of `peer_id`, if it is a leaf.
+    pub(super) fn iter_exits(&self, peer_id: PeerId) -> impl Iterator<Item = Position> {
+        let exits = match self.extensions.get_row(TableId::LeafExits, peer_id.0) {
+            Some(&ExtensionRow::LeafExits { exits }) => Some(exits),
+            _ => None,
+        };
+        exits.into_iter().flatten()
+    }
+
+    /// Iterates over the peers to which placement gives no seat in a large core: its relays, its
+    /// standbys, and those that have lost either role as slow and may regain it.
     pub(crate) fn iter_seatless_relays(&self) -> impl Iterator<Item = PeerId> {
         let is_seatless = self.iter_positions().nth(COMPLETE_CORE_SIZE).is_some();
-        self.iter_positions().flatten().filter(move |_| is_seatless)
+        let peer_ids = is_seatless.then(|| {
+            let slow_peers = self.iter_unremoved_peers().filter(|(_, peer)| peer.is_slow());
+            let core = self.iter_positions().flatten().chain(self.iter_standby_relays());
+            BTreeSet::from_iter(core.chain(slow_peers.map(|(peer_id, _)| peer_id)))
+        });
+        peer_ids.into_iter().flatten()
     }
 
     /// Returns the layout, or before there is one, the layout that the next epoch would select.
@@ -106,7 +132,8 @@ impl Directory {
                 self.insert_extension_row(TableId::LeafExits, peer_id.0, row);
             }
         }
-        if new.relays != old.relays {
+        self.store_standbys(&old.standbys, &new.standbys);
+        if new.relays != old.relays || new.standbys != old.standbys {
             self.reset_peer_indexes();
         }
     }
@@ -122,8 +149,8 @@ impl Directory {
         }
     }
 
-    fn find_position(&self, peer_id: PeerId) -> Option<usize> {
-        self.iter_positions().position(|holder| holder == Some(peer_id))
+    pub(super) fn find_position(&self, peer_id: PeerId) -> Option<Position> {
+        self.iter_positions().position(|holder| holder == Some(peer_id)).map(|it| it as Position)
     }
 
     fn load_core_layout(&self) -> CoreLayout {
@@ -132,13 +159,17 @@ impl Directory {
             ExtensionRow::LeafExits { exits } => Some((PeerId(key), exits)),
             _ => None,
         });
-        CoreLayout { relays: self.iter_positions().collect(), leaves: leaves.collect() }
+        CoreLayout {
+            relays: self.iter_positions().collect(),
+            standbys: self.iter_standby_rows().collect(),
+            leaves: leaves.collect(),
+        }
     }
 
     fn compute_next_layout(&self) -> CoreLayout {
         let current = self.load_core_layout();
-        let relays = select_relays(self, &current.relays);
-        CoreLayout { leaves: assign_exits(self, &relays, &current), relays }
+        let (relays, standbys) = select_relays(self, &current);
+        CoreLayout { leaves: assign_exits(self, &relays, &current), relays, standbys }
     }
 }
 

@@ -27,9 +27,6 @@ pub const MAX_ENTRY_AGE_EPOCHS: u64 = 4096;
 const MAX_ATTESTATION_AGE_MS: u64 = 10_000;
 /// Keeps a reachable peer that withheld a seal from returning before its shards are repaired.
 const SUSPENSION_MS: u64 = 300_000;
-const SLOW_PERIOD_MS: u64 = 600_000;
-/// Limits how far false reports can narrow the choice of relays.
-const PEERS_PER_SLOW_PEER: usize = 20;
 
 /// Why an entry cannot be included in the next epoch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -351,7 +348,10 @@ impl Directory {
         cache: &mut SignatureCache,
     ) -> Result<(), EntryError> {
         let changed_ms = match finding {
-            Finding::Silent(id) | Finding::Slow(id) | Finding::SealWithheld(id, _) => {
+            Finding::Silent(id)
+            | Finding::Slow(id)
+            | Finding::Stalled(id)
+            | Finding::SealWithheld(id, _) => {
                 self.get_peer(id).ok_or(EntryError::Obsolete)?.status_changed_ms
             }
             Finding::Utilization(..) | Finding::LowDemand(_) | Finding::MissedTicks(_) => {
@@ -388,15 +388,8 @@ impl Directory {
             Finding::Restore(outage_key) | Finding::EarlierRestore(outage_key) => {
                 self.evaluate_restore(outage_key)
             }
-            Finding::Slow(peer_id) => {
-                let mut peer = self.get_peer(peer_id).filter(|peer| peer.is_routable())?.clone();
-                peer.slow_until_ms = Some(log_time_ms + SLOW_PERIOD_MS);
-                let iter_relays = || self.iter_peers_with_role(Role::Storage);
-                let slow_count = iter_relays().filter(|(_, peer)| peer.is_slow()).count();
-                let is_within_limit = slow_count * PEERS_PER_SLOW_PEER < iter_relays().count();
-                (peer.role == Role::Storage && is_within_limit)
-                    .then_some(Change::Peer(peer_id, peer))
-            }
+            Finding::Slow(peer_id) => self.evaluate_slow_peer(peer_id),
+            Finding::Stalled(peer_id) => self.evaluate_stalled_peer(peer_id),
             Finding::Utilization(..)
             | Finding::HighDemand(_)
             | Finding::LowDemand(_)

@@ -10,6 +10,7 @@ use super::{
     cell::CELL_BYTES,
     frame_receiver::FrameReceiver,
     frame_sender::{FrameSender, ReservedCells},
+    neighbor_monitor::LinkProgress,
     packet::{PACKET_BYTES, PacketHeader},
 };
 use crate::time::MonotonicTime;
@@ -44,6 +45,11 @@ impl FrameCodec {
     /// Returns what the next frame should leave free for earlier cells.
     pub fn get_reserved_cells(&self) -> ReservedCells {
         self.sender.get_reserved_cells()
+    }
+
+    /// Returns how many packets have been sent, and how far they are acknowledged.
+    pub fn get_progress(&self) -> LinkProgress {
+        self.sender.get_progress()
     }
 
     /// Writes one packet of [`PACKET_BYTES`] for each cell of `frame`, and replaces the frame's

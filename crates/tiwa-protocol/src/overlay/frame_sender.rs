@@ -8,6 +8,7 @@ use std::{
 use super::{
     cell::{CELL_BYTES, CircuitId, decode_chunk, set_previous_distances},
     frame_codec::FrameError,
+    neighbor_monitor::LinkProgress,
     packet::{
         ACK_WINDOW_PACKETS, Acknowledgement, MAX_CELLS_IN_FLIGHT, PacketPosition, expand_number,
     },
@@ -69,6 +70,10 @@ impl FrameSender {
             required_count: if is_window_full { usize::MAX } else { self.lost_indexes.len() },
             repeat_count: self.repeats[0].len(),
         }
+    }
+
+    pub fn get_progress(&self) -> LinkProgress {
+        LinkProgress { sent_count: self.packet_count, acknowledged_end: self.acknowledged_end }
     }
 
     /// Calls `send_packet` once for each cell of `frame`.

@@ -78,10 +78,15 @@ impl LinkMonitor {
 
     fn update_slow_peers(&mut self) {
         let mut links = std::mem::take(&mut self.links);
+        let link_count = links.len();
         links.retain(|_, counts| {
             10 * counts.sent_ms >= 9 * SLOW_PERIOD_MS
                 && 100 * counts.received_ms < SLOW_PERCENT * counts.sent_ms
         });
+        // The fault is otherwise this relay's, or the whole network's.
+        if 2 * links.len() > link_count + 1 {
+            links.clear();
+        }
         let previous = self.previous_slow_links.iter();
         self.slow_peers = previous.filter_map(|link_id| links.get(link_id)?.neighbor).collect();
         self.previous_slow_links = links.into_keys().collect();

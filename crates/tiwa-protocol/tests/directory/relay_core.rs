@@ -30,6 +30,27 @@ impl Log {
 
     fn apply_entries(&mut self, entries: &[Entry]) {
         self.directory = self.fixture.apply_until_settled(&self.directory, entries);
+        while self.directory.count_proven_standbys() < self.list_standbys().len() {
+            self.directory = self.fixture.apply_until_settled(&self.directory, &[]);
+        }
+    }
+
+    fn sign_verdict(&self, finding: Finding) -> Entry {
+        self.fixture.sign_verdict(&self.directory, finding, 9)
+    }
+
+    /// Derives one epoch.
+    fn apply_verdicts(&mut self, create_finding: fn(PeerId) -> Finding, peer_ids: &[PeerId]) {
+        let verdicts = peer_ids.iter().map(|&peer_id| self.sign_verdict(create_finding(peer_id)));
+        self.directory = advance_epoch(&self.directory, &Vec::from_iter(verdicts));
+    }
+
+    fn is_valid_finding(&self, finding: Finding) -> bool {
+        self.directory.validate_entry(&self.sign_verdict(finding)).is_ok()
+    }
+
+    fn list_standbys(&self) -> Vec<PeerId> {
+        self.directory.iter_standby_relays().collect()
     }
 
     fn add_peers(&mut self, groups: impl Iterator<Item = u16>, is_designated: bool) {
@@ -132,6 +153,72 @@ fn silent_relay_is_replaced_in_the_same_epoch_and_no_other_link_changes() {
     let new_links = log.list_links();
     let is_affected = |ends: &[PeerId; 2]| ends.contains(&relays[7]) || ends.contains(&replacement);
     assert!(links.symmetric_difference(&new_links).all(|(ends, _)| is_affected(ends)));
+}
+
+#[test]
+fn stalled_relays_change_places_with_standbys_and_no_seat_moves() {
+    let mut log = Log::new(320, 40 + 35);
+    let (relays, standbys) = (log.list_relays(), log.list_standbys());
+    assert!(standbys.len() == 4 && standbys.iter().all(|&id| log.directory.is_designated(id)));
+    log.apply_verdicts(Finding::Stalled, &relays[..5]);
+    assert_eq!(BTreeSet::from_iter(&log.list_relays()[..4]), BTreeSet::from_iter(&standbys));
+    assert_eq!(BTreeSet::from_iter(&log.list_standbys()), BTreeSet::from_iter(&relays[..4]));
+    // The fifth keeps its position, and circuits avoid it.
+    assert!(
+        log.list_relays()[4] == relays[4] && !Topology::new(&log.directory).is_routable(relays[4])
+    );
+    log.apply_entries(&[]);
+    assert!(log.directory.iter_peers().all(|(_, peer)| peer.is_routable()));
+    assert!((0..32).all(|shard| log.directory.get_configuration(ShardId(shard)).id.number == 0));
+}
+
+#[test]
+fn standbys_replace_relays_during_a_mass_silence() {
+    let mut log = Log::new(320, 40 + 35);
+    let (relays, standbys) = (log.list_relays(), log.list_standbys());
+    log.apply_verdicts(
+        Finding::Silent,
+        &[&relays[..6], &standbys[..1], &log.list_leaves()[200..]].concat(),
+    );
+    assert!(standbys[1..].iter().all(|standby| log.list_relays().contains(standby)));
+    assert!(log.directory.iter_relays().all(|(_, relay)| relay.is_routable()));
+    assert_eq!((log.list_relays().len(), log.list_standbys().len()), (31, 4));
+}
+
+#[test]
+fn slow_relay_stays_until_a_standby_has_passed_its_probation() {
+    let mut log = Log::new(320, 40 + 35);
+    let (relays, standbys) = (log.list_relays(), log.list_standbys());
+    let verdicts =
+        Vec::from_iter(relays[..5].iter().map(|&id| log.sign_verdict(Finding::Slow(id))));
+    assert_eq!(log.directory.apply_entries(&verdicts, 0).err(), Some(EntryError::Obsolete));
+    log.apply_verdicts(Finding::Slow, &relays[..4]);
+    assert_eq!(BTreeSet::from_iter(&log.list_relays()[..4]), BTreeSet::from_iter(&standbys));
+    assert!(!log.is_valid_finding(Finding::Slow(relays[4])));
+    let new_standbys = log.list_standbys();
+    log.apply_verdicts(Finding::Slow, &new_standbys[1..]);
+    (0..9).for_each(|_| log.apply_verdicts(Finding::Slow, &[]));
+    log.apply_verdicts(Finding::Slow, &relays[4..5]);
+    assert_eq!(log.list_relays()[4], new_standbys[0]);
+    log.apply_entries(&[]);
+    assert!(relays[..5].iter().all(|&relay| log.directory.get_seat_count(relay) == 0));
+}
+
+#[test]
+fn findings_demote_no_plain_leaf_and_at_most_a_third_of_the_core() {
+    for create_finding in [Finding::Slow, Finding::Stalled] {
+        let mut log = Log::new(320, 40 + 35);
+        assert!(!log.is_valid_finding(create_finding(log.list_leaves()[100])));
+        for relay in log.list_relays() {
+            if log.is_valid_finding(create_finding(relay)) {
+                log.apply_verdicts(create_finding, &[relay]);
+            }
+            if create_finding(relay) == Finding::Slow(relay) {
+                log.apply_entries(&[]);
+            }
+        }
+        assert_eq!(log.directory.iter_peers().filter(|(_, peer)| peer.is_slow()).count(), 10);
+    }
 }
 
 #[test]

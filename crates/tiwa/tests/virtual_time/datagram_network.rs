@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     net::SocketAddr,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
@@ -16,6 +17,7 @@ use crate::network::DEFAULT_DELAY;
 const MAX_QUEUED_BATCHES: usize = 4096;
 /// A host with a limit of packets drops those that would queue for longer.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+const STALL_SLICE_MS: u64 = 50;
 
 #[derive(Clone, Debug, Default)]
 pub struct DatagramNetwork(Arc<Mutex<State>>);
@@ -26,6 +28,8 @@ struct State {
     hosts: BTreeMap<SocketAddr, Host>,
     /// The time, length and flow of each batch, while it is `Some`.
     trace: Option<Vec<SentBatch>>,
+    /// The time of the first batch.
+    origin: Option<Instant>,
 }
 
 #[derive(Debug, Default)]
@@ -68,6 +72,24 @@ pub struct PathConditions {
     pub max_datagram_bytes: Option<usize>,
     /// The port that a NAT gives to the flows that the host starts.
     pub mapped_port: Option<u16>,
+    /// The share of 50 ms slices in which the host neither sends nor receives. Datagrams wait.
+    pub stall_percent: u64,
+}
+
+impl PathConditions {
+    /// Returns the first time from `time` at which the host at `address` runs.
+    fn skip_stalls(self, address: SocketAddr, origin: Instant, mut time: Instant) -> Instant {
+        loop {
+            let slice_index = (time - origin).as_millis() as u64 / STALL_SLICE_MS;
+            let hasher = BuildHasherDefault::<DefaultHasher>::default();
+            if self.stall_percent == 0
+                || hasher.hash_one((address, slice_index)) % 100 >= self.stall_percent
+            {
+                return time;
+            }
+            time = origin + Duration::from_millis((slice_index + 1) * STALL_SLICE_MS);
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -118,7 +140,8 @@ impl DatagramNetwork {
 impl DatagramSocket for VirtualSocket {
     fn send_batch(&mut self, batch: DatagramBatch) {
         let DatagramBatch { remote_address: destination, bytes, datagram_bytes, .. } = batch;
-        let (State { hosts, trace }, now) = (&mut *self.network.lock_state(), Instant::now());
+        let (State { hosts, trace, origin }, now) =
+            (&mut *self.network.lock_state(), Instant::now());
         let Some(host) = hosts.get_mut(&self.address) else { return };
         let (path, (datagrams, departs_at)) = (host.path, host.queue_datagrams(batch, now));
         let mut source = self.address;
@@ -153,8 +176,10 @@ impl DatagramSocket for VirtualSocket {
             }
         }
         if target.inbox.len() < MAX_QUEUED_BATCHES {
-            let arrives_at = departs_at + DEFAULT_DELAY;
-            let index = target.inbox.partition_point(|(other, ..)| *other <= arrives_at);
+            let origin = *origin.get_or_insert(now);
+            let sent_at = path.skip_stalls(self.address, origin, departs_at);
+            let arrives_at = target.path.skip_stalls(destination, origin, sent_at + DEFAULT_DELAY);
+            let index = target.inbox.partition_point(|batch| batch.0 <= arrives_at);
             target.inbox.insert(index, (arrives_at, source, datagram_bytes, delivered));
         }
     }

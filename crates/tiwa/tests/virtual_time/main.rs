@@ -36,6 +36,7 @@ mod owner;
 mod padded_links;
 mod reclaiming;
 mod relay_core;
+mod relay_failures;
 mod release_deadlines;
 mod release_model;
 mod release_outages;

@@ -37,6 +37,8 @@ const MAX_ATTESTATIONS_PER_MESSAGE: usize = 384;
 /// The log time that founding peers have for their first announcement.
 const GENESIS_GRACE_PERIOD_MS: u64 = 20_000;
 const TICKS_PER_UNWATCHED_PROBE: u64 = 8;
+/// Further stalls that one sender reports are counted at the next tick, which limits its work.
+const MAX_STALL_COUNTS_PER_TICK: usize = 32;
 
 /// A finding that has enough reports.
 #[derive(Default)]
@@ -49,15 +51,19 @@ struct Investigation {
     attestations: BTreeMap<PeerId, Attestation>,
 }
 
+/// Each peer's latest report, and when it arrived.
+type Reports = BTreeMap<PeerId, (MonotonicTime, Vec<Finding>)>;
+
 #[derive(Default)]
 pub(super) struct FailureDetector {
-    /// Each peer's latest report, and when it arrived.
-    reports: BTreeMap<PeerId, (MonotonicTime, Vec<Finding>)>,
+    reports: Reports,
     pub relayed_suspects: RelayedSuspects,
     rate_votes: RateVotes,
     leaf_probes: LeafProbes,
     investigations: BTreeMap<Finding, Investigation>,
     tick_count: u64,
+    /// The stalls that each peer has newly reported since the last tick.
+    stall_counts: BTreeMap<PeerId, usize>,
 }
 
 /// Counts the `reporters` in the active or the target committee of the shard of `configuration`,
@@ -90,9 +96,9 @@ fn has_enough_reports(
         Finding::Silent(_) => {
             list_reporting_groups(directory, reporters).len() == MIN_REPORTING_GROUPS
         }
-        // No authority can confirm this finding, so it needs most of the relay's linked relays.
-        Finding::Slow(accused) => {
-            let neighbors = BTreeSet::from_iter(directory.list_core_neighbors(accused));
+        // No authority can confirm these findings, so they need most of the peer's linked relays.
+        Finding::Slow(accused) | Finding::Stalled(accused) => {
+            let neighbors = BTreeSet::from_iter(directory.list_monitoring_relays(accused));
             let reporters = &(reporters & &neighbors);
             2 * reporters.len() > neighbors.len()
                 && list_reporting_groups(directory, reporters).len() == MIN_REPORTING_GROUPS
@@ -109,21 +115,58 @@ fn has_enough_reports(
 }
 
 impl FailureDetector {
-    pub fn handle_report(&mut self, context: &Context, sender: PeerId, findings: Vec<Finding>) {
-        if findings.len() <= MAX_FINDINGS_PER_REPORT
-            && context.directory.get_listed_peer(sender).is_reachable()
+    /// Attests at once to the stalls for which `findings` complete a majority, if `may_attest`.
+    pub fn handle_report(
+        &mut self,
+        context: &mut Context,
+        sender: PeerId,
+        findings: Vec<Finding>,
+        may_attest: bool,
+    ) {
+        if findings.len() > MAX_FINDINGS_PER_REPORT
+            || !context.directory.get_listed_peer(sender).is_reachable()
         {
-            self.reports.insert(sender, (context.now, findings));
+            return;
         }
+        let is_reported = |reports: &Reports, reporter, finding: &Finding| {
+            reports.get(&reporter).is_some_and(|(received_at, findings)| {
+                context.now <= *received_at + REPORT_LIFETIME && findings.contains(finding)
+            })
+        };
+        let stall_count = self.stall_counts.entry(sender).or_default();
+        let accused_peers = findings.iter().filter_map(|finding| match *finding {
+            Finding::Stalled(id) if !is_reported(&self.reports, sender, finding) => Some(id),
+            _ => None,
+        });
+        let accused_peers =
+            Vec::from_iter(accused_peers.take(MAX_STALL_COUNTS_PER_TICK - *stall_count));
+        *stall_count += accused_peers.len();
+        self.reports.insert(sender, (context.now, findings));
+        let stalls = accused_peers.into_iter().filter_map(|accused| {
+            let (finding, relays) =
+                (Finding::Stalled(accused), context.directory.list_monitoring_relays(accused));
+            let reporters =
+                relays.into_iter().filter(|&id| is_reported(&self.reports, id, &finding));
+            (may_attest
+                && has_enough_reports(&context.directory, finding, &reporters.collect())
+                && context.next_epoch.evaluate_finding(finding).is_some())
+            .then_some(finding)
+        });
+        let stalls = stalls.collect();
+        self.attest_new_findings(context, stalls);
     }
 
     /// Attests at once to the findings to which `vote` gives a majority.
     pub fn handle_rate_vote(&mut self, context: &mut Context, sender: PeerId, vote: Finding) {
-        if !self.rate_votes.insert_vote(sender, vote, context.now) {
-            return;
+        if self.rate_votes.insert_vote(sender, vote, context.now) {
+            let findings = self.rate_votes.list_findings(context);
+            self.attest_new_findings(context, findings);
         }
+    }
+
+    fn attest_new_findings(&mut self, context: &mut Context, findings: Vec<Finding>) {
         let mut attestations = Vec::new();
-        for finding in self.rate_votes.list_findings(context) {
+        for finding in findings {
             self.investigations.entry(finding).or_insert_with(|| {
                 let key = &context.identity_key;
                 attestations.push((finding, Attestation::sign(&context.directory, finding, key)));
@@ -171,6 +214,7 @@ impl FailureDetector {
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.tick_count += 1;
+        self.stall_counts.clear();
         self.update_investigations(context);
         let mut attestations = Vec::new();
         for (&finding, investigation) in &mut self.investigations {
@@ -193,6 +237,7 @@ impl FailureDetector {
                     SEAL_DEMAND_COUNT + investigation.max_demand_count / SEAL_DEMANDS_PER_TICK
                 }
                 Finding::Slow(_)
+                | Finding::Stalled(_)
                 | Finding::Utilization(..)
                 | Finding::HighDemand(_)
                 | Finding::LowDemand(_)

@@ -289,7 +289,13 @@ impl DirectoryNode {
         }
     }
 
-    /// Sets the neighbours that persistently deliver less than the link rate.
+    /// Sets the neighbours that have stopped acknowledging frames.
+    pub fn set_stalled_peers(&mut self, peer_ids: Vec<PeerId>, now: MonotonicTime) {
+        self.context.now = now;
+        self.reporter.set_stalled_peers(&mut self.context, peer_ids);
+    }
+
+    /// Sets the neighbours that persistently delay frames, or deliver less than the link rate.
     pub fn set_slow_peers(&mut self, peer_ids: Vec<PeerId>) {
         self.reporter.slow_peers = peer_ids;
     }

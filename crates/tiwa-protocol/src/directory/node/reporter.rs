@@ -21,6 +21,8 @@ const SEAL_DEMAND_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const MISSING_SEAL_LIFETIME: Duration = Duration::from_secs(2);
 /// A verdict takes fewer reports than this. Later contacts get 4 times as many.
 const REPORTS_TO_FIRST_CONTACTS: u32 = 12;
+/// Under the idle timeout of a connection, whose handshake would delay a report by 3 round trips.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 struct Neighbour {
     last_received_at: MonotonicTime,
@@ -37,6 +39,11 @@ struct SealDemand {
 pub(super) struct Reporter {
     neighbours: BTreeMap<PeerId, Neighbour>,
     pub slow_peers: Vec<PeerId>,
+    stalled_peers: Vec<PeerId>,
+    /// The neighbours that had left their probes unanswered at the last tick.
+    silent_peers: Vec<PeerId>,
+    /// When a relay next opens or refreshes its connections to the authorities.
+    keep_alive_at: MonotonicTime,
     /// The time of the observation, and at most one finding for each seat in the shard table.
     pub missing_seals: (MonotonicTime, BTreeSet<Finding>),
     /// At most one for each seat of this peer.
@@ -70,10 +77,19 @@ impl Reporter {
         }
     }
 
+    /// Reports a new stall at once, since circuits are lost until the verdict.
+    pub fn set_stalled_peers(&mut self, context: &mut Context, peer_ids: Vec<PeerId>) {
+        let has_new_peer = peer_ids.iter().any(|id| !self.stalled_peers.contains(id));
+        self.stalled_peers = peer_ids;
+        if has_new_peer {
+            self.send_report(context);
+        }
+    }
+
     pub fn handle_tick(&mut self, context: &mut Context) {
         let Some(own_id) = context.get_own_peer_id() else { return };
         let directory = context.directory.clone();
-        let mut findings = Vec::new();
+        self.silent_peers.clear();
         for (&peer_id, neighbour) in &mut self.neighbours {
             if !directory.get_peer(peer_id).is_some_and(PeerInfo::is_reachable) {
                 neighbour.probe_count = 0;
@@ -82,26 +98,37 @@ impl Reporter {
                 if neighbour.probe_count < MAX_UNANSWERED_PROBES {
                     neighbour.probe_count += 1;
                 } else {
-                    findings.push(Finding::Silent(peer_id));
+                    self.silent_peers.push(peer_id);
                 }
             }
         }
+        self.seal_demands.retain(|&configuration, _| directory.is_member(own_id, configuration));
+        if context.now >= self.keep_alive_at && directory.find_position(own_id).is_some() {
+            self.keep_alive_at = context.now + KEEP_ALIVE_INTERVAL;
+            context.send_to_authorities(Message::Status);
+        }
+        self.send_report(context);
+    }
+
+    fn list_findings(&self, context: &Context, own_id: PeerId) -> Vec<Finding> {
         let has_effect =
             |finding: &Finding| context.next_epoch.evaluate_finding(*finding).is_some();
-        self.seal_demands.retain(|&configuration, _| directory.is_member(own_id, configuration));
-        let is_core_link = |&id: &PeerId| directory.list_core_neighbors(id).contains(&own_id);
-        let slow_relays = self.slow_peers.iter().copied().filter(is_core_link);
-        findings.extend(slow_relays.map(Finding::Slow).filter(has_effect));
+        let is_monitored =
+            |id: &PeerId| context.directory.list_monitoring_relays(*id).contains(&own_id);
+        let stalls = self.stalled_peers.iter().copied().filter(is_monitored).map(Finding::Stalled);
+        let delays = self.slow_peers.iter().copied().filter(is_monitored).map(Finding::Slow);
         let (observed_at, missing_seals) = &self.missing_seals;
-        if context.now < *observed_at + MISSING_SEAL_LIFETIME {
-            findings.extend(missing_seals.iter().copied().filter(has_effect));
-        }
-        findings.truncate(MAX_FINDINGS_PER_REPORT);
-        self.send_report(context, findings);
+        let seals =
+            missing_seals.iter().filter(|_| context.now < *observed_at + MISSING_SEAL_LIFETIME);
+        let others = stalls.chain(delays).chain(seals.copied()).filter(has_effect);
+        let silences = self.silent_peers.iter().copied().map(Finding::Silent);
+        silences.chain(others).take(MAX_FINDINGS_PER_REPORT).collect()
     }
 
     /// Only silence is relayed, because an authority can confirm no other finding by itself.
-    fn send_report(&mut self, context: &mut Context, findings: Vec<Finding>) {
+    fn send_report(&mut self, context: &mut Context) {
+        let Some(own_id) = context.get_own_peer_id() else { return };
+        let findings = self.list_findings(context, own_id);
         if findings.is_empty() {
             self.report_count = 0;
         } else if findings.iter().all(|finding| matches!(finding, Finding::Silent(_))) {

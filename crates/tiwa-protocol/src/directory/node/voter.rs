@@ -85,7 +85,7 @@ impl Voter {
                 }
             }
             (Some(sender), Message::Report(findings)) => {
-                self.detector.handle_report(context, sender, findings);
+                self.detector.handle_report(context, sender, findings, self.catch_up.is_complete());
             }
             (Some(sender), Message::RateVote(vote)) if self.catch_up.is_complete() => {
                 self.detector.handle_rate_vote(context, sender, vote);

@@ -68,7 +68,10 @@ struct NetworkHealth {
     #[serde(skip)]
     link_rate_descriptions: [String; 2],
     relays: Vec<PeerId>,
-    /// The further designated storage peers that the core needs for its relays and spares.
+    standby_relays: Vec<PeerId>,
+    /// The peers that were recently found slow or stalled, and do not relay.
+    slow_peers: Vec<PeerId>,
+    /// The further designated storage peers that the core needs for its relays and standbys.
     missing_relay_machine_count: usize,
     min_protocol_version: u32,
     requires_tokens: bool,
@@ -237,6 +240,10 @@ impl NetworkHealth {
             link_rate_descriptions: [directory.link_rate(), directory.get_link_rate_range()[1]]
                 .map(|level| describe_link_rate(directory, level)),
             relays: directory.iter_relays().map(|(peer_id, _)| peer_id).collect(),
+            standby_relays: directory.iter_standby_relays().collect(),
+            slow_peers: (directory.iter_unremoved_peers())
+                .filter_map(|(peer_id, peer)| peer.is_slow().then_some(peer_id))
+                .collect(),
             missing_relay_machine_count: directory.count_missing_relay_machines(),
             requires_tokens: directory.requires_tokens(),
             issuers,
@@ -325,7 +332,7 @@ impl NetworkHealth {
             "State: {}\nNetwork ID: {:?}\nEpoch: {}\nLink rate: {}\nHighest link rate: {}\n\
              Minimum protocol version: {}\nToken issuer: {}\n\
              Authorities: {} of {} vote, and the quorum is {}\n\
-             Spare designated machines: {}\nRelays: {}\n\
+             Spare designated machines: {}\nRelays: {} (standbys: {}, demoted as slow: {})\n\
              Shards: {} of {} are degraded, and {} refuse requests\n",
             format!("{:?}", self.state).to_lowercase(),
             self.network_id,
@@ -339,6 +346,8 @@ impl NetworkHealth {
             self.authority_quorum,
             self.spare_authority_count,
             self.relays.len(),
+            self.standby_relays.len(),
+            self.slow_peers.len(),
             self.degraded_shards.len(),
             self.shard_count,
             self.unavailable_shard_count,
