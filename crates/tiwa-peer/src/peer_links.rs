@@ -26,6 +26,8 @@ const MAX_HEAVY_LOSS_DELAY: Duration = Duration::from_secs(40);
 const STABLE_DURATION: Duration = Duration::from_secs(60);
 /// How long a link stays open after the directory stops assigning it.
 const LINGER_DURATION: Duration = Duration::from_secs(60);
+/// The same if either end is slow or stalled. No client then uses it, and its frames add to the fault.
+const SLOW_LINGER_DURATION: Duration = Duration::from_secs(2);
 
 /// Which connection serves which assignment.
 #[derive(Default)]
@@ -127,11 +129,15 @@ impl PeerLinks {
             // No peer both serves clients and relays, so the links of a former role do not linger.
             let is_of_former_role = (view.get_role())
                 .is_some_and(|role| (role == Role::Guard) != is_guard_link(*assignment));
+            let ends = view.get_peer_id().into_iter().chain([assignment.remote_id]);
+            let has_slow_end =
+                ends.flat_map(|id| view.directory.get_peer(id)).any(PeerInfo::is_slow);
+            let linger_duration = if has_slow_end { SLOW_LINGER_DURATION } else { LINGER_DURATION };
             if is_assigned(assignment) {
                 *last_assigned_at = now;
             } else if is_withdrawn
                 || is_of_former_role
-                || now >= *last_assigned_at + LINGER_DURATION
+                || now >= *last_assigned_at + linger_duration
             {
                 expired_ids.push(link_id);
             }

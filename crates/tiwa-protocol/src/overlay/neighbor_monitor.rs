@@ -33,6 +33,9 @@ const MIN_EXTRA_DEVIATION_TICKS: f64 = 0.6;
 const STALL_TIMEOUT: Duration = Duration::from_millis(400);
 const STALL_TICK_COUNT: u32 = 4;
 const STALL_DEVIATION_COUNT: f64 = 8.0;
+/// It is also stalled while its delay exceeds the median link's by this multiple of that timeout, as
+/// behind a saturated uplink. A retry on another path is then faster.
+const STALL_DELAY_FACTOR: u32 = 2;
 /// Replaces that timeout until the first acknowledgement. It covers an epoch's flooding and a handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A longer time between two ticks is a pause of this relay, and counts only as this many ticks.
@@ -65,6 +68,7 @@ pub struct NeighborMonitor {
     tick: Duration,
     ticked_at: MonotonicTime,
     window_end: MonotonicTime,
+    median_delay: Duration,
     median_deviation_ms: f64,
     report: NeighborReport,
 }
@@ -79,6 +83,8 @@ struct Neighbor {
     has_acknowledged: bool,
     /// The time since the last new acknowledgement.
     silence: Duration,
+    /// The latest sample.
+    delay: Duration,
     delays: DelayStatistics,
     /// Bit 0 is set if the latest window was late, bit 1 for the one before, and so on.
     late_windows: u16,
@@ -151,7 +157,8 @@ impl NeighborMonitor {
         }
         // One sample a tick weights a gap by its length, as the circuits that wait in it do.
         if let Some(&(_, sent_at)) = frames.front().filter(|_| progress.acknowledged_end > 0) {
-            neighbor.delays.add_sample(now.duration_since(sent_at));
+            neighbor.delay = now.duration_since(sent_at);
+            neighbor.delays.add_sample(neighbor.delay);
         }
     }
 
@@ -168,8 +175,8 @@ impl NeighborMonitor {
                 .max(STALL_TICK_COUNT * self.tick);
         let (mut report, mut stalled_relay_count) = (NeighborReport::default(), 0);
         for (&peer_id, neighbor) in &mut self.neighbors {
-            if neighbor.silence
-                >= timeout.max(CONNECT_TIMEOUT * u32::from(!neighbor.has_acknowledged))
+            if neighbor.silence >= if neighbor.has_acknowledged { timeout } else { CONNECT_TIMEOUT }
+                || neighbor.delay >= self.median_delay + STALL_DELAY_FACTOR * timeout
             {
                 report.stalled_peers.push(peer_id);
                 stalled_relay_count += usize::from(neighbor.is_relay);
@@ -204,6 +211,7 @@ impl NeighborMonitor {
             summaries.sort_unstable_by(|left, right| left[index].total_cmp(&right[index]));
             summaries.get(summaries.len() / 2).map_or(0.0, |summary| summary[index])
         });
+        self.median_delay = Duration::from_secs_f64(median_ms / 1e3);
         self.median_deviation_ms = median_deviation_ms;
         let max_deviation_ms = median_deviation_ms
             + (MIN_EXTRA_DEVIATION_TICKS * 1e3 * self.tick.as_secs_f64())
@@ -325,6 +333,12 @@ mod tests {
         let stalled = NeighborReport { slow_peers: Vec::new(), stalled_peers: vec![PeerId(4)] };
         assert!(matches!(&reports[..], [(5700..=5750, _), (9000..=9060, _)]), "{reports:?}");
         assert_eq!([&reports[0].1, &reports[1].1], [&stalled, &NeighborReport::default()]);
+    }
+
+    #[test]
+    fn relay_behind_a_queue_of_seconds_is_stalled() {
+        let reports = run_links([80, 80, 1500, 80, 80, 80], |_, _| true);
+        assert!(reports[0].0 <= 1600 && reports.iter().all(|it| it.1.stalled_peers == [PeerId(2)]));
     }
 
     #[test]
