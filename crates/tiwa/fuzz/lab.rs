@@ -128,7 +128,7 @@ fn build_host_cases() -> Vec<Case> {
 
 fn build_trace_cases() -> Vec<Case> {
     let directory = tempfile::tempdir().unwrap();
-    let mut trace = simulate_trace(Workload::from_json(WORKLOAD).unwrap(), 16, 2).unwrap();
+    let mut trace = simulate_trace(Workload::from_json(WORKLOAD).unwrap(), 16, 2, false).unwrap();
     trace.operations.truncate(1);
     trace.cover_circuits.truncate(1);
     trace.accesses.iter_mut().for_each(|accesses| accesses.truncate(1));

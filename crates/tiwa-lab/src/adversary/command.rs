@@ -19,6 +19,9 @@ pub struct AdversaryOptions {
     #[arg(long, value_name = "COUNT", default_value_t = 400, requires = "simulate")]
     #[arg(value_parser = clap::value_parser!(u16).range(2..=10_000))]
     records: u16,
+    /// Makes each simulated link's round trip proportional to the distance of two random points.
+    #[arg(long, requires = "simulate")]
+    unequal_delays: bool,
     /// Runs only the analyses with this text in their names.
     #[arg(long, value_name = "TEXT", default_value = "")]
     only: String,
@@ -49,7 +52,7 @@ pub fn run_adversary_command(options: &AdversaryOptions) -> Result<()> {
     let trace = if options.simulate {
         let peer_count = run.get_peer_count()?;
         let (workload, _) = run.load_workload(peer_count)?;
-        let trace = simulate_trace(workload, peer_count, options.records.into())?;
+        let trace = simulate_trace(workload, peer_count, options.records.into(), options.unequal_delays)?;
         run.save_trace(Some(&trace))?;
         trace
     } else {

@@ -10,7 +10,7 @@ use tiwa_protocol::{directory::LinkRate, overlay::CELL_BYTES};
 use super::trace::{Links, Network, Trace};
 use crate::{
     emulator::{MAX_DATAGRAM_BYTES, RETRANSMISSION_ROUND_TRIPS, TappedConnection, Transmission},
-    workload::NetworkConditions,
+    workload::{MachineClass, NetworkConditions},
 };
 
 /// A cell that arrives later than this before a tick misses it. Real peers may need longer.
@@ -22,13 +22,21 @@ const MAX_FRAME_INTERVAL_US: usize = 100_000;
 /// Writes that are closer belong to one frame.
 const MIN_FRAME_INTERVAL_US: i64 = 2000;
 const MIN_FRAME_COUNT: usize = 50;
+/// A modelled peer is suspended in slices of this length, the mean of the lab's real ones.
+const STALL_SLICE_US: i64 = 55_000;
+/// The mean distance of two random points in the unit square.
+const MEAN_DISTANCE: f64 = 0.5214;
 
 /// Frames at a constant rate, with the emulator's delay and jitter. As on QUIC, a lost datagram delays
 /// only its own frame.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct FrameModel {
     pub link_rate: LinkRate,
     pub conditions: NetworkConditions,
+    /// By peer. Only `stall_percent` and `extra_round_trip_ms` apply.
+    pub machines: Vec<MachineClass>,
+    /// Puts the peers at random points of a square, and makes round trips proportional to distance.
+    pub has_unequal_delays: bool,
     pub seed: u64,
 }
 
@@ -52,6 +60,10 @@ pub enum Frames {
 #[derive(Clone)]
 pub struct ModelledFrames {
     seed: u64,
+    /// Common to a sender's links.
+    stall_seed: u64,
+    /// The probability that the sender is suspended in a slice, times 2^32.
+    stall_threshold: i64,
     phase_us: i64,
     tick_us: i64,
     delay_us: i64,
@@ -90,17 +102,31 @@ impl PaddedLinks {
         let retransmission_ms = RETRANSMISSION_ROUND_TRIPS * (round_trip_ms + jitter_ms / 2.0);
         let phases: Vec<_> =
             network.neighbors.iter().map(|_| rng.random_range(0..tick_us)).collect();
+        let points: Vec<[f64; 2]> = phases.iter().map(|_| rng.random()).collect();
+        let stall_seeds: Vec<u64> = phases.iter().map(|_| rng.random()).collect();
+        let get_machine = |peer: usize| model.machines.get(peer).copied().unwrap_or_default();
+        let to_threshold = |probability: f64| (probability * f64::from(u32::MAX)) as i64;
         let mut links = Self(phases.iter().map(|_| Vec::new()).collect());
         for (peer, neighbors) in network.neighbors.iter().enumerate() {
             for &neighbor in neighbors.iter().filter(|&&neighbor| neighbor > peer) {
+                let [[x1, y1], [x2, y2]] = [points[peer], points[neighbor]];
+                let scale = match model.has_unequal_delays {
+                    true => (x1 - x2).hypot(y1 - y2) / MEAN_DISTANCE,
+                    false => 1.0,
+                };
+                let round_trip_ms = scale * round_trip_ms
+                    + get_machine(peer).extra_round_trip_ms
+                    + get_machine(neighbor).extra_round_trip_ms;
                 let frames = [peer, neighbor].map(|sender| ModelledFrames {
                     seed: rng.random(),
+                    stall_seed: stall_seeds[sender],
+                    stall_threshold: to_threshold(get_machine(sender).stall_percent / 100.0),
                     phase_us: phases[sender],
                     tick_us,
                     delay_us: (500.0 * round_trip_ms) as i64,
                     jitter_us: (500.0 * jitter_ms) as i64,
                     retransmission_us: (1000.0 * retransmission_ms) as i64,
-                    loss_threshold: (loss_probability * f64::from(u32::MAX)) as i64,
+                    loss_threshold: to_threshold(loss_probability),
                 });
                 links.add_link([peer, neighbor], frames.map(Frames::Modelled));
             }
@@ -193,8 +219,8 @@ impl Frames {
                 (index > 0).then_some((frame.sent_us.into(), frame.get_arrival_us()))
             }
             Self::Modelled(frames) => {
-                let sent_us = time_us + (frames.phase_us - time_us).rem_euclid(frames.tick_us);
-                let jitter_us = (frames.hash_value(sent_us) * frames.jitter_us) >> u32::BITS;
+                let sent_us = frames.find_next_tick(time_us);
+                let jitter_us = (hash_value(sent_us, frames.seed) * frames.jitter_us) >> u32::BITS;
                 let departure_us =
                     sent_us + i64::from(frames.is_lost(sent_us)) * frames.retransmission_us;
                 Some((sent_us, departure_us + frames.delay_us + jitter_us))
@@ -205,15 +231,27 @@ impl Frames {
 
 impl ModelledFrames {
     #[inline]
-    fn is_lost(&self, sent_us: i64) -> bool {
-        self.hash_value(!sent_us) < self.loss_threshold
+    fn find_next_tick(&self, time_us: i64) -> i64 {
+        let mut tick_us = time_us + (self.phase_us - time_us).rem_euclid(self.tick_us);
+        while self.stall_threshold > 0
+            && hash_value((tick_us + self.phase_us) / STALL_SLICE_US, self.stall_seed)
+                < self.stall_threshold
+        {
+            tick_us += self.tick_us;
+        }
+        tick_us
     }
 
-    /// Returns 32 pseudorandom bits, by a folded multiplication.
     #[inline]
-    fn hash_value(&self, value: i64) -> i64 {
-        let factor = (value as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ self.seed;
-        let product = u128::from(factor).wrapping_mul(u128::from(factor ^ 0xe703_7ed1_a0b4_28db));
-        i64::from((product >> u64::BITS) as u32 ^ product as u32)
+    fn is_lost(&self, sent_us: i64) -> bool {
+        hash_value(!sent_us, self.seed) < self.loss_threshold
     }
+}
+
+/// Returns 32 pseudorandom bits, by a folded multiplication.
+#[inline]
+fn hash_value(value: i64, seed: u64) -> i64 {
+    let factor = (value as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ seed;
+    let product = u128::from(factor).wrapping_mul(u128::from(factor ^ 0xe703_7ed1_a0b4_28db));
+    i64::from((product >> u64::BITS) as u32 ^ product as u32)
 }

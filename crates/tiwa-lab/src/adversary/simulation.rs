@@ -29,14 +29,14 @@ use super::{
 };
 use crate::parallel::map_indexes;
 use crate::{
-    run::select_link_rate,
+    run::{assign_machines, count_designated_peers, select_link_rate},
     schedule::{Arrival, OperationKind, Schedule},
     workload::Workload,
 };
 
 const MAX_DURATION_S: f64 = 1e6;
 /// The share of cells that are not dummies at peak load, on core links and on leaf links.
-const CORE_UTILIZATION: f64 = 0.73;
+const CORE_UTILIZATION: f64 = 0.45;
 const LEAF_UTILIZATION: f64 = 0.3;
 /// Only a sample of the cover circuits is simulated, for the analyses to learn from.
 const COVER_CIRCUITS_PER_PEER: usize = 100;
@@ -56,6 +56,7 @@ pub fn simulate_trace(
     mut workload: Workload,
     peer_count: usize,
     record_count: usize,
+    has_unequal_delays: bool,
 ) -> Result<Trace> {
     let observed_count = record_count * MAX_OPERATION_COUNT;
     let mut schedule = Schedule::from_workload(&workload);
@@ -67,8 +68,19 @@ pub fn simulate_trace(
     let mut rng = ChaCha8Rng::seed_from_u64(workload.seed);
     let link_rate = select_link_rate(&workload, peer_count);
     let directory = generate_directory(peer_count, link_rate, &mut rng)?;
-    let model = FrameModel { link_rate, conditions: workload.network, seed: rng.random() };
     let network = Network::from_directory(&directory);
+    let (machines, _) =
+        assign_machines(&workload, peer_count, count_designated_peers(&workload, peer_count));
+    let classes = machines.iter().map(|machine| machine.class_index);
+    let model = FrameModel {
+        link_rate,
+        conditions: workload.network,
+        machines: classes
+            .map(|index| index.map(|index| workload.peer_classes[index]).unwrap_or_default())
+            .collect(),
+        has_unequal_delays,
+        seed: rng.random(),
+    };
     let mut trace = Trace {
         workload_name: workload.name,
         duration_us: (workload.duration_s * 1e6) as i64,
@@ -78,7 +90,7 @@ pub fn simulate_trace(
             .collect(),
         network,
         epochs: vec![Epoch::from_directory(&directory, &directory, 0)],
-        links: Links::Modelled(model),
+        links: Links::Modelled(model.clone()),
         operations: Vec::new(),
         cover_circuits: Vec::new(),
         accesses: vec![Vec::new(); peer_count],

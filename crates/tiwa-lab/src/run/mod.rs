@@ -29,7 +29,7 @@ use anyhow::{Context, Result, ensure};
 use batch::{BatchItem, run_batch};
 use breakdown::{build_profile, summarize_intervals};
 use capture::Capture;
-use classes::{assign_machines, count_designated_peers};
+pub(crate) use classes::{assign_machines, count_designated_peers};
 use command::RunOutput;
 pub use command::{RunOptions, run_command};
 pub(crate) use command::{check_output_paths, execute_run, write_report};
