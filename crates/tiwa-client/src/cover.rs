@@ -33,6 +33,13 @@ impl CircuitRequest for SessionRequest {
         }
     }
 
+    fn predict_reply_bytes(&self) -> Option<usize> {
+        match self {
+            Self::Operation(request) => request.predict_reply_bytes(),
+            Self::Cover(request) => request.predict_reply_bytes(),
+        }
+    }
+
     fn into_message(self, binding: &CircuitBinding) -> Vec<u8> {
         match self {
             Self::Operation(request) => request.into_message(binding),
@@ -49,8 +56,10 @@ pub fn draw_cover_interval() -> Duration {
 pub fn generate_cover_read(network: &NetworkView) -> impl Iterator<Item = SessionRequest> + use<> {
     let size_class = draw_size_class(|class| (class.stripe_count() == 1).into(), &mut rand::rng());
     let seats = network.get_configuration(&RecordId::from_bytes(rand::random())).seats;
+    let is_size_known: bool = rand::random();
     seats.into_iter().enumerate().map(move |(position, seat)| {
         let size_class = (position < count_requested_pieces(1)).then_some(size_class);
-        SessionRequest::Cover(CoverRequest::imitate_read(seat.peer_id, size_class))
+        let request = CoverRequest::imitate_read(seat.peer_id, size_class);
+        SessionRequest::Cover(if is_size_known { request } else { request.without_early_reply() })
     })
 }

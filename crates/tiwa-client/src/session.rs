@@ -42,6 +42,8 @@ const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A connection closes at most this long after its proxy has changed, even if it is idle.
 const PROXY_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A link that takes longer to connect is probably too thin to download small replies twice.
+const MAX_EARLY_REPLY_LINK_DELAY: Duration = Duration::from_millis(500);
 
 /// Delivers an operation's events. It holds at most two for each request of the operation.
 pub type EventSender = mpsc::UnboundedSender<(RequestId, RequestEvent)>;
@@ -135,9 +137,10 @@ impl Session {
                         guard_id,
                         view: ViewTracker::new(&network, guard_id, link.delay, self.clock),
                         peers_hash: network.directory().get_peers_hash(),
+                        originator: Originator::new(entry_relays)
+                            .with_early_replies(link.delay <= MAX_EARLY_REPLY_LINK_DELAY),
                         link,
                         proxy,
-                        originator: Originator::new(entry_relays),
                         operations: Vec::new(),
                         observer: None,
                         opened_at: self.clock.now(),

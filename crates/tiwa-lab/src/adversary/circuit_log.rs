@@ -35,6 +35,7 @@ enum LoggedEvent {
     Delivered(RecordId),
     Answered { cell_count: usize },
     Returned,
+    ReturnedEarly,
 }
 
 /// The events of one circuit at one peer.
@@ -46,6 +47,7 @@ struct LoggedHop {
     /// The time and the reply's cell count.
     answer: Option<(i64, usize)>,
     returned_us: Option<i64>,
+    early_us: Option<i64>,
 }
 
 pub fn get_unix_time_us() -> i64 {
@@ -85,6 +87,7 @@ fn log_event(circuit_id: CircuitId, event: CircuitEvent) {
         }
         CircuitEvent::Answered { cell_count } => LoggedEvent::Answered { cell_count },
         CircuitEvent::Returned => LoggedEvent::Returned,
+        CircuitEvent::ReturnedEarly => LoggedEvent::ReturnedEarly,
     };
     let mut log = LOG.wait().lock().expect("only the overlay thread logs");
     log.write_all(&encode(&(get_unix_time_us(), circuit_id.0, event)))
@@ -115,6 +118,7 @@ pub fn read_circuit_logs(
                 LoggedEvent::Delivered(record_id) => hop.record_id = Some(record_id),
                 LoggedEvent::Answered { cell_count } => hop.answer = Some((time_us, cell_count)),
                 LoggedEvent::Returned => hop.returned_us = Some(time_us),
+                LoggedEvent::ReturnedEarly => hop.early_us = Some(time_us),
             }
         }
     }
@@ -128,6 +132,7 @@ fn join_hops(
     request_cell_count: usize,
 ) -> Option<(Option<RecordId>, Circuit)> {
     let (returned_us, mut hops) = (logged_hops[&key].returned_us?, Vec::new());
+    let early_us = logged_hops[&key].early_us;
     // Reused IDs or a damaged log can form a cycle.
     while hops.len() < logged_hops.len() {
         let hop = logged_hops.get(&key)?;
@@ -135,7 +140,8 @@ fn join_hops(
             hop.answer.filter(|answer| answer.0 <= returned_us)?;
         hops.push(Hop { peer: key.0, opened_us: hop.opened_us, answered_us });
         let Some(next_key) = hop.next_hop else {
-            let circuit = Circuit { hops, returned_us, request_cell_count, reply_cell_count };
+            let circuit =
+                Circuit { hops, returned_us, early_us, request_cell_count, reply_cell_count };
             return Some((hop.record_id, circuit));
         };
         key = next_key;

@@ -52,7 +52,8 @@ pub fn run_adversary_command(options: &AdversaryOptions) -> Result<()> {
     let trace = if options.simulate {
         let peer_count = run.get_peer_count()?;
         let (workload, _) = run.load_workload(peer_count)?;
-        let trace = simulate_trace(workload, peer_count, options.records.into(), options.unequal_delays)?;
+        let trace =
+            simulate_trace(workload, peer_count, options.records.into(), options.unequal_delays)?;
         run.save_trace(Some(&trace))?;
         trace
     } else {

@@ -4,6 +4,8 @@ use std::{fmt, time::Duration};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
+use tiwa_crypto::vss::SHARE_COUNT;
+use tiwa_protocol::placement::QUORUM;
 
 use super::{
     analysis::{Label, visit_analyses},
@@ -47,6 +49,8 @@ struct TraceSummary {
     circuit_answer: LatencySummary,
     /// The same until it sent the reply to the guard.
     circuit_round_trip: LatencySummary,
+    /// Of the operations with one circuit a member, until the entry relays had sent 7 replies.
+    quorum_round_trip: LatencySummary,
 }
 
 #[derive(Serialize)]
@@ -84,6 +88,10 @@ impl Evaluation {
             circuit_round_trip: circuits
                 .map(|circuit| to_duration(circuit.get_round_trip_us()))
                 .collect(),
+            quorum_round_trip: (trace.operations.iter())
+                .filter_map(measure_quorum_round_trip)
+                .map(to_duration)
+                .collect(),
         });
         visit_analyses(trace, name_filter, &mut |label, analysis| {
             let tally = Tally::run_trials(trace, &analysis)?;
@@ -110,6 +118,14 @@ impl Evaluation {
         let failed_controls = failed.map(|analysis| analysis.label.name).collect();
         AdversaryReport { traces: self.traces, analyses, failed_controls }
     }
+}
+
+fn measure_quorum_round_trip(operation: &Operation) -> Option<i64> {
+    let mut round_trips_us = Vec::from_iter(operation.circuits.iter().map(|circuit| {
+        let early_us = circuit.early_us.filter(|&time_us| circuit.hops[0].answered_us <= time_us);
+        early_us.unwrap_or(circuit.returned_us) - circuit.hops[0].opened_us
+    }));
+    (round_trips_us.len() == SHARE_COUNT).then(|| *round_trips_us.select_nth_unstable(QUORUM - 1).1)
 }
 
 fn spans_activation(trace: &Trace, operation: &Operation) -> bool {

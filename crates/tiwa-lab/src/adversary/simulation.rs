@@ -15,8 +15,8 @@ use tiwa_protocol::{
         generate_local_network,
     },
     overlay::{
-        CELL_BYTES, MAX_CELLS_PER_MESSAGE, PIECE_OVERHEAD_BYTES, Path, PathSelector, ReplyClass,
-        ReplySchedule, Topology,
+        CELL_BYTES, CircuitShape, MAX_CELLS_PER_MESSAGE, PIECE_OVERHEAD_BYTES, Path, PathSelector,
+        ReplyClass, ReplySchedule, Topology,
     },
     register::count_requested_pieces,
 };
@@ -137,8 +137,7 @@ pub fn simulate_trace(
         simulator.simulate_cover_circuit(&mut fork_rng(observed_count + index))
     });
     let mut cover_circuits: Vec<_> = cover_circuits.into_iter().flatten().collect();
-    let observed_circuits = operations.iter_mut().flat_map(|operation| &mut operation.circuits);
-    simulator.schedule_replies(cover_circuits.iter_mut().chain(observed_circuits));
+    simulator.schedule_replies(&mut cover_circuits, &mut operations);
     (trace.operations, trace.cover_circuits) = (operations, cover_circuits);
     add_accesses(&mut trace);
     Ok(trace)
@@ -246,21 +245,40 @@ impl Simulator<'_> {
             time_us = send_message(&link.inbound, backward, time_us, reply_cell_count, rng)?;
             hop.answered_us = time_us;
         }
-        let returned_us = self.links.find_next_tick(entry, time_us)?;
-        Some(Circuit { hops, returned_us, request_cell_count: 1, reply_cell_count })
+        Some(Circuit {
+            hops,
+            returned_us: time_us,
+            early_us: None,
+            request_cell_count: 1,
+            reply_cell_count,
+        })
     }
 
-    /// All links are alike, so one schedule stands for those of all entry relays.
-    fn schedule_replies<'c>(&self, circuits: impl Iterator<Item = &'c mut Circuit>) {
-        let (mut schedule, mut circuits) = (ReplySchedule::default(), Vec::from_iter(circuits));
-        circuits.sort_by_key(|circuit| circuit.hops[0].opened_us);
-        for circuit in circuits {
-            let round_trip = Duration::from_micros(circuit.get_round_trip_us() as u64);
-            let cell_counts = (circuit.request_cell_count, circuit.reply_cell_count);
-            let delay = schedule.schedule_reply(round_trip, cell_counts, self.model.link_rate);
-            let Hop { peer, opened_us, .. } = circuit.hops[0];
-            let tick_us = self.links.find_next_tick(peer, opened_us + delay.as_micros() as i64);
-            circuit.returned_us = tick_us.expect("a modelled peer never stops");
+    /// Each entry relay has its own schedule, which has seen all of its cover circuits before.
+    fn schedule_replies(&self, cover_circuits: &mut [Circuit], operations: &mut [Operation]) {
+        let mut schedules = vec![ReplySchedule::default(); self.trace.count_peers()];
+        let mut schedule_reply = |circuit: &mut Circuit, has_early_reply| {
+            let Hop { peer, opened_us, answered_us } = circuit.hops[0];
+            let find_tick = |time_us| {
+                self.links.find_next_tick(peer, time_us).expect("a modelled peer never stops")
+            };
+            let round_trip = Duration::from_micros((find_tick(answered_us) - opened_us) as u64);
+            let &mut Circuit { request_cell_count, reply_cell_count, .. } = circuit;
+            let shape = CircuitShape { request_cell_count, reply_cell_count, has_early_reply };
+            let (schedule, link_rate) = (&mut schedules[peer], self.model.link_rate);
+            let to_time_us = |delay: Duration| find_tick(opened_us + delay.as_micros() as i64);
+            let early_delay = schedule.get_early_delay(shape, link_rate);
+            circuit.early_us = early_delay.filter(|_| has_early_reply).map(to_time_us);
+            circuit.returned_us = to_time_us(schedule.schedule_reply(round_trip, shape, link_rate));
+        };
+        for _ in 0..2 {
+            for (index, circuit) in cover_circuits.iter_mut().enumerate() {
+                schedule_reply(circuit, index % 2 == 0);
+            }
+        }
+        for operation in operations {
+            let has_one_stripe = operation.circuits.len() == SHARE_COUNT;
+            operation.circuits.iter_mut().for_each(|it| schedule_reply(it, has_one_stripe));
         }
     }
 

@@ -109,6 +109,8 @@ pub struct Circuit {
     pub hops: Vec<Hop>,
     /// When the entry relay sent the reply to the guard.
     pub returned_us: i64,
+    /// When it sent an early reply.
+    pub early_us: Option<i64>,
     pub request_cell_count: usize,
     pub reply_cell_count: usize,
 }

@@ -34,6 +34,8 @@ pub enum AccessMessage {
         entry_relay: PeerId,
         /// The whole request.
         onion: Onion,
+        /// The capacity of an [`AccessEvent::EarlyReply`], or 0 for none.
+        early_reply_bytes: u16,
     },
     /// Reports on a circuit. Travels towards the client.
     Event {
@@ -160,4 +162,6 @@ pub enum AccessEvent {
         /// The time after which a retry has priority.
         retry_after_ms: u16,
     },
+    /// The entry relay's encrypted copy of the reply, or a dummy. Another event ends the circuit.
+    EarlyReply(#[serde(with = "serde_bytes")] Vec<u8>),
 }

@@ -8,6 +8,7 @@ use tiwa_crypto::{
 
 use super::{
     cell::FailureReason,
+    early_reply::EarlyReplyKey,
     onion_layout::{
         CREATE_PAYLOAD_BYTES, NO_NEXT_HOP, Onion, RequestClass, SEGMENT_PAYLOAD_BYTES,
         SUCCESS_STATUS, pad_message, remove_padding,
@@ -69,6 +70,11 @@ impl ClientCircuit {
             }
         }
         Ok((Self { hops }, Onion(onion)))
+    }
+
+    /// Returns the reply in an early reply, unless that is a dummy.
+    pub fn open_early_reply(&self, ciphertext: &[u8]) -> Option<Onion> {
+        EarlyReplyKey::new(&self.hops[0].1.binding).open_reply(ciphertext)
     }
 
     /// Removes every layer, and returns the member's reply. Each tag covers the length that its hop

@@ -45,18 +45,30 @@ pub struct CoverRequest {
     destination: PeerId,
     request_bytes: usize,
     reply_bytes: usize,
+    has_early_reply: bool,
+}
+
+/// Returns the length of a read's reply with a piece of `size_class`, or 0 for a control message.
+pub(super) fn predict_read_reply_bytes(size_class: Option<SizeClass>) -> usize {
+    size_class.map_or(0, |class| class.piece_bytes() + PIECE_OVERHEAD_BYTES)
 }
 
 impl CoverRequest {
     /// Imitates a request that fetches a piece of `size_class`, or no piece for `None`.
     pub fn imitate_read(destination: PeerId, size_class: Option<SizeClass>) -> Self {
-        let reply_bytes = size_class.map_or(0, |class| class.piece_bytes() + PIECE_OVERHEAD_BYTES);
-        Self { destination, request_bytes: 0, reply_bytes }
+        let reply_bytes = predict_read_reply_bytes(size_class);
+        let has_early_reply = size_class.is_none_or(|class| class.stripe_count() == 1);
+        Self { destination, request_bytes: 0, reply_bytes, has_early_reply }
+    }
+
+    /// Imitates a reader that does not know the record's size.
+    pub fn without_early_reply(self) -> Self {
+        Self { has_early_reply: false, ..self }
     }
 
     /// Imitates a request of `request_bytes` that has a short reply.
     pub fn imitate_write(destination: PeerId, request_bytes: usize) -> Self {
-        Self { destination, request_bytes, reply_bytes: 0 }
+        Self { destination, request_bytes, reply_bytes: 0, has_early_reply: false }
     }
 
     fn encode_message(&self, content: &[u8]) -> Vec<u8> {
@@ -75,6 +87,7 @@ impl CoverRequest {
         );
         if rng.random_bool(WRITE_FRACTION) {
             std::mem::swap(&mut request.request_bytes, &mut request.reply_bytes);
+            request.has_early_reply = request.request_bytes == 0;
         }
         request
     }
@@ -87,6 +100,10 @@ impl CircuitRequest for CoverRequest {
 
     fn estimate_size(&self) -> BatchSize {
         estimate_circuit_size(self.request_bytes, (self.reply_bytes > 0).then_some(0))
+    }
+
+    fn predict_reply_bytes(&self) -> Option<usize> {
+        self.has_early_reply.then_some(self.reply_bytes)
     }
 
     fn into_message(self, _binding: &CircuitBinding) -> Vec<u8> {
@@ -104,6 +121,10 @@ impl CircuitRequest for SignedCoverRequest {
 
     fn estimate_size(&self) -> BatchSize {
         self.0.estimate_size()
+    }
+
+    fn predict_reply_bytes(&self) -> Option<usize> {
+        self.0.predict_reply_bytes()
     }
 
     fn into_message(self, binding: &CircuitBinding) -> Vec<u8> {

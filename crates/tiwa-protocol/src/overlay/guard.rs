@@ -83,6 +83,7 @@ struct WaitingRequest {
     payment: Option<Payment>,
     entry_relay: PeerId,
     onion: Onion,
+    early_reply_bytes: u16,
 }
 
 struct Circuit {
@@ -93,6 +94,7 @@ struct Circuit {
     /// The time that the network needs for the cells that were in flight at `opened_at`.
     queue_time: Duration,
     is_overdue: bool,
+    expects_early_reply: bool,
     is_in_window: bool,
 }
 
@@ -189,11 +191,15 @@ impl Guard {
         self.now = now;
         match decode(message) {
             Ok(AccessMessage::Batch(size)) => self.handle_batch(link_id, size, rng),
-            Ok(AccessMessage::Request { circuit_id, entry_relay, onion }) => {
-                self.handle_request(link_id, circuit_id, entry_relay, onion, rng)
+            Ok(AccessMessage::Request { circuit_id, entry_relay, onion, early_reply_bytes }) => {
+                let request = (onion, early_reply_bytes);
+                self.handle_request(link_id, circuit_id, entry_relay, request, rng)
             }
             // Only a guard refuses, so an entry relay cannot make clients wait.
             Ok(AccessMessage::Event { event: AccessEvent::Refused { .. }, .. }) | Err(_) => {}
+            Ok(AccessMessage::Event { circuit_id, event: event @ AccessEvent::EarlyReply(_) }) => {
+                self.forward_early_reply((link_id, circuit_id), event)
+            }
             Ok(AccessMessage::Event { circuit_id, event }) => {
                 self.forward_event((link_id, circuit_id), event)
             }
@@ -243,9 +249,12 @@ impl Guard {
         for message in
             self.cover.poll_messages(&self.directory, identity_key, entry_relays, now, rng)
         {
-            if let AccessMessage::Request { circuit_id, entry_relay, onion } = message {
+            if let AccessMessage::Request { circuit_id, entry_relay, onion, early_reply_bytes } =
+                message
+            {
                 let origin = Origin { circuit_id, client_key: None };
-                let request = WaitingRequest { origin, payment: None, entry_relay, onion };
+                let request =
+                    WaitingRequest { origin, payment: None, entry_relay, onion, early_reply_bytes };
                 self.open_circuit(request, Duration::ZERO, rng);
             }
         }
@@ -317,7 +326,7 @@ impl Guard {
         link_id: LinkId,
         circuit_id: CircuitId,
         entry_relay: PeerId,
-        onion: Onion,
+        (onion, early_reply_bytes): (Onion, u16),
         rng: &mut impl CryptoRng,
     ) {
         let held_cells = onion.count_cells().min(MAX_CELLS_PER_MESSAGE);
@@ -350,7 +359,7 @@ impl Guard {
         let declared_cells = declared_cells + excess_cells;
         let expected_cells = declared_cells.round() as usize;
         let payment = Some(Payment { account, declared_cells, expected_cells, is_demand });
-        let request = WaitingRequest { origin, payment, entry_relay, onion };
+        let request = WaitingRequest { origin, payment, entry_relay, onion, early_reply_bytes };
         let size = RequestSize { held_cells, expected_cells };
         self.window.push_request(client_key, request, size, self.now);
         while let Some(dropped) = self.window.take_overflow() {
@@ -372,7 +381,7 @@ impl Guard {
 
     fn open_circuit(
         &mut self,
-        WaitingRequest { origin, payment, entry_relay, onion }: WaitingRequest,
+        WaitingRequest { origin, payment, entry_relay, onion, early_reply_bytes }: WaitingRequest,
         queue_time: Duration,
         rng: &mut impl CryptoRng,
     ) {
@@ -383,6 +392,7 @@ impl Guard {
             opened_at: self.now,
             queue_time,
             is_overdue: false,
+            expects_early_reply: early_reply_bytes > 0 && origin.client_key.is_some(),
             is_in_window: true,
         };
         let Some(&link_id) = self.entry_links.get(&entry_relay) else {
@@ -395,8 +405,10 @@ impl Guard {
         let circuit_id =
             CircuitId::generate_unused(rng, |id| self.circuits.contains_key(&(link_id, id)));
         self.circuits.insert((link_id, circuit_id), circuit);
-        self.messages
-            .push((link_id, encode(&AccessMessage::Request { circuit_id, entry_relay, onion })));
+        self.messages.push((
+            link_id,
+            encode(&AccessMessage::Request { circuit_id, entry_relay, onion, early_reply_bytes }),
+        ));
     }
 
     fn report_late_circuits(&mut self) {
@@ -418,6 +430,16 @@ impl Guard {
         }
         for (key, event) in events {
             self.forward_event(key, event);
+        }
+    }
+
+    fn forward_early_reply(&mut self, key: (LinkId, CircuitId), event: AccessEvent) {
+        if let Some(circuit) = self.circuits.get_mut(&key)
+            && std::mem::take(&mut circuit.expects_early_reply)
+            && let Origin { circuit_id, client_key: Some((_, link_id)) } = circuit.origin
+            && self.clients.contains_key(&link_id)
+        {
+            self.messages.push((link_id, encode(&AccessMessage::Event { circuit_id, event })));
         }
     }
 

@@ -26,4 +26,6 @@ pub enum CircuitEvent<'a> {
     },
     /// The peer is the entry relay, and sends the reply to the guard.
     Returned,
+    /// The peer is the entry relay, and sends an early reply to the guard.
+    ReturnedEarly,
 }

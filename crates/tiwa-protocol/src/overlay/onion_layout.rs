@@ -30,7 +30,7 @@ pub(super) const REPLY_TRAILER_BYTES: usize = 1 + TAG_BYTES;
 /// The status of a hop that reports no [`super::FailureReason`].
 pub(super) const SUCCESS_STATUS: u8 = 0;
 
-const LENGTH_PREFIX_BYTES: usize = size_of::<u16>();
+pub(super) const LENGTH_PREFIX_BYTES: usize = size_of::<u16>();
 const MAX_PADDED_BYTES: usize = 16_460;
 
 /// The first length is for the read of a piece, and the second for every other request without one. Each

@@ -16,6 +16,8 @@ use super::{
     backoff::Backoff,
     cell::{CircuitId, FailureReason},
     client_circuit::{CircuitError, ClientCircuit},
+    cover::predict_read_reply_bytes,
+    early_reply::compute_capacity,
     fair_queue::MAX_QUEUE_DELAY,
     guard_client::MAX_CIRCUITS_PER_CLIENT,
     hedge_control::MAX_OVERDUE_TIMEOUT,
@@ -26,7 +28,9 @@ use super::{
 use crate::{
     directory::{Directory, PeerId, PeerInfo},
     placement::QUORUM,
-    register::{OutgoingRequest, RequestEvent, RequestTemplate},
+    register::{
+        ExpectedContent, OutgoingRequest, Request, RequestEvent, RequestTemplate, StoreRequest,
+    },
     time::MonotonicTime,
 };
 
@@ -73,6 +77,11 @@ pub trait CircuitRequest {
         self.estimate_size().reply_cells > 1
     }
 
+    /// Returns the length of the expected reply, if an early reply is worth its traffic.
+    fn predict_reply_bytes(&self) -> Option<usize> {
+        None
+    }
+
     /// Returns at most [`super::MAX_MESSAGE_BYTES`] for the circuit whose last hop has `binding`.
     fn into_message(self, binding: &CircuitBinding) -> Vec<u8>;
 }
@@ -92,6 +101,26 @@ impl CircuitRequest for OutgoingRequest {
         }
     }
 
+    /// A member commits once its pieces are stored, so early replies to those would show how many
+    /// were dummies. The pieces of a larger record wait in queues for longer than any slot.
+    fn predict_reply_bytes(&self) -> Option<usize> {
+        match &self.template {
+            RequestTemplate::Read(_, read, _) => match self.expected_content {
+                ExpectedContent::Class(class) if class.stripe_count() == 1 => {
+                    Some(predict_read_reply_bytes(read.stripe_index.map(|_| class)))
+                }
+                ExpectedContent::Omitted if read.stripe_index.is_none() => Some(0),
+                _ => None,
+            },
+            RequestTemplate::Complete(request) => match **request {
+                Request::Commit(StoreRequest { part: None, .. }) | Request::CheckIn { .. } => {
+                    Some(0)
+                }
+                _ => None,
+            },
+        }
+    }
+
     fn into_message(self, binding: &CircuitBinding) -> Vec<u8> {
         match self.substitute {
             Some(substitute) => substitute.into_message(binding),
@@ -103,6 +132,7 @@ impl CircuitRequest for OutgoingRequest {
 /// The overlay state machine of a client. `Token` identifies a request to the caller.
 pub struct Originator<Token, Request> {
     entry_relays: Vec<PeerId>,
+    uses_early_replies: bool,
     /// Only the guard's own reports, so that the choice of entry relays tells it nothing new.
     avoided_entry_relays: AvoidedPeers,
     path_reports: PathReports,
@@ -143,6 +173,7 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
     pub fn new(entry_relays: Vec<PeerId>) -> Self {
         Self {
             entry_relays,
+            uses_early_replies: true,
             avoided_entry_relays: AvoidedPeers::default(),
             path_reports: PathReports::default(),
             backoff: Backoff::new(),
@@ -157,6 +188,11 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
             refusal_period: None,
             events: Vec::new(),
         }
+    }
+
+    /// Sets whether circuits ask for early replies, which double the download of a small read.
+    pub fn with_early_replies(self, uses_early_replies: bool) -> Self {
+        Self { uses_early_replies, ..self }
     }
 
     /// Chooses paths that spread `requests` over the links, and queues them as one batch.
@@ -242,6 +278,8 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
                 return Some(AccessMessage::Batch(self.declared_batch.1));
             }
             let QueuedRequest { token, request, path, .. } = self.queue.pop_front()?;
+            let reply_bytes = request.predict_reply_bytes().filter(|_| self.uses_early_replies);
+            let early_reply_bytes = reply_bytes.map_or(0, compute_capacity);
             let expects_piece = request.expects_piece();
             let Ok((circuit, onion)) = ClientCircuit::build(
                 &path,
@@ -261,7 +299,12 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
                 self.silent_since = now;
             }
             self.awaited_count += 1;
-            return Some(AccessMessage::Request { circuit_id, entry_relay, onion });
+            return Some(AccessMessage::Request {
+                circuit_id,
+                entry_relay,
+                onion,
+                early_reply_bytes,
+            });
         }
         None
     }
@@ -279,6 +322,13 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) {
+        let event = match (event, self.circuits.get(&circuit_id)) {
+            (AccessEvent::EarlyReply(ciphertext), Some(open)) => {
+                let Some(onion) = open.circuit.open_early_reply(&ciphertext) else { return };
+                AccessEvent::Reply(onion)
+            }
+            (event, _) => event,
+        };
         let Some(mut open) = self.circuits.remove(&circuit_id) else { return };
         let was_awaited = std::mem::take(&mut open.is_awaited);
         self.awaited_count -= usize::from(was_awaited);
@@ -302,7 +352,9 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
                 self.avoided_entry_relays.add_peer(open.path[0].0, self.entry_relays.len(), now);
                 Some(RequestEvent::Failed)
             }
-            AccessEvent::Failed(FailureReason::Expired) => Some(RequestEvent::Failed),
+            AccessEvent::Failed(FailureReason::Expired) | AccessEvent::EarlyReply(_) => {
+                Some(RequestEvent::Failed)
+            }
             AccessEvent::Failed(FailureReason::Overloaded) => None,
             AccessEvent::Refused { retry_after_ms } => {
                 Some(self.handle_refusal(open.batch, retry_after_ms, now))

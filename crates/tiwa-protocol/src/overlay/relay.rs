@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
-use rand::{CryptoRng, seq::SliceRandom};
+use rand::CryptoRng;
 use tiwa_crypto::{
     encoding::{decode, encode},
     onion::{CircuitBinding, OnionPublicKey, OnionSecretKey},
@@ -13,7 +13,9 @@ use super::{
     cell::{CELL_BYTES, Chunk, ChunkKind, CircuitId, FailureReason, iter_chunks},
     cell_queue::{CellQueue, MessageKey, PackedCells},
     cover::{build_cover_reply, decode_heartbeat},
+    early_reply::EarlyReplyKey,
     frame_sender::ReservedCells,
+    guard_replies::{EarlyRequest, GuardReplies, HeldReply},
     heartbeat::Heartbeat,
     hop::{Hop, Instruction, find_create_bytes},
     link_monitor::{LinkMonitor, LinkReport},
@@ -21,7 +23,7 @@ use super::{
     onion_keys::OnionKeys,
     onion_layout::{Onion, ReplyClass, SUCCESS_STATUS, pad_message, remove_padding},
     padded_link::{PaddedLink, TickTimer},
-    relay_link::{HeldReply, Link, LinkOutput},
+    relay_link::{Link, LinkOutput},
     reply_schedule::ReplySchedule,
 };
 use crate::{
@@ -169,7 +171,7 @@ impl Relay {
 
     /// Starts accepting circuits on an authenticated link to a guard.
     pub fn add_guard_link(&mut self, link_id: LinkId) {
-        self.add_link(link_id, LinkOutput::Guard { replies: Vec::new() });
+        self.add_link(link_id, LinkOutput::Guard { replies: GuardReplies::default() });
     }
 
     /// Whether `link_id` is one of the relay's open links.
@@ -220,10 +222,11 @@ impl Relay {
                 }
             }
             Some(LinkOutput::Guard { .. }) => {
-                if let Ok(AccessMessage::Request { circuit_id, onion, .. }) = decode(message)
+                if let Ok(AccessMessage::Request { circuit_id, onion, early_reply_bytes, .. }) =
+                    decode(message)
                     && find_create_bytes(&onion.0).is_some_and(|length| length <= onion.0.len())
                 {
-                    self.start_request(link_id, circuit_id, &onion.0, now, rng);
+                    self.start_request(link_id, circuit_id, &onion.0, early_reply_bytes, now, rng);
                 }
             }
             None => {}
@@ -292,15 +295,15 @@ impl Relay {
                     }
                 }
                 LinkOutput::Guard { replies } => {
-                    let mut due: Vec<_> = replies
-                        .extract_if(.., |reply| {
-                            reply.is_due(&mut self.reply_schedule, self.link_rate, now)
-                        })
-                        .collect();
-                    due.shuffle(rng);
-                    for HeldReply { circuit_id, onion, .. } in due {
-                        (self.observer)(circuit_id, CircuitEvent::Returned);
-                        let event = AccessEvent::Reply(onion);
+                    let schedule = &mut self.reply_schedule;
+                    for (circuit_id, event) in
+                        replies.take_due_events(schedule, self.link_rate, now, rng)
+                    {
+                        let observed = match event {
+                            AccessEvent::EarlyReply(_) => CircuitEvent::ReturnedEarly,
+                            _ => CircuitEvent::Returned,
+                        };
+                        (self.observer)(circuit_id, observed);
                         let bytes = encode(&AccessMessage::Event { circuit_id, event });
                         messages.push(RelayOutput { link_id, bytes, short_cell_count: 0 });
                     }
@@ -327,12 +330,12 @@ impl Relay {
     ) -> Option<()> {
         let link = self.links.get_mut(&link_id)?;
         match kind {
-            ChunkKind::Create => self.start_request(link_id, circuit_id, payload, now, rng),
+            ChunkKind::Create => self.start_request(link_id, circuit_id, payload, 0, now, rng),
             ChunkKind::Forward => match link.inbound.get(&circuit_id) {
                 Some(&handle) => self.send_forward(handle, payload),
                 None => {
                     let bytes = [&link.take_partial_request(circuit_id)?, payload].concat();
-                    self.start_request(link_id, circuit_id, &bytes, now, rng)
+                    self.start_request(link_id, circuit_id, &bytes, 0, now, rng)
                 }
             },
             ChunkKind::Backward(class) => {
@@ -348,6 +351,7 @@ impl Relay {
         link_id: LinkId,
         circuit_id: CircuitId,
         bytes: &[u8],
+        early_reply_bytes: u16,
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) -> Option<()> {
@@ -355,7 +359,8 @@ impl Relay {
             self.links.get_mut(&link_id)?.add_partial_request(circuit_id, bytes);
             return Some(());
         };
-        let handle = self.create_circuit(link_id, circuit_id, create, now, rng)?;
+        let handle =
+            self.create_circuit(link_id, circuit_id, create, early_reply_bytes, now, rng)?;
         self.send_forward(handle, segments)
     }
 
@@ -364,6 +369,7 @@ impl Relay {
         link_id: LinkId,
         circuit_id: CircuitId,
         create: &[u8],
+        early_reply_bytes: u16,
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) -> Option<CircuitHandle> {
@@ -381,6 +387,14 @@ impl Relay {
         let link = self.links.get_mut(&link_id)?;
         let is_from_guard = matches!(link.output, LinkOutput::Guard { .. });
         let (hop, instruction) = self.onion_keys.open_create_layer(create, is_from_guard)?;
+        if let (LinkOutput::Guard { replies }, 1..) = (&mut link.output, early_reply_bytes) {
+            let (key, cell_count) =
+                (EarlyReplyKey::new(hop.binding()), hop.request_class.count_cells());
+            replies.add_early_request(
+                circuit_id,
+                EarlyRequest::new(key, early_reply_bytes, cell_count, now),
+            );
+        }
         let handle = self.next_handle;
         self.next_handle.0 += 1;
         link.inbound.insert(circuit_id, handle);
@@ -507,7 +521,7 @@ impl Relay {
         link.push_chunk(key, Chunk { kind: ChunkKind::Backward(class), circuit_id, payload });
         if is_last {
             if let LinkOutput::Guard { replies } = &mut link.output {
-                replies.push(HeldReply {
+                replies.add_reply(HeldReply {
                     circuit_id,
                     onion: Onion(hop.take_reply()),
                     request_cell_count: hop.request_class.count_cells(),

@@ -5,15 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use super::{
     cell::{Chunk, CircuitId},
     cell_queue::{CellQueue, MessageKey},
-    onion_layout::Onion,
+    guard_replies::GuardReplies,
     padded_link::{CircuitDirection, PaddedLink, TickTimer},
     relay::CircuitHandle,
-    reply_schedule::ReplySchedule,
 };
-use crate::{
-    directory::{LinkRate, PeerId},
-    time::MonotonicTime,
-};
+use crate::directory::PeerId;
 
 /// An honest neighbour has one partial request for each frame's end and each missing cell.
 const MAX_PARTIAL_REQUESTS: usize = 256;
@@ -37,35 +33,8 @@ pub(super) enum LinkOutput {
         received_bytes: usize,
     },
     Guard {
-        replies: Vec<HeldReply>,
+        replies: GuardReplies,
     },
-}
-
-/// A complete reply that waits at the entry relay for its slot.
-pub(super) struct HeldReply {
-    pub circuit_id: CircuitId,
-    pub onion: Onion,
-    pub request_cell_count: usize,
-    pub opened_at: MonotonicTime,
-    /// Set at the first tick after the reply's arrival.
-    pub due_at: Option<MonotonicTime>,
-}
-
-impl HeldReply {
-    pub fn is_due(
-        &mut self,
-        schedule: &mut ReplySchedule,
-        rate: LinkRate,
-        now: MonotonicTime,
-    ) -> bool {
-        let (round_trip, cell_counts) = (
-            now.duration_since(self.opened_at),
-            (self.request_cell_count, self.onion.count_cells()),
-        );
-        let compute_due_time =
-            || self.opened_at + schedule.schedule_reply(round_trip, cell_counts, rate);
-        *self.due_at.get_or_insert_with(compute_due_time) <= now
-    }
 }
 
 impl Link {
@@ -89,7 +58,7 @@ impl Link {
     pub fn count_inbound_circuits(&self) -> usize {
         match &self.output {
             LinkOutput::Padded { .. } => self.inbound.len(),
-            LinkOutput::Guard { replies } => self.inbound.len() + replies.len(),
+            LinkOutput::Guard { replies } => self.inbound.len() + replies.count_complete_replies(),
         }
     }
 

@@ -25,10 +25,29 @@ const FIRST_SLOT_MARGIN: Duration = Duration::from_millis(25);
 const MAX_FIRST_SLOT: Duration = Duration::from_millis(850);
 /// Later slots are this fraction of the first one apart.
 const SLOT_INTERVAL_DIVISOR: u32 = 3;
+/// Those of a reply with more cells than this are [`LONG_SLOT_INTERVAL`] apart. Queues that no observer
+/// sees decide its time, and a large read waits for its latest piece.
+const MAX_SHORT_REPLY_CELLS: usize = 9;
+const LONG_SLOT_INTERVAL: Duration = Duration::from_millis(30);
+/// An early reply leaves at this percentile, by which 95% of reads have 7 of their 9 replies.
+const EARLY_SLOT_PERCENTILE: usize = 90;
+/// After an early reply, few clients wait for the first slot, so it is later by this fraction.
+const EARLY_REPLY_EXTENSION_DIVISOR: u32 = 4;
 const MAX_SAMPLE_COUNT: usize = 1024;
 const SAMPLES_PER_UPDATE: usize = 16;
 /// Longer circuits wait in queues, which makes their round trips both longer and less telling.
 const MAX_SAMPLED_CELLS: usize = 6;
+
+/// What an observer of the guard's link sees of a circuit.
+#[derive(Clone, Copy)]
+pub struct CircuitShape {
+    /// The length of the request.
+    pub request_cell_count: usize,
+    /// The length of the reply.
+    pub reply_cell_count: usize,
+    /// Whether the client asked for an early reply.
+    pub has_early_reply: bool,
+}
 
 /// Rounds each circuit's round trip up to one of a few slots.
 ///
@@ -38,6 +57,8 @@ const MAX_SAMPLED_CELLS: usize = 6;
 pub struct ReplySchedule {
     long_replies: RoundTrips,
     short_replies: RoundTrips,
+    /// Of circuits with an early reply and more than [`MAX_SAMPLED_CELLS`].
+    queued_replies: RoundTrips,
 }
 
 #[derive(Clone, Default)]
@@ -45,6 +66,17 @@ struct RoundTrips {
     /// Recent round trips, without the time to transmit their cells.
     samples: VecDeque<Duration>,
     first_slot: Duration,
+    early_slot: Duration,
+}
+
+impl CircuitShape {
+    fn count_cells(self) -> usize {
+        self.request_cell_count + self.reply_cell_count
+    }
+
+    fn has_long_reply(self) -> bool {
+        self.reply_cell_count > self.request_cell_count
+    }
 }
 
 impl ReplySchedule {
@@ -53,27 +85,48 @@ impl ReplySchedule {
     pub fn schedule_reply(
         &mut self,
         round_trip: Duration,
-        (request_cell_count, reply_cell_count): (usize, usize),
+        shape: CircuitShape,
         link_rate: LinkRate,
     ) -> Duration {
-        let cell_count = request_cell_count + reply_cell_count;
-        let transmission = link_rate.compute_transmission_time(cell_count);
+        let transmission = link_rate.compute_transmission_time(shape.count_cells());
         let latency = round_trip.saturating_sub(transmission);
-        let (own, other) = match reply_cell_count > request_cell_count {
-            true => (&mut self.long_replies, &self.short_replies),
-            false => (&mut self.short_replies, &self.long_replies),
-        };
-        let first_slot = if own.first_slot.is_zero() { other.first_slot } else { own.first_slot };
-        if cell_count <= MAX_SAMPLED_CELLS {
-            own.add_sample(latency);
+        let mut first_slot = self.get_round_trips(shape).first_slot;
+        match (shape.count_cells() <= MAX_SAMPLED_CELLS, shape.has_long_reply()) {
+            (true, true) => self.long_replies.add_sample(latency),
+            (true, false) => self.short_replies.add_sample(latency),
+            (false, _) if shape.has_early_reply => self.queued_replies.add_sample(latency),
+            (false, _) => {}
         }
-        let interval = first_slot / SLOT_INTERVAL_DIVISOR;
+        let mut interval = first_slot / SLOT_INTERVAL_DIVISOR;
+        if shape.has_early_reply {
+            first_slot += first_slot / EARLY_REPLY_EXTENSION_DIVISOR;
+        } else if shape.reply_cell_count > MAX_SHORT_REPLY_CELLS {
+            interval = interval.min(LONG_SLOT_INTERVAL);
+        }
         if interval.is_zero() {
             return round_trip;
         }
         let slot_index =
             latency.saturating_sub(first_slot).as_nanos().div_ceil(interval.as_nanos());
         transmission + first_slot + interval * slot_index as u32
+    }
+
+    /// Returns the time from a request until its early reply, if there are slots yet.
+    pub fn get_early_delay(&self, shape: CircuitShape, link_rate: LinkRate) -> Option<Duration> {
+        let &RoundTrips { first_slot, mut early_slot, .. } = self.get_round_trips(shape);
+        if shape.count_cells() > MAX_SAMPLED_CELLS {
+            early_slot = early_slot.max(self.queued_replies.early_slot);
+        }
+        let transmission = link_rate.compute_transmission_time(shape.count_cells());
+        (!first_slot.is_zero()).then_some(transmission + early_slot.min(first_slot))
+    }
+
+    fn get_round_trips(&self, shape: CircuitShape) -> &RoundTrips {
+        let (own, other) = match shape.has_long_reply() {
+            true => (&self.long_replies, &self.short_replies),
+            false => (&self.short_replies, &self.long_replies),
+        };
+        if own.first_slot.is_zero() { other } else { own }
     }
 }
 
@@ -83,14 +136,16 @@ impl RoundTrips {
         if self.samples.len().is_multiple_of(SAMPLES_PER_UPDATE) {
             self.samples.drain(..self.samples.len().saturating_sub(MAX_SAMPLE_COUNT));
             let mut samples = Vec::from(self.samples.clone());
-            let percentiles = [FIRST_SLOT_PERCENTILE, BASE_PERCENTILE, BULK_PERCENTILE, 50];
-            let [tail, base, bulk, median] = percentiles.map(|percentile| {
-                *samples.select_nth_unstable(self.samples.len() * percentile / 100).1
-            });
+            let mut find_percentile =
+                |percentile| *samples.select_nth_unstable(self.samples.len() * percentile / 100).1;
+            let [tail, base, bulk, median] =
+                [FIRST_SLOT_PERCENTILE, BASE_PERCENTILE, BULK_PERCENTILE, 50]
+                    .map(&mut find_percentile);
             let bulk_extension =
                 (bulk - median).mul_f64(BULK_SPREAD_FACTOR).max(MIN_BULK_EXTENSION);
             let first_slot = tail.min(base + MAX_TAIL_EXTENSION).min(bulk + bulk_extension);
             self.first_slot = (first_slot + FIRST_SLOT_MARGIN).min(MAX_FIRST_SLOT);
+            self.early_slot = find_percentile(EARLY_SLOT_PERCENTILE);
         }
     }
 }
@@ -98,6 +153,25 @@ impl RoundTrips {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn build_shape((request_cell_count, reply_cell_count): (usize, usize)) -> CircuitShape {
+        CircuitShape { request_cell_count, reply_cell_count, has_early_reply: false }
+    }
+
+    #[test]
+    fn early_slot_is_the_90th_percentile_and_postpones_the_first_slot() {
+        let (mut schedule, link_rate) = (ReplySchedule::default(), LinkRate::default());
+        let shape = CircuitShape { has_early_reply: true, ..build_shape((0, 0)) };
+        assert_eq!(schedule.get_early_delay(shape, link_rate), None);
+        for index in 0..1000 {
+            let round_trip = Duration::from_millis(if index % 20 == 19 { 375 } else { 340 });
+            schedule.schedule_reply(round_trip, shape, link_rate);
+        }
+        assert_eq!(schedule.get_early_delay(shape, link_rate), Some(Duration::from_millis(340)));
+        let slots = [build_shape((0, 0)), shape]
+            .map(|shape| schedule.schedule_reply(Duration::ZERO, shape, link_rate).as_millis());
+        assert_eq!(slots, [400, 500]);
+    }
 
     #[test]
     fn two_percent_of_late_replies_raise_the_first_slot_by_at_most_40_ms() {
@@ -107,7 +181,7 @@ mod tests {
                 schedule
                     .schedule_reply(
                         Duration::from_millis(round_trip_ms),
-                        (0, 0),
+                        build_shape((0, 0)),
                         LinkRate::default(),
                     )
                     .as_millis()
@@ -124,7 +198,9 @@ mod tests {
             let mut schedule = ReplySchedule::default();
             let mut schedule_ms = |round_trip_ms| {
                 let round_trip = Duration::from_millis(round_trip_ms);
-                schedule.schedule_reply(round_trip, (0, 0), LinkRate::default()).as_millis()
+                schedule
+                    .schedule_reply(round_trip, build_shape((0, 0)), LinkRate::default())
+                    .as_millis()
             };
             (0..2000).for_each(|index| _ = schedule_ms(get_round_trip_ms(index % 100)));
             schedule_ms(0)
@@ -139,7 +215,9 @@ mod tests {
         let mut schedule_ms = |latency_ms, cell_counts: (usize, usize)| {
             let transmission = link_rate.compute_transmission_time(cell_counts.0 + cell_counts.1);
             let round_trip = Duration::from_millis(latency_ms) + transmission;
-            (schedule.schedule_reply(round_trip, cell_counts, link_rate) - transmission).as_millis()
+            (schedule.schedule_reply(round_trip, build_shape(cell_counts), link_rate)
+                - transmission)
+                .as_millis()
         };
         (0..SAMPLES_PER_UPDATE).for_each(|_| _ = schedule_ms(675, (1, 1)));
         assert_eq!(schedule_ms(10, (1, 14)), 700);
@@ -153,7 +231,9 @@ mod tests {
         // Two cells take 40 ms at the default rate.
         let mut schedule_ms = |round_trip_ms| {
             let round_trip = Duration::from_millis(round_trip_ms);
-            schedule.schedule_reply(round_trip, (1, 1), LinkRate::default()).as_millis()
+            schedule
+                .schedule_reply(round_trip, build_shape((1, 1)), LinkRate::default())
+                .as_millis()
         };
         for (usual_ms, expected) in
             [(615, [640, 640, 840]), (5000, [890, 890, 890]), (315, [340, 640, 740])]

@@ -36,7 +36,7 @@ pub use header::{
 };
 pub use member::{IncomingRequest, MAX_RECORDS_PER_SHARD, Member, ShardUncertainty};
 pub use message::{Part, ReadKind, ReadRequest, Refusal, Reply, ReplyBody, Request, StoreRequest};
-pub(crate) use operation::RequestTemplate;
+pub(crate) use operation::{ExpectedContent, RequestTemplate};
 pub use operation::{
     FaultKind, MemberFault, Operation, OperationError, OutgoingRequest, RequestEvent, RequestId,
 };

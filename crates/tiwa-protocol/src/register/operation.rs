@@ -27,6 +27,16 @@ pub struct OutgoingRequest {
     pub(crate) template: RequestTemplate,
     /// What the circuit carries instead, if the member is unreachable.
     pub(crate) substitute: Option<CoverRequest>,
+    pub(crate) expected_content: ExpectedContent,
+}
+
+/// What a read expects to download.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum ExpectedContent {
+    #[default]
+    Unknown,
+    Omitted,
+    Class(SizeClass),
 }
 
 /// A request before its circuit is known.
@@ -49,7 +59,13 @@ impl OutgoingRequest {
     /// Wraps a `request` that does not depend on its circuit.
     pub fn new(request_id: RequestId, peer_id: PeerId, request: Request) -> Self {
         let template = RequestTemplate::Complete(Box::new(request));
-        Self { request_id, peer_id, template, substitute: None }
+        Self {
+            request_id,
+            peer_id,
+            template,
+            substitute: None,
+            expected_content: Default::default(),
+        }
     }
 
     /// Returns the request's [`Request::record_id`].

@@ -17,7 +17,7 @@ use super::{
     OperationError, OutgoingRequest, Part, ReplyBody, Request, RequestEvent, RequestId,
     StoreRequest, Version,
     carried_tally::CarriedTally,
-    operation::RequestTemplate,
+    operation::{ExpectedContent, RequestTemplate},
     piece_fetch::{PieceFetch, count_requested_pieces},
     reader::Reader,
     request_tracker::{RequestTracker, Task, TaskKind},
@@ -613,7 +613,15 @@ impl Operation for ReadOperation {
             Some(_) => self.send_target_requests(),
             None => self.send_queries(),
         }
-        self.tracker.take_requests()
+        let mut requests = self.tracker.take_requests();
+        for request in &mut requests {
+            request.expected_content = match self.hint {
+                ReadHint::None => ExpectedContent::Unknown,
+                ReadHint::SizeClass(size_class) => ExpectedContent::Class(size_class),
+                ReadHint::KnownVersion(_) | ReadHint::HeaderOnly => ExpectedContent::Omitted,
+            };
+        }
+        requests
     }
 
     fn poll_result(&mut self) -> Option<Result<ReadOutcome, OperationError>> {

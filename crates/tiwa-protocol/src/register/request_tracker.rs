@@ -254,7 +254,13 @@ impl RequestTracker {
         self.requests.insert(request_id, task);
         let peer_id = self.configuration.get_seat(task.member_index).peer_id;
         let template = build_request();
-        self.outgoing.push(OutgoingRequest { request_id, peer_id, template, substitute: None });
+        self.outgoing.push(OutgoingRequest {
+            request_id,
+            peer_id,
+            template,
+            substitute: None,
+            expected_content: Default::default(),
+        });
     }
 
     /// Makes `task` ready again at `retry_at`, if it is completed.

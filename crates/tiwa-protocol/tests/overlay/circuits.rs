@@ -229,7 +229,7 @@ fn wire_format_matches_snapshot() {
     let hash = hash_value("snapshot", &(cells, &network.client_messages));
     assert_eq!(
         format!("{hash:?}"),
-        "0e3d7b295afb1b81bb1edcaf00ad3a81f6ceab8baa8534adfcb5ab2f6df81bfc"
+        "747e8c438997f5cc697f3c2495110726b6b07c8fd61e028169af8b5ffd9231d4"
     );
 }
 

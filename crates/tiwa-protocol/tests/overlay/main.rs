@@ -2,6 +2,7 @@
 
 mod circuits;
 mod directory_updates;
+mod early_replies;
 mod fairness;
 mod frame_codec;
 mod known_issues;

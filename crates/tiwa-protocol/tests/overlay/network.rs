@@ -16,8 +16,8 @@ use tiwa_protocol::{
     },
     link::{LinkId, LinkPurpose, SourceId},
     overlay::{
-        AccessMessage, AssignedLink, BatchSize, CELL_BYTES, CHUNK_HEADER_BYTES, CircuitRequest,
-        Guard, Originator, Relay, RelayOutput, Topology, select_entry_relays,
+        AccessEvent, AccessMessage, AssignedLink, BatchSize, CELL_BYTES, CHUNK_HEADER_BYTES,
+        CircuitRequest, Guard, Originator, Relay, RelayOutput, Topology, select_entry_relays,
     },
     register::RequestEvent,
     time::MonotonicTime,
@@ -27,6 +27,8 @@ pub const GUARD_ID: PeerId = PeerId(0);
 /// Most messages fit in one frame, so they move one hop a tick.
 const LINK_RATE: LinkRate = LinkRate { tick_ms: 50, cells_per_frame: 14 };
 pub const CLIENT_LINK: LinkId = LinkId(u64::MAX);
+/// An [`EchoRequest`] that starts with this asks for an early reply.
+pub const EARLY_PREFIX: &[u8] = b"early";
 pub const CLIENT_SOURCE: SourceId = SourceId(0);
 
 /// A request that the member answers with the same bytes.
@@ -40,6 +42,10 @@ impl CircuitRequest for EchoRequest {
     fn estimate_size(&self) -> BatchSize {
         let cell_count = 1 + self.1.len() / CELL_BYTES;
         BatchSize::for_circuit(cell_count, cell_count)
+    }
+
+    fn predict_reply_bytes(&self) -> Option<usize> {
+        self.1.starts_with(EARLY_PREFIX).then_some(self.1.len())
     }
 
     fn into_message(self, _binding: &CircuitBinding) -> Vec<u8> {
@@ -80,6 +86,8 @@ pub struct TestNetwork {
     /// The events of each request, by the token that `send_requests` returned.
     pub events: Vec<Vec<RequestEvent>>,
     /// The requests that the client sent to the guard.
+    /// What the guard has sent to the client, and when.
+    pub guard_events: Vec<(MonotonicTime, AccessEvent)>,
     pub client_messages: Vec<AccessMessage>,
     pub delivered_count: usize,
     /// Whether frames with only dummy cells are passed on too.
@@ -149,6 +157,7 @@ impl TestNetwork {
             guard_key: PeerKeys::from_seed(&network.peer_seeds[GUARD_ID.0 as usize]).identity_key,
             originator: Originator::new(entry_relays),
             events: Vec::new(),
+            guard_events: Vec::new(),
             client_messages: Vec::new(),
             delivered_count: 0,
             keeps_dummy_frames: false,
@@ -254,6 +263,7 @@ impl TestNetwork {
                 AccessMessage::Acknowledgement => {}
                 AccessMessage::Event { .. } if link_id != CLIENT_LINK => {}
                 AccessMessage::Event { circuit_id, event } => {
+                    self.guard_events.push((self.now, event.clone()));
                     self.originator.handle_event(circuit_id, event, self.now, &mut self.rng)
                 }
                 AccessMessage::Request { entry_relay, .. } => {

@@ -3,6 +3,12 @@
 //! The observer knows when every frame left and arrived. For a request that reaches an entry relay,
 //! that gives the tick at which the reply would return on each path. The observed tick is then more
 //! likely for some members than for others, and so is the reply's phase, its time before that tick.
+//! It is also told whether a read had a quorum of early replies, which the client's next step can show.
+
+use std::collections::HashMap;
+
+use tiwa_crypto::vss::SHARE_COUNT;
+use tiwa_protocol::placement::QUORUM;
 
 use super::{
     Analysis, Target,
@@ -10,7 +16,7 @@ use super::{
 };
 use crate::adversary::{
     frames::{LinkFrames, MIN_PROCESSING_US, PaddedLinks, compute_last_cell_delay_us},
-    trace::{Circuit, Hop, Network, Trace},
+    trace::{Circuit, Hop, Network, Operation, Trace},
 };
 
 const BIN_US: i64 = 10_000;
@@ -26,12 +32,18 @@ const PHASE_BIN_US: i64 = 1000;
 const PHASE_BIN_COUNT: usize = 32;
 /// The class of phases in a table whose other classes are circuits' lengths.
 const PHASE_CLASS: usize = usize::MAX;
+/// That of early quorums.
+const EARLY_CLASS: usize = usize::MAX - 1;
+/// The bin of an entry relay's median round trip, and that of an early reply.
+const REFERENCE_BIN: i64 = 60;
 
 /// What the observer sees of one circuit.
 struct RoundTrip {
     entry_relay: usize,
-    /// The entry relay's first ticks after the request and after the reply.
+    /// The time of bin 0, and the same for a comparison with the early reply.
     start_us: i64,
+    early_start_us: i64,
+    /// The entry relay's first tick after the reply.
     end_us: i64,
     bin: i64,
     phase_bin: i64,
@@ -41,7 +53,12 @@ struct Observer<'a> {
     trace: &'a Trace,
     links: PaddedLinks,
     is_control: bool,
+    /// In whole bins. Entry relays have their own slots.
+    median_round_trips_us: HashMap<SlotKey, i64>,
 }
+
+/// An entry relay, a length class, and whether a circuit has an early reply.
+type SlotKey = (usize, usize, bool);
 
 /// The state of a depth-first search of all paths from one entry relay.
 struct PathSearch<'a> {
@@ -53,32 +70,53 @@ struct PathSearch<'a> {
     ratios: Vec<f32>,
     /// The same of the observed phase, for each result of [`RoundTrip::compute_arrival_bin`].
     phase_ratios: Vec<f32>,
+    /// The same of the operation's early quorum, for each predicted time from the early reply.
+    early_ratios: Vec<f32>,
     path: Vec<&'a LinkFrames>,
     /// The number of paths to each peer, and the sum of their ratios.
     totals: Vec<(f32, f32)>,
 }
 
 pub fn build_analysis(trace: &Trace, is_control: bool) -> Analysis<'_> {
-    let mut observer = Observer { trace, links: PaddedLinks::from_trace(trace), is_control };
+    let (links, median_round_trips_us) = (PaddedLinks::from_trace(trace), HashMap::new());
+    let mut observer = Observer { trace, links, is_control, median_round_trips_us };
     observer.fit_processing_time();
+    observer.median_round_trips_us = observer.compute_median_round_trips();
     let folds = Folds::train(trace, |operations| {
-        let circuits = operations.iter().flat_map(|operation| iter_scored_circuits(operation));
         let mut table = RatioTable::default();
-        for circuit in circuits.chain(&trace.cover_circuits) {
-            observer.add_sample(&mut table, circuit);
+        for operation in operations {
+            for circuit in iter_scored_circuits(operation) {
+                observer.add_sample(&mut table, circuit, has_early_quorum(operation));
+            }
         }
+        trace.cover_circuits.iter().for_each(|it| _ = observer.add_sample(&mut table, it, None));
         table
     });
     Analysis::new(Target::Shard, move |operation| {
-        let table = folds.get_model(operation);
-        Some(score_committees(trace, operation, &|circuit| observer.test_paths(table, circuit)))
+        let (table, has_quorum) = (folds.get_model(operation), has_early_quorum(operation));
+        Some(score_committees(trace, operation, &|it| observer.test_paths(table, it, has_quorum)))
     })
 }
 
-/// Returns the bin of the time from `start_us` until the tick of `peer` that follows `time_us`.
-fn compute_bin(links: &PaddedLinks, peer: usize, start_us: i64, time_us: i64) -> Option<usize> {
-    let duration_us = links.find_next_tick(peer, time_us)? - start_us;
-    Some((((duration_us + BIN_US / 2) / BIN_US) as usize).min(BIN_COUNT - 1))
+/// Returns `None` unless the operation is one batch with early replies.
+fn has_early_quorum(operation: &Operation) -> Option<bool> {
+    let circuits = operation.circuits.iter();
+    let outcomes = circuits.map(|circuit| Some(circuit.hops[0].answered_us <= circuit.early_us?));
+    let outcomes = outcomes.collect::<Option<Vec<_>>>().filter(|it| it.len() == SHARE_COUNT)?;
+    Some(outcomes.into_iter().filter(|&is_complete| is_complete).count() >= QUORUM)
+}
+
+fn get_class(circuit: &Circuit) -> usize {
+    2 * circuit.get_length_class() + usize::from(circuit.early_us.is_some())
+}
+
+fn get_slot_key(circuit: &Circuit) -> SlotKey {
+    (circuit.hops[0].peer, circuit.get_length_class(), circuit.early_us.is_some())
+}
+
+/// Returns the bin of the time from `start_us` until `time_us`.
+fn compute_bin(start_us: i64, time_us: i64) -> usize {
+    ((time_us - start_us + BIN_US / 2) / BIN_US).clamp(0, BIN_COUNT as i64 - 1) as usize
 }
 
 impl RoundTrip {
@@ -124,14 +162,34 @@ impl Observer<'_> {
         }
     }
 
+    fn compute_median_round_trips(&self) -> HashMap<SlotKey, i64> {
+        let mut samples = HashMap::<_, Vec<_>>::new();
+        let circuits = self.trace.operations.iter().flat_map(iter_scored_circuits);
+        for circuit in circuits.chain(&self.trace.cover_circuits) {
+            let bin_count = circuit.get_round_trip_us() / BIN_US;
+            samples.entry(get_slot_key(circuit)).or_default().push(bin_count * BIN_US);
+        }
+        let medians = samples.into_iter().map(|(key, mut samples)| {
+            let middle = samples.len() / 2;
+            (key, *samples.select_nth_unstable(middle).1)
+        });
+        medians.collect()
+    }
+
     fn measure_round_trip(&self, circuit: &Circuit) -> Option<RoundTrip> {
         let (hops, returned_us) = self.observe_circuit(circuit);
-        let start_us = self.links.find_next_tick(hops[0].peer, hops[0].opened_us)?;
-        let bin = compute_bin(&self.links, hops[0].peer, start_us, returned_us)?;
         let end_us = self.links.find_next_tick(hops[0].peer, returned_us)?;
+        let median_us = match self.is_control {
+            true => 0,
+            false => *self.median_round_trips_us.get(&get_slot_key(circuit))?,
+        };
+        let first_tick_us = self.links.find_next_tick(hops[0].peer, hops[0].opened_us)?;
+        let start_us = first_tick_us + median_us - REFERENCE_BIN * BIN_US;
+        let bin = compute_bin(start_us, end_us);
         Some(RoundTrip {
             entry_relay: hops[0].peer,
             start_us,
+            early_start_us: circuit.early_us.unwrap_or_default() - REFERENCE_BIN * BIN_US,
             end_us,
             bin: bin as i64,
             phase_bin: if bin < BIN_COUNT - 1 { (end_us - returned_us) / PHASE_BIN_US } else { -1 },
@@ -139,9 +197,14 @@ impl Observer<'_> {
     }
 
     /// Counts the round trip of `circuit` under the one that its true path predicts.
-    fn add_sample(&self, table: &mut RatioTable, circuit: &Circuit) -> Option<()> {
+    fn add_sample(
+        &self,
+        table: &mut RatioTable,
+        circuit: &Circuit,
+        has_early_quorum: Option<bool>,
+    ) -> Option<()> {
         let round_trip = self.measure_round_trip(circuit)?;
-        let RoundTrip { entry_relay, start_us, bin, phase_bin, .. } = round_trip;
+        let RoundTrip { entry_relay, start_us, early_start_us, bin, phase_bin, .. } = round_trip;
         let hops = self.observe_circuit(circuit).0;
         let path: Option<Vec<_>> =
             hops.windows(2).map(|pair| Some(self.find_used_link(pair)?.1)).collect();
@@ -150,8 +213,11 @@ impl Observer<'_> {
         let delivered_us = (path.iter())
             .try_fold(request_us, |time_us, link| link.outbound.find_delivery_time(time_us))?;
         let reply_us = predict_reply_time(&path, delivered_us + reply_delay_us)?;
-        let predicted_bin = compute_bin(&self.links, entry_relay, start_us, reply_us)?;
-        table.add_sample(circuit.get_length_class(), predicted_bin, bin);
+        let tick_us = self.links.find_next_tick(entry_relay, reply_us)?;
+        table.add_sample(get_class(circuit), compute_bin(start_us, tick_us), bin);
+        if let Some(has_quorum) = has_early_quorum.filter(|_| !self.is_control) {
+            table.add_sample(EARLY_CLASS, compute_bin(early_start_us, tick_us), has_quorum.into());
+        }
         table.add_sample(PHASE_CLASS, round_trip.compute_arrival_bin(reply_us), phase_bin);
         Some(())
     }
@@ -173,7 +239,12 @@ impl Observer<'_> {
         errors.min_by_key(|&(error, _)| error)
     }
 
-    fn test_paths(&self, table: &RatioTable, circuit: &Circuit) -> Option<Vec<MemberEvidence>> {
+    fn test_paths(
+        &self,
+        table: &RatioTable,
+        circuit: &Circuit,
+        has_early_quorum: Option<bool>,
+    ) -> Option<Vec<MemberEvidence>> {
         let round_trip = self.measure_round_trip(circuit)?;
         let RoundTrip { entry_relay, bin, phase_bin, .. } = round_trip;
         let peer_count = self.links.0.len();
@@ -183,8 +254,13 @@ impl Observer<'_> {
             links: &self.links,
             round_trip,
             reply_delay_us,
-            ratios: table.compute_ratios(circuit.get_length_class(), bin, BIN_COUNT),
+            ratios: table.compute_ratios(get_class(circuit), bin, BIN_COUNT),
             phase_ratios: table.compute_ratios(PHASE_CLASS, phase_bin, PHASE_BIN_COUNT),
+            early_ratios: table.compute_ratios(
+                EARLY_CLASS,
+                has_early_quorum.map_or(-1, i64::from),
+                BIN_COUNT,
+            ),
             path: Vec::new(),
             totals: vec![(0.0, 0.0); peer_count],
         };
@@ -209,7 +285,7 @@ fn predict_reply_time(path: &[&LinkFrames], mut time_us: i64) -> Option<i64> {
 impl PathSearch<'_> {
     /// Adds every path with `link_count` more links from `peer`, which has the request at `time_us`.
     fn extend_path(&mut self, peer: usize, time_us: i64, link_count: usize) {
-        let RoundTrip { entry_relay, start_us, .. } = self.round_trip;
+        let RoundTrip { entry_relay, start_us, early_start_us, .. } = self.round_trip;
         for link in &self.links.0[peer] {
             let next = link.neighbor;
             if (link_count == 1 || self.network.is_relay(next))
@@ -222,13 +298,13 @@ impl PathSearch<'_> {
                     self.extend_path(next, time_us, link_count - 1);
                 } else if let Some(reply_us) =
                     predict_reply_time(&self.path, time_us + self.reply_delay_us)
-                    && let Some(bin) = compute_bin(self.links, entry_relay, start_us, reply_us)
+                    && let Some(tick_us) = self.links.find_next_tick(entry_relay, reply_us)
                 {
-                    let phase_ratio =
-                        self.phase_ratios[self.round_trip.compute_arrival_bin(reply_us)];
+                    let ratio = self.ratios[compute_bin(start_us, tick_us)]
+                        * self.phase_ratios[self.round_trip.compute_arrival_bin(reply_us)]
+                        * self.early_ratios[compute_bin(early_start_us, tick_us)];
                     let (path_count, sum) = &mut self.totals[next];
-                    (*path_count, *sum) =
-                        (*path_count + 1.0, *sum + self.ratios[bin] * phase_ratio);
+                    (*path_count, *sum) = (*path_count + 1.0, *sum + ratio);
                 }
                 self.path.pop();
             }

@@ -102,12 +102,17 @@ impl CircuitTimer {
                 record_since(probe_name, start);
                 None
             }
-            (Some((start, Stage::ReplySlot { is_short, answer_time })), CircuitEvent::Returned) => {
+            (
+                Some((start, Stage::ReplySlot { is_short, answer_time })),
+                CircuitEvent::Returned | CircuitEvent::ReturnedEarly,
+            ) => {
                 let index = usize::from(is_short);
                 record_since([REPLY_SLOT_WAIT_LONG, REPLY_SLOT_WAIT_SHORT][index], answer_time);
                 record_since([ENTRY_TOTAL_LONG, ENTRY_TOTAL_SHORT][index], start);
                 None
             }
+            // A dummy.
+            (circuit, CircuitEvent::ReturnedEarly) => circuit,
             _ => None,
         };
         self.circuits.extend(next.map(|circuit| (id.0, circuit)));

@@ -1,0 +1,3 @@
+# Early replies
+
+The scores are being measured.
