@@ -26,7 +26,7 @@ Two further rules were rejected on paper. Sealing only records without a release
 An escrow's ID is the configuration, the ordered list of holders, and a nonce of its coordinator. Every signature below covers that ID and has its own domain, so none counts towards an activation. *Silent* means that a peer has ignored this peer's own probes for 120 s, and no epoch has arrived for as long.
 
 1. **Deal at 7.** Once only 7 members are live, each deals its shares and sends its commits, and *keeps serving*. That dealing confirms nothing.
-2. **Suspend at 6.** The shard has no quorum then. Once 4 other members agree, each stops answering, voting and acknowledging, syncs the escrow's ID, and sends a *statement*: the content of a seal, with its check-ins and certificates. It deals what changed since step 1. It may suspend for several escrows, and for one only once. A statement counts for any target, so a suspended member answers no [sealed read](sealed-reads-model.md).
+2. **Suspend at 6.** The shard has no quorum then. Once 4 other members agree, each stops answering, voting and acknowledging, syncs the escrow's ID, and sends a *statement*: the content of a seal, with its check-ins and certificates. It deals what changed since step 1. It may suspend for several escrows, and for one only once. A statement counts for any target, so a suspended member answers no [sealed read](sealed-reads.md).
 3. **Holders** are the live previous holders at their indexes, and then the next live peers among the last epoch's top 24, under the group cap. A dealer checks that the 9 *identity keys* differ, probes each omitted peer itself, and draws a fresh polynomial for each escrow.
 4. Each holder verifies its shares against the owners' commitments, stores them with the signed statements, rebuilds its fragments, and signs. It keeps *every* escrow that it has signed. To bound that, it signs one incomplete escrow for each coordinator and source, and at most one in 120 s. Seven signatures complete an escrow.
 5. **Repeat** once only 7 *signers* of the latest complete escrow are live. Its signers deal, by step 3.

@@ -1,7 +1,7 @@
 # A directory stall leaves sealed shards refusing
 
 Found by a model tester on real processes. Shards that were in a handoff when the directory stalled refused all requests until it
-continued. This is still open: `shard_serves_reads_if_the_directory_stalls_during_its_handoff` is expected to fail.
+continued. Saves and check-ins still wait.
 
 ## Cause
 
@@ -28,3 +28,5 @@ Take the old members that answer a client during the stall. In a second run they
 - With no changed seat, the other side removes the unreachable members, and hands off again with 5 seals. That needs only 3 of the 7, and the next committee can then save a write.
 
 A rule that answers in the first run answers in the second, so it gives a stale read with under 4 faulty members. Writes and check-ins would be lost outright. Refusing keeps the promises on answers and durability, and costs only availability.
+
+**Later.** Sealed members [now answer reads](sealed-reads.md). The first case above is closed by counting only members that keep their seats. The second needs 3 liars in a handoff with 5 seals, which gives a stale read without any seal too.

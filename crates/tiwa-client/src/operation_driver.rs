@@ -131,7 +131,7 @@ impl OperationDriver {
             {
                 if reply.indicates_handoff(operation.configuration().id) {
                     self.stale_guard.record_handoff_reply(epoch, now);
-                } else if matches!(reply, Reply::Served { .. }) {
+                } else if !matches!(reply, Reply::Refused(_)) {
                     self.client.link_activity.record_served_request();
                 }
             }

@@ -1,109 +1,134 @@
-//! Reads that sealed members answer, which the product does not implement yet.
+//! Reads that sealed members answer.
 //!
-//! Such a read names its configuration, needs 7 matching replies and does no write-back. Two rules
-//! keep it from returning a stale version:
+//! Two rules keep such a read from returning a stale version:
 //!
 //! 1. A seal names its target seats, and counts only for them. A sealed reply lists the members that
-//!    are absent from that target, and a reader counts no member that a counted reply lists.
-//! 2. A member stops answering for a record in earlier configurations before it sends a receipt or a
-//!    read reply for it in a later one. It stops for all records when it seals a later one, or restarts.
+//!    are absent from that target, and a reader counts no member that a counted reply lists. A seal
+//!    without a target ends its member's reads.
+//! 2. A member stops answering for a record before it sends a receipt, a vote or a read reply for it
+//!    in a later configuration. It stops for all records when it seals a later one, erases or restarts.
 //!
-//! The model has one record with an old and a new version, and every overlap of the honest members of
-//! 3 configurations. Liars keep their seats and send any reply. There is no clock, because a member
-//! that is cut off never learns of an activation. A vote acts as a receipt. Shares, unconfirmed
-//! records and reclaiming are not modelled. See `journal/sealed-reads-model.md`.
+//! The model follows the members of the configuration that the reader names, and starts from every
+//! choice of those that continue. Newcomers and liars join any quorum. Any quorum of a later
+//! configuration may expose a new version, which covers carried and unconfirmed versions, late seals,
+//! deletions and reclaimed markers. There is no clock, because a member that is cut off never learns
+//! of an activation. See `journal/sealed-reads.md`.
 
 use stateright::{Model, Property};
 use tiwa_crypto::vss::{SHARE_COUNT, THRESHOLD};
 use tiwa_protocol::placement::QUORUM;
 
-use super::{assert_properties, assert_violation, protocol::NO_STALE_READ, seals::list_seal_sets};
-
-const CONFIGURATION_COUNT: usize = 3;
+use super::{
+    assert_properties, assert_violation,
+    protocol::NO_STALE_READ,
+    seals::{SealSet, list_seal_sets},
+};
 
 /// A rule that a test disables.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Defect {
-    AcceptUnequalReplies,
+    ReturnUnstableVersion,
     CommitAfterSeal,
     CountSealForAnyTarget,
     CountOutgoingMembers,
-    AnswerAfterLaterReceipt,
-    AnswerAfterLaterRead,
-    AnswerAfterLaterSeal,
+    AnswerAfterDemandedSeal,
+    AnswerAfter(LaterStep),
+    AnswerAfterErasure,
     AnswerAfterRestart,
+    TrustRestartedSeals,
+}
+
+/// What a member does for the record in the next configuration.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LaterStep {
+    Receipt,
+    ReadReply,
+    Vote,
+    /// The configuration after that one may have no member in common.
+    Seal,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct SealedReadModel {
     liar_count: usize,
+    rollback_count: usize,
+    /// The fewest seals of either handoff.
+    min_seal_count: usize,
+    /// The most honest members that the first handoff replaces.
+    max_outgoing_count: usize,
     defect: Option<Defect>,
 }
 
-/// An honest peer in one configuration.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Seat {
-    has_new_version: bool,
-    is_sealed: bool,
-    is_stopped: bool,
+enum Value {
+    Absent,
+    #[default]
+    Old,
+    New,
 }
 
-/// Indexed by configuration number.
-type Peer = [Option<Seat>; CONFIGURATION_COUNT];
+/// An honest member of the reader's configuration.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Member {
+    is_continuing: bool,
+    value: Value,
+    /// A receipt or a read reply for the new version, which a rollback does not undo.
+    has_acknowledged: bool,
+    is_sealed: bool,
+    lists_outgoing: bool,
+    is_stopped: bool,
+    is_rolled_back: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Merge {
+    Unconfirmed,
+    CarriesOld,
+    CarriesNew,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum SealKind {
+    ForTarget,
+    /// For a competing target, which may list no member.
+    ForOtherTarget,
+    Demanded,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    /// Sorted, since peers with equal seats are interchangeable.
-    peers: Vec<Peer>,
-    active_number: usize,
-    /// Whether the owner has signed a commit that counts in each configuration.
-    has_commit: [bool; CONFIGURATION_COUNT],
-    /// Whether the new version was saved, or a read returned it.
+    /// Sorted, since equal members are interchangeable.
+    members: Vec<Member>,
+    continuing_liar_count: usize,
+    merge: Option<Merge>,
+    /// Whether a client has saved or read the new version in the reader's configuration.
     is_visible: bool,
+    /// The same in a later configuration, or its release has fired there.
+    is_visible_later: bool,
 }
 
-/// `peer_mask` selects the honest peers that act.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
-    SignCommit {
-        number: usize,
-    },
-    Save {
-        number: usize,
-        peer_mask: u16,
-    },
-    /// Includes any write-back to the members that have not sealed.
-    Read {
-        number: usize,
-        peer_mask: u16,
-    },
-    Activate {
-        peer_mask: u16,
-        is_carried: bool,
-    },
-    Restart {
-        peer_mask: u16,
-    },
+    /// From the writer, or from a reader's write-back.
+    Commit(usize),
+    /// A save, or a read that returns the new version.
+    Expose,
+    RollBack(usize),
+    Activate(SealSet, SealKind),
+    /// The mask selects the honest members that take the step.
+    ExposeLater(LaterStep, u16),
+    Erase(usize),
+    Restart(usize),
 }
 
 impl State {
-    fn iter_seats(&self, number: usize) -> impl Iterator<Item = (&Peer, Seat)> {
-        self.peers.iter().filter_map(move |peer| Some((peer, peer[number]?)))
+    fn count_members(&self, predicate: impl Fn(&Member) -> bool) -> usize {
+        self.members.iter().filter(|member| predicate(member)).count()
     }
 
-    /// Lists the masks of the sets of eligible members of configuration `number`, up to symmetry.
-    fn list_member_sets(&self, number: usize, is_eligible: impl Fn(Seat) -> bool) -> Vec<u16> {
-        let members = self.peers.iter().enumerate();
-        let (indexes, members): (Vec<_>, Vec<&Peer>) =
-            members.filter(|(_, peer)| peer[number].is_some_and(&is_eligible)).unzip();
-        let sets = list_seal_sets(&members, THRESHOLD, 0).into_iter();
-        let sets = sets.filter(|set| set.lying_count == THRESHOLD);
-        sets.map(|set| set.select_members(&indexes).iter().map(|index| 1 << index).sum()).collect()
-    }
-
-    fn update_peers(&mut self, peer_mask: u16, update: impl Fn(&mut Peer)) {
-        let peers = self.peers.iter_mut().enumerate();
-        peers.filter(|(index, _)| peer_mask >> index & 1 == 1).for_each(|(_, peer)| update(peer));
+    fn update_members(&mut self, mask: u16, update: impl Fn(&mut Member)) {
+        let members = self.members.iter_mut().enumerate();
+        members.filter(|(index, _)| mask >> index & 1 == 1).for_each(|(_, member)| update(member));
     }
 }
 
@@ -112,30 +137,49 @@ impl SealedReadModel {
         self.defect == Some(defect)
     }
 
-    /// Applies `update` to the seat of `peer` in configuration `number`. Its earlier seats stop
-    /// answering, unless the model has `defect`.
-    fn act_in_seat(&self, peer: &mut Peer, number: usize, defect: Defect, update: fn(&mut Seat)) {
-        peer[number].iter_mut().for_each(update);
-        peer[..number]
-            .iter_mut()
-            .flatten()
-            .for_each(|seat| seat.is_stopped |= !self.has_defect(defect));
+    /// Whether 7 members that `is_replying` and liars can form a quorum under rule 1.
+    fn has_quorum(&self, state: &State, is_replying: impl Fn(&Member) -> bool) -> bool {
+        let is_replying = |member: &Member| !member.is_stopped && is_replying(member);
+        let ignores_lists = self.has_defect(Defect::CountOutgoingMembers);
+        let unlisting_count =
+            state.count_members(|it| is_replying(it) && (!it.lists_outgoing || ignores_lists));
+        let continuing_count = state.count_members(|it| is_replying(it) && it.is_continuing);
+        unlisting_count + self.liar_count >= QUORUM
+            || continuing_count + state.continuing_liar_count >= QUORUM
     }
 
-    /// Returns the most replies with the old version that a reader of configuration `number` counts,
-    /// without and with the replies of sealed members.
-    fn count_old_replies(&self, state: &State, number: usize) -> [usize; 2] {
-        let is_continuing = |peer: &Peer| {
-            peer.get(number + 1).is_none_or(Option::is_some)
-                || self.has_defect(Defect::CountOutgoingMembers)
-                // The replies then list the outgoing members of another target, which may be none.
-                || self.has_defect(Defect::CountSealForAnyTarget)
-        };
-        let seats =
-            || state.iter_seats(number).filter(|(_, it)| !it.has_new_version && !it.is_stopped);
-        let unsealed_count = seats().filter(|(_, seat)| !seat.is_sealed).count();
-        let continuing_count = seats().filter(|(peer, _)| is_continuing(peer)).count();
-        [unsealed_count, continuing_count].map(|count| count + self.liar_count)
+    fn add_later_steps(&self, state: &State, actions: &mut Vec<Action>) {
+        let other_count = SHARE_COUNT - state.count_members(|member| member.is_continuing);
+        // With 5 liars and a minimum of 5, every set of honest members is listed.
+        let sets = list_seal_sets(&state.members, THRESHOLD, 0);
+        for set in sets.into_iter().filter(|set| set.lying_count == THRESHOLD) {
+            let members = set.select_members(&state.members);
+            for (step, required_count) in [
+                (LaterStep::Receipt, QUORUM),
+                (LaterStep::ReadReply, QUORUM),
+                (LaterStep::Vote, QUORUM),
+                (LaterStep::Seal, self.min_seal_count),
+            ] {
+                // Further members could only stop further replies.
+                if members.len() == required_count.saturating_sub(other_count)
+                    && members.iter().all(|member| member.is_continuing)
+                {
+                    actions.push(Action::ExposeLater(step, set.honest_mask));
+                }
+            }
+        }
+    }
+
+    fn merge_seals(&self, state: &State, seals: SealSet) -> Merge {
+        let sealed = seals.select_members(&state.members);
+        let continuous_count = sealed.iter().filter(|member| !member.is_rolled_back).count();
+        if !seals.is_trusted(continuous_count) && !self.has_defect(Defect::TrustRestartedSeals) {
+            Merge::Unconfirmed
+        } else if sealed.iter().any(|member| member.value == Value::New) {
+            Merge::CarriesNew
+        } else {
+            Merge::CarriesOld
+        }
     }
 }
 
@@ -145,149 +189,162 @@ impl Model for SealedReadModel {
 
     fn init_states(&self) -> Vec<State> {
         let honest_count = SHARE_COUNT - self.liar_count;
-        let count_members = |state: &State, number| state.iter_seats(number).count();
-        let mut states = vec![State::default()];
-        for seat_mask in 1..1 << CONFIGURATION_COUNT {
-            let peer: Peer =
-                std::array::from_fn(|number| (seat_mask >> number & 1 == 1).then(Seat::default));
-            let add_peers = |state: State| {
-                (0..=honest_count).map(move |peer_count| State {
-                    peers: [state.peers.clone(), vec![peer; peer_count]].concat(),
-                    ..State::default()
-                })
-            };
-            states = states.into_iter().flat_map(add_peers).collect();
-            states.retain(|state| {
-                (0..CONFIGURATION_COUNT).all(|it| count_members(state, it) <= honest_count)
-            });
-        }
-        states.retain(|state| {
-            (0..CONFIGURATION_COUNT).all(|it| count_members(state, it) == honest_count)
-        });
-        states.iter_mut().for_each(|state| state.peers.sort_unstable());
-        states
+        let build_state = |outgoing_count, continuing_liar_count| {
+            let build_member =
+                |index| Member { is_continuing: index >= outgoing_count, ..Member::default() };
+            let members = (0..honest_count).map(build_member).collect();
+            State { members, continuing_liar_count, ..State::default() }
+        };
+        let build_states = |count| (0..=self.liar_count).map(move |it| build_state(count, it));
+        (0..=honest_count.min(self.max_outgoing_count)).flat_map(build_states).collect()
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        let is_quorum =
-            |peer_mask: &u16| peer_mask.count_ones() as usize + self.liar_count == QUORUM;
-        // After the first, further saves and reads could only remove replies with the old version.
-        for number in (0..=state.active_number).filter(|_| !state.is_visible) {
-            if !state.has_commit[number] {
-                actions.push(Action::SignCommit { number });
+        let may_roll_back = state.merge.is_none()
+            && state.count_members(|member| member.is_rolled_back) < self.rollback_count;
+        for (index, member) in state.members.iter().enumerate() {
+            if state.members[..index].last() == Some(member) {
                 continue;
             }
-            let accepts_commit = |seat: Seat| {
-                seat.has_new_version || !seat.is_sealed || self.has_defect(Defect::CommitAfterSeal)
-            };
-            for peer_mask in
-                state.list_member_sets(number, accepts_commit).into_iter().filter(is_quorum)
-            {
-                actions.extend([
-                    Action::Save { number, peer_mask },
-                    Action::Read { number, peer_mask },
-                ]);
-            }
-            if self.has_defect(Defect::AcceptUnequalReplies) && number < state.active_number {
-                actions.push(Action::Read { number, peer_mask: 0 });
+            let accepts_commit = (!member.is_sealed || self.has_defect(Defect::CommitAfterSeal))
+                && !member.is_rolled_back;
+            // A correct erasure or restart only removes replies.
+            let may_erase = state.merge.is_some() && self.has_defect(Defect::AnswerAfterErasure);
+            for (action, is_enabled) in [
+                (Action::Commit(index), accepts_commit && !state.is_visible_later),
+                (Action::RollBack(index), may_roll_back),
+                (Action::Erase(index), may_erase),
+                (Action::Restart(index), self.has_defect(Defect::AnswerAfterRestart)),
+            ] {
+                actions.extend(is_enabled.then_some(action));
             }
         }
-        let (number, member_sets) =
-            (state.active_number, state.list_member_sets(state.active_number, |_| true));
-        for peer_mask in member_sets.into_iter().filter(|_| number + 1 < CONFIGURATION_COUNT) {
-            if peer_mask.count_ones() as usize + self.liar_count >= QUORUM {
-                // A liar may or may not reveal a commit that no honest sealer has.
-                let is_sealed_with_commit =
-                    (state.peers.iter().enumerate()).any(|(index, peer)| {
-                        peer_mask >> index & 1 == 1
-                            && peer[number].is_some_and(|seat| seat.has_new_version)
-                    });
-                actions.extend(
-                    (!is_sealed_with_commit)
-                        .then_some(Action::Activate { peer_mask, is_carried: false }),
-                );
-                actions.extend(
-                    state.has_commit[number]
-                        .then_some(Action::Activate { peer_mask, is_carried: true }),
-                );
-            }
+        if state.count_members(|member| member.has_acknowledged) + self.liar_count >= QUORUM
+            || (state.merge.is_some() && self.has_defect(Defect::ReturnUnstableVersion))
+        {
+            actions.push(Action::Expose);
         }
-        // A correct restart only removes replies.
-        if self.has_defect(Defect::AnswerAfterRestart) {
-            actions.extend(
-                (0..state.peers.len()).map(|index| Action::Restart { peer_mask: 1 << index }),
-            );
+        if state.merge.is_none() {
+            for seals in list_seal_sets(&state.members, self.liar_count, self.min_seal_count) {
+                let seal_count = seals.honest_mask.count_ones() as usize + seals.lying_count;
+                let other = self.has_defect(Defect::CountSealForAnyTarget);
+                let kinds = [SealKind::ForTarget, SealKind::Demanded].into_iter();
+                let kinds = kinds.chain(other.then_some(SealKind::ForOtherTarget));
+                let kinds = kinds.filter(|_| seal_count >= self.min_seal_count);
+                actions.extend(kinds.map(|kind| Action::Activate(seals, kind)));
+            }
+        } else if !state.is_visible_later {
+            self.add_later_steps(state, actions);
         }
     }
 
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
         let mut state = previous.clone();
         match action {
-            Action::SignCommit { number } => state.has_commit[number] = true,
-            Action::Save { number, peer_mask } | Action::Read { number, peer_mask } => {
-                let defect = match action {
-                    Action::Save { .. } => Defect::AnswerAfterLaterReceipt,
-                    _ => Defect::AnswerAfterLaterRead,
-                };
-                let commit = |peer: &mut Peer| {
-                    self.act_in_seat(peer, number, defect, |it| it.has_new_version = true)
-                };
-                state.update_peers(peer_mask, commit);
-                state.is_visible = true;
-            }
-            Action::Activate { peer_mask, is_carried } => {
-                let (number, defect) = (state.active_number, Defect::AnswerAfterLaterSeal);
-                state.update_peers(peer_mask, |peer| {
-                    self.act_in_seat(peer, number, defect, |it| it.is_sealed = true)
-                });
-                let seats = state.peers.iter_mut().filter_map(|peer| peer[number + 1].as_mut());
-                seats.for_each(|seat| seat.has_new_version = is_carried);
-                (state.active_number, state.has_commit[number + 1]) = (number + 1, is_carried);
-            }
-            Action::Restart { peer_mask } => state.update_peers(peer_mask, |peer| {
-                peer.iter_mut().flatten().for_each(|seat| seat.is_stopped = false)
+            Action::Commit(index) => state.update_members(1 << index, |member| {
+                (member.value, member.has_acknowledged) = (Value::New, true)
             }),
+            Action::Expose => state.is_visible = true,
+            Action::RollBack(index) => state.update_members(1 << index, |member| {
+                (member.value, member.is_rolled_back, member.is_stopped) = (Value::Old, true, true)
+            }),
+            Action::Activate(seals, kind) => {
+                state.merge = Some(self.merge_seals(&state, seals));
+                let stops =
+                    kind == SealKind::Demanded && !self.has_defect(Defect::AnswerAfterDemandedSeal);
+                state.update_members(seals.honest_mask, |member| {
+                    (member.is_sealed, member.lists_outgoing) = (true, kind == SealKind::ForTarget);
+                    member.is_stopped |= stops;
+                });
+            }
+            Action::ExposeLater(step, mask) => {
+                let stops = !self.has_defect(Defect::AnswerAfter(step));
+                state.update_members(mask, |member| member.is_stopped |= stops);
+                state.is_visible_later = true;
+            }
+            Action::Erase(index) => state.members[index].value = Value::Absent,
+            Action::Restart(index) => state.members[index].is_stopped = false,
         }
-        state.peers.sort_unstable();
+        state.members.sort_unstable();
         (state != *previous).then_some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            // Replies only become newer or stop, so it suffices to check a read that takes no time.
+            // Replies only become newer, list more or stop, so it suffices to check a read that takes no time.
             Property::<Self>::always(NO_STALE_READ, |model, state| {
-                let mut counts =
-                    (0..=state.active_number).flat_map(|it| model.count_old_replies(state, it));
-                !state.is_visible || counts.all(|count| count < QUORUM)
+                // No member of the reader's configuration holds a version of a later one.
+                let is_stale = |member: &Member| {
+                    state.is_visible_later
+                        || member.value < if state.is_visible { Value::New } else { Value::Old }
+                };
+                let is_lost = state.is_visible && state.merge == Some(Merge::CarriesOld);
+                !is_lost && !model.has_quorum(state, is_stale)
             }),
             Property::<Self>::sometimes("only sealed replies complete a read", |model, state| {
-                let [unsealed_count, continuing_count] = model.count_old_replies(state, 0);
-                unsealed_count < QUORUM && continuing_count >= QUORUM
+                model.has_quorum(state, |_| true) && !model.has_quorum(state, |it| !it.is_sealed)
             }),
         ]
     }
 }
 
-const FOUR_LIARS: SealedReadModel = SealedReadModel { liar_count: 4, defect: None };
+const FOUR_LIARS: SealedReadModel = SealedReadModel {
+    liar_count: 4,
+    rollback_count: 0,
+    min_seal_count: QUORUM,
+    max_outgoing_count: SHARE_COUNT,
+    defect: None,
+};
+const MASS_ROLLBACK: SealedReadModel = SealedReadModel {
+    liar_count: 0,
+    rollback_count: 4,
+    min_seal_count: THRESHOLD,
+    max_outgoing_count: 2,
+    defect: None,
+};
 
 #[test]
 fn sealed_reads_are_never_stale_with_4_liars() {
     assert_properties(FOUR_LIARS);
+    assert_properties(SealedReadModel { liar_count: 3, rollback_count: 1, ..FOUR_LIARS });
+}
+
+/// That is the budget of a handoff with 5 or 6 seals, with or without sealed reads.
+#[test]
+fn sealed_reads_with_k_seals_tolerate_exactly_k_minus_3_liars() {
+    for min_seal_count in THRESHOLD..=QUORUM {
+        let model =
+            SealedReadModel { liar_count: min_seal_count - 3, min_seal_count, ..FOUR_LIARS };
+        assert_properties(model);
+        assert_violation(
+            SealedReadModel { liar_count: min_seal_count - 2, ..model },
+            NO_STALE_READ,
+        );
+    }
+}
+
+#[test]
+fn sealed_reads_are_never_stale_beside_unconfirmed_records() {
+    assert_properties(MASS_ROLLBACK);
+    let defect = Some(Defect::TrustRestartedSeals);
+    assert_violation(SealedReadModel { defect, ..MASS_ROLLBACK }, NO_STALE_READ);
 }
 
 #[test]
 fn each_rule_of_sealed_reads_is_necessary() {
     for defect in [
-        Defect::AcceptUnequalReplies,
+        Defect::ReturnUnstableVersion,
         Defect::CommitAfterSeal,
         Defect::CountSealForAnyTarget,
         Defect::CountOutgoingMembers,
-        Defect::AnswerAfterLaterReceipt,
-        Defect::AnswerAfterLaterRead,
-        Defect::AnswerAfterLaterSeal,
+        Defect::AnswerAfterDemandedSeal,
+        Defect::AnswerAfter(LaterStep::Receipt),
+        Defect::AnswerAfter(LaterStep::ReadReply),
+        Defect::AnswerAfter(LaterStep::Vote),
+        Defect::AnswerAfter(LaterStep::Seal),
+        Defect::AnswerAfterErasure,
         Defect::AnswerAfterRestart,
     ] {
         assert_violation(SealedReadModel { defect: Some(defect), ..FOUR_LIARS }, NO_STALE_READ);
     }
-    assert_violation(SealedReadModel { liar_count: 5, ..FOUR_LIARS }, NO_STALE_READ);
 }

@@ -299,7 +299,7 @@ impl Preloader {
                     "a preloaded write failed: {refusal}; \
                      use enough --shards for at most {MAX_RECORDS_PER_SHARD} records each"
                 ),
-                Reply::Served { body, .. } => match *body {
+                Reply::Served { body, .. } | Reply::Sealed { body, .. } => match *body {
                     ReplyBody::Committed(Some(receipt)) => {
                         dealings[position].write.proof.receipts.push(receipt);
                     }

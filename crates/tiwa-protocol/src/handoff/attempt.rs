@@ -254,6 +254,7 @@ impl Attempt {
         mut contribution: Contribution,
     ) -> StepResult {
         let seal = &contribution.signed.seal;
+        ignore_unless(seal.counts_for(&self.target))?;
         let seal_id = seal.get_id();
         // Until it is proposed, a demanded seal gives way to one with a dealing.
         ignore_unless(self.find_seal(seal_id).is_none_or(|earlier| {

@@ -46,6 +46,8 @@ const MAX_REPORTED_RECORDS: usize = SHARE_COUNT * MAX_RECORDS_PER_SHARD + 1;
 const MAX_RESUME_AUDIT_DELAY: Duration = Duration::from_secs(10);
 /// Bounds the rate of the audits that reads of damaged pieces start.
 const DAMAGE_AUDIT_DELAY: Duration = Duration::from_secs(10);
+/// This many new deletion markers start an audit, so that they cannot fill a shard between two.
+const MAX_UNAUDITED_MARKERS: usize = MAX_RECORDS_PER_SHARD / 4;
 /// Of 4 other members, 2 may be faulty and 1 may have missed the same write.
 const RESUME_SOURCE_COUNT: usize = 4;
 
@@ -68,6 +70,7 @@ pub(super) struct Audit {
     request_count: usize,
     /// The number of members that the next audit asks.
     source_count: usize,
+    unaudited_marker_count: usize,
 }
 
 impl Audit {
@@ -84,6 +87,7 @@ impl Audit {
             reported_at: context.now,
             request_count: context.rng.random_range(0..SHARE_COUNT),
             source_count: 1,
+            unaudited_marker_count: 0,
         }
     }
 
@@ -217,6 +221,10 @@ impl Shard {
         });
         if let Some(written_records) = &mut self.audit.written_records {
             written_records.extend(hints.written_records);
+        }
+        self.audit.unaudited_marker_count += hints.marker_count;
+        if self.audit.unaudited_marker_count >= MAX_UNAUDITED_MARKERS {
+            (self.audit.due_at, self.audit.unaudited_marker_count) = (context.now, 0);
         }
         if !hints.damaged_records.is_empty() {
             self.audit.unverified_records.extend(hints.damaged_records);

@@ -41,6 +41,9 @@ const SEAL_DOMAIN: &str = "tiwa/1/seal";
 pub struct Seal {
     /// The sealed configuration.
     pub source: ConfigurationId,
+    /// The [`Seal::hash_target`] of the only configuration whose manifest may merge this seal. `None`
+    /// allows any, and the member then answers no further read.
+    pub target_hash: Option<Digest>,
     /// The signer's index in `source`.
     pub dealer: MemberIndex,
     /// Whether `commit_hashes` is exhaustive. False for a damaged or empty store.
@@ -182,6 +185,15 @@ impl Seal {
     /// Hashes a value that a seal names.
     pub fn hash_item<T: Serialize + ?Sized>(value: &T) -> Digest {
         hash_value("tiwa/1/seal-item", value)
+    }
+
+    /// Hashes the number and the seats of `target`.
+    pub fn hash_target(target: &Configuration) -> Digest {
+        Self::hash_item(target)
+    }
+
+    pub(super) fn counts_for(&self, target: &Configuration) -> bool {
+        self.target_hash.is_none_or(|hash| hash == Self::hash_target(target))
     }
 
     /// Signs as the dealer.

@@ -31,7 +31,7 @@ const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct DealerState {
-    /// The hash of the latest offers, and the contributions for them.
+    /// The hash of the latest target and offers, and the contributions for them.
     cache: Option<(Digest, Vec<Contribution>)>,
     /// Limits the rate of new dealings for each coordinator.
     timers: BTreeMap<PeerId, RetryTimer>,
@@ -57,14 +57,14 @@ impl DealerState {
 }
 
 impl Shard {
-    /// Stops serving the active configuration. A later process is another incarnation, so the seal
+    /// Ends the writes of the active configuration. A later process is another incarnation, so the seal
     /// holds even if the sync fails.
     pub fn seal_configuration(&mut self, context: &mut Context) -> StepResult {
         if self.sealed_at.is_some() {
             return Ok(());
         }
         self.sealed_at = Some(context.now);
-        context.shared.member.stop_serving(self.active.id.shard);
+        context.shared.member.stop_writing(self.active.id.shard);
         if let Some(member_index) =
             self.active.find_member_index(context.peer_id).filter(|_| self.has_served)
         {
@@ -86,7 +86,7 @@ impl Shard {
         ignore_unless(offers.len() >= QUORUM && self.is_handoff_allowed(now))?;
         ignore_unless(self.sealed_at.is_some() || context.is_directory_advancing())?;
         self.verify_skipped_peers(context, skipped)?;
-        let offers_hash = Seal::hash_item(offers);
+        let offers_hash = Seal::hash_item(&(target, offers));
         if self.dealer.cache.as_ref().is_none_or(|(hash, _)| *hash != offers_hash) {
             for (&member_index, offer) in offers {
                 offer.verify(context.directory.network_id(), target, member_index)?;
@@ -100,13 +100,14 @@ impl Shard {
                 self.seal_configuration(context)?;
                 sources.push(self.active.id.number);
             }
-            let build = |number| self.build_contribution(context, number, offers);
+            let build = |number| self.build_contribution(context, number, Some(target), offers);
             let mut contributions: Vec<_> = sources.into_iter().filter_map(build).collect();
             if let Some((number, _)) = self.load_salvageable_manifest(context) {
                 contributions.extend(self.deal_configuration(
                     context,
                     number,
                     SALVAGE_NUMBER,
+                    Some(target),
                     offers,
                 ));
             }
@@ -128,9 +129,10 @@ impl Shard {
         &self,
         context: &mut Context,
         number: u64,
+        target: Option<&Configuration>,
         offers: &BTreeMap<MemberIndex, Offer>,
     ) -> Option<Contribution> {
-        self.deal_configuration(context, number, number, offers)
+        self.deal_configuration(context, number, number, target, offers)
     }
 
     /// Deals the rows of configuration `number`, in a seal that names `seal_number`.
@@ -139,6 +141,7 @@ impl Shard {
         context: &mut Context,
         number: u64,
         seal_number: u64,
+        target: Option<&Configuration>,
         offers: &BTreeMap<MemberIndex, Offer>,
     ) -> Option<Contribution> {
         let source = self.get_configuration_id(number);
@@ -182,8 +185,10 @@ impl Shard {
         let is_continuous = tenure.is_some_and(|tenure| tenure.is_sealed_continuously);
         let is_outdated =
             !is_continuous && Row::Outdated.load::<bool>(context.store, source) != Ok(None);
+        context.shared.member.record_seal(&self.active, target);
         let seal = Seal {
             source: self.get_configuration_id(seal_number),
+            target_hash: target.map(Seal::hash_target),
             dealer,
             is_complete: is_intact && !is_outdated,
             is_continuous,

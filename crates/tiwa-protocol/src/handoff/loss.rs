@@ -65,6 +65,7 @@ impl Shard {
         self.loss.noticed_at = Some(context.now);
         (self.coordinator, self.is_handoff_requested) = (None, true);
         if is_rolled_back && self.active.find_member_index(context.peer_id).is_some() {
+            context.shared.member.stop_serving(self.active.id.shard);
             let loaded = self.load_base(context);
             return self.seal_configuration(context).and(loaded);
         }

@@ -360,7 +360,7 @@ impl Manifest {
     }
 
     /// Merges verified `seals` into this manifest. Returns `None` if they are too few, repeat a
-    /// dealer, or name a commit that is not in `commits`.
+    /// dealer, or name another target or a commit that is not in `commits`.
     pub(super) fn merge_seals(
         &self,
         context: &Context,
@@ -371,6 +371,7 @@ impl Manifest {
     ) -> Option<MergePlan> {
         let seal_ids: BTreeSet<_> = seals.iter().map(|seal| seal.get_id()).collect();
         if seal_ids.len() < seals.len()
+            || !seals.iter().all(|seal| seal.counts_for(target))
             || !self.has_enough_seals(context, seals, true)
             || self.salvage.as_ref().is_some_and(|salvage| !salvage.has_enough_seals(seals))
             || !seals.iter().all(|seal| commits.contains_commits(seal))

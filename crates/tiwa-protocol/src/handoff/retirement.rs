@@ -43,6 +43,8 @@ pub(super) struct Retirement {
     /// The held earlier configurations, by number.
     superseded: BTreeMap<u64, SupersededConfiguration>,
     fragment_reports: FragmentReports,
+    /// The configuration whose erasure waits only for the end of its reads.
+    deferred_number: Option<u64>,
     timer: RetryTimer,
 }
 
@@ -154,6 +156,11 @@ impl Shard {
                 retained_fragments: FragmentSet::new(),
             });
         }
+        if let Some(number) = self.retirement.deferred_number
+            && !context.shared.member.is_readable(self.get_configuration_id(number))
+        {
+            (self.retirement.deferred_number, self.retirement.timer) = Default::default();
+        }
         if !self.retirement.superseded.is_empty()
             && context.now >= self.created_at + STATUS_RETRY_STEP
             && self.retirement.timer.start_attempt(STATUS_RETRY_STEP, context.now)
@@ -228,6 +235,13 @@ impl Shard {
             }
         }
         for (number, hash) in confirmed {
+            // A peer that is leaving answers no further read once it may exit.
+            if context.is_active(context.peer_id)
+                && context.shared.member.is_readable(self.get_configuration_id(number))
+            {
+                self.retirement.deferred_number = Some(number);
+                continue;
+            }
             let superseded = &self.retirement.superseded[&number];
             let mut retained = superseded.retained_fragments.keys();
             if superseded.reduced_to == Some(hash)
@@ -267,6 +281,7 @@ impl Shard {
         retained_tags: &BTreeSet<Digest>,
     ) -> StepResult {
         let configuration = self.get_configuration_id(number);
+        context.shared.member.stop_reading(configuration);
         let mut scan = RecordScan::load(context.store, configuration);
         let mut fragments = load_ledger(context.store, configuration);
         fragments.extend(scan.iter_fragments());

@@ -107,7 +107,7 @@ impl Shard {
         let loaded = self.load_base(context);
         let sealed = self.seal_configuration(context);
         let seal = self
-            .build_contribution(context, self.active.id.number, &BTreeMap::new())
+            .build_contribution(context, self.active.id.number, None, &BTreeMap::new())
             .ok_or(StepError::Ignored)?;
         self.send_to_other_members(context, &Message::DemandedSeal(Box::new(seal.clone())));
         self.seal_demands.seals.insert(context.peer_id, seal);

@@ -169,9 +169,13 @@ impl Shard {
         let must_seal =
             self.has_served && (is_superseded || context.find_seat(&self.active).is_none());
         let seal_result = if must_seal { self.seal_configuration(context) } else { Ok(()) };
+        if self.has_served && context.find_seat(&self.active).is_none() {
+            context.shared.member.stop_serving(shard);
+        }
         if is_superseded {
             let next = Self::new(context, shard, std::mem::take(&mut self.held));
             let previous = std::mem::replace(self, next);
+            context.shared.member.record_activation(&previous.active, &self.active, context.now);
             self.last_seal_duration = seal_duration;
             self.restart_history = previous.restart_history;
             let restart_count =

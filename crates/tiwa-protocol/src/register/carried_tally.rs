@@ -26,8 +26,8 @@ impl CarriedTally {
         }
     }
 
-    pub fn report_count(&self) -> usize {
-        self.reports.len()
+    pub fn has_report(&self, member_index: MemberIndex) -> bool {
+        self.reports.contains_key(&member_index)
     }
 
     pub fn get_agreed_version(&self) -> Option<Version> {

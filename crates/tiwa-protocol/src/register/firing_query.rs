@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tiwa_crypto::{keys::RecordKeys, vss::MemberIndex};
 
-use super::{ReadKind, ReadRequest, RequestTemplate, RequestTracker, Task, TaskKind, Version};
+use super::{ReadKind, RequestTemplate, RequestTracker, Task, TaskKind, Version};
 use crate::time::MonotonicTime;
 
 /// How long a write asks. The limit keeps one false report of a firing from prolonging it.
@@ -41,8 +41,7 @@ impl FiringQuery {
             let (kind, version) = (TaskKind::Read, Some(version));
             let task = Task { member_index, kind, version, stripe_index: None };
             tracker.repeat_task(&task, now + QUERY_INTERVAL);
-            let request =
-                ReadRequest { record_id: tracker.record_id, version: None, stripe_index: None };
+            let request = tracker.build_read(None, None);
             tracker.send_if_ready(task, || {
                 RequestTemplate::Read(ReadKind::ReleaseStatus, request, keys.read_key.clone())
             });

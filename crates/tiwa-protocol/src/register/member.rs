@@ -1,7 +1,7 @@
 //! A storage peer's side of reads and writes, for all its seats.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -15,17 +15,18 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Commit, Part, Proposal, ReadKind, ReadRequest, Receipt, RecordKey, RecordStore, Refusal,
+    Body, Commit, Part, Proposal, ReadKind, ReadRequest, Receipt, RecordKey, RecordStore, Refusal,
     RepairHints, Reply, ReplyBody, Request, SignedProposal, StoreError, StoreRequest, Uncertainty,
     Version,
     marker_history::MarkerHistory,
     member_release::{ReleaseSchedule, build_fired_reply},
-    read_server::{ReadError, ReadServer, SeatDescriptor},
+    read_server::{ReadError, ReadServer},
+    readable_seats::SeatDescriptor,
     record_state::RecordState,
 };
 use crate::{
     directory::Directory,
-    placement::{ConfigurationId, ShardId, compute_shard},
+    placement::{Configuration, ConfigurationId, ShardId, compute_shard},
     time::{EpochClock, MonotonicTime},
 };
 
@@ -57,8 +58,6 @@ pub struct Member {
     pub(super) directory: Option<Arc<Directory>>,
     pub(super) seats: BTreeMap<ShardId, ServedSeat>,
     read_server: ReadServer,
-    /// The shards that `read_server` may serve after the next sync.
-    unpublished_shards: BTreeSet<ShardId>,
     /// Kept in memory only, because a stored time would date a write.
     cleanups: VecDeque<Cleanup>,
     next_cleanup_at: MonotonicTime,
@@ -115,7 +114,6 @@ impl Member {
             directory: None,
             seats: BTreeMap::new(),
             read_server: ReadServer::default(),
-            unpublished_shards: BTreeSet::new(),
             cleanups: VecDeque::new(),
             next_cleanup_at: MonotonicTime::default(),
             marker_history: MarkerHistory::default(),
@@ -132,8 +130,8 @@ impl Member {
         uncertainty: ShardUncertainty,
     ) {
         self.shard_count = shard_count;
-        self.read_server.remove_seat(configuration.shard);
-        self.unpublished_shards.insert(configuration.shard);
+        let descriptor = SeatDescriptor { configuration, member_index, uncertainty };
+        self.read_server.add_seat(shard_count, descriptor);
         self.seats.insert(
             configuration.shard,
             ServedSeat {
@@ -153,18 +151,52 @@ impl Member {
 
     /// Lets the [`ReadServer`] serve the new seats. Every write so far must be durable.
     pub fn publish_seats(&mut self) {
-        for shard in std::mem::take(&mut self.unpublished_shards) {
-            if let Some(seat) = self.seats.get(&shard) {
-                self.read_server.add_seat(self.shard_count, seat.to_descriptor());
-            }
-        }
+        self.read_server.publish_seats();
     }
 
-    /// Refuses all further requests for `shard`, and leaves its record states as they are.
-    pub fn stop_serving(&mut self, shard: ShardId) {
-        self.seats.remove(&shard);
-        self.read_server.remove_seat(shard);
+    /// Refuses all further requests for `shard` but reads, and leaves its record states as they are.
+    pub fn stop_writing(&mut self, shard: ShardId) {
+        if let Some(seat) = self.seats.remove(&shard) {
+            self.read_server.access_seats(|seats| seats.mark_sealed(seat.configuration));
+        }
         self.cleanups.retain(|cleanup| cleanup.key.configuration.shard != shard);
+    }
+
+    /// As [`Self::stop_writing`], and refuses reads too.
+    pub fn stop_serving(&mut self, shard: ShardId) {
+        self.stop_writing(shard);
+        self.read_server.access_seats(|seats| seats.retain_seats(shard, |_, _| false));
+    }
+
+    /// Must precede each seal for a handoff from `active`. A seal without a `target` counts for any,
+    /// and so ends the reads of `active`.
+    pub fn record_seal(&mut self, active: &Configuration, target: Option<&Configuration>) {
+        self.read_server.access_seats(|seats| seats.record_target(active, target));
+    }
+
+    /// Answers reads of the sealed `previous` for only [`super::SEALED_READ_PERIOD`] more.
+    pub fn record_activation(
+        &mut self,
+        previous: &Configuration,
+        active: &Configuration,
+        now: MonotonicTime,
+    ) {
+        self.read_server.access_seats(|seats| seats.record_activation(previous, active, now));
+    }
+
+    /// Whether reads may still need the rows of `configuration`.
+    pub fn is_readable(&self, configuration: ConfigurationId) -> bool {
+        self.read_server.access_seats(|seats| seats.contains_seat(configuration))
+    }
+
+    /// Must precede the erasure of any row of `configuration`.
+    pub fn stop_reading(&mut self, ConfigurationId { shard, number }: ConfigurationId) {
+        self.read_server.access_seats(|seats| seats.retain_seats(shard, |it, _| it != number));
+    }
+
+    /// Must precede every reply and vote for the record of `key`.
+    pub(crate) fn stop_earlier_reads(&mut self, key: &RecordKey) {
+        self.read_server.access_seats(|seats| seats.stop_earlier_reads(key));
     }
 
     /// Returns one reply for each of `requests`, after one sync has made their writes durable.
@@ -188,6 +220,7 @@ impl Member {
     /// Drops expired superseded versions. The driver calls this about once a second.
     pub fn handle_timeout(&mut self, store: &mut impl RecordStore, now: MonotonicTime) {
         self.read_server.remove_full_buckets(now);
+        self.read_server.access_seats(|seats| seats.remove_expired_seats(now));
         self.marker_history.remove_expired(now);
         let due_count = self
             .cleanups
@@ -235,6 +268,9 @@ impl Member {
         now: MonotonicTime,
     ) -> Result<Reply, Refusal> {
         let request: Request = decode(&incoming.message).map_err(|_| Refusal::Malformed)?;
+        if matches!(request, Request::Read { .. } | Request::Collect { .. }) {
+            return self.handle_read(store, &request, &incoming.binding, now);
+        }
         let (request, admission) = request.split_admission();
         let record = self.open_record(store, request.record_id().ok_or(Refusal::Malformed)?)?;
         let (configuration, binding) = (record.key.configuration, &incoming.binding);
@@ -244,16 +280,6 @@ impl Member {
         self.verify_admission(&record, &request, admission)?;
         let body = match request {
             _ if record.is_frozen_against(&request)? => build_fired_reply(&record.state, None),
-            Request::Read { .. } | Request::Collect { .. } => {
-                match record.answer_read(store, &request, binding, &self.read_server, now) {
-                    Ok(body) => Ok(body),
-                    Err(ReadError::Refused(refusal)) => Err(refusal),
-                    Err(ReadError::UnreadablePiece(error)) => {
-                        self.record_damaged_piece(&record.key);
-                        Err(self.record_store_error(error))
-                    }
-                }
-            }
             Request::Store(request) => self.handle_store(store, record, request, now),
             Request::Commit(request) => self.handle_commit(store, record, request, now),
             Request::ReleaseStatus { request, proof } => {
@@ -264,12 +290,34 @@ impl Member {
             Request::MissedWrite { commit, members, is_provisional } => {
                 Ok(self.handle_missed_write(&record, commit, members, is_provisional))
             }
-            Request::Admitted(..) | Request::Issue(_) => Err(Refusal::Malformed),
+            Request::Read { .. }
+            | Request::Collect { .. }
+            | Request::Admitted(..)
+            | Request::Issue(_) => Err(Refusal::Malformed),
             Request::CheckIn { check_in, extension_ms } => {
                 self.handle_check_in(store, record, (check_in, extension_ms), now)
             }
         }?;
         Ok(Reply::Served { configuration, body: Box::new(body) })
+    }
+
+    fn handle_read(
+        &mut self,
+        store: &mut impl RecordStore,
+        request: &Request,
+        binding: &CircuitBinding,
+        now: MonotonicTime,
+    ) -> Result<Reply, Refusal> {
+        let seat = self.read_server.open_seat(request)?;
+        let result = self.read_server.answer_in_seat(store, seat, request, binding, now);
+        result.map_err(|error| match error {
+            ReadError::Refused(refusal) => refusal,
+            ReadError::UnreadableState(error) => self.record_store_error(error),
+            ReadError::UnreadablePiece(key, error) => {
+                self.record_damaged_piece(&key);
+                self.record_store_error(error)
+            }
+        })
     }
 
     pub(super) fn open_record(
@@ -283,6 +331,7 @@ impl Member {
         if key.is_metadata() {
             return Err(Refusal::Malformed);
         }
+        self.stop_earlier_reads(&key);
         let state =
             RecordState::load(store, &key).map_err(|error| self.record_store_error(error))?;
         Ok(OpenRecord::new(key, seat, state))
@@ -394,6 +443,9 @@ impl Member {
                 self.record_write(&record.key);
                 if !is_complete {
                     return Ok(ReplyBody::Incomplete);
+                }
+                if proposal.header.body == Body::Reclaimable {
+                    self.record_marker(&record.key);
                 }
                 if let Some(policy) = proposal.policy() {
                     self.schedule_release(&record.key, policy.first_deadline_ms);

@@ -14,8 +14,8 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Admission, CarriedRecord, CarriedVersion, Commit, Proposal, Receipt, SignedProposal, Version,
-    WriteRequest,
+    Admission, CarriedRecord, CarriedVersion, Commit, OutgoingMembers, Proposal, Receipt,
+    SignedProposal, Version, WriteRequest,
 };
 use crate::{placement::ConfigurationId, release::CheckIn, token::IssuerRequest};
 
@@ -35,6 +35,8 @@ pub struct Part {
 pub struct ReadRequest {
     /// The record.
     pub record_id: RecordId,
+    /// The configuration that must answer a `Read` or a `Collect`.
+    pub configuration_number: u64,
     /// The version of the requested part, or `None` for the member's highest commit.
     pub version: Option<Version>,
     /// The stripe of the requested part, or `None` for no part.
@@ -129,6 +131,15 @@ pub enum Reply {
         /// The result.
         body: Box<ReplyBody>,
     },
+    /// The member answered a read in a configuration that it has sealed.
+    Sealed {
+        /// That configuration.
+        configuration: ConfigurationId,
+        /// No member that this lists counts towards a quorum that includes this reply.
+        outgoing: OutgoingMembers,
+        /// The result.
+        body: Box<ReplyBody>,
+    },
 }
 
 /// The result of a request.
@@ -194,10 +205,18 @@ pub enum ReplyBody {
 }
 
 impl Reply {
+    /// Returns the result, unless the member refused.
+    pub fn get_body_mut(&mut self) -> Option<&mut ReplyBody> {
+        match self {
+            Self::Served { body, .. } | Self::Sealed { body, .. } => Some(body),
+            Self::Refused(_) => None,
+        }
+    }
+
     /// Whether the reply says that its member does not serve the `expected` configuration.
     pub fn indicates_handoff(&self, expected: ConfigurationId) -> bool {
         match self {
-            Self::Served { configuration, .. } => {
+            Self::Served { configuration, .. } | Self::Sealed { configuration, .. } => {
                 configuration.shard == expected.shard && *configuration != expected
             }
             Self::Refused(refusal) => *refusal == Refusal::NotServing,

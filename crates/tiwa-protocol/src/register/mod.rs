@@ -6,6 +6,7 @@ mod admission;
 mod admission_tracker;
 mod carried_tally;
 mod firing_query;
+mod first_replies;
 mod header;
 mod hedge_budget;
 mod marker_history;
@@ -17,6 +18,7 @@ mod operation;
 mod piece_fetch;
 mod read;
 mod read_server;
+mod readable_seats;
 mod reader;
 mod receipt;
 mod record_state;
@@ -30,6 +32,7 @@ mod write;
 
 pub use admission::{Admission, WriteRequest};
 pub use admission_tracker::AdmissionTracker;
+pub use first_replies::OutgoingMembers;
 pub use header::{
     Body, CarriedRecord, CarriedVersion, Commit, Header, Proposal, SignedProposal, Uncertainty,
     VerifiedCommit, Version,
@@ -43,6 +46,7 @@ pub use operation::{
 pub use piece_fetch::count_requested_pieces;
 pub use read::{ReadHint, ReadOperation, ReadOutcome, ReadValue, StoredRelease};
 pub use read_server::ReadServer;
+pub use readable_seats::SEALED_READ_PERIOD;
 pub use receipt::{Receipt, SaveProof, SaveProofError};
 pub(crate) use record_state::RecordState;
 pub use record_state::unmark_missing_pieces;

@@ -220,7 +220,8 @@ pub trait Operation {
     );
 
     /// Continues in `configuration` if it is a later one of the record's shard. The driver then
-    /// calls [`Self::poll_requests`]. Events of earlier requests are ignored.
+    /// calls [`Self::poll_requests`]. Events of earlier requests are ignored. A read stays in its
+    /// configuration while it can complete there, so the driver repeats this call.
     fn handle_configuration(
         &mut self,
         configuration: Configuration,

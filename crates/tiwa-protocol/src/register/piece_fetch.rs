@@ -3,7 +3,6 @@
 use tiwa_crypto::vss::{MemberIndex, SHARE_COUNT, THRESHOLD};
 
 use super::{
-    ReadRequest,
     reader::Reader,
     request_tracker::{RequestTracker, Task, TaskKind, TaskStatus},
     version_collector::VersionCollector,
@@ -124,7 +123,7 @@ impl PieceFetch<'_> {
 impl Reader {
     pub(super) fn send_read(&self, tracker: &mut RequestTracker, task: Task) {
         let Task { version, stripe_index, .. } = task;
-        let request = ReadRequest { record_id: tracker.record_id, version, stripe_index };
+        let request = tracker.build_read(version, stripe_index);
         tracker.send_if_ready(task, || self.build_request(request));
     }
 }

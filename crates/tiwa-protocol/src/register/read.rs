@@ -1,6 +1,9 @@
 //! The client's side of a linearizable read.
 
-use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    time::Duration,
+};
 
 use rand::{CryptoRng, seq::SliceRandom};
 use tiwa_crypto::{
@@ -17,6 +20,7 @@ use super::{
     OperationError, OutgoingRequest, Part, ReplyBody, Request, RequestEvent, RequestId,
     StoreRequest, Version,
     carried_tally::CarriedTally,
+    first_replies::FirstReplies,
     operation::{ExpectedContent, RequestTemplate},
     piece_fetch::{PieceFetch, count_requested_pieces},
     reader::Reader,
@@ -29,6 +33,9 @@ use crate::{
     release::{Policy, ReleaseNote},
     time::MonotonicTime,
 };
+
+/// A read that could still complete in a superseded configuration leaves it after this long without progress.
+const SUPERSEDED_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the client remembers of a record. A wrong hint costs a round trip, never a wrong result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -85,7 +92,8 @@ pub struct StoredRelease {
 /// Once 7 members have replied, the highest commit among the replies is the target. The read
 /// returns it when it is rebuilt and 7 members hold it or a higher commit, writing it back if
 /// necessary, so no later read returns an older version. It returns a lower version instead if some
-/// 7 of the replies would have decided on that one with no further request.
+/// 7 of the replies would have decided on that one with no further request, or if sealed members
+/// prevent the write-back. [`FirstReplies`] decides which sets of 7 replies count.
 pub struct ReadOperation {
     reader: Reader,
     hint: ReadHint,
@@ -94,8 +102,7 @@ pub struct ReadOperation {
     member_order: [MemberIndex; SHARE_COUNT],
     /// The highest commit of this configuration that each member has reported.
     member_versions: BTreeMap<MemberIndex, Option<Version>>,
-    /// The same, from each member's first reply.
-    first_versions: BTreeMap<MemberIndex, Option<Version>>,
+    first_replies: FirstReplies,
     /// The version of [`Self::expect_commit`].
     expected_version: Option<Version>,
     collectors: BTreeMap<Version, VersionCollector>,
@@ -170,7 +177,7 @@ impl ReadOperation {
             hint,
             member_order,
             member_versions: BTreeMap::new(),
-            first_versions: BTreeMap::new(),
+            first_replies: FirstReplies::default(),
             expected_version: None,
             collectors: BTreeMap::new(),
             carried: CarriedTally::default(),
@@ -308,6 +315,24 @@ impl ReadOperation {
                 >= QUORUM
     }
 
+    /// Whether a write-back to the members that have not sealed could make `version` stable.
+    fn can_become_stable(&self, version: Version) -> bool {
+        let can_hold = |index: &&MemberIndex| {
+            !self.tracker.sealed_members.contains_key(index)
+                || self.member_versions.get(index).is_some_and(|&held| held >= Some(version))
+        };
+        self.is_stable(version) || MemberIndex::ALL.iter().filter(can_hold).count() >= QUORUM
+    }
+
+    /// Whether the read should continue in a later configuration. A restart costs a round trip, and
+    /// shows the guard that the record's shard is one of the few that have just handed off.
+    fn needs_restart(&self, now: MonotonicTime) -> bool {
+        !self.tracker.has_tasks()
+            || now >= self.tracker.get_progress_time() + SUPERSEDED_TIMEOUT
+            || !self.first_replies.is_quorum_possible(|index| !self.tracker.is_handing_off(index))
+            || self.target.as_ref().is_some_and(|target| !self.can_become_stable(target.version))
+    }
+
     fn handle_reply(&mut self, task: Task, body: ReplyBody) -> Result<(), FaultKind> {
         match (task.kind, body) {
             (_, ReplyBody::Fired { version, part }) => {
@@ -383,7 +408,8 @@ impl ReadOperation {
     }
 
     fn raise_member_version(&mut self, member_index: MemberIndex, version: Option<Version>) {
-        self.first_versions.entry(member_index).or_insert(version);
+        let outgoing = self.tracker.sealed_members.get(&member_index).copied();
+        self.first_replies.add_reply(member_index, version, outgoing.unwrap_or_default());
         let highest = self.member_versions.entry(member_index).or_default();
         *highest = version.max(*highest);
     }
@@ -406,18 +432,23 @@ impl ReadOperation {
             let uncertainty = self.carried.agreed.as_ref().and_then(|agreed| agreed.uncertainty);
             return uncertainty.map(OperationError::UnconfirmedRelease).map_or(Ok(None), Err);
         }
-        if self.member_versions.len() < QUORUM {
-            return Ok(None);
-        }
-        let committed =
+        let Some(lower_bound) = self.first_replies.find_lower_bound() else { return Ok(None) };
+        let mut committed =
             self.member_versions.values().flatten().max().copied().max(self.expected_version);
         let carried = self.carried.get_agreed_version();
+        if committed.is_some_and(|version| !self.can_become_stable(version)) {
+            committed = lower_bound;
+            self.target.take_if(|target| Some(target.version) > lower_bound.max(carried));
+        }
+        let shows_absence = |&(&index, version): &(&MemberIndex, &Option<Version>)| {
+            version.is_none() && !self.carried.has_report(index)
+        };
         match &self.carried.agreed {
             _ if committed > carried => {}
             &Some(CarriedRecord { uncertainty: Some(kind), .. }) if !self.accepts_unconfirmed => {
                 return Err(OperationError::Unconfirmed(carried, kind));
             }
-            None if self.member_versions.len() - self.carried.report_count() < THRESHOLD => {
+            None if self.member_versions.iter().filter(shows_absence).count() < THRESHOLD => {
                 return Ok(None);
             }
             _ => {}
@@ -430,20 +461,17 @@ impl ReadOperation {
                 is_permanent_marker: false,
             }));
         };
-        if let Some(lower) = self.find_decided_version().filter(|&version| Some(version) > carried)
-        {
+        if let Some(lower) = lower_bound.filter(|&it| Some(it) > carried && self.is_decided(it)) {
             self.target.take_if(|target| target.version > lower);
             return self.rebuild_target(lower);
         }
         self.rebuild_target(highest)
     }
 
-    /// Returns the highest commit among the 7 lowest first replies, if it is stable and complete.
-    fn find_decided_version(&self) -> Option<Version> {
-        let mut versions: Vec<_> = self.first_versions.values().copied().collect();
-        versions.sort_unstable();
-        let version = (*versions.get(QUORUM - 1)?)?;
-        (self.is_stable(version) && self.collectors.get(&version)?.is_complete()).then_some(version)
+    /// Whether returning `version` needs no further request.
+    fn is_decided(&self, version: Version) -> bool {
+        self.is_stable(version)
+            && self.collectors.get(&version).is_some_and(VersionCollector::is_complete)
     }
 
     /// Makes `highest` the target unless there is one, and returns it once it is stable and rebuilt.
@@ -518,6 +546,7 @@ impl ReadOperation {
         let lagging_members: Vec<_> = MemberIndex::ALL
             .into_iter()
             .filter(|index| self.member_versions.get(index).is_none_or(|&held| held < version))
+            .filter(|index| !self.tracker.sealed_members.contains_key(index))
             .collect();
         if !self.is_stable(target.version) {
             for member_index in lagging_members {
@@ -566,9 +595,13 @@ impl Operation for ReadOperation {
         now: MonotonicTime,
         _rng: &mut impl CryptoRng,
     ) {
-        if !self.is_ended && self.tracker.restart_in(configuration, now) {
+        if !self.is_ended
+            && configuration.id != self.tracker.configuration.id
+            && self.needs_restart(now)
+            && self.tracker.restart_in(configuration, now)
+        {
             self.member_versions.clear();
-            self.first_versions.clear();
+            self.first_replies = FirstReplies::default();
             self.expected_version = None;
             self.collectors.clear();
             self.denying_members.clear();

@@ -1,24 +1,27 @@
 //! A member's answers to reads, which another thread can give while the member syncs or reshares.
 //!
 //! A [`ReadServer`] reads only durable rows, so a read that overlaps a write precedes it, and no
-//! crash undoes what a reader has seen. It serves a seat from after the sync that installs it until
-//! before its seal is built.
+//! crash undoes what a reader has seen. It answers in a seat from after the sync that installs it
+//! until before the seat's rows are erased.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
-use tiwa_crypto::{encoding::decode, keys::RecordId, onion::CircuitBinding, vss::MemberIndex};
+use tiwa_crypto::{encoding::decode, keys::RecordId, onion::CircuitBinding};
 
 use super::{
     IncomingRequest, Part, ReadKind, ReadRequest, RecordKey, Refusal, Reply, ReplyBody, Request,
-    RowReader, ShardUncertainty, StoreError, member::OpenRecord, member_release::build_fired_reply,
+    RowReader, StoreError,
+    member::OpenRecord,
+    member_release::build_fired_reply,
+    readable_seats::{ReadableSeats, SeatDescriptor},
     record_state::RecordState,
 };
 use crate::{
-    placement::{ConfigurationId, ShardId, compute_shard},
+    placement::{ConfigurationId, compute_shard},
     rate_limit::{RateLimit, TokenBucket},
     time::MonotonicTime,
 };
@@ -35,22 +38,17 @@ pub struct ReadServer(Arc<Mutex<SharedState>>);
 #[derive(Default)]
 struct SharedState {
     shard_count: u32,
-    seats: BTreeMap<ShardId, SeatDescriptor>,
+    seats: ReadableSeats,
+    /// The seats whose rows may not be durable yet.
+    unpublished_seats: BTreeSet<ConfigurationId>,
     rate_limits: BTreeMap<RecordId, TokenBucket>,
-}
-
-/// What every request needs of the seat that serves its record.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct SeatDescriptor {
-    pub configuration: ConfigurationId,
-    pub member_index: MemberIndex,
-    pub uncertainty: ShardUncertainty,
 }
 
 /// Why a read has no [`ReplyBody`].
 pub(super) enum ReadError {
     Refused(Refusal),
-    UnreadablePiece(StoreError),
+    UnreadableState(StoreError),
+    UnreadablePiece(RecordKey, StoreError),
 }
 
 impl From<Refusal> for ReadError {
@@ -63,8 +61,8 @@ impl ReadServer {
     /// Answers a `Read` or a `Collect` from `durable_rows`, which must show every write that the
     /// member has acknowledged and none that is unsynced.
     ///
-    /// Returns `None` if the member must answer: for any other request, for a shard that is in a
-    /// handoff, and after a store error, which the member confirms and repairs.
+    /// Returns `None` if the member must answer: for any other request, for a seat that it may be
+    /// installing, and after a store error, which the member confirms and repairs.
     pub fn answer_read(
         &self,
         durable_rows: &mut impl RowReader,
@@ -72,36 +70,76 @@ impl ReadServer {
         now: MonotonicTime,
     ) -> Option<Reply> {
         let request = decode(&incoming.message).ok()?;
-        let record_id = match &request {
-            Request::Read { request, .. } | Request::Collect { request, .. } => request.record_id,
-            _ => return None,
-        };
-        let seat = self.find_seat(&record_id)?;
-        let key = RecordKey { configuration: seat.configuration, record_id };
-        let state = (!key.is_metadata()).then(|| RecordState::load(durable_rows, &key))?.ok()?;
-        let record = OpenRecord::new(key, seat, state);
-        let result = record.answer_read(durable_rows, &request, &incoming.binding, self, now);
-        // After a seal, the rows may have been erased, and the record would look absent.
-        if self.find_seat(&record_id) != Some(seat) {
+        let seat = self.open_seat(&request).ok()?;
+        if self.lock_state().unpublished_seats.contains(&seat.configuration) {
             return None;
         }
-        match result {
-            Ok(body) => {
-                Some(Reply::Served { configuration: seat.configuration, body: Box::new(body) })
+        match self.answer_in_seat(durable_rows, seat, &request, &incoming.binding, now) {
+            Ok(reply) => Some(reply),
+            Err(ReadError::Refused(refusal)) if refusal != Refusal::NotServing => {
+                Some(Reply::Refused(refusal))
             }
-            Err(ReadError::Refused(refusal)) => Some(Reply::Refused(refusal)),
-            Err(ReadError::UnreadablePiece(_)) => None,
+            Err(_) => None,
         }
+    }
+
+    /// Returns the seat that a `Read` or a `Collect` names, and stops earlier reads of its record.
+    pub(super) fn open_seat(&self, request: &Request) -> Result<SeatDescriptor, Refusal> {
+        let (Request::Read { request, .. } | Request::Collect { request, .. }) = request else {
+            return Err(Refusal::Malformed);
+        };
+        let mut state = self.lock_state();
+        let shard = compute_shard(state.shard_count.max(1), &request.record_id);
+        let configuration = ConfigurationId { shard, number: request.configuration_number };
+        let key = RecordKey { configuration, record_id: request.record_id };
+        let seat = state.seats.find_seat(&key).ok_or(Refusal::NotServing)?.descriptor;
+        state.seats.stop_earlier_reads(&key);
+        Ok(seat)
+    }
+
+    /// Answers the `request` for which [`Self::open_seat`] returned `seat`.
+    pub(super) fn answer_in_seat(
+        &self,
+        rows: &mut (impl RowReader + ?Sized),
+        seat: SeatDescriptor,
+        request: &Request,
+        binding: &CircuitBinding,
+        now: MonotonicTime,
+    ) -> Result<Reply, ReadError> {
+        let configuration = seat.configuration;
+        let key = request.record_id().map(|record_id| RecordKey { configuration, record_id });
+        let key = key.filter(|key| !key.is_metadata()).ok_or(Refusal::Malformed)?;
+        let state = RecordState::load(rows, &key).map_err(ReadError::UnreadableState);
+        let result = state.and_then(|state| {
+            OpenRecord::new(key, seat, state).answer_read(rows, request, binding, self, now)
+        });
+        // If the seat is gone, its rows may have been erased, and the record would look absent.
+        let outgoing = self.lock_state().seats.find_seat(&key).ok_or(Refusal::NotServing)?.outgoing;
+        let Some(outgoing) = outgoing else {
+            return Ok(Reply::Served { configuration, body: Box::new(result?) });
+        };
+        // The next configuration can fire a release on the votes in the seals.
+        if matches!(request, Request::Collect { .. })
+            && !matches!(result, Ok(ReplyBody::Fired { .. }))
+        {
+            return Err(Refusal::NotServing.into());
+        }
+        Ok(Reply::Sealed { configuration, outgoing, body: Box::new(result?) })
     }
 
     pub(super) fn add_seat(&self, shard_count: u32, seat: SeatDescriptor) {
         let mut state = self.lock_state();
         state.shard_count = shard_count;
-        state.seats.insert(seat.configuration.shard, seat);
+        state.seats.add_seat(seat);
+        state.unpublished_seats.insert(seat.configuration);
     }
 
-    pub(super) fn remove_seat(&self, shard: ShardId) {
-        self.lock_state().seats.remove(&shard);
+    pub(super) fn publish_seats(&self) {
+        self.lock_state().unpublished_seats.clear();
+    }
+
+    pub(super) fn access_seats<T>(&self, access: impl FnOnce(&mut ReadableSeats) -> T) -> T {
+        access(&mut self.lock_state().seats)
     }
 
     /// Charges `part` to `record_id`. Callers authorize the request first, so that only the
@@ -126,11 +164,6 @@ impl ReadServer {
         self.lock_state().rate_limits.retain(|_, bucket| !bucket.is_full(now));
     }
 
-    fn find_seat(&self, record_id: &RecordId) -> Option<SeatDescriptor> {
-        let state = self.lock_state();
-        state.seats.get(&compute_shard(state.shard_count.max(1), record_id)).copied()
-    }
-
     fn lock_state(&self) -> MutexGuard<'_, SharedState> {
         self.0.lock().expect("no holder of the lock panics")
     }
@@ -138,7 +171,7 @@ impl ReadServer {
 
 impl OpenRecord {
     /// Authorizes and answers a `Read` or a `Collect`.
-    pub(super) fn answer_read(
+    fn answer_read(
         &self,
         rows: &mut (impl RowReader + ?Sized),
         request: &Request,
@@ -178,9 +211,9 @@ impl OpenRecord {
         let version = version.filter(|&version| fired.is_none_or(|fired| fired == version));
         let held = version.and_then(|version| state.find_version(version));
         let part = match held.zip(request.stripe_index) {
-            Some((held, stripe_index)) => {
-                held.get_part(rows, stripe_index).map_err(ReadError::UnreadablePiece)?
-            }
+            Some((held, stripe_index)) => held
+                .get_part(rows, stripe_index)
+                .map_err(|error| ReadError::UnreadablePiece(self.key, error))?,
             None => None,
         };
         server.apply_rate_limit(self.key.record_id, part.as_ref(), now)?;

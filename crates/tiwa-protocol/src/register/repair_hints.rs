@@ -22,6 +22,8 @@ pub(crate) struct RepairHints {
     pub damaged_records: BTreeSet<RecordId>,
     /// The records of which this member has staged or committed a version.
     pub written_records: BTreeSet<RecordId>,
+    /// The number of reclaimable deletion markers that this member has committed.
+    pub marker_count: usize,
 }
 
 impl RepairHints {
@@ -63,6 +65,12 @@ impl Member {
     pub(super) fn record_write(&mut self, key: &RecordKey) {
         if let Some(seat) = self.seats.get_mut(&key.configuration.shard) {
             seat.repair_hints.written_records.insert(key.record_id);
+        }
+    }
+
+    pub(super) fn record_marker(&mut self, key: &RecordKey) {
+        if let Some(seat) = self.seats.get_mut(&key.configuration.shard) {
+            seat.repair_hints.marker_count += 1;
         }
     }
 

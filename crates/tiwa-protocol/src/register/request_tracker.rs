@@ -12,9 +12,10 @@ use tiwa_crypto::{
 };
 
 use super::{
-    CarriedVersion, Commit, FaultKind, MemberFault, OperationError, OutgoingRequest, Refusal,
-    Reply, ReplyBody, RequestEvent, RequestId, VerifiedCommit, Version, hedge_budget::HedgeBudget,
-    member_progress::MemberProgress, operation::RequestTemplate,
+    CarriedVersion, Commit, FaultKind, MemberFault, OperationError, OutgoingMembers,
+    OutgoingRequest, ReadRequest, Refusal, Reply, ReplyBody, RequestEvent, RequestId,
+    VerifiedCommit, Version, hedge_budget::HedgeBudget, member_progress::MemberProgress,
+    operation::RequestTemplate,
 };
 use crate::{
     placement::{Configuration, QUORUM},
@@ -91,6 +92,8 @@ pub(crate) struct RequestTracker {
     faulty_members: BTreeSet<MemberIndex>,
     /// Honest members send these too, so they are not listed in `faults`.
     pub capacity_refusals: BTreeMap<MemberIndex, Refusal>,
+    /// The members that have answered from a sealed seat, with the latest list of each.
+    pub sealed_members: BTreeMap<MemberIndex, OutgoingMembers>,
     /// The first version that each member reports as fired, so that a liar cannot undo a tally.
     fired_reports: BTreeMap<MemberIndex, CarriedVersion>,
     tasks: BTreeMap<Task, TaskState>,
@@ -120,6 +123,7 @@ impl RequestTracker {
             faults: BTreeSet::new(),
             faulty_members: BTreeSet::new(),
             capacity_refusals: BTreeMap::new(),
+            sealed_members: BTreeMap::new(),
             fired_reports: BTreeMap::new(),
             tasks: BTreeMap::new(),
             requests: BTreeMap::new(),
@@ -270,6 +274,22 @@ impl RequestTracker {
         }
     }
 
+    /// Builds a request for the record in this configuration.
+    pub fn build_read(&self, version: Option<Version>, stripe_index: Option<u8>) -> ReadRequest {
+        let configuration_number = self.configuration.id.number;
+        ReadRequest { record_id: self.record_id, configuration_number, version, stripe_index }
+    }
+
+    /// Whether the latest reply of `member_index` says that it does not serve this configuration.
+    pub fn is_handing_off(&self, member_index: MemberIndex) -> bool {
+        self.probe_times[member_index.to_usize()].is_some()
+    }
+
+    /// Returns when a task last completed, or when the guard's latest refusal ends.
+    pub fn get_progress_time(&self) -> MonotonicTime {
+        self.progressed_at
+    }
+
     /// Whether a request has been sent in this configuration.
     pub fn has_tasks(&self) -> bool {
         !self.tasks.is_empty()
@@ -323,6 +343,9 @@ impl RequestTracker {
             }
             RequestEvent::Overdue | RequestEvent::Failed => None,
         };
+        if let Some(Ok(Reply::Sealed { outgoing, .. })) = reply {
+            self.sealed_members.insert(task.member_index, outgoing);
+        }
         let is_handing_off =
             matches!(&reply, Some(Ok(reply)) if reply.indicates_handoff(self.configuration.id));
         let result = match reply {
@@ -347,9 +370,9 @@ impl RequestTracker {
                 }
                 return None;
             }
-            Some(Ok(Reply::Served { configuration, body }))
-                if configuration == self.configuration.id =>
-            {
+            Some(Ok(
+                Reply::Served { configuration, body } | Reply::Sealed { configuration, body, .. },
+            )) if configuration == self.configuration.id => {
                 if let ReplyBody::Fired { version, .. } = &*body {
                     self.fired_reports
                         .entry(task.member_index)

@@ -218,6 +218,7 @@ impl ReleaseSeat {
             check_in_ms: state.release.get_check_in_ms(),
             header_hash: Some(commit.proposal.header.compute_hash()),
         });
+        context.member.stop_earlier_reads(&key);
         let round = self.rounds.entry(record_id).or_insert_with(|| Round::new(record_id, now));
         match round.advance(context, &self.position, &mut state, due_ballot)? {
             Progress::Pending => self.needs_handoff |= round.is_stalled(now),

@@ -12,8 +12,8 @@ use super::time_tally::TimeTally;
 use crate::{
     placement::{Configuration, QUORUM},
     register::{
-        FaultKind, MemberFault, Operation, OperationError, OutgoingRequest, ReadKind, ReadRequest,
-        ReplyBody, RequestEvent, RequestId, RequestTemplate, RequestTracker, Task, TaskKind,
+        FaultKind, MemberFault, Operation, OperationError, OutgoingRequest, ReadKind, ReplyBody,
+        RequestEvent, RequestId, RequestTemplate, RequestTracker, Task, TaskKind,
     },
     time::{MonotonicTime, NetworkClock},
 };
@@ -113,7 +113,7 @@ impl Operation for StatusOperation {
         }
         for member_index in MemberIndex::ALL.into_iter().filter(|_| !self.is_ended) {
             let (version, stripe_index) = (None, None);
-            let request = ReadRequest { record_id: self.tracker.record_id, version, stripe_index };
+            let request = self.tracker.build_read(version, stripe_index);
             let task = Task { member_index, kind: TaskKind::Read, version, stripe_index };
             self.tracker.send_if_ready(task, || {
                 RequestTemplate::Read(ReadKind::ReleaseStatus, request, self.keys.read_key.clone())

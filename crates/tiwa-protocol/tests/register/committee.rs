@@ -95,8 +95,13 @@ impl Committee {
     /// Requests stripe 0 of the version `counter`, or of the highest commit if `counter` is 0.
     pub fn build_read(&self, counter: u64) -> Request {
         let (record_id, version) = (self.keys.record_id(), build_version(counter));
-        ReadRequest { record_id, version, stripe_index: Some(0) }
-            .sign(&self.keys.read_key, &build_binding(0))
+        ReadRequest {
+            record_id,
+            configuration_number: self.configuration.id.number,
+            version,
+            stripe_index: Some(0),
+        }
+        .sign(&self.keys.read_key, &build_binding(0))
     }
 
     pub fn send_bytes(&mut self, index: usize, message: Vec<u8>, binding: CircuitBinding) -> Reply {
@@ -106,7 +111,7 @@ impl Committee {
 
     pub fn send_request(&mut self, index: usize, request: &Request) -> Result<ReplyBody, Refusal> {
         match self.send_bytes(index, encode(request), build_binding(0)) {
-            Reply::Served { body, .. } => Ok(*body),
+            Reply::Served { body, .. } | Reply::Sealed { body, .. } => Ok(*body),
             Reply::Refused(refusal) => Err(refusal),
         }
     }

@@ -127,6 +127,7 @@ fn build_handoff_messages(
         ReleaseMessage::Round(commit.proposal.record_id(), RoundMessage::CheckIn(check_in));
     let seal = Seal {
         source,
+        target_hash: Some(Digest([7; 32])),
         dealer: MemberIndex::ALL[7],
         is_complete: true,
         is_continuous: false,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiwa_crypto::{
-    encoding::encode,
+    encoding::{decode, encode},
     envelope::Identity,
     secret::Secret,
     signature::Signature,
@@ -54,8 +54,11 @@ fn collect_classes(
         let record = Box::new(CarriedRecord { surviving, uncertainty: Some(Default::default()) });
         let carried = ReplyBody::CarriedState { record, part: part.clone() };
         for body in [ReplyBody::State { commit: Some(commit), part }, carried] {
-            let reply = Reply::Served { configuration, body: Box::new(body) };
-            replies.insert(ReplyClass::for_message(encode(&reply).len()));
+            let (body, outgoing) = (Box::new(body), decode(&encode(&u16::MAX)).unwrap());
+            let served = Reply::Served { configuration, body: body.clone() };
+            for reply in [served, Reply::Sealed { configuration, outgoing, body }] {
+                replies.insert(ReplyClass::for_message(encode(&reply).len()));
+            }
         }
     }
     (requests, replies)
@@ -90,7 +93,12 @@ fn piece_has_the_length_of_its_cover_whatever_its_header() {
 fn longest_read_request_has_the_shortest_length() {
     let keys = Committee::new().keys;
     let version = Some(Version { counter: u64::MAX, random: u64::MAX });
-    let request = ReadRequest { record_id: keys.record_id(), version, stripe_index: Some(0) };
+    let request = ReadRequest {
+        record_id: keys.record_id(),
+        configuration_number: 1 << 27,
+        version,
+        stripe_index: Some(0),
+    };
     let request_bytes = encode(&request.sign(&keys.read_key, &build_binding(0))).len();
     assert_eq!(RequestClass::for_message(request_bytes, true), RequestClass::for_message(0, true));
 }

@@ -38,6 +38,8 @@ pub(super) struct Clients {
     pub scenario: Scenario,
     /// That a random operation starts in one tick.
     pub load_probability: f64,
+    /// Whether half of the reads start in the configuration before the active one.
+    pub has_old_views: bool,
     pub records: Vec<SimulatedRecord>,
     /// Peers that reach other peers, but get no client's request.
     pub unreachable_peers: Vec<PeerId>,
@@ -55,6 +57,7 @@ impl Clients {
                 ..Scenario::from_seed(seed)
             },
             load_probability: 0.0,
+            has_old_views: false,
             records: (0..record_count).map(|_| SimulatedRecord::generate(directory, rng)).collect(),
             unreachable_peers: Vec::new(),
             operations: BTreeMap::new(),
@@ -153,6 +156,11 @@ impl Cluster {
         let (operation_id, now) = (self.clients.allocate_operation_id(), self.scheduler.now());
         let record = &mut self.clients.records[record_index];
         record.configuration = self.directory.get_configuration(record.configuration.id.shard);
+        if self.clients.has_old_views && kind == OperationKind::Read && self.rng.random() {
+            let earlier = self.configurations.range(..record.configuration.id).next_back();
+            let previous = earlier.filter(|(id, _)| id.shard == record.configuration.id.shard);
+            record.configuration = previous.map_or(&record.configuration, |it| it.1).clone();
+        }
         let operation =
             ClientOperation::start(kind, record, &self.clients.scenario, now, &mut self.rng);
         self.clients.operations.insert(operation_id, (operation, record_index, now));

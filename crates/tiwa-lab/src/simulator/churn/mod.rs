@@ -37,6 +37,8 @@ mod resource_scripts;
 mod salvage_tests;
 mod scenarios;
 #[cfg(test)]
+mod sealed_read_tests;
+#[cfg(test)]
 mod slow_join_tests;
 #[cfg(test)]
 mod vacancy_tests;

@@ -156,6 +156,8 @@ pub enum ChurnScenario {
     SplicedFields,
     /// An owner commits large records on 5 members, of which one deals them and sends no fragment.
     WithheldFragments,
+    /// As `random-churn`, and half of the reads start in the previous configuration.
+    OldViews,
 }
 
 impl ChurnScenario {
@@ -172,6 +174,10 @@ impl ChurnScenario {
         cluster.save_records();
         let script = match self {
             Self::RandomChurn => fault_scripts::apply_random_churn,
+            Self::OldViews => |cluster: &mut Cluster| {
+                cluster.clients.has_old_views = true;
+                fault_scripts::apply_random_churn(cluster)
+            },
             Self::FullReplacement => fault_scripts::replace_every_peer,
             Self::SpanningWrites => fault_scripts::write_across_handoffs,
             Self::HiddenHolders => fault_scripts::hide_holders,

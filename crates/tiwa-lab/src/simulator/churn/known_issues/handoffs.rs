@@ -13,42 +13,11 @@ use tiwa_protocol::{
 use crate::simulator::churn::{
     adversary::Misbehavior,
     byzantine_scripts::SHARD,
-    cluster::{Cluster, Event, Peer},
+    cluster::{Cluster, Peer},
     redundancy_tests::{add_newcomer, complete_handoff, list_members, measure_copy_bytes},
     vacancy_tests::run_handoff_with_withheld_fragments,
 };
 use crate::simulator::client::OperationKind;
-
-/// Drops the next `Event::Epoch`, which would schedule all later ones.
-fn stall_directory(cluster: &mut Cluster) {
-    let events = std::iter::from_fn(|| cluster.scheduler.pop_event());
-    let earlier_events: Vec<_> =
-        events.take_while(|event| !matches!(event, Event::Epoch)).collect();
-    for event in earlier_events {
-        cluster.scheduler.schedule_event(Duration::ZERO, event);
-    }
-}
-
-/// Starts a handoff, stalls the directory once `condition` holds, and reads a minute later.
-fn count_refusals_during_stall(condition: fn(&Cluster) -> bool) -> usize {
-    let mut cluster = Cluster::start(1, 1, 1);
-    cluster.save_records();
-    let [member, ..] = cluster.shuffle_members();
-    cluster.get_peer(member).restart_process();
-    assert!(cluster.run_until(Duration::from_secs(60), condition));
-    stall_directory(&mut cluster);
-    cluster.run_for(Duration::from_secs(60));
-    assert_eq!(cluster.report.failures, []);
-    cluster.read_records()
-}
-
-#[test]
-#[should_panic(expected = "known issue: the sealed shard refuses reads")]
-fn shard_serves_reads_if_the_directory_stalls_during_its_handoff() {
-    assert_eq!(count_refusals_during_stall(|cluster| cluster.metrics.handoff_count > 0), 0);
-    let refusal_count = count_refusals_during_stall(|cluster| !cluster.seals.is_empty());
-    assert_eq!(refusal_count, 0, "known issue: the sealed shard refuses reads");
-}
 
 #[test]
 #[should_panic(expected = "known issue: the shard was sealed for")]

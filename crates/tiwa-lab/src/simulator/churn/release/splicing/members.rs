@@ -145,7 +145,11 @@ impl Cluster {
             }
             return;
         }
-        let Reply::Served { configuration, body } = reply else { return };
+        let (Reply::Served { configuration, body } | Reply::Sealed { configuration, body, .. }) =
+            reply
+        else {
+            return;
+        };
         let Some(member_index) = self.configurations[configuration].find_member_index(from) else {
             return;
         };

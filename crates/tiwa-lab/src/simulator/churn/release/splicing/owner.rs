@@ -130,7 +130,12 @@ impl Cluster {
         for member_index in MemberIndex::ALL {
             let replay = StoreRequest { authorization: known.commit.clone(), part: None };
             self.call_member(&configuration, member_index, |_| Request::Commit(replay));
-            let request = ReadRequest { record_id, version, stripe_index: Some(0) };
+            let request = ReadRequest {
+                record_id,
+                configuration_number: configuration.id.number,
+                version,
+                stripe_index: Some(0),
+            };
             self.call_member(&configuration, member_index, |binding| {
                 request.sign_as(kind, &key, binding)
             });
@@ -235,7 +240,7 @@ impl Cluster {
         let replies = self
             .call_host(peer_id, |host, store, now, _| host.handle_requests(store, &requests, now));
         for reply in replies.into_iter().flatten() {
-            if let Reply::Served { body, .. } = reply
+            if let Reply::Served { body, .. } | Reply::Sealed { body, .. } = reply
                 && let ReplyBody::State { part: Some(part), .. }
                 | ReplyBody::CarriedState { part: Some(part), .. }
                 | ReplyBody::Fired { part: Some(part), .. } = *body
