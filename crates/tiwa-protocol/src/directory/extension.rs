@@ -69,6 +69,8 @@ pub(super) enum TableId {
     RelayRefusals,
     /// Keyed by the ID of a leaf.
     RelayStandbys,
+    /// Keyed by the ID of a listed or former peer.
+    RelayStalls,
 }
 
 /// One variant for each [`TableId`].
@@ -98,6 +100,7 @@ pub(super) enum ExtensionRow {
     LeafExits { exits: Exits },
     RelayRefusal { stated_ms: u64 },
     RelayStandby { proven_ms: u64 },
+    RelayStall { ended_ms: u64 },
 }
 
 /// The changed tables.

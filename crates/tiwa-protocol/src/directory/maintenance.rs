@@ -66,6 +66,7 @@ impl Directory {
             next.assign_roles_v1();
         }
         if next.has_rules_v5() {
+            next.record_stalls();
             next.update_core_layout();
         }
         next.delist_removed_peers();

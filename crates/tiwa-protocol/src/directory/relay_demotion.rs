@@ -3,7 +3,11 @@
 //! Both exclude the peer from circuits and positions for a period. No authority can confirm either,
 //! so their number is limited. See `journal/slow-and-failed-relays.md`.
 
-use super::{Directory, PeerId, PeerInfo, PeerStatus, Role, validation::Change};
+use super::{
+    Directory, PeerId, PeerInfo, PeerStatus, Role,
+    extension::{ExtensionRow, TableId},
+    validation::Change,
+};
 
 const SLOW_PERIOD_MS: u64 = 600_000;
 /// Outlasts the detection of a dead peer's silence, and the attestations of the stall.
@@ -19,35 +23,77 @@ impl Directory {
     pub(super) fn evaluate_slow_peer(&self, peer_id: PeerId) -> Option<Change> {
         let peer =
             self.get_peer(peer_id).filter(|it| it.is_routable() && it.role == Role::Storage)?;
-        let iter_peers = || self.iter_peers_with_role(Role::Storage).map(|(_, peer)| peer);
         let is_allowed = if self.has_rules_v5() {
-            let slow_count = iter_peers().filter(|it| it.is_slow() && !self.is_stalled(it)).count();
             let has_replacement = self.is_standby_relay(peer_id)
-                || self.iter_standby_relays().next().is_none()
+                || !self.has_standby()
                 || self.count_proven_standbys()
                     > self.iter_relays().filter(|(_, relay)| relay.is_slow()).count();
-            has_replacement
-                && slow_count * PEERS_PER_SLOW_PEER < iter_peers().count()
-                && self.may_demote_peer(peer_id, slow_count)
+            has_replacement && self.may_mark_slow(peer_id)
         } else {
-            iter_peers().filter(|it| it.is_slow()).count() * PEERS_PER_SLOW_PEER
-                < iter_peers().count()
+            self.is_within_slow_limit(self.iter_slow_peers().count())
         };
         is_allowed.then(|| self.demote_peer(peer_id, peer, SLOW_PERIOD_MS))
     }
 
-    /// Returns the effect of [`super::Finding::Stalled`].
+    /// Returns the effect of [`super::Finding::Stalled`]. A repeated stall counts as slowness, because
+    /// a machine that cannot carry a relay's traffic passes every probation as a standby.
     pub(super) fn evaluate_stalled_peer(&self, peer_id: PeerId) -> Option<Change> {
         let peer = self.get_peer(peer_id).filter(|it| it.is_routable() && self.has_rules_v5())?;
-        let stalled_count = self.iter_peers().filter(|(_, it)| self.is_stalled(it)).count();
+        if self.has_stalled(peer_id) && self.has_standby() && self.may_mark_slow(peer_id) {
+            return Some(self.demote_peer(peer_id, peer, SLOW_PERIOD_MS));
+        }
+        let stalled_count = self.iter_slow_peers().filter(|it| self.is_stalled(it)).count();
         self.may_demote_peer(peer_id, stalled_count)
             .then(|| self.demote_peer(peer_id, peer, STALL_PERIOD_MS))
+    }
+
+    /// Remembers each stall or demotion for [`SLOW_PERIOD_MS`] after its end.
+    pub(super) fn record_stalls(&mut self) {
+        let (table_id, now_ms) = (TableId::RelayStalls, self.log_time_ms());
+        let expired_keys =
+            self.extensions.iter_rows(table_id).filter_map(|(key, row)| match *row {
+                ExtensionRow::RelayStall { ended_ms } if ended_ms + SLOW_PERIOD_MS <= now_ms => {
+                    Some(key)
+                }
+                _ => None,
+            });
+        for key in Vec::from_iter(expired_keys) {
+            self.extensions.remove_row(table_id, key, self.header.number);
+        }
+        let stalls = self.iter_peers().filter_map(|(id, peer)| Some((id.0, peer.slow_until_ms?)));
+        let is_new = |&(key, time_ms): &(u32, u64)| !matches!(self.extensions.get_row(table_id, key), Some(&ExtensionRow::RelayStall { ended_ms }) if ended_ms == time_ms);
+        for (key, ended_ms) in Vec::from_iter(stalls.filter(is_new)) {
+            self.insert_extension_row(table_id, key, ExtensionRow::RelayStall { ended_ms });
+        }
     }
 
     /// Whether `peer` is active, and excluded only for a few more seconds.
     pub(super) fn is_stalled(&self, peer: &PeerInfo) -> bool {
         let is_brief = |until_ms| until_ms <= self.log_time_ms() + STALL_PERIOD_MS;
         peer.status == PeerStatus::Active && peer.slow_until_ms.is_some_and(is_brief)
+    }
+
+    /// Whether a stall or demotion of `peer_id` is remembered.
+    pub(super) fn has_stalled(&self, peer_id: PeerId) -> bool {
+        self.extensions.get_row(TableId::RelayStalls, peer_id.0).is_some()
+    }
+
+    fn has_standby(&self) -> bool {
+        self.iter_standby_relays().next().is_some()
+    }
+
+    /// Includes the stalled ones.
+    fn iter_slow_peers(&self) -> impl Iterator<Item = &PeerInfo> {
+        self.iter_peers_with_role(Role::Storage).map(|(_, peer)| peer).filter(|peer| peer.is_slow())
+    }
+
+    fn is_within_slow_limit(&self, slow_count: usize) -> bool {
+        slow_count * PEERS_PER_SLOW_PEER < self.iter_peers_with_role(Role::Storage).count()
+    }
+
+    fn may_mark_slow(&self, peer_id: PeerId) -> bool {
+        let slow_count = self.iter_slow_peers().filter(|peer| !self.is_stalled(peer)).count();
+        self.is_within_slow_limit(slow_count) && self.may_demote_peer(peer_id, slow_count)
     }
 
     /// Whether `peer_id` is in the core, which can spare one more than `demoted_count` peers.

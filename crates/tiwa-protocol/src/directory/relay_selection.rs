@@ -21,6 +21,9 @@ const CORE_SIZES: [(usize, usize); 6] =
 const MAX_STORAGE_PEERS_PER_POSITION: usize = 48;
 /// A core keeps a standby for this many positions.
 const POSITIONS_PER_STANDBY: usize = 10;
+/// Where relays hold no seats, designated machines without one add standbys up to this ratio. A later
+/// replacement would have to hand off its seats.
+const MIN_POSITIONS_PER_STANDBY: usize = 3;
 /// An epoch replaces one working relay and one working standby for this many positions, since each
 /// change fails circuits or moves seats.
 const POSITIONS_PER_OPTIONAL_CHANGE: usize = 32;
@@ -58,6 +61,8 @@ enum Priority {
 enum Readiness {
     /// A relay, or a standby after its probation.
     Proven,
+    /// The same after a recent stall or demotion.
+    Recovered,
     OnProbation,
     Unmeasured,
 }
@@ -129,7 +134,12 @@ pub(super) fn select_relays(
     selection.fill_positions(&mut holders, optional_count);
     // The first relays are not measured either.
     let probation_ms = if current.relays.is_empty() { 0 } else { PROBATION_MS };
-    let standbys = selection.fill_standbys(standby_count, optional_count, probation_ms);
+    let max_count = match position_count > COMPLETE_CORE_SIZE {
+        true => position_count / MIN_POSITIONS_PER_STANDBY,
+        false => standby_count,
+    };
+    let standbys =
+        selection.fill_standbys([standby_count, max_count], optional_count, probation_ms);
     (holders.into_iter().map(|holder| Some(holder?.peer_id)).collect(), standbys)
 }
 
@@ -151,7 +161,11 @@ impl Selection<'_> {
         let now_ms = self.directory.log_time_ms();
         let fit_standbys = self.standbys.iter().filter(|it| it.0.priority != Priority::Stalled);
         let standbys = fit_standbys.map(|&(standby, proven_ms)| {
-            (standby, if proven_ms <= now_ms { Readiness::Proven } else { Readiness::OnProbation })
+            match (proven_ms <= now_ms, self.directory.has_stalled(standby.peer_id)) {
+                (true, false) => (standby, Readiness::Proven),
+                (true, true) => (standby, Readiness::Recovered),
+                (false, _) => (standby, Readiness::OnProbation),
+            }
         });
         let others = self.pools.iter().filter_map(|it| Some((*it.last()?, Readiness::Unmeasured)));
         let candidates = standbys.chain(others).filter(|it| readiness_range.contains(&it.1));
@@ -202,21 +216,29 @@ impl Selection<'_> {
         }
     }
 
-    /// Returns up to `standby_count` standbys, of which at most `optional_count` replace one that works.
+    /// Returns the standbys, of which at most `optional_count` replace one that works.
     fn fill_standbys(
         mut self,
-        standby_count: usize,
+        [target_count, max_count]: [usize; 2],
         mut optional_count: usize,
         probation_ms: u64,
     ) -> Vec<Standby> {
         let mut slots = Vec::from_iter(std::mem::take(&mut self.standbys).into_iter().map(Some));
         slots.sort_unstable();
-        slots.resize(standby_count, None);
+        slots.resize(max_count, None);
         slots.iter().flatten().for_each(|(standby, _)| self.group_counts[standby.group_index] += 1);
-        for slot in slots.iter_mut().rev() {
+        // The empty slots go first, the required ones before the others, and then the worst standbys.
+        let mut ordered_slots = Vec::from_iter(slots.iter_mut().enumerate());
+        ordered_slots.sort_by_key(|(index, slot)| slot.map(|_| std::cmp::Reverse(*index)));
+        for (index, slot) in ordered_slots {
             slot.iter().for_each(|(standby, _)| self.group_counts[standby.group_index] -= 1);
             let is_replaced = |candidate: &Candidate| {
+                let is_free = candidate.priority <= Priority::Designated
+                    && self.directory.get_seat_count(candidate.peer_id) == 0;
                 candidate.priority <= Priority::Volunteer
+                    && (index < target_count
+                        || is_free
+                        || candidate.priority == Priority::DesignatedIssuer)
                     && slot.is_none_or(|(standby, _)| {
                         optional_count > 0
                             && standby.priority != Priority::Stalled
@@ -309,8 +331,9 @@ impl Directory {
     /// designated machines that it needs to reach its target. While most storage peers relay, there are none.
     pub(super) fn list_reserved_for_core(&self) -> BTreeSet<PeerId> {
         let storage_count = self.iter_peers_with_role(Role::Storage).count();
-        let mut reserved: BTreeSet<_> =
-            self.iter_positions().flatten().chain(self.iter_standby_relays()).collect();
+        let standby_count = self.iter_positions().count().div_ceil(POSITIONS_PER_STANDBY);
+        let standbys = self.iter_standby_relays().take(standby_count);
+        let mut reserved: BTreeSet<_> = self.iter_positions().flatten().chain(standbys).collect();
         if reserved.is_empty() || storage_count <= 2 * COMPLETE_CORE_SIZE {
             return BTreeSet::new();
         }

@@ -173,6 +173,30 @@ fn stalled_relays_change_places_with_standbys_and_no_seat_moves() {
 }
 
 #[test]
+fn relay_that_stalls_again_within_10_minutes_leaves_the_core() {
+    for (interval_ms, remains_standby) in [(0, false), (600_000, true)] {
+        let mut log = Log::new(320, 40 + 35);
+        let relay = log.list_relays()[0];
+        log.apply_verdicts(Finding::Stalled, &[relay]);
+        log.apply_entries(&[]);
+        log.directory.skip_log_time(interval_ms);
+        log.apply_entries(&[]);
+        log.apply_verdicts(Finding::Stalled, &[relay]);
+        assert_eq!(log.list_standbys().contains(&relay), remains_standby);
+    }
+}
+
+#[test]
+fn surplus_designated_machines_are_standbys_whose_use_moves_no_seat() {
+    let mut log = Log::new(320, 40 + 41);
+    assert_eq!(log.list_standbys().len(), 10);
+    log.apply_verdicts(Finding::Slow, &log.list_relays()[..6]);
+    log.apply_entries(&[]);
+    assert_eq!((log.count_designated_relays(), log.list_standbys().len()), (31, 4));
+    assert!((0..32).all(|shard| log.directory.get_configuration(ShardId(shard)).id.number == 0));
+}
+
+#[test]
 fn standbys_replace_relays_during_a_mass_silence() {
     let mut log = Log::new(320, 40 + 35);
     let (relays, standbys) = (log.list_relays(), log.list_standbys());
