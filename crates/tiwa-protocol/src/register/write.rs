@@ -609,6 +609,12 @@ impl WriteOperation {
     }
 }
 
+fn get_stored_stripe(outgoing: &OutgoingRequest) -> Option<u8> {
+    let RequestTemplate::Complete(request) = &outgoing.template else { return None };
+    let Request::Store(StoreRequest { part, .. }) = &**request else { return None };
+    part.as_ref().map(|part| part.stripe_index)
+}
+
 impl Operation for WriteOperation {
     type Output = WriteOutcome;
 
@@ -701,7 +707,10 @@ impl Operation for WriteOperation {
                 });
             }
         }
-        self.tracker.take_requests()
+        // A member's links are slower than the client's, so all members receive their pieces at once.
+        let mut requests = self.tracker.take_requests();
+        requests.sort_by_key(get_stored_stripe);
+        requests
     }
 
     fn poll_result(&mut self) -> Option<Result<WriteOutcome, OperationError>> {

@@ -78,3 +78,29 @@ fn every_quorum_names_an_inconsistent_encoding() {
         assert_eq!(committee.read_value(indexes), Err(expected));
     }
 }
+
+#[test]
+fn later_part_with_another_share_is_refused() {
+    let mut committee = Committee::new();
+    let version = committee.deal_version(1, TWO_STRIPE_BYTES);
+    let [first, second] =
+        [0, 1].map(|stripe| version.get_part(stripe, MemberIndex::ALL[0]).unwrap());
+    let share = version.get_part(1, MemberIndex::ALL[1]).unwrap().share;
+    let results = [first, Part { share, ..second.clone() }, second].map(|part| {
+        let request = committee.build_store(&version.proposal, Some(part));
+        committee.send_request(0, &request)
+    });
+    assert!(matches!(
+        results,
+        [Ok(ReplyBody::Incomplete), Err(Refusal::InvalidShare), Ok(ReplyBody::Staged)]
+    ));
+}
+
+#[test]
+fn write_sends_each_stripe_to_all_members_before_the_next() {
+    let mut committee = Committee::new();
+    let plaintext = build_plaintext(1, TWO_STRIPE_BYTES);
+    let mut write = committee.start_write(plaintext, Precondition::Overwrite(None));
+    let members = Vec::from_iter(write.poll_requests(committee.now).iter().map(|it| it.peer_id));
+    assert_eq!(members, committee.configuration.seats.map(|seat| seat.peer_id).repeat(2));
+}
