@@ -5,6 +5,7 @@ use std::{array, collections::BTreeMap, fmt};
 use curve25519_dalek::{RistrettoPoint, Scalar, ristretto::CompressedRistretto};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use crate::secret::Secret;
@@ -90,6 +91,11 @@ pub type CoefficientCommitments = [[u8; 32]; THRESHOLD - 1];
 pub struct Polynomial(pub(crate) [Scalar; THRESHOLD]);
 
 impl Share {
+    /// Compares in constant time.
+    pub fn is_equal_to(&self, other: &Self) -> bool {
+        self.0.expose_bytes().ct_eq(other.0.expose_bytes()).into()
+    }
+
     pub(crate) fn to_scalar(&self) -> Option<Scalar> {
         Scalar::from_canonical_bytes(*self.0.expose_bytes()).into()
     }
@@ -162,11 +168,11 @@ impl Polynomial {
             return Err(VssError::TooFewShares(shares.len()));
         }
         let mut polynomial = Self([Scalar::ZERO; THRESHOLD]);
-        for (member_index, share) in shares.iter().take(THRESHOLD) {
+        let (mut bases, mut denominators) = (Vec::new(), [Scalar::ONE; THRESHOLD]);
+        for (member_index, denominator) in shares.keys().zip(&mut denominators) {
             // The Lagrange basis polynomial is the product of (x - root) / (own x - root).
             let mut basis = [Scalar::ZERO; THRESHOLD];
             basis[0] = Scalar::ONE;
-            let mut denominator = Scalar::ONE;
             for other_index in shares.keys().take(THRESHOLD).filter(|&other| other != member_index)
             {
                 let root = other_index.to_scalar();
@@ -174,10 +180,14 @@ impl Polynomial {
                     basis[degree] = basis[degree - 1] - root * basis[degree];
                 }
                 basis[0] *= -root;
-                denominator *= member_index.to_scalar() - root;
+                *denominator *= member_index.to_scalar() - root;
             }
+            bases.push(basis);
+        }
+        Scalar::invert_batch(&mut denominators);
+        for ((share, basis), inverse) in shares.values().zip(bases).zip(denominators) {
             let value = share.to_scalar().expect("a verified share is canonical");
-            let weight = Zeroizing::new(value * denominator.invert());
+            let weight = Zeroizing::new(value * inverse);
             for (coefficient, basis_coefficient) in polynomial.0.iter_mut().zip(basis) {
                 *coefficient += *weight * basis_coefficient;
             }

@@ -551,18 +551,21 @@ impl OpenRecord {
 
     /// Checks that `proposal` is the only one with its version, and that `part` matches it.
     fn verify_dealing(&self, proposal: &Proposal, part: Option<&Part>) -> Result<(), Refusal> {
-        let is_equivocation = self
-            .state
-            .find_version(proposal.version())
-            .is_some_and(|held| held.proposal != *proposal);
+        let held = self.state.find_version(proposal.version());
+        let is_equivocation = held.is_some_and(|held| held.proposal != *proposal);
         if is_equivocation || Some(proposal.version()) <= proposal.header.replaces {
             return Err(Refusal::Malformed);
         }
         let Some(part) = part else { return Ok(()) };
         let (pieces, commitments) = proposal.get_commitments().ok_or(Refusal::Malformed)?;
-        commitments
-            .verify_share(self.member_index, &part.share)
-            .map_err(|_| Refusal::InvalidShare)?;
+        // Every part of a large record repeats the share. It is verified for the first only.
+        let dealt = held.filter(|held| held.reshared_commitments.is_none());
+        if !dealt.and_then(|held| held.share.as_ref()).is_some_and(|it| it.is_equal_to(&part.share))
+        {
+            commitments
+                .verify_share(self.member_index, &part.share)
+                .map_err(|_| Refusal::InvalidShare)?;
+        }
         pieces
             .verify_piece(part.stripe_index, self.member_index, &part.piece)
             .map_err(|_| Refusal::InvalidPiece)?;
