@@ -4,7 +4,7 @@
 //! another, which completes all but the last sooner than taking turns would. A flood of short
 //! messages cannot starve long ones: they keep half the queue, and half the link once they have waited.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use rand::{CryptoRng, seq::SliceRandom};
 
@@ -52,6 +52,16 @@ struct QueuedMessage {
     /// The queue's `popped_bytes` when it was added.
     arrival: usize,
     timer: ProbeTimer,
+}
+
+/// The part of a message that a frame takes.
+struct SelectedPart {
+    key: MessageKey,
+    kind: ChunkKind,
+    circuit_id: CircuitId,
+    range: Range<usize>,
+    /// The message's bytes, if it has left the queue.
+    bytes: Option<Vec<u8>>,
 }
 
 /// The chunks of one frame, without the padding after the last.
@@ -127,55 +137,56 @@ impl CellQueue {
         let has_backlog =
             link_rate.compute_transmission_time(self.count_cells()) > MAX_DELAY_WITH_REPEATS;
         let long_count = max_count.saturating_sub(if has_backlog { 0 } else { repeat_count });
-        let mut selected = BTreeMap::<MessageKey, (ChunkKind, CircuitId, Vec<u8>)>::new();
-        let mut used_bytes = 0usize;
+        let (mut parts, mut used_bytes) = (Vec::<SelectedPart>::new(), 0usize);
         while let Some(key) = self.select_message(link_rate) {
             let cell_count = match key.is_short() {
                 true => max_count,
                 false => long_count.max(used_bytes.div_ceil(CELL_BYTES)).min(max_count),
             };
-            let header_bytes = if selected.contains_key(&key) { 0 } else { CHUNK_HEADER_BYTES };
+            let part_index = parts.iter().rposition(|part| part.key == key);
+            let header_bytes = if part_index.is_some() { 0 } else { CHUNK_HEADER_BYTES };
             let free_bytes =
                 compute_frame_capacity(cell_count).saturating_sub(used_bytes + header_bytes);
-            if free_bytes == 0 {
-                break;
+            let Some(part) = self.pop_part(key, free_bytes) else { break };
+            used_bytes += header_bytes + part.range.len();
+            match part_index.map(|index| &mut parts[index]) {
+                Some(earlier) => (earlier.range.end, earlier.bytes) = (part.range.end, part.bytes),
+                None => parts.push(part),
             }
-            self.pop_chunk(key, free_bytes, |Chunk { kind, circuit_id, payload }| {
-                used_bytes += header_bytes + payload.len();
-                let (.., bytes) = selected.entry(key).or_insert((kind, circuit_id, Vec::new()));
-                bytes.extend_from_slice(payload);
-            });
         }
-        let mut selected = Vec::from_iter(selected);
-        let short_count = selected.partition_point(|(key, _)| key.is_short());
-        let (short, long) = selected.split_at_mut(short_count);
+        parts.shuffle(rng);
         let mut bytes = Vec::with_capacity(max_count * CELL_BYTES);
-        let [short_cell_count, _] = [short, long].map(|messages| {
-            messages.shuffle(rng);
-            for &(_, (kind, circuit_id, ref payload)) in &*messages {
-                append_chunk(&mut bytes, Chunk { kind, circuit_id, payload });
+        let [short_cell_count, _] = [true, false].map(|is_short| {
+            for part in parts.iter().filter(|part| part.key.is_short() == is_short) {
+                let message =
+                    part.bytes.as_ref().unwrap_or_else(|| &self.messages[&part.key].bytes);
+                let (kind, circuit_id) = (part.kind, part.circuit_id);
+                append_chunk(
+                    &mut bytes,
+                    Chunk { kind, circuit_id, payload: &message[part.range.clone()] },
+                );
             }
             bytes.len().div_ceil(CELL_BYTES)
         });
         PackedCells { bytes, short_cell_count }
     }
 
-    /// Removes up to `max_bytes` of the message `key`, and no more than completes a turn of one cell.
-    fn pop_chunk(&mut self, key: MessageKey, max_bytes: usize, handle_chunk: impl FnOnce(Chunk)) {
-        let Some(message) = self.messages.get_mut(&key) else { return };
-        let unsent = &message.bytes[message.sent_bytes..];
-        let length = unsent.len().min(max_bytes).min(CELL_BYTES - self.popped_bytes % CELL_BYTES);
-        let (kind, circuit_id) = (message.kind, message.circuit_id);
-        handle_chunk(Chunk { kind, circuit_id, payload: &unsent[..length] });
-        message.kind = kind.to_continuation();
-        message.sent_bytes += length;
+    /// Takes up to `max_bytes` of the message `key`, and no more than completes a turn of one cell.
+    fn pop_part(&mut self, key: MessageKey, max_bytes: usize) -> Option<SelectedPart> {
+        let message = self.messages.get_mut(&key).filter(|_| max_bytes > 0)?;
+        let QueuedMessage { kind, circuit_id, sent_bytes: start, .. } = *message;
+        let turn_bytes = CELL_BYTES - self.popped_bytes % CELL_BYTES;
+        let length = (message.bytes.len() - start).min(max_bytes).min(turn_bytes);
+        (message.kind, message.sent_bytes) = (kind.to_continuation(), start + length);
         self.popped_bytes += length;
         self.byte_counts[key.cell_count] -= length;
+        let mut bytes = None;
         if message.sent_bytes == message.bytes.len() {
             let probe_name = if key.is_short() { SHORT_QUEUE_WAIT } else { LONG_QUEUE_WAIT };
             message.timer.record_elapsed(probe_name);
-            self.messages.remove(&key);
+            bytes = self.messages.remove(&key).map(|message| message.bytes);
         }
+        Some(SelectedPart { key, kind, circuit_id, range: start..start + length, bytes })
     }
 
     fn select_message(&self, link_rate: LinkRate) -> Option<MessageKey> {

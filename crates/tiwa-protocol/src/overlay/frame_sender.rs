@@ -21,6 +21,9 @@ const MAX_REPEAT_AGE: u64 = 8;
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Twice as many would make the 16-bit packet numbers ambiguous. At the highest rate they take 3.4 s.
 const MAX_UNACKNOWLEDGED_PACKETS: u64 = 1 << 14;
+const MAX_SPARE_BUFFERS: usize = 64;
+/// The circuits of acknowledged cells are forgotten after this many new cells.
+const PRUNE_INTERVAL_CELLS: u64 = 64;
 
 /// The cells of a link's next frame that earlier cells need.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,8 +44,11 @@ pub(super) struct FrameSender {
     first_index: u64,
     /// `None` once acknowledged.
     cells: VecDeque<Option<SentCell>>,
-    /// The packets with a cell that are neither acknowledged nor lost, by number.
-    transmissions: BTreeMap<u64, Transmission>,
+    /// One entry for each of the latest packets. It is `None` for a dummy, and once the packet is
+    /// acknowledged or lost.
+    transmissions: VecDeque<Option<Transmission>>,
+    /// The buffers of acknowledged cells, for reuse.
+    spare_buffers: Vec<Vec<u8>>,
     lost_indexes: BTreeSet<u64>,
     /// The frame and the index of each cell that was sent once: of short messages, and of others.
     repeats: [VecDeque<(u64, u64)>; 2],
@@ -51,10 +57,11 @@ pub(super) struct FrameSender {
 }
 
 struct SentCell {
-    bytes: Box<[u8]>,
+    bytes: Vec<u8>,
     last_packet_number: u64,
 }
 
+#[derive(Clone, Copy)]
 struct Transmission {
     cell_index: u64,
     /// The number of the next frame's first packet.
@@ -101,9 +108,10 @@ impl FrameSender {
                 position.cell_index = cell_index as u16;
                 send_packet(position, &cell.bytes);
                 let transmission = Transmission { cell_index, frame_end, sent_at: now };
-                self.transmissions.insert(packet_number, transmission);
+                self.transmissions.push_back(Some(transmission));
             } else {
                 send_packet(position, bytes);
+                self.transmissions.push_back(None);
             }
         }
         self.frame_count += 1;
@@ -111,12 +119,19 @@ impl FrameSender {
             let is_expired = |&mut (frame, _): &mut _| frame + MAX_REPEAT_AGE < self.frame_count;
             while repeats.pop_front_if(is_expired).is_some() {}
         }
-        while let Some(entry) = self.transmissions.first_entry()
-            && entry.get().sent_at + RETRANSMISSION_TIMEOUT <= now
-        {
-            let (packet_number, transmission) = entry.remove_entry();
-            self.record_outcome(packet_number, transmission.cell_index, false);
+        let is_finished = |transmission: &mut Option<Transmission>| {
+            transmission.is_none_or(|it| it.sent_at + RETRANSMISSION_TIMEOUT <= now)
+        };
+        while let Some(transmission) = self.transmissions.pop_front_if(is_finished) {
+            if let Some(Transmission { cell_index, .. }) = transmission {
+                self.record_outcome(self.get_first_packet_number() - 1, cell_index, false);
+            }
         }
+    }
+
+    /// Returns the number of the first of `transmissions`.
+    fn get_first_packet_number(&self) -> u64 {
+        self.packet_count - self.transmissions.len() as u64
     }
 
     /// A packet is lost if it is missing although one of a later frame has arrived.
@@ -132,14 +147,13 @@ impl FrameSender {
             .ok_or(FrameError::Malformed)?;
         self.acknowledged_end = self.acknowledged_end.max(end_number);
         let window_end = end_number.saturating_sub(u64::from(window_index) * ACK_WINDOW_PACKETS);
-        let mut next_number = window_end.saturating_sub(ACK_WINDOW_PACKETS);
-        while let Some((&number, &Transmission { cell_index, frame_end, .. })) =
-            self.transmissions.range(next_number..window_end).next()
-        {
-            next_number = number + 1;
+        let first_number = self.get_first_packet_number();
+        for number in window_end.saturating_sub(ACK_WINDOW_PACKETS).max(first_number)..window_end {
+            let transmission = &mut self.transmissions[(number - first_number) as usize];
+            let Some(Transmission { cell_index, frame_end, .. }) = *transmission else { continue };
             let has_arrived = bitmap >> (window_end - 1 - number) & 1 == 1;
             if has_arrived || end_number > frame_end {
-                self.transmissions.remove(&number);
+                *transmission = None;
                 self.record_outcome(number, cell_index, has_arrived);
             }
         }
@@ -150,7 +164,9 @@ impl FrameSender {
         let Some(offset) = cell_index.checked_sub(self.first_index) else { return };
         let cell = &mut self.cells[offset as usize];
         if has_arrived {
-            *cell = None;
+            let buffer = cell.take().map(|cell| cell.bytes);
+            self.spare_buffers.extend(buffer);
+            self.spare_buffers.truncate(MAX_SPARE_BUFFERS);
             self.lost_indexes.remove(&cell_index);
             while self.cells.pop_front_if(|cell| cell.is_none()).is_some() {
                 self.first_index += 1;
@@ -163,10 +179,12 @@ impl FrameSender {
     /// Returns the cell's index.
     fn add_cell(&mut self, bytes: &[u8], is_short: bool) -> u64 {
         let cell_index = self.first_index + self.cells.len() as u64;
-        if cell_index.is_multiple_of(1024) {
+        if cell_index.is_multiple_of(PRUNE_INTERVAL_CELLS) {
             self.last_indexes.retain(|_, index| *index >= self.first_index);
         }
-        let mut cell = SentCell { bytes: bytes.into(), last_packet_number: 0 };
+        let mut cell =
+            SentCell { bytes: self.spare_buffers.pop().unwrap_or_default(), last_packet_number: 0 };
+        bytes.clone_into(&mut cell.bytes);
         set_previous_distances(&mut cell.bytes, |circuit_id| {
             // The other side has passed on every cell before the first that is unacknowledged.
             let previous_index = (self.last_indexes.insert(circuit_id, cell_index))
