@@ -286,7 +286,7 @@ impl Session {
         let originator = &mut connection.originator;
         match message {
             AccessMessage::Event { circuit_id, event } => {
-                originator.handle_event(circuit_id, event, self.clock.now(), &mut rand::rng())
+                originator.handle_event(circuit_id, event, self.clock.now(), &mut rand::rng());
             }
             AccessMessage::DirectoryOutdated => connection.view.handle_outdated_notice(),
             AccessMessage::ViewPart(part) => connection.view.handle_part(&part)?,

@@ -26,8 +26,15 @@ const MAX_UTILIZATION: f64 = 0.8;
 const RESERVED_FRACTION: f64 = 0.1;
 /// The limit of a ledger's pressure, in seconds of its rate. One address then has a burst of 4 s.
 const PRESSURE_LIMIT_S: f64 = 6.0;
+/// A network that loses most circuits has no room for a burst.
+const LOSSY_PRESSURE_LIMIT_S: f64 = 2.0;
 /// On a small network the limit still allows more than one of the largest operations.
 const MIN_PRESSURE_LIMIT: f64 = 2.0 * MAX_OPERATION_CELLS as f64;
+/// The debt falls this much faster while clients ask for less than the budget and nothing waits. The
+/// network has then carried the burst that the debt stands for.
+const IDLE_DRAIN_FACTOR: f64 = 6.0;
+/// That starts at most this long after an overload.
+const MAX_BUSY_PERIOD: Duration = Duration::from_secs(2);
 /// Raises the limit for a client that continues its work, or returns at its retry time.
 const PRIORITY_FACTOR: f64 = 1.1;
 /// Raises it for retries and hedges. A flood from one address then still leaves room for others.
@@ -85,20 +92,31 @@ impl ClientCredit {
     }
 }
 
+/// What the network can carry for one guard.
+#[derive(Clone, Copy, Default)]
+pub(super) struct GuardCapacity {
+    /// The guard's share of the network's capacity at the highest sustainable link rate.
+    pub share_cells_per_s: u64,
+    /// What the network delivers, while it loses most circuits. It does not limit the reserve.
+    pub delivered_cells_per_s: Option<u64>,
+}
+
 /// One guard's budget of cells.
 #[derive(Default)]
 pub(super) struct Admission {
-    /// The guard's share of the network's capacity at the highest sustainable link rate.
-    share_cells_per_s: f64,
+    capacity: GuardCapacity,
     general: CellLedger,
     reserve: CellLedger,
+    /// When the budget has paid for the cells that were asked for, refused ones included.
+    busy_until: MonotonicTime,
 }
 
 impl Admission {
     /// Advances the ledgers to `now`. It precedes [`Self::admit_batch`].
-    pub fn drain_ledgers(&mut self, share_cells_per_s: u64, now: MonotonicTime) {
-        self.share_cells_per_s = share_cells_per_s as f64;
-        self.general.drain_cells(self.get_rate(Account::General), now);
+    pub fn drain_ledgers(&mut self, capacity: GuardCapacity, has_queue: bool, now: MonotonicTime) {
+        self.capacity = capacity;
+        let factor = if has_queue || now < self.busy_until { 1.0 } else { IDLE_DRAIN_FACTOR };
+        self.general.drain_cells(factor * self.get_rate(Account::General), now);
         self.reserve.drain_cells(self.get_rate(Account::Reserve), now);
     }
 
@@ -119,6 +137,8 @@ impl Admission {
         rng: &mut impl CryptoRng,
     ) -> Result<Account, Duration> {
         let mut cell_count = batch.count_cells();
+        let duration = Duration::from_secs_f64(cell_count as f64 / self.get_rate(Account::General));
+        self.busy_until = (self.busy_until.max(now) + duration).min(now + MAX_BUSY_PERIOD);
         if batch.is_control() && cell_count <= credit.prepaid_cells {
             credit.prepaid_cells -= cell_count;
             return Ok(Account::General);
@@ -185,11 +205,18 @@ impl Admission {
     }
 
     fn get_rate(&self, account: Account) -> f64 {
-        (MAX_UTILIZATION * account.get_fraction() * self.share_cells_per_s).max(1.0)
+        let rate =
+            MAX_UTILIZATION * account.get_fraction() * self.capacity.share_cells_per_s as f64;
+        let limit = self.capacity.delivered_cells_per_s.filter(|_| account == Account::General);
+        limit.map_or(rate, |limit| rate.min(limit as f64)).max(1.0)
     }
 
     fn get_pressure_limit(&self, account: Account) -> f64 {
-        (PRESSURE_LIMIT_S * self.get_rate(account)).max(account.get_fraction() * MIN_PRESSURE_LIMIT)
+        let rate = self.get_rate(account);
+        match self.capacity.delivered_cells_per_s {
+            Some(_) if account == Account::General => LOSSY_PRESSURE_LIMIT_S * rate,
+            _ => (PRESSURE_LIMIT_S * rate).max(account.get_fraction() * MIN_PRESSURE_LIMIT),
+        }
     }
 }
 

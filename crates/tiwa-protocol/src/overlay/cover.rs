@@ -254,7 +254,7 @@ impl CoverSource {
         event: AccessEvent,
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
-    ) {
-        self.originator.handle_event(circuit_id, event, now, rng);
+    ) -> bool {
+        self.originator.handle_event(circuit_id, event, now, rng)
     }
 }

@@ -10,12 +10,14 @@ use crate::{directory::LinkRate, link::LinkId, time::MonotonicTime};
 
 const SLOT_DURATION: Duration = Duration::from_millis(250);
 /// A short period must be fuller to raise the rate, and raises it less, because load comes in bursts.
-const PERIODS: [Period; 3] = [
-    Period { slot_count: 4, max_utilization: 1.1, target_utilization: 0.85 },
-    Period { slot_count: 16, max_utilization: 0.8, target_utilization: 0.65 },
-    Period { slot_count: 64, max_utilization: 0.66, target_utilization: 0.56 },
+const PERIODS: [Period; 5] = [
+    Period { slot_count: 2, min_growth: 6.0, max_utilization: 1.6, target_utilization: 0.85 },
+    Period { slot_count: 4, min_growth: 3.0, max_utilization: 1.1, target_utilization: 0.85 },
+    Period { slot_count: 8, min_growth: 0.0, max_utilization: 1.05, target_utilization: 0.8 },
+    Period { slot_count: 16, min_growth: 0.0, max_utilization: 0.8, target_utilization: 0.65 },
+    Period { slot_count: 64, min_growth: 0.0, max_utilization: 0.66, target_utilization: 0.56 },
 ];
-const SLOT_COUNT: usize = PERIODS[2].slot_count;
+const SLOT_COUNT: usize = PERIODS[4].slot_count;
 /// One connection counts at most this much of the share, so two large operations that coincide raise
 /// the rate by little.
 const MAX_CONNECTION_UTILIZATION: f64 = 0.5;
@@ -28,6 +30,9 @@ const MAX_CONNECTIONS_PER_SLOT: usize = 256;
 
 struct Period {
     slot_count: usize,
+    /// The period counts only if its demand is this multiple of the longest period's. After a short
+    /// stall of a busy network, every guard has a burst at the same time.
+    min_growth: f64,
     /// More raises the rate.
     max_utilization: f64,
     /// What the raised rate has at most.
@@ -97,16 +102,24 @@ impl DemandMeter {
         };
         let capacity = share.compute_cells_per_s(current) as f64;
         let demands = PERIODS.map(|period| self.compute_cells_per_s(period.slot_count, capacity));
+        let [.., recent_demand, mean_demand] = demands;
         let raised_rates = (demands.into_iter().zip(PERIODS))
+            .filter(|(demand, period)| *demand >= period.min_growth * mean_demand)
             .filter(|(demand, period)| *demand > period.max_utilization * capacity)
             .map(|(demand, period)| select_step(demand, period.target_utilization));
         if let Some(link_rate) = raised_rates.reduce(LinkRate::raise_to) {
             return current.raise_to(link_rate);
         }
         match self.slots.len() > SLOT_COUNT {
-            true => current.limit_to(select_step(demands[1].max(demands[2]), LOW_UTILIZATION)),
+            true => current.limit_to(select_step(recent_demand.max(mean_demand), LOW_UTILIZATION)),
             false => current,
         }
+    }
+
+    /// Whether the demand of the last 4 s is at most `share_cells_per_s`.
+    pub fn is_within_share(&self, share_cells_per_s: u64) -> bool {
+        let capacity = share_cells_per_s as f64;
+        self.compute_cells_per_s(PERIODS[3].slot_count, capacity) <= capacity
     }
 
     /// The busiest connection counts only as much as the next one. The authorities see the result,

@@ -14,9 +14,8 @@ use crate::{
 
 /// A client's requests fail when none of them has left the queue for this long.
 pub(super) const MAX_QUEUE_DELAY: Duration = Duration::from_secs(5);
-/// A longer wait shows that the network carries less than the guard admits. The link rate follows a
-/// surge sooner.
-const BACKLOG_DELAY: Duration = Duration::from_millis(1500);
+/// A longer wait shows that the network carries less than the guard admits.
+pub(super) const BACKLOG_DELAY: Duration = Duration::from_millis(1500);
 /// Most cells that the waiting requests of all clients hold in memory.
 const MAX_HELD_CELLS: usize = 32_768;
 
@@ -36,6 +35,8 @@ pub(super) struct FairQueue<Request> {
     /// Only those with open circuits or waiting requests.
     sources: BTreeMap<SourceId, Source<Request>>,
     totals: CellCounts,
+    /// The part of `totals.open` that is of small circuits.
+    open_small_cells: usize,
     is_turn_of_backlog: bool,
 }
 
@@ -77,7 +78,12 @@ impl<Request> Client<Request> {
 
 impl<Request> FairQueue<Request> {
     pub fn new() -> Self {
-        Self { sources: BTreeMap::new(), totals: CellCounts::default(), is_turn_of_backlog: false }
+        Self {
+            sources: BTreeMap::new(),
+            totals: CellCounts::default(),
+            open_small_cells: 0,
+            is_turn_of_backlog: false,
+        }
     }
 
     pub fn has_requests(&self) -> bool {
@@ -132,15 +138,20 @@ impl<Request> FairQueue<Request> {
     /// of arrival, so that newer and smaller operations cannot starve admitted ones.
     pub fn pop_request(&mut self, window_cells: usize, now: MonotonicTime) -> Option<Request> {
         let max_cells = window_cells + window_cells / 4;
-        if !self.has_requests() || self.totals.open >= max_cells {
+        // After the window has shrunk, the large circuits beyond it do not block small ones.
+        let large_cells = self.totals.open - self.open_small_cells;
+        if !self.has_requests()
+            || self.open_small_cells + large_cells.min(window_cells) >= max_cells
+        {
             return None;
         }
+        let has_large_room = self.totals.open < max_cells;
         let source_share = window_cells.div_ceil(self.sources.len());
         let candidates = self.iter_waiting_clients().filter_map(|(key, source, client)| {
             let class = usize::from(client.queues[0].is_empty());
-            let may_exceed = class == 0
-                || source.totals.open < source_share
+            let is_below_share = source.totals.open < source_share
                 || client.totals.open < source_share / source.clients.len();
+            let may_exceed = class == 0 || (is_below_share && has_large_room);
             (may_exceed || self.totals.open < window_cells).then_some((
                 source.totals.open,
                 client.totals.open,
@@ -150,29 +161,33 @@ impl<Request> FairQueue<Request> {
         });
         let (_, _, key, class) = candidates.min()?;
         self.is_turn_of_backlog = !self.is_turn_of_backlog;
-        let backlog = self.is_turn_of_backlog.then(|| self.find_backlog(now)).flatten();
+        let backlog = (self.is_turn_of_backlog && has_large_room)
+            .then(|| self.find_backlog(BACKLOG_DELAY, now))
+            .flatten();
         let (key, class) = backlog.unwrap_or((key, class));
-        self.update_client(key, |client| {
+        let (size, request) = self.update_client(key, |client| {
             let (size, request) = client.remove_request(class, 0)?;
             client.totals.open += size.expected_cells;
             client.served_at = now;
-            Some(request)
-        })
+            Some((size, request))
+        })?;
+        self.open_small_cells += count_small_cells(size.expected_cells);
+        Some(request)
     }
 
     /// Reverses the count of one [`Self::pop_request`].
     pub fn release_circuit(&mut self, key: ClientKey, expected_cells: usize) {
+        self.open_small_cells -= count_small_cells(expected_cells);
         self.update_client(key, |client| client.totals.open -= expected_cells);
     }
 
     /// Whether `cell_count` more cells would exceed the client's share of the window, while a whole
-    /// window of other clients' requests waits, and some request has waited for [`BACKLOG_DELAY`].
+    /// window of other clients' requests waits.
     pub fn is_backlogged(
         &self,
         (source_id, link_id): ClientKey,
         cell_count: usize,
         window_cells: usize,
-        now: MonotonicTime,
     ) -> bool {
         let source = self.sources.get(&source_id);
         let client = source.and_then(|source| source.clients.get(&link_id));
@@ -181,7 +196,11 @@ impl<Request> FairQueue<Request> {
         let client_count = source.map_or(0, |it| it.clients.len()) + usize::from(client.is_none());
         self.totals.queued - own.queued > window_cells
             && own.open + own.queued + cell_count > window_cells / source_count / client_count
-            && self.find_backlog(now).is_some()
+    }
+
+    /// Whether some request has been waiting for `duration`.
+    pub fn has_waited(&self, duration: Duration, now: MonotonicTime) -> bool {
+        self.find_backlog(duration, now).is_some()
     }
 
     /// Removes the requests of the clients that have not been served for [`MAX_QUEUE_DELAY`].
@@ -214,12 +233,12 @@ impl<Request> FairQueue<Request> {
         })
     }
 
-    /// Returns the client and the class of the oldest request, if it has waited [`BACKLOG_DELAY`].
-    fn find_backlog(&self, now: MonotonicTime) -> Option<(ClientKey, usize)> {
+    /// Returns the client and the class of the oldest request, if it has waited `duration`.
+    fn find_backlog(&self, duration: Duration, now: MonotonicTime) -> Option<(ClientKey, usize)> {
         let oldest_requests = (self.iter_waiting_clients())
             .filter_map(|(key, _, client)| Some((client.find_oldest_request()?, key)));
         let ((arrived_at, class), key) = oldest_requests.min()?;
-        (now >= arrived_at + BACKLOG_DELAY).then_some((key, class))
+        (now >= arrived_at + duration).then_some((key, class))
     }
 
     /// Applies `update`, adjusts the totals, and forgets the client if it is then idle.
@@ -246,4 +265,8 @@ impl<Request> FairQueue<Request> {
         }
         output
     }
+}
+
+fn count_small_cells(expected_cells: usize) -> usize {
+    if expected_cells <= MAX_SMALL_CIRCUIT_CELLS { expected_cells } else { 0 }
 }

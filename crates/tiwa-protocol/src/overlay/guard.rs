@@ -14,13 +14,14 @@ use tiwa_crypto::{
 
 use super::{
     access::{AccessEvent, AccessMessage, BatchSize},
-    admission::{Account, Admission},
+    admission::{Account, Admission, GuardCapacity},
     cell::{CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE},
+    delivery_limit::DeliveryLimit,
     demand::DemandMeter,
-    fair_queue::{ClientKey, FairQueue, RequestSize},
+    fair_queue::{BACKLOG_DELAY, ClientKey, FairQueue, RequestSize},
     guard_client::{BatchDecision, GuardClient},
     guard_cover::GuardCover,
-    guard_share::GuardShare,
+    guard_share::{Burst, GuardShare},
     guard_subscriptions::Subscriptions,
     hedge_control::HedgeControl,
     onion_layout::Onion,
@@ -36,6 +37,8 @@ use crate::{
 /// An unanswered circuit leaves the window once it is overdue and this old, or a paused relay would
 /// fill it. A shorter time would let a flood replace circuits that still wait in queues.
 const MIN_WINDOW_OCCUPANCY: Duration = Duration::from_secs(2);
+/// While the link rate can still rise, a backlog causes refusals only once it is this old.
+const SURGE_BACKLOG_DELAY: Duration = Duration::from_secs(3);
 
 /// The state machine of a guard. It sees clients and entry relays, but no member and no record.
 pub struct Guard {
@@ -53,6 +56,9 @@ pub struct Guard {
     window: FairQueue<WaitingRequest>,
     hedge_control: HedgeControl,
     demand: DemandMeter,
+    /// Whether the network would carry this guard's recent demand at every guard.
+    is_demand_within_share: bool,
+    delivery_limit: DeliveryLimit,
     messages: Vec<(LinkId, Vec<u8>)>,
     cover: GuardCover,
     /// The time of the latest input.
@@ -96,6 +102,8 @@ struct Circuit {
     is_overdue: bool,
     expects_early_reply: bool,
     is_in_window: bool,
+    /// Whether the delivery limit has counted it as lost.
+    is_lost: bool,
 }
 
 impl Circuit {
@@ -109,6 +117,20 @@ impl Circuit {
         {
             window.release_circuit(client_key, self.get_expected_cells());
         }
+    }
+
+    /// Counts the circuit as lost, once.
+    fn record_loss(&mut self, delivery_limit: &mut DeliveryLimit) {
+        match self.payment {
+            _ if std::mem::replace(&mut self.is_lost, true) => {}
+            Some(payment) => delivery_limit.record_client_circuit(payment.expected_cells, false),
+            None => delivery_limit.record_cover_circuit(false),
+        }
+    }
+
+    /// A relay's refusal has one cell.
+    fn is_refused(&self, reply_cells: usize) -> bool {
+        reply_cells == 1 && self.get_expected_cells() > self.request_cells + FIRST_PIECE_CELLS
     }
 }
 
@@ -127,6 +149,8 @@ impl Guard {
             window: FairQueue::new(),
             hedge_control: HedgeControl::new(),
             demand: DemandMeter::default(),
+            is_demand_within_share: true,
+            delivery_limit: DeliveryLimit::default(),
             messages: Vec::new(),
             cover: GuardCover::default(),
             now: MonotonicTime::default(),
@@ -221,6 +245,14 @@ impl Guard {
         self.subscriptions.handle_tick(&self.directory, now, &mut self.messages);
         self.hedge_control.handle_tick(now);
         self.report_late_circuits();
+        if self.delivery_limit.is_update_due(now) && self.has_entry_link() {
+            let link_rate = self.directory.link_rate();
+            let share_cells_per_s = self.get_share().compute_cells_per_s(link_rate);
+            self.delivery_limit.update_limit(share_cells_per_s, now);
+        }
+        if self.has_entry_link() {
+            self.drain_ledgers();
+        }
         for request in self.window.take_expired(now) {
             self.send_event(request.origin, AccessEvent::Failed(FailureReason::Overloaded));
         }
@@ -246,8 +278,9 @@ impl Guard {
             return;
         }
         let entry_relays = self.entry_links.keys().copied();
+        let (directory, limit) = (&self.directory, &mut self.delivery_limit);
         for message in
-            self.cover.poll_messages(&self.directory, identity_key, entry_relays, now, rng)
+            self.cover.poll_messages(directory, identity_key, entry_relays, limit, now, rng)
         {
             if let AccessMessage::Request { circuit_id, entry_relay, onion, early_reply_bytes } =
                 message
@@ -265,7 +298,10 @@ impl Guard {
     pub fn poll_demanded_link_rate(&mut self, now: MonotonicTime) -> Option<LinkRate> {
         (self.has_entry_link() && self.demand.advance_slots(now)).then(|| {
             let share = self.share.get_or_insert_with(|| GuardShare::new(&self.directory));
-            self.demand.select_link_rate(self.directory.link_rate(), share)
+            let link_rate = self.directory.link_rate();
+            self.is_demand_within_share =
+                self.demand.is_within_share(share.compute_cells_per_s(link_rate));
+            self.demand.select_link_rate(link_rate, share)
         })
     }
 
@@ -278,11 +314,27 @@ impl Guard {
         self.share.get_or_insert_with(|| GuardShare::new(&self.directory))
     }
 
+    fn drain_ledgers(&mut self) {
+        let ceiling = self.directory.get_link_rate_ceiling();
+        let capacity = GuardCapacity {
+            share_cells_per_s: self.get_share().compute_cells_per_s(ceiling),
+            delivered_cells_per_s: self.delivery_limit.get_cells_per_s(),
+        };
+        self.admission.drain_ledgers(capacity, self.window.has_requests(), self.now);
+    }
+
     fn compute_window_cells(&mut self) -> usize {
         let (link_rate, round_trip) =
             (self.directory.link_rate(), self.hedge_control.get_base_round_trip());
-        let has_burst = self.admission.has_burst();
-        self.get_share().compute_window_cells(link_rate, round_trip, has_burst)
+        let burst = match self.admission.has_burst() {
+            true if self.delivery_limit.get_cells_per_s().is_some() => Burst::None,
+            true if self.is_demand_within_share && !self.delivery_limit.is_slow() => {
+                Burst::SeveralOperations
+            }
+            true => Burst::OneOperation,
+            false => Burst::None,
+        };
+        self.get_share().compute_window_cells(link_rate, round_trip, burst)
     }
 
     fn handle_batch(&mut self, link_id: LinkId, size: BatchSize, rng: &mut impl CryptoRng) {
@@ -290,13 +342,14 @@ impl Guard {
             return;
         }
         let (now, ceiling) = (self.now, self.directory.get_link_rate_ceiling());
-        let share_cells_per_s = self.get_share().compute_cells_per_s(ceiling);
+        self.drain_ledgers();
         let window_cells = self.compute_window_cells();
         let Some(client) = self.clients.get_mut(&link_id) else { return };
         let client_key = (client.source_id, link_id);
-        let is_backlogged =
-            self.window.is_backlogged(client_key, size.count_cells(), window_cells, now);
-        self.admission.drain_ledgers(share_cells_per_s, now);
+        let is_rate_at_ceiling = self.directory.link_rate().cells_per_s() >= ceiling.cells_per_s();
+        let max_wait = if is_rate_at_ceiling { BACKLOG_DELAY } else { SURGE_BACKLOG_DELAY };
+        let is_backlogged = self.window.has_waited(max_wait, now)
+            && self.window.is_backlogged(client_key, size.count_cells(), window_cells);
         let payer = (client_key, &mut client.credit);
         let account = self.admission.admit_batch(payer, size, is_backlogged, now, rng);
         if account.is_ok() {
@@ -394,8 +447,10 @@ impl Guard {
             is_overdue: false,
             expects_early_reply: early_reply_bytes > 0 && origin.client_key.is_some(),
             is_in_window: true,
+            is_lost: false,
         };
         let Some(&link_id) = self.entry_links.get(&entry_relay) else {
+            circuit.record_loss(&mut self.delivery_limit);
             circuit.leave_window(&mut self.window);
             return self.send_event(origin, AccessEvent::Failed(FailureReason::NextHopUnreachable));
         };
@@ -414,9 +469,13 @@ impl Guard {
     fn report_late_circuits(&mut self) {
         let link_rate = self.directory.link_rate();
         let timeouts = self.hedge_control.get_timeouts(link_rate);
+        let loss_timeout = self.hedge_control.get_loss_timeout(link_rate);
         let mut events = Vec::new();
         for (&key, circuit) in &mut self.circuits {
             let age = self.now.duration_since(circuit.opened_at);
+            if age >= loss_timeout {
+                circuit.record_loss(&mut self.delivery_limit);
+            }
             if age >= CIRCUIT_LIFETIME {
                 events.push((key, AccessEvent::Failed(FailureReason::Expired)));
             } else if !circuit.is_overdue {
@@ -447,6 +506,12 @@ impl Guard {
         let Some(circuit) = self.circuits.get_mut(&key) else { return };
         let origin = circuit.origin;
         if event != AccessEvent::Overdue {
+            if !matches!(&event, AccessEvent::Reply(onion) if !circuit.is_refused(onion.count_cells()))
+            {
+                circuit.record_loss(&mut self.delivery_limit);
+            } else if let Some(payment) = circuit.payment {
+                self.delivery_limit.record_client_circuit(payment.expected_cells, true);
+            }
             circuit.leave_window(&mut self.window);
             if let (Some(circuit), AccessEvent::Reply(onion)) = (self.circuits.remove(&key), &event)
             {
@@ -462,8 +527,8 @@ impl Guard {
     fn record_reply(&mut self, circuit: &Circuit, reply_cells: usize) {
         let cell_count = circuit.request_cells + reply_cells;
         let expected_cells = circuit.get_expected_cells();
-        // A relay's refusal has one cell. It must not shorten the timers, and a retry follows it.
-        if reply_cells == 1 && expected_cells > circuit.request_cells + FIRST_PIECE_CELLS {
+        // A refusal must not shorten the timers, and a retry follows it.
+        if circuit.is_refused(reply_cells) {
             if let Some((_, link_id)) = circuit.origin.client_key
                 && let Some(client) = self.clients.get_mut(&link_id)
             {

@@ -7,6 +7,7 @@ use super::{
     access::{AccessEvent, AccessMessage},
     cell::CircuitId,
     cover::CoverSource,
+    delivery_limit::DeliveryLimit,
 };
 use crate::{
     directory::{Directory, PeerId, Role},
@@ -43,12 +44,13 @@ impl GuardCover {
         self.events.push((circuit_id, event));
     }
 
-    /// Returns the requests of the cover circuits that are due.
+    /// Returns the requests of the cover circuits that are due, and counts the replies to earlier ones.
     pub fn poll_messages(
         &mut self,
         directory: &Directory,
         identity_key: &SigningKey,
         entry_relays: impl Iterator<Item = PeerId>,
+        delivery_limit: &mut DeliveryLimit,
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) -> Vec<AccessMessage> {
@@ -58,7 +60,11 @@ impl GuardCover {
             CoverSource::new(directory, guard_count, entry_relays.collect(), now)
         });
         for (circuit_id, event) in self.events.drain(..) {
-            source.handle_event(circuit_id, event, now, rng);
+            let is_reply = matches!(event, AccessEvent::Reply(_));
+            let is_failure_report = source.handle_event(circuit_id, event, now, rng);
+            if is_reply {
+                delivery_limit.record_cover_circuit(!is_failure_report);
+            }
         }
         source.poll_messages(directory, identity_key, now, rng)
     }

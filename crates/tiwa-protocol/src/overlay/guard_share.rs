@@ -15,6 +15,17 @@ const MAX_WINDOW_TIME: Duration = Duration::from_secs(3);
 /// 3 guards or more.
 const BURST_SHARE_COUNT: u64 = 3;
 
+/// How far a guard's window exceeds its share. Among many guards, a share holds little more than one
+/// large operation, and the others rarely use all of theirs at the same time.
+#[derive(Clone, Copy)]
+pub(super) enum Burst {
+    None,
+    /// The largest operation fits at any rate.
+    OneOperation,
+    /// The window also has two more shares, up to two of the largest operations.
+    SeveralOperations,
+}
+
 /// A function of the directory alone.
 pub(super) struct GuardShare {
     topology: Topology,
@@ -32,20 +43,27 @@ impl GuardShare {
         (self.topology.compute_capacity(link_rate) / self.guard_count).max(1)
     }
 
-    /// Returns the cells that the guard's clients may have in flight. While the guard `has_burst`,
-    /// one large operation fits at any rate.
+    /// Returns the cells that the guard's clients may have in flight.
     pub fn compute_window_cells(
         &self,
         link_rate: LinkRate,
         base_round_trip: Duration,
-        has_burst: bool,
+        burst: Burst,
     ) -> usize {
         let round_trip =
             base_round_trip + link_rate.compute_transmission_time(MAX_CELLS_PER_MESSAGE);
         let window_time =
             round_trip.mul_f64(WINDOW_ROUND_TRIPS).clamp(MIN_WINDOW_TIME, MAX_WINDOW_TIME);
         let cell_count = self.compute_cells_per_s(link_rate) as f64 * window_time.as_secs_f64();
-        (cell_count as usize).max(if has_burst { MAX_OPERATION_CELLS } else { 1 })
+        let cell_count = (cell_count as usize).max(1);
+        let borrowed_cells = (BURST_SHARE_COUNT as usize - 1) * cell_count;
+        match burst {
+            Burst::None => cell_count,
+            Burst::OneOperation => cell_count.max(MAX_OPERATION_CELLS),
+            Burst::SeveralOperations => {
+                (cell_count + borrowed_cells.min(2 * MAX_OPERATION_CELLS)).max(MAX_OPERATION_CELLS)
+            }
+        }
     }
 
     /// Returns the time that an otherwise idle network needs for `cell_count` cells of this guard.

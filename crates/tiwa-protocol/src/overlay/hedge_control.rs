@@ -6,7 +6,10 @@
 
 use std::time::Duration;
 
-use super::{cell::MAX_CELLS_PER_MESSAGE, round_trips::RoundTrips};
+use super::{
+    cell::MAX_CELLS_PER_MESSAGE,
+    round_trips::{INITIAL_MEDIAN, RoundTrips},
+};
 use crate::{directory::LinkRate, time::MonotonicTime};
 
 /// An open circuit is reported after this long at the latest.
@@ -14,7 +17,10 @@ pub(super) const MAX_OVERDUE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Larger circuits mostly belong to large operations, and wait behind each other.
 pub(super) const MAX_SMALL_CIRCUIT_CELLS: usize = 6;
+const MIN_LOSS_TIMEOUT: Duration = Duration::from_secs(2);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
+/// In each update, so that the base round trip doubles in 17 s at the earliest.
+const MAX_BASE_GROWTH: f64 = 1.01;
 /// Each other circuit of a client adds this much to the budget.
 const HEDGES_PER_CIRCUIT: f64 = 0.1;
 /// A guard with few clients still has a budget.
@@ -27,6 +33,7 @@ const EXHAUSTED_TIMEOUT_FACTOR: u32 = 3;
 pub(super) struct HedgeControl {
     /// Of small and of large circuits.
     round_trips: [RoundTrips; 2],
+    base_round_trip: Option<Duration>,
     /// In circuits. Hedges arrive after their reports, so it can be negative.
     budget: f64,
     updated_at: MonotonicTime,
@@ -55,6 +62,7 @@ impl HedgeControl {
     pub fn new() -> Self {
         Self {
             round_trips: Default::default(),
+            base_round_trip: None,
             budget: MAX_BUDGET,
             updated_at: MonotonicTime::default(),
         }
@@ -66,6 +74,10 @@ impl HedgeControl {
             self.updated_at = now;
             self.add_to_budget(MIN_HEDGES_PER_S * elapsed.as_secs_f64());
             self.round_trips.iter_mut().for_each(|class| class.update_percentiles(now));
+            if let Some(median) = self.round_trips[0].get_median() {
+                let limit = self.base_round_trip.map(|base| base.mul_f64(MAX_BASE_GROWTH));
+                self.base_round_trip = Some(limit.map_or(median, |limit| limit.min(median)));
+            }
         }
     }
 
@@ -81,9 +93,17 @@ impl HedgeControl {
         self.round_trips[class_index].add_sample(round_trip, now);
     }
 
-    /// Returns the median round trip of small circuits.
+    /// Returns the median round trip of small circuits, without recent increases. A window that grew
+    /// with the queues would lengthen them further.
     pub fn get_base_round_trip(&self) -> Duration {
-        self.round_trips[0].get_median()
+        self.base_round_trip.unwrap_or(INITIAL_MEDIAN)
+    }
+
+    /// Returns the age at which a circuit shows that the network is not delivering. Unlike the hedge
+    /// timers, it does not follow a sudden increase of the round trips.
+    pub fn get_loss_timeout(&self, link_rate: LinkRate) -> Duration {
+        let transmission = link_rate.compute_transmission_time(MAX_CELLS_PER_MESSAGE);
+        (2 * self.get_base_round_trip() + transmission).max(MIN_LOSS_TIMEOUT)
     }
 
     pub fn get_timeouts(&self, link_rate: LinkRate) -> Timeouts {

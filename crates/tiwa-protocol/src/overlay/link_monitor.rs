@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::PaddedLink;
+use super::{PaddedLink, core_congestion::CoreCongestion};
 use crate::{
     directory::{LinkRate, PeerId},
     link::LinkId,
@@ -25,7 +25,7 @@ const SLOW_PERCENT: usize = 75;
 pub struct LinkReport {
     /// The rate during the observation.
     pub link_rate: LinkRate,
-    /// Whether the relay persistently misses its own ticks.
+    /// Whether the relay persistently misses its own ticks, or many frames of other relays.
     pub is_missing_ticks: bool,
     /// Neighbours that do not hold the rate.
     pub slow_peers: Vec<PeerId>,
@@ -37,6 +37,7 @@ pub(super) struct LinkMonitor {
     tick_count: usize,
     window_ended_at: Option<MonotonicTime>,
     late_window_count: u32,
+    pub congestion: CoreCongestion,
     links: BTreeMap<LinkId, FrameCounts>,
     previous_slow_links: Vec<LinkId>,
     slow_peers: Vec<PeerId>,
@@ -52,12 +53,14 @@ struct FrameCounts {
 
 impl LinkMonitor {
     pub fn count_sent_frame(&mut self, link_id: LinkId, link: &PaddedLink) {
+        self.congestion.count_sent_frame(link_id, link);
         let counts = self.links.entry(link_id).or_default();
         counts.neighbor = Some(link.neighbor);
         counts.sent_ms += usize::from(link.send_rate.tick_ms);
     }
 
     pub fn count_received_frame(&mut self, link_id: LinkId, rate: LinkRate) {
+        self.congestion.count_received_frame(link_id, rate);
         self.links.entry(link_id).or_default().received_ms += usize::from(rate.tick_ms);
     }
 
@@ -71,7 +74,7 @@ impl LinkMonitor {
         }
         self.tick_count.is_multiple_of(window_ticks).then(|| LinkReport {
             link_rate,
-            is_missing_ticks: self.end_window(now),
+            is_missing_ticks: self.end_window(now) | self.congestion.end_window(),
             slow_peers: self.slow_peers.clone(),
         })
     }

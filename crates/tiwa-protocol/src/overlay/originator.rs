@@ -314,22 +314,24 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         Some(&self.circuits.get(&circuit_id)?.token)
     }
 
-    /// Handles the guard's report on a circuit.
+    /// Handles the guard's report on a circuit. Returns whether it is a relay's report of a failure,
+    /// which the guard cannot tell from a reply.
     pub fn handle_event(
         &mut self,
         circuit_id: CircuitId,
         event: AccessEvent,
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
-    ) {
+    ) -> bool {
         let event = match (event, self.circuits.get(&circuit_id)) {
             (AccessEvent::EarlyReply(ciphertext), Some(open)) => {
-                let Some(onion) = open.circuit.open_early_reply(&ciphertext) else { return };
+                let Some(onion) = open.circuit.open_early_reply(&ciphertext) else { return false };
                 AccessEvent::Reply(onion)
             }
             (event, _) => event,
         };
-        let Some(mut open) = self.circuits.remove(&circuit_id) else { return };
+        let Some(mut open) = self.circuits.remove(&circuit_id) else { return false };
+        let has_cells = matches!(event, AccessEvent::Reply(_));
         let was_awaited = std::mem::take(&mut open.is_awaited);
         self.awaited_count -= usize::from(was_awaited);
         let token = open.token.clone();
@@ -344,7 +346,7 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
             AccessEvent::Overdue => {
                 self.circuits.insert(circuit_id, open);
                 if !was_awaited {
-                    return;
+                    return false;
                 }
                 Some(RequestEvent::Overdue)
             }
@@ -376,10 +378,12 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
             },
         };
         self.silent_since = now;
+        let is_failure_report = has_cells && !matches!(event, Some(RequestEvent::Reply(_)));
         match event {
             Some(event) => self.events.push((token, event)),
             None => self.backoff.delay_failure(token, now, rng),
         }
+        is_failure_report
     }
 
     /// Returns the event for a refused circuit, which also ends the unsent requests of its batch.

@@ -288,6 +288,8 @@ impl Relay {
                     let PackedCells { mut bytes, short_cell_count } =
                         queue.pop_cells(link.send_rate, max_count, repeat_count, rng);
                     crate::probe::record_frame(bytes.len(), capacity * CELL_BYTES);
+                    let congestion = &mut self.monitor.congestion;
+                    congestion.count_frame_usage(link, bytes.len(), capacity * CELL_BYTES);
                     bytes.resize(capacity * CELL_BYTES, 0);
                     messages.push(RelayOutput { link_id, bytes, short_cell_count });
                     for _ in 0..tick_count {

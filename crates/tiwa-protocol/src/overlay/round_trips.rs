@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use crate::time::MonotonicTime;
 
 /// The median until there are [`MIN_SAMPLE_COUNT`] samples.
-const INITIAL_MEDIAN: Duration = Duration::from_millis(700);
+pub(super) const INITIAL_MEDIAN: Duration = Duration::from_millis(700);
 const MIN_SAMPLE_COUNT: usize = 8;
 const MAX_SAMPLE_COUNT: usize = 256;
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(8);
@@ -43,8 +43,8 @@ impl RoundTrips {
         });
     }
 
-    pub fn get_median(&self) -> Duration {
-        self.percentiles.map_or(INITIAL_MEDIAN, |[median, _]| median)
+    pub fn get_median(&self) -> Option<Duration> {
+        self.percentiles.map(|[median, _]| median)
     }
 
     /// Returns the time after which a circuit is probably lost, if there are enough samples.

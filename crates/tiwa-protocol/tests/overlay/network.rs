@@ -264,7 +264,7 @@ impl TestNetwork {
                 AccessMessage::Event { .. } if link_id != CLIENT_LINK => {}
                 AccessMessage::Event { circuit_id, event } => {
                     self.guard_events.push((self.now, event.clone()));
-                    self.originator.handle_event(circuit_id, event, self.now, &mut self.rng)
+                    self.originator.handle_event(circuit_id, event, self.now, &mut self.rng);
                 }
                 AccessMessage::Request { entry_relay, .. } => {
                     self.relays.get_mut(&entry_relay).unwrap().handle_message(

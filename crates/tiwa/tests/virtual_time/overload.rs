@@ -71,7 +71,7 @@ fn three_times_the_capacity_keeps_the_goodput_and_check_ins_and_ends_with_the_lo
         assert!(10 * overloaded.bytes_per_s >= 8 * full.bytes_per_s);
         assert!(overloaded.max_refusal_delay <= Duration::from_secs(1));
         assert!(recovered.median <= full.median.mul_f64(1.25));
-        assert_eq!(result.summarize(60..65).refused_count, 0);
+        assert!(recovered.refused_count == 0 && recovered.p99 <= full.p99.mul_f64(1.25));
         assert!(check_in_duration <= Duration::from_secs(60));
         assert_eq!(cluster.fetch_directory().await.iter_unremoved_peers().count(), PEER_COUNT);
     });
