@@ -71,8 +71,11 @@ impl GuardFinder {
         let started_at = Instant::now();
         let try_new_guards =
             async || self.try_guards(&mut self.create_guard_search(failed_guards)).await;
+        // After any failure the cause may be a path that drops UDP.
+        let mut tries_quic = failed_guards.is_empty();
         let failure = loop {
             let mut search = self.create_guard_search(failed_guards);
+            search.tries_quic = std::mem::take(&mut tries_quic);
             let mut failure = match self.try_guards(&mut search).await {
                 Ok(connection) => return Ok(connection),
                 Err(failure) => failure,

@@ -34,6 +34,8 @@ pub struct PeerSearch {
     connector: Connector,
     proxy: Arc<dyn ProxySource>,
     purpose: LinkPurpose,
+    /// Whether further attempts race QUIC against TCP. Only client links may.
+    pub tries_quic: bool,
     candidates: vec::IntoIter<Candidate>,
     attempts: FuturesUnordered<Attempt>,
     deadline: Instant,
@@ -54,6 +56,7 @@ impl PeerSearch {
             connector: network.create_connector(),
             proxy: network.proxy.clone(),
             purpose,
+            tries_quic: false,
             candidates: candidates.into_iter(),
             attempts: FuturesUnordered::new(),
             deadline: Instant::now() + SEARCH_DURATION,
@@ -126,6 +129,8 @@ impl PeerSearch {
 
     /// Records that the peer at `address` accepted the connection, and then failed.
     pub fn record_failure(&mut self, address: SocketAddr, reason: String) {
+        // The path may pass QUIC's handshake and drop what follows.
+        self.tries_quic = false;
         self.failures.push((address, FailureCause::Other, reason));
     }
 
@@ -158,10 +163,13 @@ impl PeerSearch {
             && let Some(candidate @ (address, identity_key)) = self.candidates.next()
         {
             let connector = self.connector.clone().with_proxy(self.proxy.get_proxy());
-            let purpose = self.purpose;
+            let (purpose, tries_quic) = (self.purpose, self.tries_quic);
             let attempt = async move {
                 let started_at = Instant::now();
-                let result = connector.connect(address, identity_key, purpose).await;
+                let result = match tries_quic {
+                    true => connector.connect_with_quic(address, identity_key).await,
+                    false => connector.connect(address, identity_key, purpose).await,
+                };
                 (candidate, result.map(|opened| GuardLink::start(opened, started_at.elapsed())))
             };
             self.contacted_addresses.push(address);

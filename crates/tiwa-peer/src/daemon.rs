@@ -186,13 +186,14 @@ pub(crate) async fn run_tasks(
     let listener = Listener::new(context.clone(), client_server, direct_links.clone(), feed_server);
     let socket = match host {
         Some(host) => {
-            listener.accept_streams(host.incoming);
+            listener.clone().accept_streams(host.incoming);
             host.socket
         }
-        None => Box::new(listener.bind_sockets()?),
+        None => Box::new(listener.clone().bind_sockets()?),
     };
     let member_queues = MemberQueues { requests: request_sender, issuer_queue, replies };
-    let link_loop = LinkLoop::new(context.clone(), socket, member_queues, entry_queues);
+    let mut link_loop = LinkLoop::new(context.clone(), socket, member_queues, entry_queues);
+    listener.accept_quic_clients(link_loop.start_acceptor());
     let directory_channels = DirectoryChannels {
         context: context.clone(),
         links: direct_links.clone(),

@@ -35,6 +35,7 @@ mod overdue_releases;
 mod overlay_driver;
 mod peer_links;
 mod peer_view;
+mod quic_clients;
 mod read_driver;
 mod reply_budget;
 mod resource_usage;

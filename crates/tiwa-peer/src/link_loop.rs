@@ -21,7 +21,9 @@ use tiwa_protocol::{
     register::IncomingRequest,
     time::MonotonicTime,
 };
-use tiwa_transport::{CloseReason, DatagramSocket, QuicEndpoint, QuicEvent, TransportError};
+use tiwa_transport::{
+    CloseReason, DatagramSocket, QuicAcceptor, QuicEndpoint, QuicEvent, TransportError,
+};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
@@ -43,6 +45,10 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(400);
 const LOSS_SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
 /// A guard sends no frames. It polls its entry links twice a tick, within these bounds.
 const POLL_INTERVALS: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(25)];
+/// A read waits for a poll three times. The shorter interval applies for [`CLIENT_ACTIVITY_DURATION`]
+/// after a client's datagram, so that an idle guard stays idle.
+const CLIENT_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const CLIENT_ACTIVITY_DURATION: Duration = Duration::from_secs(2);
 
 /// The queues between the link loop and the threads that answer requests.
 pub struct MemberQueues {
@@ -106,6 +112,11 @@ impl LinkLoop {
         }
     }
 
+    /// Starts the endpoint of clients' QUIC links, on the caller's runtime.
+    pub fn start_acceptor(&mut self) -> QuicAcceptor {
+        self.endpoint.start_acceptor()
+    }
+
     /// Runs until the guard's side of the queues is dropped. Unless the peer is embedded, it blocks
     /// its thread.
     pub async fn run(mut self) -> Result<(), PeerError> {
@@ -142,7 +153,10 @@ impl LinkLoop {
         let interval =
             Duration::from_millis(u64::from(tick_ms) / 2).clamp(min_interval, max_interval);
         let clock = self.context.clock;
-        self.sleep_until(clock.now() + interval).await;
+        let has_clients = (self.endpoint.get_last_client_time())
+            .is_some_and(|time| clock.now() < time + CLIENT_ACTIVITY_DURATION);
+        self.sleep_until(clock.now() + if has_clients { CLIENT_POLL_INTERVAL } else { interval })
+            .await;
         self.process_input(clock.now() + interval);
         if clock.now() >= self.relay.get_next_tick_time() {
             self.prepare_frames(clock.now());
@@ -342,6 +356,7 @@ impl LinkLoop {
     fn maintain_links(&mut self) {
         let now = self.context.clock.now();
         self.guard.flush_events();
+        self.endpoint.set_accepts_clients(self.context.accepts_clients.load(Ordering::Relaxed));
         if self.view.has_changed().unwrap_or(false) {
             self.apply_view();
             self.maintenance_at = now;

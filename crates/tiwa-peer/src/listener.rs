@@ -1,4 +1,4 @@
-//! Accepts TCP connections and passes each to the part of the peer that its purpose names.
+//! Accepts connections and passes each to the part of the peer that its purpose names.
 //!
 //! Nothing here logs a connection or passes on its address, unless it asks for a dial-back, because
 //! it may be a client's.
@@ -11,7 +11,7 @@ use std::{
 
 use nix::sys::resource::{Resource, getrlimit};
 use tiwa_protocol::link::LinkPurpose;
-use tiwa_transport::{Acceptor, Connection, UdpSockets};
+use tiwa_transport::{Acceptor, Connection, QuicAcceptor, UdpSockets};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     time::{Instant, sleep_until},
@@ -26,6 +26,7 @@ use crate::{
     direct_links::DirectLinks,
     feed_server::{self, FeedServer},
     guard_links::ClientServer,
+    quic_clients::QuicClientLimits,
 };
 
 /// Most handshakes from the addresses of listed peers, and separately from all other addresses.
@@ -104,6 +105,27 @@ impl Listener {
                     source,
                     async move { acceptor.accept_stream(stream).await.ok() },
                 );
+            }
+        });
+    }
+
+    pub fn accept_quic_clients(self: Arc<Self>, acceptor: QuicAcceptor) {
+        tokio::spawn(async move {
+            let mut limits = QuicClientLimits::default();
+            while let Some(attempt) = acceptor.receive_attempt().await {
+                let source_ip = attempt.get_source().ip().to_canonical();
+                let Some((attempt, permit)) =
+                    limits.admit_attempt(attempt, self.context.clock.now())
+                else {
+                    continue;
+                };
+                let listener = self.clone();
+                tokio::spawn(async move {
+                    if let Ok(connection) = attempt.accept().await {
+                        listener.admit_connection(connection, source_ip).await;
+                    }
+                    drop(permit);
+                });
             }
         });
     }

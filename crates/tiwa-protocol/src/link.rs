@@ -56,6 +56,28 @@ pub enum DirectChannel {
     Repair,
 }
 
+/// Which earlier messages a message of a client link must not overtake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MessageOrder {
+    /// Any of them.
+    Strict,
+    /// The last `Strict` one, and those before it. A request follows the declaration of its batch.
+    AfterStrict,
+    /// None. A circuit's last event makes its others obsolete.
+    Any,
+}
+
+impl MessageOrder {
+    /// Classifies an encoded [`crate::overlay::AccessMessage`] by the index of its variant.
+    pub fn of_message(message: &[u8]) -> Self {
+        match message.first() {
+            Some(0) => Self::AfterStrict,
+            Some(1) => Self::Any,
+            _ => Self::Strict,
+        }
+    }
+}
+
 /// Sent by the side that opened the connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {

@@ -25,6 +25,7 @@ use tokio_socks::tcp::Socks5Stream;
 
 use crate::{
     ByteStream, DatagramSocket, Dialer, QuicEndpoint,
+    client_quic::{MessageReader, MessageWriter, race_with_tcp},
     datagram_socket::get_wildcard_address,
     tls,
     traffic::{HANDSHAKE_BYTES, count_transferred_bytes},
@@ -79,11 +80,16 @@ pub enum TransportError {
 
 /// An authenticated connection whose hello has been exchanged.
 pub struct Connection {
-    pub(crate) stream: Box<TlsStream<Box<dyn ByteStream>>>,
+    pub(crate) carrier: Carrier,
     /// The key that the other side proved, or `None` if it is not authenticated.
     pub remote_key: Option<VerifyingKey>,
     /// What the side that connected asked to carry.
     pub purpose: LinkPurpose,
+}
+
+pub(crate) enum Carrier {
+    Tcp(Box<TlsStream<Box<dyn ByteStream>>>),
+    Quic(MessageReader, MessageWriter),
 }
 
 /// Opens connections.
@@ -159,9 +165,24 @@ impl Connector {
                 TlsConnector::from(config).connect(address.ip().into(), stream).await?;
             stream.write_all(&hello).await?;
             stream.flush().await?;
-            Ok(Connection { stream: Box::new(stream.into()), remote_key, purpose })
+            Ok(Connection { carrier: Carrier::Tcp(Box::new(stream.into())), remote_key, purpose })
         })
         .await
+    }
+
+    /// Opens a client link on QUIC or on TCP, whichever is first. With a proxy it sends no datagram.
+    /// An error is that of TCP.
+    pub async fn connect_with_quic(
+        &self,
+        address: SocketAddr,
+        remote_key: Option<VerifyingKey>,
+    ) -> Result<Connection, TransportError> {
+        let tcp_attempt = self.connect(address, remote_key, LinkPurpose::Client);
+        if self.proxy.is_some() {
+            return tcp_attempt.await;
+        }
+        let hello = Hello::new(self.network_id, LinkPurpose::Client);
+        race_with_tcp(tcp_attempt, self.dialer.as_deref(), (address, remote_key), hello).await
     }
 
     /// Creates the endpoint of a peer's QUIC links.
@@ -170,7 +191,7 @@ impl Connector {
     ///
     /// If the connector has no identity.
     pub fn create_quic_endpoint(&self, socket: Box<dyn DatagramSocket>) -> QuicEndpoint {
-        let identity = self.identity.clone().expect("only peers use QUIC");
+        let identity = self.identity.clone().expect("only peers have such links");
         QuicEndpoint::new(socket, self.network_id, identity)
     }
 
@@ -247,7 +268,7 @@ impl Acceptor {
             let mut stream = self.tls_acceptor.accept(stream).await?;
             let purpose = check_transport(self.read_hello(&mut stream).await?, false)?;
             let remote_key = stream.get_ref().1.peer_certificates().and_then(parse_remote_key);
-            Ok(Connection { stream: Box::new(stream.into()), remote_key, purpose })
+            Ok(Connection { carrier: Carrier::Tcp(Box::new(stream.into())), remote_key, purpose })
         })
         .await
     }
@@ -277,7 +298,7 @@ pub(crate) fn parse_hello(
     (network_id == own_network_id).then_some(purpose).ok_or(TransportError::WrongNetwork)
 }
 
-/// QUIC links reorder messages, which only these purposes allow for.
+/// The links of a [`QuicEndpoint`] reorder messages freely, which only these purposes allow for.
 fn uses_quic(purpose: LinkPurpose) -> bool {
     purpose.is_padded() || purpose == LinkPurpose::Entry
 }
@@ -291,11 +312,17 @@ pub(crate) fn check_transport(
         .ok_or(TransportError::WrongTransport(purpose))
 }
 
+pub(crate) fn check_client_purpose(purpose: LinkPurpose) -> Result<LinkPurpose, TransportError> {
+    (purpose == LinkPurpose::Client)
+        .then_some(purpose)
+        .ok_or(TransportError::WrongTransport(purpose))
+}
+
 pub(crate) fn parse_remote_key(keys: &[CertificateDer]) -> Option<VerifyingKey> {
     tls::parse_public_key(keys.first()?).ok()
 }
 
-async fn run_handshake(
+pub(crate) async fn run_handshake(
     handshake_timeout: Duration,
     handshake: impl Future<Output = Result<Connection, TransportError>>,
 ) -> Result<Connection, TransportError> {

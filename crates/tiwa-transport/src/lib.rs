@@ -1,9 +1,11 @@
 //! TLS links and message framing.
 //!
-//! A link is TLS 1.3 with X25519MLKEM768: on QUIC for padded and entry links, and on TCP for all others.
+//! A link is TLS 1.3 with X25519MLKEM768: on QUIC for padded and entry links, on either QUIC or TCP for
+//! client links, and on TCP for all others.
 //! Peers authenticate with raw Ed25519 keys from the directory, and clients stay anonymous. On TCP, a
 //! message is a 4-byte little-endian length and its bytes.
 
+mod client_quic;
 mod clock;
 mod datagram_socket;
 mod dialer;
@@ -15,6 +17,7 @@ mod throttle;
 mod tls;
 mod traffic;
 
+pub use client_quic::{QuicAcceptor, QuicAttempt};
 pub use clock::Clock;
 pub use datagram_socket::{DatagramBatch, DatagramSocket, UdpSockets};
 pub use dialer::{ByteStream, Dialer};

@@ -1,6 +1,7 @@
-//! Turns a TCP connection into a link, and sends its messages and heartbeats.
+//! Turns a connection into a link, and sends its messages and heartbeats.
 
 use std::{
+    convert::Infallible,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -8,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::{
     io::{AsyncWriteExt, WriteHalf},
     sync::{Notify, mpsc},
@@ -17,7 +19,9 @@ use tokio_rustls::TlsStream;
 
 use crate::{
     ByteStream, Connection, Link, TransportError,
-    receiver::Decoder,
+    client_quic::MessageWriter,
+    endpoint::Carrier,
+    receiver::{Decoder, Reader},
     throttle::{Direction, LinkMeter},
 };
 
@@ -46,7 +50,18 @@ pub struct LinkSender {
 
 /// Writes a link's queued messages while [`Self::run`] is polled.
 pub struct LinkWriter {
-    writer: WriteHalf<TlsStream<Box<dyn ByteStream>>>,
+    writer: Writer,
+    outbox: Outbox,
+}
+
+type TcpWriter = WriteHalf<TlsStream<Box<dyn ByteStream>>>;
+
+enum Writer {
+    Tcp(TcpWriter),
+    Quic(MessageWriter),
+}
+
+struct Outbox {
     messages: mpsc::UnboundedReceiver<Vec<u8>>,
     queue: Arc<QueueState>,
     heartbeat_interval: Option<Duration>,
@@ -56,15 +71,26 @@ pub struct LinkWriter {
 #[derive(Default)]
 struct QueueState {
     queued_bytes: AtomicUsize,
-    /// The length of the batch that has left the queue, and that the socket has not yet accepted.
+    /// The bytes that have left the queue, and that TCP has not accepted or QUIC not delivered.
     batch_bytes: AtomicUsize,
     overflow: Notify,
 }
 
 impl Connection {
+    /// Whether the connection runs on QUIC.
+    pub fn is_quic(&self) -> bool {
+        matches!(self.carrier, Carrier::Quic(..))
+    }
+
     /// Starts exchanging messages.
     pub fn into_link(self, options: LinkOptions) -> (Link, LinkSender, LinkWriter) {
-        let (reader, writer) = tokio::io::split(*self.stream);
+        let (reader, writer) = match self.carrier {
+            Carrier::Tcp(stream) => {
+                let (reader, writer) = tokio::io::split(*stream);
+                (Reader::Tcp(reader), Writer::Tcp(writer))
+            }
+            Carrier::Quic(reader, writer) => (Reader::Quic(reader), Writer::Quic(writer)),
+        };
         let (message_sender, message_receiver) = mpsc::unbounded_channel();
         let queue = Arc::new(QueueState::default());
         let LinkOptions {
@@ -78,13 +104,16 @@ impl Connection {
         (
             Link { reader, decoder, silence_timeout },
             LinkSender { messages: message_sender, queue: queue.clone(), max_queued_bytes },
-            LinkWriter { writer, messages: message_receiver, queue, heartbeat_interval, meter },
+            LinkWriter {
+                writer,
+                outbox: Outbox { messages: message_receiver, queue, heartbeat_interval, meter },
+            },
         )
     }
 }
 
 impl LinkSender {
-    /// Returns the bytes of all messages that the socket has not yet accepted.
+    /// Returns the bytes of all messages that this process still holds.
     pub fn get_unsent_bytes(&self) -> usize {
         let QueueState { queued_bytes, batch_bytes, .. } = &*self.queue;
         queued_bytes.load(Ordering::Relaxed) + batch_bytes.load(Ordering::Relaxed)
@@ -109,30 +138,60 @@ impl LinkSender {
 
 impl LinkWriter {
     /// Writes messages until the link closes, and returns the reason.
-    pub async fn run(mut self) -> TransportError {
-        let queue = self.queue.clone();
-        let write_batches = async {
-            loop {
-                if let Err(error) = self.write_batch().await {
-                    return error;
-                }
+    pub async fn run(self) -> TransportError {
+        let Self { writer, mut outbox } = self;
+        let queue = outbox.queue.clone();
+        let write_messages = async {
+            match writer {
+                Writer::Tcp(mut writer) => loop {
+                    outbox.write_batch(&mut writer).await?;
+                },
+                Writer::Quic(writer) => outbox.write_streams(writer).await,
             }
         };
         tokio::select! {
             biased;
             () = queue.overflow.notified() => TransportError::Closed,
-            error = write_batches => error,
+            Err(error) = write_messages => error,
         }
     }
+}
 
-    async fn write_batch(&mut self) -> Result<(), TransportError> {
-        let first_message = match self.heartbeat_interval {
+impl Outbox {
+    async fn receive_message(&mut self) -> Result<Vec<u8>, TransportError> {
+        let message = match self.heartbeat_interval {
             Some(interval) => {
                 timeout(interval, self.messages.recv()).await.unwrap_or(Some(Vec::new()))
             }
             None => self.messages.recv().await,
         };
-        let mut next_message = Some(first_message.ok_or(TransportError::Closed)?);
+        message.ok_or(TransportError::Closed)
+    }
+
+    async fn write_streams(
+        &mut self,
+        mut writer: MessageWriter,
+    ) -> Result<Infallible, TransportError> {
+        let (queue, mut deliveries) = (self.queue.clone(), FuturesUnordered::new());
+        loop {
+            let message = tokio::select! {
+                biased;
+                Some(byte_count) = deliveries.next() => {
+                    queue.batch_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+                    continue;
+                }
+                message = self.receive_message() => message?,
+            };
+            let byte_count = message.len();
+            queue.batch_bytes.fetch_add(byte_count, Ordering::Relaxed);
+            queue.queued_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+            self.meter.charge_bytes(byte_count, Direction::Send).await;
+            deliveries.push(writer.write_message(message).await?.map(move |()| byte_count));
+        }
+    }
+
+    async fn write_batch(&mut self, writer: &mut TcpWriter) -> Result<(), TransportError> {
+        let mut next_message = Some(self.receive_message().await?);
         let mut batch = Vec::new();
         while let Some(message) = next_message {
             batch.reserve(size_of::<u32>() + message.len());
@@ -145,9 +204,9 @@ impl LinkWriter {
         self.queue.batch_bytes.store(batch.len(), Ordering::Relaxed);
         for chunk in batch.chunks(self.meter.get_max_chunk_bytes()) {
             self.meter.charge_bytes(chunk.len(), Direction::Send).await;
-            self.writer.write_all(chunk).await?;
+            writer.write_all(chunk).await?;
         }
-        self.writer.flush().await?;
+        writer.flush().await?;
         self.queue.batch_bytes.store(0, Ordering::Relaxed);
         Ok(())
     }

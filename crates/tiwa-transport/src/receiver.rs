@@ -11,6 +11,7 @@ use tokio_rustls::TlsStream;
 
 use crate::{
     ByteStream, TransportError,
+    client_quic::MessageReader,
     throttle::{Direction, LinkMeter},
 };
 
@@ -18,9 +19,14 @@ type MessageResult = Result<Vec<u8>, TransportError>;
 
 /// The receiving side of a link.
 pub struct Link {
-    pub(crate) reader: ReadHalf<TlsStream<Box<dyn ByteStream>>>,
+    pub(crate) reader: Reader,
     pub(crate) decoder: Decoder,
     pub(crate) silence_timeout: Duration,
+}
+
+pub(crate) enum Reader {
+    Tcp(ReadHalf<TlsStream<Box<dyn ByteStream>>>),
+    Quic(MessageReader),
 }
 
 /// Splits a byte stream into messages.
@@ -44,7 +50,17 @@ impl Link {
 
     /// Like [`Self::receive_message`], but returns a heartbeat as an empty message.
     pub async fn receive_message_or_heartbeat(&mut self) -> MessageResult {
-        self.decoder.read_message(&mut self.reader, Some(self.silence_timeout)).await
+        let (decoder, silence_timeout) = (&self.decoder, Some(self.silence_timeout));
+        match &mut self.reader {
+            Reader::Tcp(reader) => decoder.read_message(reader, silence_timeout).await,
+            Reader::Quic(reader) => {
+                let message =
+                    reader.read_message(decoder.max_message_bytes, silence_timeout).await?;
+                decoder.meter.charge_message().await;
+                decoder.meter.charge_bytes(message.len(), Direction::Receive).await;
+                Ok(message)
+            }
+        }
     }
 
     /// Replaces [`crate::LinkOptions::silence_timeout`].
@@ -96,7 +112,7 @@ impl Decoder {
     }
 }
 
-async fn limit_time<T>(
+pub(crate) async fn limit_time<T>(
     limit: Option<Duration>,
     future: impl Future<Output = T>,
 ) -> Result<T, TransportError> {

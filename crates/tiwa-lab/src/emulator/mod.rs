@@ -4,6 +4,7 @@
 //! source address of a connection identifies the peer that opened it; any other source is a client.
 
 mod access_link;
+mod client_flows;
 mod datagram_queue;
 mod delay_queue;
 mod proxy;
@@ -48,6 +49,8 @@ const CLIENT_ADDRESS_INDEXES: Range<u32> = 1 << 14..1 << 16;
 /// Below the ephemeral range, so that no connection takes the port of a stopped peer.
 const LISTEN_PORTS: Range<u16> = 9000..10_000;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// Replaces the round trip by which QUIC leads a client's TCP handshake, while delays are suspended.
+const SUSPENDED_HANDSHAKE_DELAY: Duration = Duration::from_millis(60);
 /// A prime, so that the probe does not keep one phase of the peers' ticks.
 const LAG_PROBE_INTERVAL: Duration = Duration::from_millis(47);
 
@@ -150,7 +153,7 @@ impl Emulator {
         self.network.lock_peers()[&self.get_peer_ip(peer_index)].sent_bytes.load(Ordering::Relaxed)
     }
 
-    /// While `is_suspended`, bytes that are sent by TCP have no delay, loss or rate limit.
+    /// While `is_suspended`, TCP connections and clients' datagrams have no delay, loss or rate limit.
     pub fn suspend_delay(&self, is_suspended: bool) {
         self.network.is_delay_suspended.store(is_suspended, Ordering::Relaxed);
     }
@@ -222,6 +225,12 @@ impl Network {
             let source_peer = self.lock_peers().get(&source_address.ip()).cloned();
             let (network, target) = (self.clone(), target.clone());
             connections.spawn(async move {
+                if source_peer.is_none()
+                    && network.tap.get().is_none()
+                    && network.is_delay_suspended.load(Ordering::Relaxed)
+                {
+                    sleep(SUSPENDED_HANDSHAKE_DELAY).await;
+                }
                 let bits_per_s = source_peer.is_none().then_some(CLIENT_BITS_PER_S);
                 let source_ip = match source_peer {
                     Some(_) => source_address.ip(),

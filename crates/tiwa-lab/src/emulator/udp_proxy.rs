@@ -1,8 +1,10 @@
-//! Carries the peers' datagrams through a queue for each pair and direction.
+//! Carries datagrams through a queue for each pair and direction.
 //!
 //! A peer sends from the port on which it listens, so the proxy forwards a datagram from the sender's
 //! advertised address and needs no socket for a flow. Its threads poll, because a wake-up for each
 //! frame would cost more than the frame, and the kernel would charge it to the peer.
+//!
+//! Clients' datagrams go through [`ClientFlows`].
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
@@ -16,11 +18,13 @@ use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use tokio::time::Instant;
 
 use super::{
-    EMULATOR_THREAD_NAME, Network,
+    CLIENT_BITS_PER_S, EMULATOR_THREAD_NAME, Network,
+    client_flows::ClientFlows,
     datagram_queue::{Batch, DatagramQueue},
     proxy::Host,
     tap::Recorder,
 };
+use crate::workload::NetworkConditions;
 
 const MAX_BATCH_BYTES: usize = 64 << 10;
 const RECEIVE_BATCH_COUNT: usize = 16;
@@ -48,6 +52,7 @@ struct Target {
     host: Arc<Host>,
     listen_address: SocketAddr,
     flows: BTreeMap<IpAddr, Flow>,
+    clients: ClientFlows,
 }
 
 struct Flow {
@@ -64,29 +69,35 @@ impl BatchSocket {
     }
 
     /// Returns whether more batches may wait.
-    fn receive_batches(&self, buffer: &mut [u8], mut handle: impl FnMut(IpAddr, Batch)) -> bool {
+    pub fn receive_batches(
+        &self,
+        buffer: &mut [u8],
+        mut handle: impl FnMut(&RecvMeta, Batch),
+    ) -> bool {
         let mut buffers: Vec<_> = buffer.chunks_mut(MAX_BATCH_BYTES).map(IoSliceMut::new).collect();
         let mut metadata = [RecvMeta::default(); RECEIVE_BATCH_COUNT];
         let count =
             self.state.recv((&self.socket).into(), &mut buffers, &mut metadata).unwrap_or(0);
-        for (buffer, &RecvMeta { addr, len, stride, .. }) in buffers.iter().zip(&metadata[..count])
-        {
-            handle(addr.ip(), Batch { bytes: buffer[..len].to_vec(), datagram_bytes: stride });
+        for (buffer, metadata) in buffers.iter().zip(&metadata[..count]) {
+            handle(
+                metadata,
+                Batch { bytes: buffer[..metadata.len].to_vec(), datagram_bytes: metadata.stride },
+            );
         }
         count == RECEIVE_BATCH_COUNT
     }
 
     /// An error loses the datagrams, as on any network.
-    fn send_batch(&self, batch: &Batch, destination: SocketAddr) {
+    pub fn send_batch(&self, batch: &Batch, destination: SocketAddr, src_ip: Option<IpAddr>) {
         let segment_size = Some(batch.datagram_bytes).filter(|&bytes| bytes < batch.bytes.len());
         let transmit =
-            Transmit { destination, ecn: None, contents: &batch.bytes, segment_size, src_ip: None };
+            Transmit { destination, ecn: None, contents: &batch.bytes, segment_size, src_ip };
         let _ = self.state.try_send((&self.socket).into(), &transmit);
     }
 }
 
 impl UdpProxies {
-    /// Forwards the datagrams that peers send to the socket of `host`. No client sends any.
+    /// Forwards the datagrams that arrive at the socket of `host`.
     pub fn add_target(
         &mut self,
         network: &Arc<Network>,
@@ -100,7 +111,12 @@ impl UdpProxies {
             self.newest_thread = Some(sender);
         }
         self.target_count += 1;
-        let target = Target { host, listen_address, flows: BTreeMap::new() };
+        let target = Target {
+            host,
+            listen_address,
+            flows: BTreeMap::new(),
+            clients: ClientFlows::default(),
+        };
         let thread = self.newest_thread.as_ref().expect("the first target starts a thread");
         thread.send(target).map_err(|_| io::Error::other("a UDP proxy's thread has stopped"))
     }
@@ -115,9 +131,15 @@ fn forward_datagrams(network: &Weak<Network>, new_targets: &mpsc::Receiver<Targe
         let mut has_more = false;
         for target in &mut targets {
             let host = target.host.clone();
-            has_more |= host.get_socket().receive_batches(&mut buffer, |source_ip, batch| {
-                target.queue_batch(&network, source_ip, batch, origin.elapsed())
+            has_more |= host.get_socket().receive_batches(&mut buffer, |metadata, batch| {
+                target.queue_batch(&network, metadata.addr, batch, origin.elapsed())
             });
+            has_more |= target.clients.receive_replies(
+                (&network, &host),
+                target.listen_address,
+                &mut buffer,
+                origin.elapsed(),
+            );
             // A batch waits half an interval to be read, and would wait as long to be sent.
             target.deliver_batches(origin.elapsed() + interval);
         }
@@ -128,27 +150,21 @@ fn forward_datagrams(network: &Weak<Network>, new_targets: &mpsc::Receiver<Targe
 }
 
 impl Target {
-    fn queue_batch(&mut self, network: &Network, source_ip: IpAddr, batch: Batch, now: Duration) {
-        let Flow { sender, queue, recorder } = match self.flows.entry(source_ip) {
+    fn queue_batch(&mut self, network: &Network, source: SocketAddr, batch: Batch, now: Duration) {
+        let Flow { sender, queue, recorder } = match self.flows.entry(source.ip()) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let Some(sender) = network.lock_peers().get(&source_ip).cloned() else { return };
+                let Some(sender) = network.lock_peers().get(&source.ip()).cloned() else {
+                    return self.clients.queue_request((network, &self.host), source, batch, now);
+                };
                 let recorder = network.create_datagram_recorder(&sender, &self.host);
                 let queue = DatagramQueue::new(network.conditions, rand::random());
                 entry.insert(Flow { sender, queue, recorder })
             }
         };
         let byte_count = batch.bytes.len();
-        sender.sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
-        if sender.is_partitioned_from(&self.host) {
-            return;
-        }
-        let bits_per_s = Some(sender.slow_bits_per_s.load(Ordering::Relaxed)).filter(|&it| it > 0);
-        let (route, start) = (sender.get_route(&self.host), Instant::now());
-        let Some(send_time) = route.queue_datagrams(byte_count, start) else { return };
-        queue.set_conditions(route.add_conditions(network.conditions));
-        let completion_time = queue.push_batch(batch, bits_per_s, now + (send_time - start));
-        if let Some(recorder) = recorder {
+        let completion_time = network.route_batch([sender, &self.host], queue, batch, now);
+        if let (Some(recorder), Some(completion_time)) = (recorder, completion_time) {
             recorder.record_datagrams(byte_count, completion_time.saturating_sub(now));
         }
     }
@@ -156,19 +172,50 @@ impl Target {
     fn deliver_batches(&mut self, now: Duration) {
         for Flow { sender, queue, .. } in self.flows.values_mut() {
             while let Some(batch) = queue.pop_batch(now) {
-                sender.get_socket().send_batch(&batch, self.listen_address);
+                sender.get_socket().send_batch(&batch, self.listen_address, None);
             }
         }
+        self.clients.deliver_batches(self.host.get_socket(), self.listen_address, now);
     }
 }
 
 impl Host {
     fn get_socket(&self) -> &BatchSocket {
-        self.udp_socket.as_ref().expect("only peers send and receive datagrams")
+        self.udp_socket.as_ref().expect("every peer has a socket")
     }
 }
 
 impl Network {
+    /// Queues `batch`, and returns when the receiver can have all of it, unless it is dropped whole.
+    pub(super) fn route_batch(
+        &self,
+        [sender, receiver]: [&Host; 2],
+        queue: &mut DatagramQueue,
+        batch: Batch,
+        now: Duration,
+    ) -> Option<Duration> {
+        sender.sent_bytes.fetch_add(batch.bytes.len() as u64, Ordering::Relaxed);
+        if sender.is_partitioned_from(receiver) {
+            return None;
+        }
+        let is_client_link = sender.peer_index.is_none() || receiver.peer_index.is_none();
+        if is_client_link && self.is_delay_suspended.load(Ordering::Relaxed) {
+            queue.set_conditions(NetworkConditions {
+                round_trip_ms: 0.0,
+                jitter_ms: 0.0,
+                loss_percent: 0.0,
+            });
+            return Some(queue.push_batch(batch, None, now));
+        }
+        let slow_bits_per_s =
+            Some(sender.slow_bits_per_s.load(Ordering::Relaxed)).filter(|&it| it > 0);
+        let bits_per_s = slow_bits_per_s.or(is_client_link.then_some(CLIENT_BITS_PER_S));
+        let (route, start) = (sender.get_route(receiver), Instant::now());
+        let send_time = route.queue_datagrams(batch.bytes.len(), start)?;
+        queue.set_conditions(route.add_conditions(self.conditions));
+        Some(queue.push_batch(batch, bits_per_s, now + (send_time - start)))
+    }
+
     /// Both directions between two peers are one connection of the tap, which the first sender opens.
     fn create_datagram_recorder(&self, sender: &Host, receiver: &Host) -> Option<Recorder> {
         let mut unused = self.reverse_recorders.lock().expect("no holder of the lock panics");

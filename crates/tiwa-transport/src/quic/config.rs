@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use quinn_proto::{
-    AckFrequencyConfig, ClientConfig, ConnectionId, EndpointConfig, MtuDiscoveryConfig,
-    RandomConnectionIdGenerator, ServerConfig, TransportConfig, VarInt,
+    AckFrequencyConfig, ClientConfig, ConnectionId, ConnectionIdGenerator, EndpointConfig,
+    MtuDiscoveryConfig, RandomConnectionIdGenerator, ServerConfig, TransportConfig, VarInt,
     crypto::rustls::{QuicClientConfig, QuicServerConfig},
 };
 
@@ -19,7 +19,7 @@ const HANDSHAKE_WINDOW_BYTES: u32 = 16 << 10;
 /// The UDP payload of a 1,280-byte IPv6 packet. A padded link needs no more.
 const MIN_PADDED_DATAGRAM_BYTES: u16 = 1232;
 /// Links probe for up to this length, because a jumbo frame carries 7 cells for the cost of one.
-const MAX_DATAGRAM_BYTES: u16 = 8952;
+pub const MAX_DATAGRAM_BYTES: u16 = 8952;
 /// A search during a burst of losses ends too low.
 const MTU_SEARCH_INTERVAL: Duration = Duration::from_secs(60);
 /// QUIC takes a burst of losses for a smaller MTU. The additional packets would prolong the burst, so
@@ -27,6 +27,8 @@ const MTU_SEARCH_INTERVAL: Duration = Duration::from_secs(60);
 const MTU_FALLBACK_DURATION: Duration = Duration::ZERO;
 /// Leaves room for a cell in [`MIN_PADDED_DATAGRAM_BYTES`].
 const CONNECTION_ID_BYTES: usize = 4;
+const FIRST_CONNECTION_ID_BYTES: usize = 20;
+pub const MAX_HELLO_BYTES: usize = 255;
 /// Above the longest frame, with the ticks that it makes up.
 const DATAGRAM_BUFFER_BYTES: usize = 256 << 10;
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -39,10 +41,62 @@ const MAX_UNACKNOWLEDGED_PACKETS: u32 = 20;
 /// this to the round trip.
 const MAX_PADDED_ACK_DELAY: Duration = Duration::from_millis(200);
 
-pub fn build_endpoint_config() -> EndpointConfig {
+/// The low bits of the first byte of a connection ID. The accepting side needs them to select its
+/// endpoint and its parameters, before any hello.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LinkClass {
+    Entry,
+    Padded,
+    Client,
+}
+
+impl LinkClass {
+    const MASK: u8 = 3;
+
+    pub fn of_connection_id(connection_id: &[u8]) -> Self {
+        match connection_id.first().map_or(0, |byte| byte & Self::MASK) {
+            0 => Self::Entry,
+            1 => Self::Padded,
+            _ => Self::Client,
+        }
+    }
+
+    /// Reads the destination's connection ID, whose offset depends on the form of the header.
+    pub fn of_datagram(datagram: &[u8]) -> Self {
+        let offset = if datagram.first().is_some_and(|byte| byte & 0x80 != 0) { 6 } else { 1 };
+        Self::of_connection_id(datagram.get(offset..).unwrap_or_default())
+    }
+
+    fn generate_connection_id(self, byte_count: usize) -> ConnectionId {
+        let mut bytes: [u8; FIRST_CONNECTION_ID_BYTES] = rand::random();
+        bytes[0] = bytes[0] & !Self::MASK | self as u8;
+        ConnectionId::new(&bytes[..byte_count])
+    }
+}
+
+impl ConnectionIdGenerator for LinkClass {
+    fn generate_cid(&mut self) -> ConnectionId {
+        self.generate_connection_id(CONNECTION_ID_BYTES)
+    }
+
+    fn cid_len(&self) -> usize {
+        CONNECTION_ID_BYTES
+    }
+
+    fn cid_lifetime(&self) -> Option<Duration> {
+        None
+    }
+}
+
+/// The endpoint's connection IDs have `class`. With `None` they are empty, for a single connection.
+pub fn build_endpoint_config(class: Option<LinkClass>) -> EndpointConfig {
     let mut config = EndpointConfig::default();
     config
-        .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)))
+        .cid_generator(move || match class {
+            Some(class) => Box::new(class),
+            None => Box::new(RandomConnectionIdGenerator::new(0)),
+        })
+        .rng_seed(Some(rand::random()))
         .max_udp_payload_size(MAX_DATAGRAM_BYTES)
         .expect("QUIC allows this length");
     config
@@ -50,10 +104,9 @@ pub fn build_endpoint_config() -> EndpointConfig {
 
 /// Returns the configurations of an entry link and of a padded link.
 pub fn build_server_configs(tls: Arc<rustls::ServerConfig>) -> [Arc<ServerConfig>; 2] {
-    let tls = QuicServerConfig::try_from(tls).expect("the provider has QUIC's initial cipher");
-    let mut config = ServerConfig::with_crypto(Arc::new(tls));
+    let mut config = create_server_config(tls);
     // Migration keeps the link of a peer whose NAT assigns it another port or address.
-    config.migration(true).incoming_buffer_size_total(SOCKET_BUFFER_BYTES as u64);
+    config.migration(true);
     [false, true].map(|is_padded| {
         config.transport_config(build_transport_config(is_padded));
         Arc::new(config.clone())
@@ -61,25 +114,50 @@ pub fn build_server_configs(tls: Arc<rustls::ServerConfig>) -> [Arc<ServerConfig
 }
 
 pub fn build_client_config(tls: Arc<rustls::ClientConfig>, is_padded: bool) -> ClientConfig {
-    let tls = QuicClientConfig::try_from(tls).expect("the provider has QUIC's initial cipher");
-    let mut config = ClientConfig::new(Arc::new(tls));
+    let class = if is_padded { LinkClass::Padded } else { LinkClass::Entry };
+    let mut config = create_client_config(tls, class);
     config.transport_config(build_transport_config(is_padded));
-    config.initial_dst_cid_provider(Arc::new(move || {
-        let mut bytes: [u8; 20] = rand::random();
-        bytes[0] = bytes[0] & !1 | u8::from(is_padded);
-        ConnectionId::new(&bytes)
-    }));
     config
 }
 
-/// The accepting side needs its parameters before the hello, so the first connection ID names them.
-pub fn is_padded_attempt(first_connection_id: &ConnectionId) -> bool {
-    first_connection_id.first().is_some_and(|byte| byte & 1 == 1)
+pub fn create_server_config(tls: Arc<rustls::ServerConfig>) -> ServerConfig {
+    let tls = QuicServerConfig::try_from(tls).expect("the provider has QUIC's initial cipher");
+    let mut config = ServerConfig::with_crypto(Arc::new(tls));
+    config.incoming_buffer_size_total(SOCKET_BUFFER_BYTES as u64);
+    config
+}
+
+pub fn create_client_config(tls: Arc<rustls::ClientConfig>, class: LinkClass) -> ClientConfig {
+    let tls = QuicClientConfig::try_from(tls).expect("the provider has QUIC's initial cipher");
+    let mut config = ClientConfig::new(Arc::new(tls));
+    let generate_id = move || class.generate_connection_id(FIRST_CONNECTION_ID_BYTES);
+    config.initial_dst_cid_provider(Arc::new(generate_id));
+    config
+}
+
+/// Returns the parameters that all classes of links share.
+pub fn create_transport_config() -> TransportConfig {
+    let mut config = TransportConfig::default();
+    config
+        .max_concurrent_bidi_streams(VarInt::from_u32(0))
+        .send_fairness(false)
+        .allow_spin(false)
+        .initial_rtt(INITIAL_ROUND_TRIP);
+    config
+}
+
+pub fn build_mtu_discovery(search_interval: Duration) -> MtuDiscoveryConfig {
+    let mut config = MtuDiscoveryConfig::default();
+    config
+        .upper_bound(MAX_DATAGRAM_BYTES)
+        .interval(search_interval)
+        .black_hole_cooldown(MTU_FALLBACK_DURATION);
+    config
 }
 
 fn build_transport_config(is_padded: bool) -> Arc<TransportConfig> {
     let (mut config, mut ack_frequency) =
-        (TransportConfig::default(), AckFrequencyConfig::default());
+        (create_transport_config(), AckFrequencyConfig::default());
     if is_padded {
         ack_frequency
             .ack_eliciting_threshold(u16::MAX.into())
@@ -99,19 +177,10 @@ fn build_transport_config(is_padded: bool) -> Arc<TransportConfig> {
             .datagram_receive_buffer_size(None)
             .keep_alive_interval(Some(HEARTBEAT_INTERVAL));
     }
-    let mut mtu_discovery = MtuDiscoveryConfig::default();
-    mtu_discovery
-        .upper_bound(MAX_DATAGRAM_BYTES)
-        .interval(MTU_SEARCH_INTERVAL)
-        .black_hole_cooldown(MTU_FALLBACK_DURATION);
     config
-        .mtu_discovery_config(Some(mtu_discovery))
-        .max_concurrent_bidi_streams(VarInt::from_u32(0))
+        .mtu_discovery_config(Some(build_mtu_discovery(MTU_SEARCH_INTERVAL)))
         .max_idle_timeout(SILENCE_TIMEOUT.try_into().ok())
         .receive_window(HANDSHAKE_WINDOW_BYTES.into())
-        .send_fairness(false)
-        .allow_spin(false)
-        .initial_rtt(INITIAL_ROUND_TRIP)
         .ack_frequency_config(Some(ack_frequency))
         .congestion_controller_factory(Arc::new(LossTolerantController::new()));
     Arc::new(config)

@@ -1,10 +1,10 @@
-//! Congestion control for entry links: additive increase and multiplicative decrease, in which a loss
+//! Congestion control for entry and client links: additive increase and multiplicative decrease, in which a loss
 //! counts only if losses are frequent.
 //!
 //! quinn's CUBIC treats random loss as congestion. Its BBR never leaves start-up on a link that
 //! sends less than the path could carry, so its window grows without limit.
 //!
-//! The window is only reported as a metric, and limits the unacknowledged bytes of a link's streams.
+//! A peer's link only reports the window as a metric, which limits the unacknowledged bytes of its streams.
 //! quinn itself gets an unlimited one, so that it neither paces a link by timers nor delays a frame.
 
 use std::{
@@ -20,6 +20,13 @@ use quinn_proto::{
 
 /// Also the initial window. The link rate and the guard's window bound what a link offers.
 const MAX_WINDOW_BYTES: u64 = 1 << 20;
+/// quinn paces 1.25 windows a round trip. At 100 ms that is 50 Mbit/s, or 14 ms for a typical read.
+const INITIAL_CLIENT_WINDOW_BYTES: u64 = 512 << 10;
+/// A client's link that has not been congested for [`MINIMUM_PERIOD`] has at least this window, since
+/// it sends too little to regain it from acknowledgements.
+const RESTART_CLIENT_WINDOW_BYTES: u64 = 128 << 10;
+/// A queue this long counts as congestion on a client's link, whose router may buffer seconds.
+const MAX_CLIENT_QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// quinn paces no window above `u32::MAX`.
 const UNLIMITED_WINDOW_BYTES: u64 = 1 << 33;
 const PACKET_BYTES: u64 = 1452;
@@ -39,6 +46,7 @@ const MAX_EXCESS_LOSS_BYTES: u64 = 10 * PACKET_BYTES;
 
 #[derive(Clone)]
 pub struct LossTolerantController {
+    is_client_link: bool,
     window_bytes: u64,
     min_window_bytes: u64,
     in_flight_bytes: u64,
@@ -53,6 +61,7 @@ pub struct LossTolerantController {
 impl LossTolerantController {
     pub fn new() -> Self {
         Self {
+            is_client_link: false,
             window_bytes: MAX_WINDOW_BYTES,
             min_window_bytes: MIN_WINDOW_PACKETS * PACKET_BYTES,
             in_flight_bytes: 0,
@@ -62,6 +71,11 @@ impl LossTolerantController {
             excess_loss_bytes: 0,
             decreased_at: None,
         }
+    }
+
+    /// Creates a controller whose window quinn enforces and paces.
+    pub fn for_client_link() -> Self {
+        Self { is_client_link: true, window_bytes: INITIAL_CLIENT_WINDOW_BYTES, ..Self::new() }
     }
 
     fn handle_acknowledgement(&mut self, byte_count: u64, round_trip: Duration, now: Instant) {
@@ -81,14 +95,44 @@ impl LossTolerantController {
         self.window_bytes = (self.window_bytes + increase).min(MAX_WINDOW_BYTES);
     }
 
+    /// Shrinks the window, unless it has shrunk since the packet that was `sent_at`.
+    fn decrease_window(&mut self, lost_bytes: u64, sent_at: Instant, now: Instant) {
+        if self.decreased_at < Some(sent_at) {
+            let used_bytes = self.window_bytes.min(self.in_flight_bytes + lost_bytes);
+            self.window_bytes = (used_bytes * DECREASE_PERCENT / 100).max(self.min_window_bytes);
+            self.decreased_at = Some(now);
+        }
+    }
+
     fn has_frequent_loss(&self) -> bool {
         self.excess_loss_bytes > MAX_EXCESS_LOSS_BYTES
     }
 }
 
 impl Controller for LossTolerantController {
-    fn on_ack(&mut self, now: Instant, _: Instant, byte_count: u64, _: bool, rtt: &RttEstimator) {
+    fn on_ack(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        byte_count: u64,
+        _: bool,
+        rtt: &RttEstimator,
+    ) {
         self.handle_acknowledgement(byte_count, rtt.get(), now);
+        if !self.is_client_link {
+            return;
+        }
+        if rtt.get() > self.min_round_trips[0].min(self.min_round_trips[1]) + MAX_CLIENT_QUEUE_DELAY
+        {
+            self.decrease_window(0, sent_at, now);
+        }
+    }
+
+    fn on_sent(&mut self, now: Instant, _: u64, _: u64) {
+        if self.is_client_link && self.decreased_at.is_some_and(|time| now >= time + MINIMUM_PERIOD)
+        {
+            self.window_bytes = self.window_bytes.max(RESTART_CLIENT_WINDOW_BYTES);
+        }
     }
 
     fn on_end_acks(&mut self, _: Instant, in_flight_bytes: u64, _: bool, _: Option<u64>) {
@@ -106,10 +150,8 @@ impl Controller for LossTolerantController {
             (self.excess_loss_bytes + lost_bytes).min(2 * MAX_EXCESS_LOSS_BYTES);
         // An event without loss is a router's explicit notification.
         let is_congested = self.has_frequent_loss() || is_persistent || lost_bytes == 0;
-        if is_congested && self.decreased_at < Some(sent_at) {
-            let used_bytes = self.window_bytes.min(self.in_flight_bytes + lost_bytes);
-            self.window_bytes = (used_bytes * DECREASE_PERCENT / 100).max(self.min_window_bytes);
-            self.decreased_at = Some(now);
+        if is_congested {
+            self.decrease_window(lost_bytes, sent_at, now);
         }
     }
 
@@ -119,7 +161,7 @@ impl Controller for LossTolerantController {
     }
 
     fn window(&self) -> u64 {
-        UNLIMITED_WINDOW_BYTES
+        if self.is_client_link { self.window_bytes } else { UNLIMITED_WINDOW_BYTES }
     }
 
     fn metrics(&self) -> ControllerMetrics {
@@ -133,7 +175,7 @@ impl Controller for LossTolerantController {
     }
 
     fn initial_window(&self) -> u64 {
-        UNLIMITED_WINDOW_BYTES
+        self.window()
     }
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {

@@ -18,12 +18,14 @@ use tiwa_protocol::{
 };
 
 use super::{
-    CloseReason, PacketCounts, config,
+    CloseReason, PacketCounts,
+    config::{self, LinkClass},
     link::{LinkState, QuicLink},
     outbox::{Outbox, send_transmit},
 };
 use crate::{
-    DatagramSocket, TransportError,
+    DatagramSocket, QuicAcceptor, TransportError,
+    client_quic::{DatagramQueue, SharedSocket},
     endpoint::HANDSHAKE_TIMEOUT,
     throttle::{Direction, Priority, charge_bytes, has_tokens},
     tls,
@@ -59,8 +61,12 @@ pub enum QuicEvent {
 
 /// Opens, accepts and runs QUIC links. It does nothing between calls, and no call blocks.
 pub struct QuicEndpoint {
-    socket: Box<dyn DatagramSocket>,
+    socket: SharedSocket,
     endpoint: Endpoint,
+    /// Takes the datagrams of clients, while `accepts_clients`.
+    client_queue: Option<DatagramQueue>,
+    accepts_clients: bool,
+    last_client_time: Option<MonotonicTime>,
     network_id: Digest,
     identity: Arc<CertifiedKey>,
     /// For an entry link, and for a padded link.
@@ -85,10 +91,14 @@ impl QuicEndpoint {
     ) -> Self {
         let server_configs =
             config::build_server_configs(Arc::new(tls::build_server_config(identity.clone())));
-        let (config, server_config) = (config::build_endpoint_config(), server_configs[0].clone());
+        let config = config::build_endpoint_config(Some(LinkClass::Entry));
+        let server_config = server_configs[0].clone();
         Self {
-            socket,
-            endpoint: Endpoint::new(config.into(), Some(server_config), true, Some(rand::random())),
+            socket: SharedSocket::new(socket),
+            client_queue: None,
+            accepts_clients: false,
+            last_client_time: None,
+            endpoint: Endpoint::new(config.into(), Some(server_config), true, None),
             network_id,
             identity,
             server_configs,
@@ -101,6 +111,25 @@ impl QuicEndpoint {
             received_batches: Vec::new(),
             response: Vec::new(),
         }
+    }
+
+    /// Starts the endpoint of clients' links on the current async runtime. It shares the socket, and
+    /// [`Self::receive_datagrams`] passes it their datagrams.
+    pub fn start_acceptor(&mut self) -> QuicAcceptor {
+        let (acceptor, queue) =
+            QuicAcceptor::start(&self.socket, self.network_id, self.identity.clone());
+        self.client_queue = Some(queue);
+        acceptor
+    }
+
+    /// Unless `accepts_clients`, the datagrams of clients are dropped. That is the initial state.
+    pub fn set_accepts_clients(&mut self, accepts_clients: bool) {
+        self.accepts_clients = accepts_clients;
+    }
+
+    /// Returns when a client's datagram was last passed on.
+    pub fn get_last_client_time(&self) -> Option<MonotonicTime> {
+        self.last_client_time
     }
 
     /// Starts a link to the holder of `remote_key`. It ends in `Connected` or `Closed`.
@@ -161,7 +190,14 @@ impl QuicEndpoint {
         admit_source: &mut dyn FnMut(IpAddr) -> bool,
     ) -> bool {
         let mut batches = std::mem::take(&mut self.received_batches);
-        let has_more = self.socket.receive_batches(&mut |batch| {
+        let has_more = self.socket.lock_socket().receive_batches(&mut |batch| {
+            if LinkClass::of_datagram(batch.bytes) == LinkClass::Client {
+                if let Some(queue) = self.client_queue.as_ref().filter(|_| self.accepts_clients) {
+                    queue.push_batch(batch);
+                    self.last_client_time = Some(now);
+                }
+                return;
+            }
             let bytes = BytesMut::from(batch.bytes);
             batches.push((batch.remote_address, batch.local_ip, batch.datagram_bytes, bytes));
         });
@@ -243,7 +279,7 @@ impl QuicEndpoint {
 
     /// Sends what has been prepared.
     pub fn send_datagrams(&mut self) {
-        self.outbox.send_all(&mut *self.socket);
+        self.outbox.send_all(&mut **self.socket.lock_socket());
     }
 
     /// Handles the timeouts of all links but the open padded ones, and encrypts what they have queued.
@@ -295,7 +331,8 @@ impl QuicEndpoint {
                 Err(error) => self.endpoint.ignore(error.into_incoming()),
             }
         } else if admit_source(attempt.remote_address().ip().to_canonical()) {
-            let is_padded = config::is_padded_attempt(attempt.orig_dst_cid());
+            let is_padded =
+                LinkClass::of_connection_id(attempt.orig_dst_cid()) == LinkClass::Padded;
             let config = Some(self.server_configs[usize::from(is_padded)].clone());
             match self.endpoint.accept(attempt, self.origin + now.0, &mut self.response, config) {
                 Ok(connection) => {
@@ -311,7 +348,7 @@ impl QuicEndpoint {
 
     fn send_response(&mut self, transmit: Option<Transmit>) {
         if let Some(transmit) = transmit {
-            send_transmit(&mut *self.socket, &transmit, &self.response);
+            send_transmit(&mut **self.socket.lock_socket(), &transmit, &self.response);
         }
     }
 

@@ -15,7 +15,10 @@ use rustls::pki_types::CertificateDer;
 use tiwa_crypto::{hash::Digest, signature::VerifyingKey};
 use tiwa_protocol::{link::LinkId, overlay::MAX_ACCESS_MESSAGE_BYTES, time::MonotonicTime};
 
-use super::{QuicEvent, config::RECEIVE_WINDOW_BYTES};
+use super::{
+    QuicEvent,
+    config::{MAX_HELLO_BYTES, RECEIVE_WINDOW_BYTES},
+};
 use crate::{
     TransportError,
     endpoint::{check_transport, parse_hello, parse_remote_key},
@@ -25,7 +28,6 @@ use crate::{
 
 /// More unsent message bytes close the link.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
-const MAX_HELLO_BYTES: usize = 255;
 
 /// Why a peer closes a link. The other side learns it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

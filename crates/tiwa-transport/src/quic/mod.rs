@@ -3,8 +3,8 @@
 //! A padded link carries each packet of its frames in one datagram frame. An entry link carries each
 //! message on one stream, so that a loss delays no other message.
 
-mod config;
-mod congestion;
+pub(crate) mod config;
+pub(crate) mod congestion;
 mod endpoint;
 mod link;
 mod outbox;

@@ -6,6 +6,7 @@
 mod address_exposure;
 mod branch_choice;
 mod catalog_pages;
+mod client_links;
 mod cluster;
 mod command_costs;
 mod concurrent_uploads;
