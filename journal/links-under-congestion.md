@@ -27,6 +27,14 @@ Each row adds to the one above. The figures are of seconds 20 to 40 after the li
 - **Consecutive samples fail on slow links.** A sample of 5 packets has no loss 17% of the time at 30% of loss. A cumulative sum needs 12 packets of excess loss whatever the rate, which 5% of random loss
   reaches with a computed probability near 10^-7 a packet.
 
+## The last row was fragile
+
+With other random numbers and the packed cell layout, it dropped 16% and closed four links. Entry links send 4 packets a second, so 2 s of silence is likely while half are lost. They now go before the frames.
+The links also settled at the threshold of 10%, so a throttled one now tolerates only 2% plus twice the loss that it had at its full or lowest rate.
+
+At ticks of 100 ms a throttled relay then counted as stalled, and the save was refused. No network has such ticks, so the test now runs at 2 cells every 20 ms. It offers 108% of the limit and drops 7.7%, without a handshake.
+In the first 2 s it offers 274%, because packets shrink, and a quarter of them are still small after 40 s: three lost probes end QUIC's search for a minute.
+
 ## Options
 
 | Option | Outcome |
@@ -38,5 +46,5 @@ Each row adds to the one above. The figures are of seconds 20 to 40 after the li
 
 ## Cost
 
-The links settle at the threshold, so a congested path keeps about 10% of loss until the directory lowers the network's rate or replaces the relay. Whoever can drop a tenth of a link's packets can lower its
-rate to a quarter, which delays its circuits; dropping more did that before. Replies to guards now leave among the frames, and move them by the time that sending those takes. An observer already sees the replies' lengths.
+A congested path keeps about 8% of loss until the directory lowers the network's rate or replaces the relay. Whoever can drop a tenth of a link's packets can lower its
+rate to a quarter, which delays its circuits; dropping more did that before. Replies to guards now leave before the frames, and move them by the time that sending those takes. An observer already sees the replies' lengths.

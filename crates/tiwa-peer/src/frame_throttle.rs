@@ -8,7 +8,12 @@ use tiwa_transport::PacketCounts;
 
 /// Only loss above this counts. Random loss of 5% must not lower the rate.
 const MAX_LOSS_PERCENT: u64 = 10;
-/// The rate falls once the loss exceeds that by this many packets, which chance does not cause.
+/// Below its full rate, a link tolerates only this plus twice the path's own loss. Its queue then
+/// drains, and does not settle at [`MAX_LOSS_PERCENT`].
+const THROTTLED_LOSS_PERCENT: u64 = 2;
+/// The path's own loss covers about this many packets.
+const BASELINE_PACKETS: u64 = 2048;
+/// The rate falls once the loss exceeds its tolerance by this many packets, which chance does not cause.
 const MIN_EXCESS_PACKETS: u64 = 12;
 /// This many samples must also have exceeded it, which one burst does not cause.
 const MIN_LOSSY_SAMPLE_COUNT: u32 = 3;
@@ -25,6 +30,8 @@ pub struct FrameThrottle {
     /// A frame costs 100. It starts at random, so that the links of a peer skip different ticks.
     credit: u64,
     episode: LossEpisode,
+    /// The samples whose loss the link's rate did not cause.
+    baseline: PacketCounts,
     /// The increases since the last decrease.
     increase_count: u64,
 }
@@ -41,7 +48,13 @@ struct LossEpisode {
 impl Default for FrameThrottle {
     fn default() -> Self {
         let credit = rand::random_range(0..100);
-        Self { rate_percent: 100, credit, episode: LossEpisode::default(), increase_count: 0 }
+        Self {
+            rate_percent: 100,
+            credit,
+            episode: LossEpisode::default(),
+            baseline: PacketCounts::default(),
+            increase_count: 0,
+        }
     }
 }
 
@@ -58,14 +71,31 @@ impl FrameThrottle {
         is_sent
     }
 
+    fn compute_tolerated_percent(&self) -> u64 {
+        let PacketCounts { sent_count, lost_count } = self.baseline;
+        match self.rate_percent {
+            100 => MAX_LOSS_PERCENT,
+            _ => {
+                MAX_LOSS_PERCENT.min(THROTTLED_LOSS_PERCENT + 200 * lost_count / sent_count.max(1))
+            }
+        }
+    }
+
     /// Adapts the rate to the packets of the last few round trips.
     pub fn record_sample(&mut self, sample: PacketCounts) {
+        let tolerated_percent = self.compute_tolerated_percent();
         let LossEpisode { excess, lossy_sample_count, counts } = &mut self.episode;
-        let (loss, tolerance) = (100 * sample.lost_count, MAX_LOSS_PERCENT * sample.sent_count);
+        let (loss, tolerance) = (100 * sample.lost_count, tolerated_percent * sample.sent_count);
         *excess = (*excess + loss).saturating_sub(tolerance).min(200 * MIN_EXCESS_PACKETS);
         *lossy_sample_count += u32::from(loss > tolerance);
-        counts.sent_count += sample.sent_count;
-        counts.lost_count += sample.lost_count;
+        *counts += sample;
+        if self.rate_percent == MIN_RATE_PERCENT || (self.rate_percent == 100 && *excess == 0) {
+            self.baseline += if *excess == 0 { *counts } else { sample };
+            if self.baseline.sent_count > BASELINE_PACKETS {
+                self.baseline.sent_count /= 2;
+                self.baseline.lost_count /= 2;
+            }
+        }
         if *excess == 0 {
             let increase = 1 + self.increase_count / ACCELERATION_SAMPLE_COUNT;
             self.rate_percent = (self.rate_percent + increase).min(100);
@@ -117,6 +147,17 @@ mod tests {
             run_sample(&mut throttle, 8, |_| lost_count);
             assert_eq!(throttle.rate_percent, 100);
         }
+    }
+
+    #[test]
+    fn rate_returns_although_random_loss_begins_during_a_limit() {
+        let (mut throttle, rng) = (FrameThrottle::default(), &mut StdRng::seed_from_u64(1));
+        (0..10).for_each(|_| _ = run_sample(&mut throttle, 8, |count| count.saturating_sub(160)));
+        for _ in 0..300 {
+            let count_lost = |count| (0..count).filter(|_| rng.random_bool(0.05)).count() as u64;
+            run_sample(&mut throttle, 8, count_lost);
+        }
+        assert_eq!(throttle.rate_percent, 100);
     }
 
     #[test]

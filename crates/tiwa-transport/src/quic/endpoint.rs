@@ -33,8 +33,6 @@ use crate::{
 
 /// A driver numbers its other links from 0.
 const FIRST_LINK_ID: LinkId = LinkId(1 << 63);
-/// Bounds the burst that an entry link sends at once, since no timer paces it.
-const MAX_FLUSH_BYTES: usize = 256 << 10;
 
 /// What happened on a link.
 #[derive(Debug)]
@@ -271,7 +269,7 @@ impl QuicEndpoint {
             })
         });
         charge_bytes(byte_count, Direction::Send);
-        self.outbox.collect_datagrams(&mut link.connection, usize::MAX, instant);
+        self.outbox.collect_datagrams(&mut link.connection, true, instant);
         link.is_dirty = false;
         close_on_error(result, link_id, link, instant, &mut self.events);
         self.poll_link(link_id, send_time);
@@ -301,8 +299,7 @@ impl QuicEndpoint {
                 link.is_dirty = true;
             }
             if link.is_dirty || link.has_unread_streams() {
-                link.is_dirty =
-                    self.outbox.collect_datagrams(&mut link.connection, MAX_FLUSH_BYTES, instant);
+                link.is_dirty = self.outbox.collect_datagrams(&mut link.connection, false, instant);
                 active_ids.push(link_id);
             }
         }

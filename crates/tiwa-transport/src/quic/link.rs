@@ -49,6 +49,13 @@ pub struct PacketCounts {
     pub lost_count: u64,
 }
 
+impl std::ops::AddAssign for PacketCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.sent_count += other.sent_count;
+        self.lost_count += other.lost_count;
+    }
+}
+
 pub struct QuicLink {
     pub handle: ConnectionHandle,
     pub connection: Connection,

@@ -9,25 +9,28 @@ use crate::{DatagramBatch, DatagramSocket};
 
 /// Below the 65,507 bytes that one system call can send.
 const MAX_BATCH_BYTES: usize = 60 << 10;
+/// Bounds the burst that an entry link sends at once, since no timer paces it.
+const MAX_BURST_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct Outbox {
     transmits: Vec<Transmit>,
     /// The first ones belong to `transmits`.
     buffers: Vec<Vec<u8>>,
-    /// The indexes of each link's transmits.
-    link_ranges: Vec<Range<usize>>,
+    /// The indexes of each link's transmits: of links without a frame, and of the others.
+    link_ranges: [Vec<Range<usize>>; 2],
 }
 
 impl Outbox {
-    /// Takes the datagrams of `connection`, until it has none or `max_bytes` are reached.
+    /// Takes the datagrams of `connection`: all of a frame, and otherwise up to [`MAX_BURST_BYTES`].
     /// Returns whether it may have more.
     pub fn collect_datagrams(
         &mut self,
         connection: &mut Connection,
-        max_bytes: usize,
+        is_frame: bool,
         now: Instant,
     ) -> bool {
+        let max_bytes = if is_frame { usize::MAX } else { MAX_BURST_BYTES };
         let (start, mut byte_count) = (self.transmits.len(), 0);
         while byte_count < max_bytes {
             if self.buffers.len() == self.transmits.len() {
@@ -42,15 +45,18 @@ impl Outbox {
             byte_count += transmit.size;
             self.transmits.push(transmit);
         }
-        self.link_ranges.push(start..self.transmits.len());
+        self.link_ranges[usize::from(is_frame)].push(start..self.transmits.len());
         byte_count >= max_bytes
     }
 
     /// A full queue drops the end of a burst, so in a fixed order the last links would lose everything.
+    /// Frames go last, because only they are sent often enough to keep a link open through heavy loss.
     pub fn send_all(&mut self, socket: &mut dyn DatagramSocket) {
-        self.link_ranges.shuffle(&mut rand::rng());
-        for index in self.link_ranges.drain(..).flatten() {
-            send_transmit(socket, &self.transmits[index], &self.buffers[index]);
+        for ranges in &mut self.link_ranges {
+            ranges.shuffle(&mut rand::rng());
+            for index in ranges.drain(..).flatten() {
+                send_transmit(socket, &self.transmits[index], &self.buffers[index]);
+            }
         }
         self.transmits.clear();
     }

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
-use tiwa_protocol::{directory::Role, overlay::PACKET_BYTES};
+use tiwa_protocol::{
+    directory::{LinkRate, ParameterChange, Role},
+    overlay::PACKET_BYTES,
+};
 
 use crate::{
     cluster::{Cluster, run_scenario, sleep_s},
@@ -152,6 +155,11 @@ fn count_packets(trace: &[SentBatch], addresses: &[SocketAddr]) -> [usize; 2] {
 #[test]
 fn links_behind_a_queue_of_half_their_packets_stay_open_and_return_to_their_rate() {
     run_scenario(13, 1, async |cluster| {
+        // With the default tick of 100 ms, three skipped frames would count as a stalled relay.
+        let level = LinkRate { tick_ms: 20, cells_per_frame: 2 };
+        cluster.decide_change(|_| ParameterChange::SetLinkRate(level)).await;
+        cluster.decide_change(|_| ParameterChange::SetMaxLinkRate(level)).await;
+        sleep_s(5).await;
         let addresses = list_storage_addresses(cluster);
         let [full_count, _] = count_packets(&trace_period(cluster, async {}).await, &addresses);
         let limit = full_count / addresses.len() / PERIOD_S as usize / 2;
@@ -164,10 +172,6 @@ fn links_behind_a_queue_of_half_their_packets_stay_open_and_return_to_their_rate
         let settled_trace = trace_period(cluster, save_and_read(cluster)).await;
         let [sent_count, dropped_count] = count_packets(&settled_trace, &addresses);
         trace.extend(settled_trace);
-        eprintln!(
-            "FIG full {full_count} limit {limit} sent {sent_count} dropped {dropped_count} hs {}",
-            count_handshake_batches(&trace)
-        );
         assert_eq!(count_handshake_batches(&trace), 0);
         assert!(100 * dropped_count < 15 * sent_count, "{dropped_count} of {sent_count}");
         set_limit(None);
