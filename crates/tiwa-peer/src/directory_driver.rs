@@ -50,6 +50,7 @@ pub enum DirectoryCommand {
     SetIssuerFailed(bool),
     SetLinkOutage(bool),
     SetStoreFull(bool),
+    SetDiskOverloaded(bool),
     SetRelayRefusal(bool),
     Leave,
 }
@@ -308,6 +309,7 @@ fn handle_command(
         DirectoryCommand::SetIssuerFailed(is_failed) => node.set_issuer_failed(is_failed, now),
         DirectoryCommand::SetLinkOutage(has_outage) => node.set_link_outage(has_outage, now),
         DirectoryCommand::SetRelayRefusal(is_refusing) => node.set_relay_refusal(is_refusing, now),
+        DirectoryCommand::SetDiskOverloaded(is_slow) => node.set_disk_overloaded(is_slow, now),
         DirectoryCommand::SetStoreFull(is_full) => node.set_store_full(is_full, now),
         DirectoryCommand::Leave => node.request_departure(now),
     }

@@ -42,6 +42,7 @@ mod resource_usage;
 mod status;
 mod storage_driver;
 mod store_location;
+mod sync_monitor;
 mod system_clocks;
 mod tick_lead;
 mod traffic_estimate;
@@ -56,7 +57,9 @@ pub use error::PeerError;
 pub use files::{create_private_file, read_network_file, read_text_file, write_network_file};
 pub use monitor::{DepartureCause, MISSING_LINK_REASON};
 pub use resource_usage::{ResourceUsage, count_stored_configurations};
-pub use status::{PeerStatus, ShardReport, SharedStatus, is_peer_running, read_status};
+pub use status::{
+    PeerStatus, PenaltyReport, ShardReport, SharedStatus, is_peer_running, read_status,
+};
 pub use store_location::verify_store_is_mounted;
 pub use traffic_estimate::TrafficEstimate;
 // Public for the fuzzer only.

@@ -1,6 +1,7 @@
 //! The lock and status files beside a peer's configuration file.
 
 use std::{
+    fmt,
     fs::{self, File, TryLockError},
     io::ErrorKind,
     os::unix::fs::MetadataExt,
@@ -102,6 +103,35 @@ pub struct PeerStatus {
     pub lost_period_ms: Option<(u64, u64)>,
     /// Why the peer cannot sign storage tokens, if it is an issuer.
     pub issuer_fault: Option<IssuerFault>,
+    /// Set while the directory gives the peer no further seat.
+    pub penalty: Option<PenaltyReport>,
+}
+
+/// A peer's [`tiwa_protocol::directory::Penalty`]. Its text tells the volunteer the cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PenaltyReport {
+    /// The peer keeps one in `2^shed_level` of its seats. It is 0 if a committee has skipped it.
+    pub shed_level: u8,
+    /// Rounded up.
+    pub remaining_minutes: u64,
+}
+
+impl fmt::Display for PenaltyReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { shed_level, remaining_minutes } = *self;
+        match 2_u32.saturating_pow(shed_level.into()) {
+            1 => write!(
+                formatter,
+                "the peer did not answer a handoff in time, so it gets no further seat for \
+                 {remaining_minutes} min; check its connection, CPU and disk"
+            ),
+            divisor => write!(
+                formatter,
+                "syncs of the peer's disk take over 1.5 s, so it keeps only 1/{divisor} of its seats \
+                 for {remaining_minutes} min; move data_dir to a faster disk"
+            ),
+        }
+    }
 }
 
 /// One peer's view of one shard.

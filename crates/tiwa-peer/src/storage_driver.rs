@@ -35,7 +35,8 @@ use crate::{
     overdue_releases::OverdueReleaseMonitor,
     peer_view::PeerView,
     read_driver::{QueuedRequest, ReadDriver},
-    status::DiskThread,
+    status::{DiskThread, PenaltyReport},
+    sync_monitor::SyncMonitor,
 };
 
 /// Most requests that share one sync.
@@ -90,6 +91,7 @@ struct StorageDriver {
     inbox_empty_at: MonotonicTime,
     /// The duration of the latest batch's sync.
     sync_duration: Duration,
+    sync_monitor: SyncMonitor,
     stated_is_full: Option<bool>,
     has_missing_seals: bool,
     has_logged_error: bool,
@@ -162,6 +164,7 @@ impl StorageDriver {
             overdue_releases: OverdueReleaseMonitor::default(),
             inbox_empty_at: context.clock.now(),
             sync_duration: Duration::ZERO,
+            sync_monitor: SyncMonitor::new(context.clock.now()),
             stated_is_full: None,
             has_missing_seals: false,
             has_logged_error: false,
@@ -339,7 +342,11 @@ impl StorageDriver {
         }
         self.answer_requests(requests).await?;
         self.sync_writes()?;
-        self.sync_duration = self.context.clock.now().duration_since(sync_start);
+        let now = self.context.clock.now();
+        self.sync_duration = now.duration_since(sync_start);
+        if let Some(is_overloaded) = self.sync_monitor.record_sync(self.sync_duration, now) {
+            self.channels.send_command(DirectoryCommand::SetDiskOverloaded(is_overloaded)).await;
+        }
         self.host.publish_seats();
         self.perform_durable_actions().await;
         // A request may have caused the error, so the line has no timestamp and is not repeated.
@@ -471,5 +478,13 @@ fn publish_status(
     context.status.update_status(|status| {
         status.is_serving = is_serving && status.directory_hash == view.directory.get_public_hash();
         status.shards = reports.collect();
+        status.penalty =
+            view.get_peer_id().and_then(|id| view.directory.get_penalty(id)).map(|it| {
+                let remaining_ms = it.get_end_ms().saturating_sub(view.directory.log_time_ms());
+                PenaltyReport {
+                    shed_level: it.shed_level,
+                    remaining_minutes: remaining_ms.div_ceil(60_000),
+                }
+            });
     });
 }

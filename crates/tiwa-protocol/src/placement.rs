@@ -1,6 +1,12 @@
 //! The mapping from records to shards, and from shards to committees.
 
+mod rules_v4;
+mod target;
+
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
+pub use target::Placement;
 use tiwa_crypto::{
     hash::{Digest, hash_value},
     keys::RecordId,
@@ -8,7 +14,7 @@ use tiwa_crypto::{
     vss::{MemberIndex, SHARE_COUNT},
 };
 
-use crate::directory::{Directory, GroupId, PeerId, PeerInfo, PeerStatus, Role};
+use crate::directory::{ActivationProposal, Directory, GroupId, PeerId, PeerInfo, Role};
 
 /// Number of distinct members whose replies make a quorum.
 pub const QUORUM: usize = 7;
@@ -16,12 +22,6 @@ pub const QUORUM: usize = 7;
 pub const MAX_SEATS_PER_GROUP: usize = 2;
 /// Most peers that an activation may exclude from the target committee.
 pub const MAX_SKIPPED_PEERS: usize = 2;
-/// In a list of skipped peers, stands for every peer that would displace an eligible member. No
-/// peer has this ID, and it does not count against [`MAX_SKIPPED_PEERS`].
-pub const ALL_NEWCOMERS: PeerId = PeerId(u32::MAX);
-/// With up to this many storage peers, repair waits for a silent peer's removal, because each pause
-/// would cost every other peer 6 or more handoffs.
-const MAX_PEERS_FOR_LATE_REPAIR: usize = 256;
 
 /// A set of records that share a committee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -79,19 +79,8 @@ pub fn compute_shard(shard_count: u32, record_id: &RecordId) -> ShardId {
     ShardId((hash % u64::from(shard_count)) as u32)
 }
 
-/// Returns the greatest length that the list `skipped` may have.
-pub fn compute_skip_limit(skipped: &[PeerId]) -> usize {
-    MAX_SKIPPED_PEERS + usize::from(skipped.contains(&ALL_NEWCOMERS))
-}
-
-/// Computes the configuration that the next handoff of `shard` must activate: the top 9 storage
-/// peers by rendezvous hash, at most 2 from one group, without the peers in `skipped`. A handoff
-/// is due when its seats differ from those of [`Directory::get_configuration`].
-///
-/// Members that stay keep their index. In a mass silence or a small network, a silent member stays
-/// while the other 8 are active. A peer with a full store is eligible only if it is a member, and
-/// one with a link outage is not. If too few peers are eligible, current members keep the remaining
-/// seats, whatever their status.
+/// Computes the configuration that `shard` has once all joins of its [`Placement`] without the peers
+/// in `skipped` are complete.
 ///
 /// # Panics
 ///
@@ -101,52 +90,28 @@ pub fn compute_target_configuration(
     shard: ShardId,
     skipped: &[PeerId],
 ) -> Configuration {
-    let active = directory.get_configuration(shard);
-    let members = active.seats.map(|seat| (seat.peer_id, directory.get_listed_peer(seat.peer_id)));
-    let active_count = members.iter().filter(|(_, peer)| peer.status == PeerStatus::Active).count();
-    let is_small_network = directory.get_candidates().len()
-        + directory.iter_seatless_relays().count()
-        <= MAX_PEERS_FOR_LATE_REPAIR;
-    let deferred_member = members
-        .iter()
-        .find(|(_, peer)| peer.status == PeerStatus::Silent && peer.drain.is_none())
-        .filter(|(_, peer)| is_small_network || peer.is_removal_deferred)
-        .filter(|_| active_count == SHARE_COUNT - 1)
-        .map(|&(peer_id, peer)| Candidate::new(peer_id, peer));
-    let candidates = directory.get_candidates().iter().copied().chain(deferred_member);
-    let is_eligible = |peer: &Candidate| {
-        !skipped.contains(&peer.peer_id)
-            && !peer.has_link_outage
-            && (!peer.is_store_full || active.find_member_index(peer.peer_id).is_some())
-    };
-    let mut committee = match skipped.contains(&ALL_NEWCOMERS) {
-        true => fill_vacant_seats(&active, candidates.filter(is_eligible)),
-        false => select_committee(shard, candidates.filter(is_eligible)),
-    };
-
-    // The current members satisfy the group limit, so they can always complete the committee.
-    let mut fallback_members = members;
-    fallback_members.sort_by_key(|(peer_id, peer)| (peer.status, skipped.contains(peer_id)));
-    for (peer_id, peer) in fallback_members {
-        if committee.len() < SHARE_COUNT
-            && committee.iter().all(|member| member.peer_id != peer_id)
-            && committee.iter().filter(|member| member.group == peer.group).count()
-                < MAX_SEATS_PER_GROUP
-        {
-            committee.push(Candidate::new(peer_id, peer));
-        }
+    match directory.has_rules_v5() {
+        true => Placement::compute(directory, shard, skipped).build_target(|_| true),
+        false => rules_v4::compute_target(directory, shard, skipped),
     }
+}
 
-    let peer_ids: Vec<_> = committee.iter().map(|member| member.peer_id).collect();
-    let mut newcomers = peer_ids.iter().filter(|&&id| active.find_member_index(id).is_none());
-    let seats = members.map(|(mut peer_id, _)| {
-        if !peer_ids.contains(&peer_id) {
-            peer_id = *newcomers.next().expect("each vacated seat has one newcomer");
-        }
-        let peer = directory.get_listed_peer(peer_id);
-        Seat { peer_id, incarnation: peer.incarnation.max(1), identity_key: peer.identity_key }
-    });
-    Configuration { id: ConfigurationId { shard, number: active.id.number + 1 }, seats }
+/// Returns the configuration of `proposal` and the indexes of its joins, if placement allows its seats.
+pub(crate) fn find_activated_target(
+    directory: &Directory,
+    ActivationProposal { configuration, seats, skipped, .. }: &ActivationProposal,
+) -> Option<(Configuration, BTreeSet<MemberIndex>)> {
+    let (target, admitted) = if directory.has_rules_v5() {
+        let placement = Placement::compute_checked(directory, configuration.shard, skipped)?;
+        let target = placement.build_target(|id| seats.iter().any(|&(member, _)| member == id));
+        let admitted = placement.list_admitted_indexes(&target);
+        (target, admitted)
+    } else {
+        let skipped = rules_v4::may_skip(skipped).then_some(skipped)?;
+        (rules_v4::compute_target(directory, configuration.shard, skipped), BTreeSet::new())
+    };
+    let is_placed = target.seats.map(|seat| (seat.peer_id, seat.incarnation)) == *seats;
+    is_placed.then_some((target, admitted))
 }
 
 /// Orders the unremoved peers that have `role` by the rendezvous hash of `key` and their
@@ -169,6 +134,8 @@ pub(crate) struct Candidate {
     pub seed: u64,
     pub is_store_full: bool,
     pub has_link_outage: bool,
+    /// That of the peer's [`crate::directory::Penalty`], if it has one.
+    pub shed_level: Option<u8>,
 }
 
 impl Candidate {
@@ -179,6 +146,7 @@ impl Candidate {
             seed: peer.placement_seed.to_u64(),
             is_store_full: false,
             has_link_outage: false,
+            shed_level: None,
         }
     }
 }
@@ -212,26 +180,6 @@ pub(crate) fn select_committee(
         if let Some(last) = committee.get(SHARE_COUNT - 1) {
             max_score = compute_score(key, last.seed);
         }
-    }
-    committee
-}
-
-/// Selects the members of `active` among `candidates`, and then others in rank order, up to 9.
-fn fill_vacant_seats(
-    active: &Configuration,
-    candidates: impl Iterator<Item = Candidate>,
-) -> Vec<Candidate> {
-    let (mut committee, mut others): (Vec<_>, Vec<_>) =
-        candidates.partition(|peer| active.find_member_index(peer.peer_id).is_some());
-    while committee.len() < SHARE_COUNT {
-        others.retain(|peer| {
-            committee.iter().all(|member| member.peer_id != peer.peer_id)
-                && committee.iter().filter(|member| member.group == peer.group).count()
-                    < MAX_SEATS_PER_GROUP
-        });
-        let ranking = select_committee(active.id.shard, others.iter().copied());
-        let Some(&successor) = ranking.first() else { break };
-        committee.push(successor);
     }
     committee
 }

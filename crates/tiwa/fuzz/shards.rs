@@ -178,7 +178,7 @@ impl Network {
     }
 
     fn deliver_message(&mut self, sender: PeerId, receiver: PeerId, bytes: &[u8]) {
-        let Envelope::V1 { active, skipped, message } = decode(bytes).unwrap();
+        let Envelope::V1 { active, selection, message } = decode(bytes).unwrap();
         if self.omitted_peer == Some(receiver) && matches!(message, Message::Propose(_)) {
             return;
         }
@@ -188,7 +188,7 @@ impl Network {
         });
         let incarnation = self.directory.get_known_peer(sender).unwrap().incarnation;
         for message in list_alternatives(message) {
-            let input = encode(&Envelope::V1 { active, skipped: skipped.clone(), message });
+            let input = encode(&Envelope::V1 { active, selection: selection.clone(), message });
             peer.add_case("message", &input, move |bytes| {
                 rewrite_value(bytes, |envelope| sign_message(envelope, sender, incarnation))
             });

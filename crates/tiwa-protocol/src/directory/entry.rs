@@ -84,6 +84,8 @@ pub enum StatementKind {
     },
     /// While this is true, the peer's caps cannot carry a relay's traffic.
     SetRelayRefusal(bool),
+    /// The peer cannot keep up with its seats, and gives up half of them for the time of a penalty.
+    ShedSeats,
 }
 
 /// A peer's signed statement.
@@ -123,7 +125,7 @@ pub struct ActivationProposal {
     pub configuration: ConfigurationId,
     /// The peer and incarnation at each member index.
     pub seats: [(PeerId, u32); SHARE_COUNT],
-    /// At most 2 peers that placement excludes because they never signed.
+    /// The peers that placement excludes: leaving members, and at most 2 that get a penalty.
     pub skipped: Vec<PeerId>,
     /// The hash of the handoff's manifest.
     pub manifest_hash: Digest,
@@ -159,12 +161,12 @@ impl ActivationProposal {
     }
 }
 
-/// Starts a shard's next configuration. The seats must be the target committee at inclusion.
+/// Starts a shard's next configuration. The seats must be a target committee at inclusion.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activation {
     /// The signed value.
     pub proposal: ActivationProposal,
-    /// At least 7, all valid.
+    /// At least 7, all valid, and among them that of each newcomer that displaces a live member.
     pub signatures: BTreeMap<MemberIndex, Signature>,
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::hash::Digest;
 
 use super::{
-    Directory, LinkRate, LogOutage, PeerId,
+    Directory, LinkRate, LogOutage, PeerId, Penalty,
     checkpoint::CheckpointRun,
     designation::DesignationRecord,
     recovery::RecoveryRecord,
@@ -71,6 +71,8 @@ pub(super) enum TableId {
     RelayStandbys,
     /// Keyed by the ID of a listed or former peer.
     RelayStalls,
+    /// Keyed by the ID of a listed or former peer.
+    Penalties,
 }
 
 /// One variant for each [`TableId`].
@@ -101,6 +103,7 @@ pub(super) enum ExtensionRow {
     RelayRefusal { stated_ms: u64 },
     RelayStandby { proven_ms: u64 },
     RelayStall { ended_ms: u64 },
+    Penalty(Penalty),
 }
 
 /// The changed tables.

@@ -56,6 +56,7 @@ impl Directory {
             next.apply_entry(entry, cache)?;
         }
         next.advance_peers();
+        next.expire_penalties();
         if next.get_rules_v2_epoch().is_some() {
             next.balance_guards();
             if next.may_replace_authorities() {
@@ -111,6 +112,7 @@ impl Directory {
                 self.set_peer(peer_id, peer);
             }
             Change::Shard(shard, row, record) => {
+                self.penalize_skipped_peers(shard, &record.skipped);
                 self.set_shard(shard, row);
                 self.activations.insert(shard.0, record, epoch);
             }
@@ -142,6 +144,10 @@ impl Directory {
             }
             Change::RelayRefusal(peer_id, peer, is_refusing) => {
                 self.set_relay_refusal(peer_id, is_refusing);
+                self.set_peer(peer_id, peer);
+            }
+            Change::ShedSeats(peer_id, peer) => {
+                self.shed_seats(peer_id);
                 self.set_peer(peer_id, peer);
             }
             Change::StoreFull(peer_id, peer, is_full) => {

@@ -26,6 +26,7 @@ mod maintenance;
 mod node;
 mod parameters;
 mod peer;
+mod penalty;
 mod rate_control;
 mod recovery;
 mod recovery_vote;
@@ -76,6 +77,7 @@ pub use node::{
 };
 pub use parameters::{Group, GroupId, PROTOCOL_VERSION};
 pub use peer::{DrainReason, PeerId, PeerInfo, PeerStatus, Role};
+pub use penalty::Penalty;
 pub use recovery::{AuthorityReport, RecoveryError, RecoveryPlan};
 pub use recovery_vote::{GroupVotes, GroupVotesV1, RecoveryProposal, VerifiedRecovery};
 pub use relay_selection::{compute_designated_target, compute_relay_target};

@@ -317,6 +317,7 @@ impl Directory {
                 .filter(|(_, peer)| peer.status == PeerStatus::Active && peer.drain.is_none())
                 .map(|(peer_id, peer)| Candidate {
                     is_store_full: self.is_store_full(peer_id),
+                    shed_level: self.get_penalty(peer_id).map(|penalty| penalty.shed_level),
                     ..Candidate::new(peer_id, peer)
                 });
             self.mark_link_outages(candidates.collect())

@@ -17,9 +17,7 @@ use super::{
     signature_cache::SignatureCache,
     state::ShardRow,
 };
-use crate::placement::{
-    ConfigurationId, QUORUM, ShardId, compute_skip_limit, compute_target_configuration,
-};
+use crate::placement::{ConfigurationId, QUORUM, ShardId, find_activated_target};
 
 /// Most epochs between the one that an entry names and the one that includes it.
 pub const MAX_ENTRY_AGE_EPOCHS: u64 = 4096;
@@ -101,6 +99,7 @@ pub(super) enum Change {
     Rollback(u32, LogOutage),
     Restore(u32, LogOutage),
     StoreFull(PeerId, PeerInfo, bool),
+    ShedSeats(PeerId, PeerInfo),
     RelayRefusal(PeerId, PeerInfo, bool),
     LinkOutage(PeerId, PeerInfo, bool),
 }
@@ -246,6 +245,10 @@ impl Directory {
                 require(self.may_set_store_full(peer_id, is_full), EntryError::Obsolete)?;
                 return Ok(Change::StoreFull(peer_id, peer, is_full));
             }
+            StatementKind::ShedSeats => {
+                require(self.may_shed_seats(peer_id), EntryError::Obsolete)?;
+                return Ok(Change::ShedSeats(peer_id, peer));
+            }
             StatementKind::StartRulesV3 => return self.validate_rules(peer_id, peer, 3),
             StatementKind::StartRulesV4 => return self.validate_rules(peer_id, peer, 4),
             StatementKind::PromoteIssuer => {
@@ -308,12 +311,12 @@ impl Directory {
         let min_epoch = self.get_rollback_epoch(shard).max(self.get_restore_epoch(shard));
         require(Some(proposal.epoch) >= min_epoch, EntryError::Obsolete)?;
         require(number == active_number + 1, EntryError::WrongPlacement)?;
-        let skip_limit = compute_skip_limit(&proposal.skipped);
-        require(proposal.skipped.len() <= skip_limit, EntryError::WrongPlacement)?;
+        let (target, admitted) =
+            find_activated_target(self, proposal).ok_or(EntryError::WrongPlacement)?;
         require_signatures(signatures.len(), QUORUM)?;
-        let target = compute_target_configuration(self, shard, &proposal.skipped);
-        let seats = target.seats.map(|seat| (seat.peer_id, seat.incarnation));
-        require(seats == proposal.seats, EntryError::WrongPlacement)?;
+        // A newcomer signs only once it has its fragments.
+        let is_signed = admitted.iter().all(|index| signatures.contains_key(index));
+        require(is_signed, EntryError::InvalidChange("a newcomer has not signed its join"))?;
         for (&member_index, signature) in signatures {
             let key = &target.get_seat(member_index).identity_key;
             cache.verify_value(key, ACTIVATION_DOMAIN, &(self.network_id, proposal), signature)?;
@@ -323,7 +326,7 @@ impl Directory {
             skipped: proposal.skipped.clone(),
             time_ms: self.time_ms(),
         };
-        Ok(Change::Shard(shard, ShardRow { number, seats }, record))
+        Ok(Change::Shard(shard, ShardRow { number, seats: proposal.seats }, record))
     }
 
     fn validate_verdict(

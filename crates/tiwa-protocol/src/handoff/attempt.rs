@@ -5,15 +5,16 @@ use std::{
     time::Duration,
 };
 
-use tiwa_crypto::vss::{CoefficientCommitments, MemberIndex, THRESHOLD};
+use tiwa_crypto::vss::{CoefficientCommitments, MemberIndex, SHARE_COUNT, THRESHOLD};
 
 use super::{
     Complaint, CompleteProposal, Contribution, HostAction, MAX_PEER_MESSAGE_BYTES, Manifest,
-    ManifestProposal, Message, Offer, Seal, SealedPart,
+    ManifestProposal, Message, Offer, Seal, SealedPart, Selection,
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     contribution::CommitTable,
     message_size::compute_max_proposal_bytes,
     salvage::SALVAGE_NUMBER,
+    target::Target,
 };
 use crate::{
     directory::{Activation, ActivationProposal, PeerId},
@@ -28,12 +29,16 @@ const BYTES_PER_RETRY_STEP: usize = 4 << 20;
 const SEAL_GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// The same after a demanded seal, whose member is reachable and may still deal.
 const DEALING_GRACE_PERIOD: Duration = Duration::from_secs(8);
+/// How long to wait for a dealer's further contributions, which it sends together.
+const REORDERING_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long to wait for the eighth and ninth signatures.
 const SIGNATURE_GRACE_PERIOD: Duration = Duration::from_millis(1200);
 
 pub(super) struct Attempt {
     target: Configuration,
-    skipped: Vec<PeerId>,
+    selection: Selection,
+    /// The newcomers at these indexes must sign.
+    admitted: BTreeSet<MemberIndex>,
     offers: BTreeMap<MemberIndex, Offer>,
     pub started_at: MonotonicTime,
     seal_timer: RetryTimer,
@@ -45,6 +50,8 @@ pub(super) struct Attempt {
     is_merge_unconfirmed: bool,
     /// The end of the wait for the dealers of fallbacks. They are asked only once a merge needs them.
     fallback_timeout_at: Option<MonotonicTime>,
+    /// When the latest contribution arrived.
+    contributed_at: MonotonicTime,
     ballot: Option<Ballot>,
 }
 
@@ -68,14 +75,14 @@ struct Ballot {
 
 impl Attempt {
     pub fn new(
-        target: Configuration,
-        skipped: Vec<PeerId>,
+        Target { selection, configuration: target, admitted }: Target,
         offers: BTreeMap<MemberIndex, Offer>,
         now: MonotonicTime,
     ) -> Self {
         Self {
             target,
-            skipped,
+            selection,
+            admitted,
             offers,
             started_at: now,
             seal_timer: RetryTimer::default(),
@@ -84,6 +91,7 @@ impl Attempt {
             complaints: Vec::new(),
             is_merge_unconfirmed: false,
             fallback_timeout_at: None,
+            contributed_at: now,
             ballot: None,
         }
     }
@@ -103,6 +111,7 @@ impl Attempt {
     }
 
     /// Lists the active members that got the proposal and 5 signatures, and have not signed in time.
+    /// An admitted newcomer may be waiting for fragments.
     pub fn list_overdue_signers(&self, context: &Context) -> Vec<PeerId> {
         let signable_at = self.ballot.as_ref().and_then(|ballot| ballot.signable_at);
         if context.shared.is_backlogged
@@ -111,6 +120,7 @@ impl Attempt {
             return Vec::new();
         }
         (self.list_non_signers().into_iter())
+            .filter(|index| !self.admitted.contains(index))
             .map(|index| self.target.get_seat(index).peer_id)
             .filter(|&peer_id| context.is_active(peer_id))
             .collect()
@@ -191,7 +201,7 @@ impl Attempt {
                 let complete =
                     self.build_complete_proposal(member_index).ok_or(StepError::Ignored)?;
                 let message = Message::CompleteProposal(Box::new(complete));
-                context.send_message(from, base.configuration.id, &self.skipped, message);
+                context.send_for_target(from, base.configuration.id, &self.selection, message);
             }
             Message::Complaint(complaint) => {
                 let seal_id = complaint.part.signed.seal.get_id();
@@ -214,14 +224,21 @@ impl Attempt {
         }
         let non_signers = self.list_non_signers();
         let Some(ballot) = &mut self.ballot else { return self.request_seals(context, base) };
-        if ballot.activation.signatures.len() >= QUORUM {
+        if ballot.activation.signatures.len() >= QUORUM
+            && non_signers.iter().all(|index| !self.admitted.contains(index))
+        {
             let deadline = *ballot.quorum_at.get_or_insert(now) + SIGNATURE_GRACE_PERIOD;
             if (non_signers.is_empty() || now >= deadline)
                 && ballot.submit_timer.start_attempt(RETRY_STEP, now)
             {
                 // Signatures beyond the quorum would only take space in the epoch.
                 let mut activation = Box::new(ballot.activation.clone());
-                activation.signatures = activation.signatures.into_iter().take(QUORUM).collect();
+                let mut excess_count = activation.signatures.len() - QUORUM;
+                activation.signatures.retain(|index, _| {
+                    let is_excess = excess_count > 0 && !self.admitted.contains(index);
+                    excess_count -= usize::from(is_excess);
+                    !is_excess
+                });
                 context.shared.actions.push_back(HostAction::SubmitActivation(activation));
             }
         }
@@ -243,7 +260,7 @@ impl Attempt {
         for member_index in self.list_non_signers() {
             let message = Message::ForwardedSignatures(ballot.activation.signatures.clone());
             let peer_id = self.target.get_seat(member_index).peer_id;
-            context.send_message(peer_id, base.configuration.id, &self.skipped, message);
+            context.send_for_target(peer_id, base.configuration.id, &self.selection, message);
         }
     }
 
@@ -274,6 +291,7 @@ impl Attempt {
         contribution.verify_contents(&mut self.commits, context.directory)?;
         self.contributions.retain(|(_, earlier)| earlier.signed.seal.get_id() != seal_id);
         self.contributions.push((dealer, contribution));
+        self.contributed_at = context.now;
         self.is_merge_unconfirmed = false;
         Ok(())
     }
@@ -311,10 +329,10 @@ impl Attempt {
             .flat_map(|source| self.iter_missing_dealers(context, source))
             .collect();
         for dealer in dealers {
-            context.send_message(
+            context.send_for_target(
                 dealer,
                 configuration,
-                &self.skipped,
+                &self.selection,
                 Message::Seal(self.offers.clone()),
             );
         }
@@ -340,7 +358,22 @@ impl Attempt {
         }
     }
 
+    /// Whether a dealer's contribution for an earlier configuration may still be in transit. A merge
+    /// without it would replace a fallback that members without the newer shares still depend on.
+    fn awaits_earlier_dealing(&self, context: &Context, base: &Manifest) -> bool {
+        let has_contributed = |peer_id| self.contributions.iter().any(|&(id, _)| id == peer_id);
+        let mut earlier = base.iter_sources().filter(|source| source.id != base.configuration.id);
+        context.now < self.contributed_at + REORDERING_TIMEOUT
+            && earlier.any(|source| {
+                let missing = Vec::from_iter(self.iter_missing_dealers(context, source));
+                missing.len() < SHARE_COUNT && missing.into_iter().any(has_contributed)
+            })
+    }
+
     fn build_ballot(&mut self, context: &mut Context, base: &Manifest) -> Option<Ballot> {
+        if self.awaits_earlier_dealing(context, base) {
+            return None;
+        }
         self.drop_excess_seals(base);
         let are_all_dealt =
             self.contributions.iter().all(|(_, dealt)| dealt.signed.seal.has_dealing());
@@ -377,7 +410,7 @@ impl Attempt {
         plan.set_commitments(&commitments);
         let proposal = ActivationProposal::new(
             &self.target,
-            self.skipped.clone(),
+            self.selection.skipped.clone(),
             plan.manifest.compute_hash(),
             context.directory.epoch(),
         );
@@ -400,7 +433,7 @@ impl Attempt {
         let Some(ballot) = &self.ballot else { return };
         let message = Message::Propose(Box::new(self.build_proposal(ballot, member_index, false)));
         let peer_id = self.target.get_seat(member_index).peer_id;
-        context.send_message(peer_id, base.configuration.id, &self.skipped, message);
+        context.send_for_target(peer_id, base.configuration.id, &self.selection, message);
     }
 
     fn build_complete_proposal(&self, member_index: MemberIndex) -> Option<CompleteProposal> {

@@ -234,7 +234,7 @@ impl Shard {
             let message =
                 Message::Inventory { manifest: None, commits: commits.into_values().collect() };
             let member = self.active.get_seat(member_index).peer_id;
-            context.send_message(member, self.active.id, &[], message);
+            context.send_message(member, self.active.id, message);
         }
     }
 
@@ -290,7 +290,12 @@ impl Shard {
         self.audit.request_count += 1;
         if let Some(index) = self.audit.request_count.checked_rem(members.len()) {
             let message = Message::GetInventory { needs_manifest, summary };
-            context.send_message(members[index], self.active.id, &self.signer.skipped, message);
+            context.send_for_target(
+                members[index],
+                self.active.id,
+                &self.signer.selection,
+                message,
+            );
         }
     }
 
@@ -316,12 +321,7 @@ impl Shard {
         if let Some(summary) = summary {
             summary.retain_differing_commits(&mut commits);
         }
-        context.send_message(
-            requester,
-            self.active.id,
-            &[],
-            Message::Inventory { manifest, commits },
-        );
+        context.send_message(requester, self.active.id, Message::Inventory { manifest, commits });
         Ok(())
     }
 

@@ -14,7 +14,7 @@ use tiwa_crypto::{
     vss::{MemberIndex, SHARE_COUNT, THRESHOLD},
 };
 
-use super::{Message, context::Context, forwarding::Forwarding, shard::Shard};
+use super::{Message, context::Context, forwarding::Forwarding, shard::Shard, target::Target};
 use crate::{
     directory::{ActivationProposal, PeerId},
     placement::{ConfigurationId, QUORUM},
@@ -43,6 +43,7 @@ pub(super) struct StoredManifests(BTreeMap<PeerId, VecDeque<Digest>>);
 
 pub(super) struct AcceptedProposal {
     pub message_hash: Digest,
+    pub target: Target,
     pub activation: ActivationProposal,
     pub forwarding: Forwarding,
     /// The members that have signed while this one waited.
@@ -87,7 +88,7 @@ impl AcceptedProposal {
 
     fn send_to_members(&self, context: &mut Context, active: ConfigurationId, message: &Message) {
         for (member, _) in self.activation.seats {
-            context.send_message(member, active, &self.activation.skipped, message.clone());
+            context.send_for_target(member, active, &self.target.selection, message.clone());
         }
     }
 }
@@ -107,9 +108,8 @@ impl Shard {
         let may_forward = accepted.len() >= HONEST_COORDINATOR_THRESHOLD
             || context.now >= self.progressed_at + TAKEOVER_TIMEOUT;
         for (&coordinator, accepted) in accepted {
-            let members = accepted.activation.seats.map(|(member, _)| member);
             if accepted.is_answered
-                || self.repair.delays_activation(members, |id| context.get_peer_status(id))
+                || accepted.target.awaits_fragments(&self.repair, &self.active, context.peer_id)
             {
                 continue;
             }
@@ -133,7 +133,7 @@ impl Shard {
                 accepted.send_to_members(context, self.active.id, &Message::Signature(signature));
             } else {
                 for request in accepted.forwarding.poll_requests(may_forward, context.now) {
-                    context.send_message(coordinator, self.active.id, &[], request);
+                    context.send_message(coordinator, self.active.id, request);
                 }
             }
         }
@@ -159,8 +159,12 @@ impl Shard {
     }
 
     /// Stops accusing `member` if `signature` is for a proposal that this peer has accepted.
+    ///
+    /// After a failed join the accusation stays, or 3 members could keep their seats by signing only
+    /// the proposals without one.
     pub fn clear_non_signer(&mut self, context: &Context, member: PeerId, signature: &Signature) {
         if self.non_signers.contains(&member)
+            && !self.joins.has_failed_join()
             && self
                 .confirmations
                 .accepted

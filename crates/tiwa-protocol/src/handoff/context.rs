@@ -13,7 +13,7 @@ use tiwa_crypto::{
 };
 
 use super::{
-    DEFAULT_REPAIR_BYTES_PER_S, Envelope, HostAction, MAX_PEER_MESSAGE_BYTES, Message,
+    DEFAULT_REPAIR_BYTES_PER_S, Envelope, HostAction, MAX_PEER_MESSAGE_BYTES, Message, Selection,
     repair::RepairBudget,
 };
 use crate::{
@@ -60,10 +60,12 @@ pub(super) struct SharedState {
     pub free_seal_slots: usize,
     /// Whether this peer has so many records sealed that it seals no serving shard as a coordinator.
     pub is_resharing_saturated: bool,
-    /// The number of this peer's shards for which a handoff is due.
+    /// The number of this peer's shards for which a handoff is due, or follows a copy.
     pub due_shard_count: usize,
     /// How many more handoffs this peer may start to coordinate now.
     pub free_coordinator_slots: usize,
+    /// How many more copies this peer may start now, as a newcomer.
+    pub free_copy_slots: usize,
     pub directory_advanced_at: MonotonicTime,
     pub store_error: Option<StoreError>,
 }
@@ -129,17 +131,22 @@ pub(super) fn get_peer_status(directory: &Directory, peer_id: PeerId) -> PeerSta
 }
 
 impl Context<'_> {
-    pub fn send_message(
+    /// Sends a `message` that depends on no target committee.
+    pub fn send_message(&mut self, to: PeerId, active: ConfigurationId, message: Message) {
+        self.send_for_target(to, active, &Selection::default(), message);
+    }
+
+    pub fn send_for_target(
         &mut self,
         to: PeerId,
         active: ConfigurationId,
-        skipped: &[PeerId],
+        selection: &Selection,
         message: Message,
     ) {
         let may_be_bulk = matches!(message, Message::Fragments(_) | Message::Inventory { .. });
         // A former peer needs the members' statuses to erase its shares.
         let is_status = matches!(message, Message::Status(_) | Message::LateSignerStatus(..));
-        let envelope = Envelope::V1 { active, skipped: skipped.to_vec(), message };
+        let envelope = Envelope::V1 { active, selection: selection.clone(), message };
         if to == self.peer_id {
             self.shared.loopback.push_back(envelope);
         } else if is_status || self.directory.get_peer(to).is_some() {

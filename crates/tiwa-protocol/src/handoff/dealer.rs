@@ -17,6 +17,7 @@ use super::{
     durable::{RecordScan, Row, Tenure, load_member_index, load_seated_id},
     salvage::SALVAGE_NUMBER,
     shard::Shard,
+    target::Target,
 };
 use crate::{
     directory::PeerId,
@@ -78,14 +79,15 @@ impl Shard {
         &mut self,
         context: &mut Context,
         coordinator: PeerId,
-        skipped: &[PeerId],
-        target: &Configuration,
+        Target { selection, configuration: target, admitted }: &Target,
         offers: &BTreeMap<MemberIndex, Offer>,
     ) -> StepResult {
         let now = context.now;
-        ignore_unless(offers.len() >= QUORUM && self.is_handoff_allowed(now))?;
+        ignore_unless(offers.len() >= QUORUM && admitted.iter().all(|it| offers.contains_key(it)))?;
+        ignore_unless(self.is_seal_allowed(selection, now))?;
+        ignore_unless(self.joins.allows_target(&selection.newcomers))?;
         ignore_unless(self.sealed_at.is_some() || context.is_directory_advancing())?;
-        self.verify_skipped_peers(context, skipped)?;
+        self.verify_skipped_peers(context, &selection.skipped)?;
         let offers_hash = Seal::hash_item(&(target, offers));
         if self.dealer.cache.as_ref().is_none_or(|(hash, _)| *hash != offers_hash) {
             for (&member_index, offer) in offers {
@@ -98,6 +100,8 @@ impl Shard {
             if self.active.find_member_index(context.peer_id).is_some() {
                 self.load_base(context)?;
                 self.seal_configuration(context)?;
+                let newcomers = admitted.iter().map(|&index| target.get_seat(index).peer_id);
+                self.joins.record_seal(&newcomers.collect(), now);
                 sources.push(self.active.id.number);
             }
             let build = |number| self.build_contribution(context, number, Some(target), offers);
@@ -119,7 +123,7 @@ impl Shard {
         *resend_at = now + MIN_RESEND_INTERVAL;
         for contribution in self.dealer.iter_contributions() {
             let message = Message::Contribution(Box::new(contribution.clone()));
-            context.send_message(coordinator, self.active.id, skipped, message);
+            context.send_for_target(coordinator, self.active.id, selection, message);
         }
         Ok(())
     }

@@ -50,8 +50,8 @@ impl Shard {
         if search.timer.start_attempt(RETRY_STEP, context.now) {
             for member in self.active.seats.map(|seat| seat.peer_id) {
                 if !search.hashes_by_member.contains_key(&member) {
-                    let (id, skipped) = (self.active.id, &self.signer.skipped);
-                    context.send_message(member, id, skipped, Message::GetEarlierManifest);
+                    let (id, selection) = (self.active.id, &self.signer.selection);
+                    context.send_for_target(member, id, selection, Message::GetEarlierManifest);
                 }
             }
         }
@@ -65,7 +65,7 @@ impl Shard {
             .ok_or(StepError::Ignored)?;
         context.charge_requester(requester, (manifest.records.len() + 1) * RECORD_READ_COST_BYTES);
         let message = Message::EarlierManifest(Box::new(manifest));
-        context.send_message(requester, self.active.id, &[], message);
+        context.send_message(requester, self.active.id, message);
         Ok(())
     }
 

@@ -17,6 +17,7 @@ use super::{
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     shard::Shard,
     signer::ProposalSource,
+    target::Target,
 };
 use crate::{directory::PeerId, placement::Configuration, time::MonotonicTime};
 
@@ -125,13 +126,14 @@ impl Shard {
         &mut self,
         context: &mut Context,
         coordinator: PeerId,
-        skipped: &[PeerId],
-        target: &Configuration,
+        Target { selection, configuration: target, .. }: &Target,
         complete: CompleteProposal,
     ) -> StepResult {
         let accepted = self.confirmations.accepted.get_mut(&coordinator);
         let (accepted, base) = accepted.zip(self.base.as_ref()).ok_or(StepError::Ignored)?;
-        ignore_unless(accepted.message_hash == complete.proposal.compute_hash(skipped, target))?;
+        ignore_unless(
+            accepted.message_hash == complete.proposal.compute_hash(&selection.skipped, target),
+        )?;
         ignore_unless(std::mem::take(&mut accepted.forwarding.is_reply_expected))?;
         complete.verify(base, context.directory.network_id(), target)?;
         let CompleteProposal { proposal, mut member_parts } = complete;
@@ -157,15 +159,14 @@ impl Shard {
         let (manifest_hash, stored) =
             (accepted.activation.manifest_hash, &self.confirmations.stored_manifests);
         for (index, member) in stored.list_unconfirmed_members(context, &accepted.activation) {
-            let message =
-                member_parts.remove(&index).map_or(Message::PrepareSealed, |(_, parts)| {
-                    let mut proposal = Box::new(proposal.clone());
-                    for (part, ciphertext) in proposal.parts.iter_mut().zip(parts) {
-                        part.ciphertext = ciphertext;
-                    }
-                    Message::ForwardedProposal { manifest_hash, proposal }
-                });
-            context.send_message(member, self.active.id, skipped, message);
+            let message = member_parts.remove(&index).map_or(Message::Prepare, |(_, parts)| {
+                let mut proposal = Box::new(proposal.clone());
+                for (part, ciphertext) in proposal.parts.iter_mut().zip(parts) {
+                    part.ciphertext = ciphertext;
+                }
+                Message::ForwardedProposal { manifest_hash, proposal }
+            });
+            context.send_for_target(member, self.active.id, selection, message);
         }
         Ok(())
     }
@@ -175,8 +176,7 @@ impl Shard {
         &mut self,
         context: &mut Context,
         sender: PeerId,
-        skipped: &[PeerId],
-        target: &Configuration,
+        target: &Target,
         mut manifest_hash: Digest,
         proposal: ManifestProposal,
     ) -> StepResult {
@@ -184,9 +184,9 @@ impl Shard {
             manifest_hash =
                 self.accept_proposal(context, sender, target, proposal, ProposalSource::Signer)?;
         }
-        for seat in target.seats {
+        for seat in target.configuration.seats {
             let message = Message::SharesStored(manifest_hash);
-            context.send_message(seat.peer_id, self.active.id, skipped, message);
+            context.send_for_target(seat.peer_id, self.active.id, &target.selection, message);
         }
         Ok(())
     }

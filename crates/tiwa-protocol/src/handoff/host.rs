@@ -12,6 +12,7 @@ use tiwa_crypto::{encoding::decode, keys::RecordId, signature::SigningKey};
 use super::{
     Envelope, LossReport, MAX_PEER_MESSAGE_BYTES, Message,
     context::{Context, SharedState, StepResult, UNANNOUNCED_INCARNATION, ignore_unless},
+    copy::MAX_CONCURRENT_COPIES,
     durable::mark_outdated_configurations,
     pacing::schedule_handoffs,
     repair::RepairBudget,
@@ -19,7 +20,7 @@ use super::{
 };
 use crate::{
     directory::{Activation, Directory, PeerId, PeerStatus},
-    placement::{ConfigurationId, ShardId, compute_target_configuration},
+    placement::{ConfigurationId, Placement, ShardId},
     register::{IncomingRequest, Member, ReadServer, RecordStore, Reply, StoreError},
     release::ReleaseHost,
     time::MonotonicTime,
@@ -102,6 +103,7 @@ impl ShardHost {
             missing_seals: Vec::new(),
             free_coordinator_slots: MAX_CONCURRENT_COORDINATORS,
             free_seal_slots: MAX_CONCURRENT_SEALS,
+            free_copy_slots: MAX_CONCURRENT_COPIES,
             is_resharing_saturated: false,
             due_shard_count: 0,
             directory_advanced_at: MonotonicTime::default(),
@@ -193,7 +195,8 @@ impl ShardHost {
             // No old member may be left to tell the new ones.
             for (abandoned, _) in context.directory.iter_abandoned_configurations() {
                 if context.directory.is_active_configuration(abandoned)
-                    && compute_target_configuration(context.directory, abandoned.shard, &[])
+                    && Placement::compute(context.directory, abandoned.shard, &[])
+                        .base
                         .find_member_index(peer_id)
                         .is_some()
                 {
@@ -363,26 +366,23 @@ fn dispatch_envelope(
     from: PeerId,
     envelope: Envelope,
 ) -> StepResult {
-    let Envelope::V1 { active, skipped, message } = envelope;
+    let Envelope::V1 { active, selection, message } = envelope;
     ignore_unless(active.shard.0 < context.directory.shard_count())?;
     let is_listed = context.directory.get_peer(from).is_some();
     ignore_unless(is_listed || matches!(message, Message::GetStatus { .. }))?;
     match shards.entry(active.shard) {
         Entry::Occupied(entry) => {
-            entry.into_mut().handle_message(context, from, active, &skipped, message)
+            entry.into_mut().handle_message(context, from, active, selection, message)
         }
         Entry::Vacant(entry) => {
             ignore_unless(matches!(
                 message,
-                Message::Prepare
-                    | Message::PrepareSealed
-                    | Message::RequestHandoff
-                    | Message::Probe
+                Message::Prepare | Message::Invite | Message::RequestHandoff | Message::Probe
             ))?;
             let mut shard = Shard::new(context, active.shard, BTreeSet::new());
-            shard.handle_message(context, from, active, &skipped, message)?;
+            shard.handle_message(context, from, active, selection, message)?;
             shard.handle_timeout(context)?;
-            ignore_unless(shard.signer.is_candidate())?;
+            ignore_unless(shard.is_candidate())?;
             entry.insert(shard);
             Ok(())
         }
@@ -394,7 +394,7 @@ fn dispatch_envelope(
 fn advance_shards(shards: &mut Shards, context: &mut Context) {
     shards.retain(|_, shard| {
         !shard.held.is_empty()
-            || shard.signer.is_candidate()
+            || shard.is_candidate()
             || context.directory.is_abandoned(shard.active.id)
             || shard.active.find_member_index(context.peer_id).is_some()
     });
@@ -406,11 +406,14 @@ fn advance_shards(shards: &mut Shards, context: &mut Context) {
     let sealing_count =
         coordinators.filter(|coordinator| coordinator.occupies_seal_slot(context.now)).count();
     context.shared.free_seal_slots = MAX_CONCURRENT_SEALS.saturating_sub(sealing_count);
+    let copies = shards.values().flat_map(|shard| &shard.copy);
+    let copying_count = copies.filter(|copy| copy.occupies_slot(context.now)).count();
+    context.shared.free_copy_slots = MAX_CONCURRENT_COPIES.saturating_sub(copying_count);
     let resharing_counts = shards.values().map(|shard| shard.count_resharing_versions(context.now));
     context.shared.is_resharing_saturated =
         resharing_counts.sum::<usize>() >= MAX_RESHARING_VERSIONS;
-    context.shared.due_shard_count =
-        shards.values().filter(|shard| shard.due_since.is_some()).count();
+    let is_due = |shard: &&Shard| shard.due_since.is_some() || !shard.placement.joins.is_empty();
+    context.shared.due_shard_count = shards.values().filter(is_due).count();
     let requested_bytes = shards.values().map(|it| it.repair.count_requested_bytes(context.now));
     context.shared.repair_budget.set_requested_bytes(requested_bytes.sum());
     schedule_handoffs(shards.values_mut(), context);

@@ -68,7 +68,7 @@ impl ShardHost {
         for (to, batch) in self.releases.take_batches(peer_id) {
             let Some(&(active, _)) = batch.first() else { continue };
             let message = Message::Release(batch);
-            let message = encode(&Envelope::V1 { active, skipped: Vec::new(), message });
+            let message = encode(&Envelope::V1 { active, selection: Default::default(), message });
             if message.len() <= MAX_PEER_MESSAGE_BYTES {
                 self.shared.actions.push_back(HostAction::Send { to, message, is_bulk: false });
             }

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     directory::PeerId,
-    placement::{Configuration, ConfigurationId},
+    placement::{Configuration, ConfigurationId, Placement},
     register::{Commit, PieceKey, Proposal, Version},
     release::{Evidence, ReleaseBatch},
 };
@@ -38,22 +38,31 @@ pub enum Envelope {
     V1 {
         /// The shard's active configuration, in the sender's directory.
         active: ConfigurationId,
-        /// The peers that the sender excludes from the target committee.
+        /// The target committee that the message is for.
         #[serde(deserialize_with = "deserialize_within_limit")]
-        skipped: Vec<PeerId>,
+        selection: Selection,
         /// The content.
         #[serde(deserialize_with = "deserialize_within_limit")]
         message: Message,
     },
 }
 
+/// Selects one target committee of a shard's [`Placement`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    /// The peers that it excludes.
+    pub skipped: Vec<PeerId>,
+    /// The newcomers whose joins it admits. One that has no join is ignored.
+    pub newcomers: BTreeSet<PeerId>,
+}
+
 /// A request or a reply. The requester repeats a request until it has the reply.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Message {
-    /// From a coordinator to a new member. Answered by `Copying`, `CopyAdvanced` or `Offer`.
+    /// From a coordinator to a new member. Answered by `Offer`.
     Prepare,
-    /// The new member is still fetching the manifest or its fragments.
-    Copying,
+    /// From a member to a newcomer that is to copy. Answered by `CopyComplete`, once it has.
+    Invite,
     /// The new member is ready for the seal.
     Offer(Offer),
     /// From a coordinator to an old member. Answered by `Contribution`.
@@ -99,8 +108,13 @@ pub enum Message {
     Probe,
     /// The sender can take its seat.
     ProbeReply,
-    /// As `Prepare`, but the shard is sealed, so the offer must not wait for copies.
-    PrepareSealed,
+    /// From a newcomer to the members: a handoff may seat it.
+    CopyComplete {
+        /// The index whose fragments it holds.
+        member_index: MemberIndex,
+        /// The newcomer's incarnation.
+        incarnation: u32,
+    },
     /// To the other new members: the sender has verified and synced its shares of this manifest.
     SharesStored(Digest),
     /// From an old member to the new members, and from any member in reply to `MissingSeals`.
@@ -130,8 +144,6 @@ pub enum Message {
     ForwardedSignatures(BTreeMap<MemberIndex, Signature>),
     /// As `Status`, with the configurations that await the requester but that it cannot seal.
     LateSignerStatus(MemberStatus, BTreeMap<u64, AwaitedSource>),
-    /// As `Copying`, from a peer that has recently stored a fragment of any shard.
-    CopyAdvanced,
     /// To a member of an abandoned configuration, from a peer that lacks its manifest.
     GetEarlierManifest,
     /// The latest manifest of an earlier configuration that the sender has installed.
@@ -203,6 +215,13 @@ pub struct FragmentId {
     pub(super) record_id: RecordId,
     pub(super) version: Version,
     pub(super) member_index: MemberIndex,
+}
+
+impl Selection {
+    /// Returns the target committee, given the `placement` without the skipped peers.
+    pub fn build_target(&self, placement: &Placement) -> Configuration {
+        placement.build_target(|newcomer| self.newcomers.contains(&newcomer))
+    }
 }
 
 impl Dependency {

@@ -10,6 +10,7 @@ mod confirmation;
 mod context;
 mod contribution;
 mod coordinator;
+mod copy;
 mod dealer;
 mod durable;
 mod earlier_manifest;
@@ -17,6 +18,7 @@ mod forwarding;
 mod fragment_retention;
 mod host;
 mod host_releases;
+mod joins;
 mod late_signer;
 mod loss;
 mod manifest;
@@ -32,6 +34,7 @@ mod shard;
 mod sharing_selection;
 mod signer;
 mod skip;
+mod target;
 
 pub use commit_summary::CommitSummary;
 pub use contribution::{Complaint, Contribution, Seal, SealedPart, SignedSeal};
@@ -44,5 +47,5 @@ pub use loss::LossReport;
 pub use manifest::Manifest;
 pub use message::{
     CompleteProposal, Dependency, Envelope, FragmentId, MAX_PEER_MESSAGE_BYTES, ManifestProposal,
-    MemberStatus, Message, Offer,
+    MemberStatus, Message, Offer, Selection,
 };

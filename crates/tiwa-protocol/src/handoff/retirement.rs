@@ -171,7 +171,7 @@ impl Shard {
             });
             let request = Message::GetStatus { sealable };
             for seat in self.active.seats {
-                context.send_message(seat.peer_id, self.active.id, &[], request.clone());
+                context.send_message(seat.peer_id, self.active.id, request.clone());
             }
         }
         Ok(())
@@ -202,7 +202,7 @@ impl Shard {
             let status = MemberStatus { is_complete, unresolved, missing_fragments };
             let message =
                 self.late_signer.build_status_message(status, requester, &seated_ids, sealable);
-            context.send_message(requester, self.active.id, &[], message);
+            context.send_message(requester, self.active.id, message);
         }
     }
 

@@ -164,7 +164,7 @@ impl Shard {
         {
             let message = Message::SalvageManifest(Box::new(manifest));
             for seat in self.target.seats {
-                context.send_message(seat.peer_id, self.active.id, &[], message.clone());
+                context.send_message(seat.peer_id, self.active.id, message.clone());
             }
         }
         self.select_salvage(context);

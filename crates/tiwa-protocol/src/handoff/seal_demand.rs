@@ -74,7 +74,12 @@ impl Shard {
             // An outgoing member may hold the only copy of its seal.
             for member in missing {
                 if self.target.find_member_index(member).is_none() {
-                    context.send_message(member, self.active.id, &self.skipped, message.clone());
+                    context.send_for_target(
+                        member,
+                        self.active.id,
+                        &self.selection,
+                        message.clone(),
+                    );
                 }
             }
         }
@@ -94,7 +99,7 @@ impl Shard {
             context.verify_request_rate(sender)?;
             context.charge_requester(sender, compute_cost_bytes(seal));
             let message = Message::DemandedSeal(Box::new(seal.clone()));
-            context.send_message(sender, self.active.id, &self.skipped, message);
+            context.send_for_target(sender, self.active.id, &self.selection, message);
         }
         Ok(())
     }
@@ -140,7 +145,12 @@ impl Shard {
     fn send_to_other_members(&self, context: &mut Context, message: &Message) {
         for seat in self.target.seats {
             if seat.peer_id != context.peer_id {
-                context.send_message(seat.peer_id, self.active.id, &self.skipped, message.clone());
+                context.send_for_target(
+                    seat.peer_id,
+                    self.active.id,
+                    &self.selection,
+                    message.clone(),
+                );
             }
         }
     }

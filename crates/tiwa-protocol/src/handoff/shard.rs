@@ -14,13 +14,15 @@ use tiwa_crypto::{
 };
 
 use super::{
-    FragmentId, Manifest, Message, ShardStatus,
+    FragmentId, Manifest, Message, Selection, ShardStatus,
     audit::Audit,
     confirmation::Confirmations,
     context::{Context, RetryTimer, StepError, StepResult, get_peer_status, ignore_unless},
     coordinator::Coordinator,
+    copy::FragmentCopy,
     dealer::DealerState,
     durable::{Row, StoredManifest, Tenure, load_ledger, load_member_index},
+    joins::Joins,
     late_signer::LateSignerState,
     loss::{LossReport, LossState},
     pacing::QueuePosition,
@@ -30,13 +32,11 @@ use super::{
     seal_demand::SealDemands,
     signer::SignerState,
     skip::{Accusations, Probe},
+    target::Target,
 };
 use crate::{
     directory::PeerId,
-    placement::{
-        Configuration, ConfigurationId, QUORUM, Seat, ShardId, compute_skip_limit,
-        compute_target_configuration,
-    },
+    placement::{Configuration, ConfigurationId, Placement, QUORUM, Seat, ShardId},
     register::{MAX_RECORDS_PER_SHARD, RecordKey, RecordState},
     time::MonotonicTime,
 };
@@ -51,8 +51,6 @@ const MIN_RECLAIMED_MARKERS: usize = MAX_RECORDS_PER_SHARD / 4;
 /// It also limits the serving period to this, or steady deletions would fill the shard within one.
 const MAX_RECLAIMING_PERIOD: Duration = Duration::from_secs(20);
 const REFRESH_INTERVAL_MS: u64 = 24 * 3_600_000;
-/// How long a skipped peer stays out of the shard.
-const SKIP_PERIOD_MS: u64 = 600_000;
 const REQUEST_RETRY_STEP: Duration = Duration::from_secs(1);
 
 /// A step of a handoff. The first message of each member for each step counts as progress.
@@ -63,7 +61,7 @@ enum Step {
     Confirm,
 }
 
-/// Everything but `held`, `non_signers` and the histories of retirement and repair is reset when the
+/// Everything but `held`, `joins`, `non_signers` and the histories of retirement and repair is reset when the
 /// directory activates another configuration.
 pub(super) struct Shard {
     /// The numbers of the configurations that have rows in the store.
@@ -71,8 +69,15 @@ pub(super) struct Shard {
     pub active: Configuration,
     /// `None` for configuration 0.
     pub manifest_hash: Option<Digest>,
-    /// The peers that the activation skipped, until [`SKIP_PERIOD_MS`] has passed.
-    pub skipped: Vec<PeerId>,
+    /// Without any skipped peer.
+    pub placement: Placement,
+    /// The joins of other peers, at a member.
+    pub joins: Joins,
+    /// This peer's own join.
+    pub copy: Option<FragmentCopy>,
+    /// Selects `target`.
+    pub selection: Selection,
+    /// The committee for which this peer would coordinate.
     pub target: Configuration,
     pub created_at: MonotonicTime,
     /// Zero if the previous configuration had other seats, apart from repeated restarts.
@@ -125,7 +130,10 @@ impl Shard {
             target: active.clone(),
             active,
             manifest_hash: activation.map(|activation| activation.manifest_hash),
-            skipped: Vec::new(),
+            placement: Placement::compute(context.directory, shard, &[]),
+            joins: Joins::default(),
+            copy: None,
+            selection: Selection::default(),
             created_at: context.now,
             serving_period: activation.map_or(MIN_SERVING_PERIOD, |_| Duration::ZERO),
             restart_history: RestartHistory::default(),
@@ -158,7 +166,7 @@ impl Shard {
             retirement: Retirement::default(),
             loss: LossState::default(),
         };
-        state.update_target(context);
+        state.handle_placement(context);
         state
     }
 
@@ -190,8 +198,15 @@ impl Shard {
             self.repair = previous.repair.into_successor(previous.live_member_count);
             self.non_signers = previous.non_signers;
             self.non_signers.retain(|&member| self.active.find_member_index(member).is_some());
+            self.joins = previous.joins;
+            self.joins.handle_activation(&self.active.seats, context.now);
+            self.handle_placement(context);
+            if previous.copy.is_some() {
+                self.carry_copied_fragments(context, previous.target.id)?;
+            }
         } else {
-            self.update_target(context);
+            self.placement = Placement::compute(context.directory, shard, &[]);
+            self.handle_placement(context);
         }
         seal_result
     }
@@ -199,6 +214,8 @@ impl Shard {
     pub fn handle_timeout(&mut self, context: &mut Context) -> StepResult {
         self.handle_loss(context)?;
         self.advance_salvage(context);
+        self.advance_joins(context);
+        self.advance_copy(context);
         self.update_due_time(context);
         self.advance_probes(context);
         self.advance_signer(context)?;
@@ -213,21 +230,22 @@ impl Shard {
         context: &mut Context,
         from: PeerId,
         active: ConfigurationId,
-        skipped: &[PeerId],
+        selection: Selection,
         message: Message,
     ) -> StepResult {
         let is_repair = matches!(message, Message::GetFragments(_) | Message::Fragments(_));
         let is_probe = matches!(message, Message::Probe | Message::ProbeReply);
-        ignore_unless(
-            (is_repair || is_probe || active == self.active.id)
-                && skipped.len() <= compute_skip_limit(skipped),
-        )?;
-        let target = compute_target_configuration(context.directory, active.shard, skipped);
+        ignore_unless(is_repair || is_probe || active == self.active.id)?;
+        let target = self.resolve_target(context, selection).ok_or(StepError::Ignored)?;
         let is_old_member = self.active.find_member_index(from).is_some();
-        let is_new_member = target.find_member_index(from).is_some();
+        let is_new_member = target.configuration.find_member_index(from).is_some();
+        let may_copy =
+            is_old_member || is_new_member || self.placement.find_member_index(from).is_some();
         let step = match &message {
             // A refused request must not delay the first coordinator once the serving period ends.
-            Message::Seal(_) if self.is_handoff_allowed(context.now) => Some(Step::Seal),
+            Message::Seal(_) if self.is_seal_allowed(&target.selection, context.now) => {
+                Some(Step::Seal)
+            }
             Message::Propose(_) => Some(Step::Propose),
             Message::SharesStored(_) => Some(Step::Confirm),
             _ => None,
@@ -255,9 +273,7 @@ impl Shard {
             Message::NonSigners(members) if is_old_member => {
                 self.accusations.set_statement(from, members)
             }
-            Message::GetEarlierManifest if is_old_member || is_new_member => {
-                self.send_earlier_manifest(context, from)?
-            }
+            Message::GetEarlierManifest if may_copy => self.send_earlier_manifest(context, from)?,
             Message::EarlierManifest(manifest) if is_old_member => {
                 self.handle_earlier_manifest(from, manifest)
             }
@@ -274,15 +290,15 @@ impl Shard {
                     target: self.target.id,
                     held: &mut self.held,
                 };
-                let budget = &mut context.shared.repair_budget;
-                self.repair.handle_fragments(destination, budget, from, fragments, context.now)?;
+                self.repair.handle_fragments(destination, from, fragments)?;
+                self.advance_copy(context);
                 self.advance_signer(context)?
             }
-            Message::GetFragments(requests) if is_old_member || is_new_member => {
+            Message::GetFragments(requests) if may_copy => {
                 context.verify_request_rate(from)?;
                 self.send_fragments(context, from, &requests)
             }
-            Message::GetInventory { needs_manifest, summary } if is_old_member || is_new_member => {
+            Message::GetInventory { needs_manifest, summary } if may_copy => {
                 context.verify_request_rate(from)?;
                 self.send_inventory(context, from, needs_manifest, summary.as_ref())?
             }
@@ -303,30 +319,24 @@ impl Shard {
                 self.is_handoff_requested = true;
                 self.requesters.insert(from);
             }
-            Message::Prepare | Message::PrepareSealed if is_new_member => {
-                if matches!(message, Message::PrepareSealed) {
-                    self.repair.mark_urgent();
-                }
-                self.handle_prepare(context, from, skipped, &target)?
+            Message::Invite if is_old_member => self.handle_invitation(context, from)?,
+            // A sealed shard's handoff has started, and a further join would restart it.
+            Message::CopyComplete { member_index, incarnation } if self.sealed_at.is_none() => {
+                self.joins.handle_complete_copy(from, member_index, incarnation);
             }
+            Message::Prepare if is_new_member => self.handle_prepare(context, from, &target)?,
             Message::Seal(offers) if is_new_member => {
-                self.handle_seal(context, from, skipped, &target, &offers)?
+                self.handle_seal(context, from, &target, &offers)?
             }
             Message::Propose(proposal) if is_new_member => {
-                self.handle_proposal(context, from, skipped, &target, *proposal)?
+                self.handle_proposal(context, from, &target, *proposal)?
             }
             Message::CompleteProposal(complete) => {
-                self.forward_proposal(context, from, skipped, &target, *complete)?
+                self.forward_proposal(context, from, &target, *complete)?
             }
-            Message::ForwardedProposal { manifest_hash, proposal } if is_new_member => self
-                .handle_forwarded_proposal(
-                    context,
-                    from,
-                    skipped,
-                    &target,
-                    manifest_hash,
-                    *proposal,
-                )?,
+            Message::ForwardedProposal { manifest_hash, proposal } if is_new_member => {
+                self.handle_forwarded_proposal(context, from, &target, manifest_hash, *proposal)?
+            }
             reply => {
                 let (coordinator, base) =
                     self.coordinator.as_mut().zip(self.base.as_ref()).ok_or(StepError::Ignored)?;
@@ -345,7 +355,7 @@ impl Shard {
         let budget = &mut context.shared.repair_budget;
         for (holder, fragments) in self.repair.poll_requests(&peers, budget, context.store) {
             let message = Message::GetFragments(fragments);
-            context.send_message(holder, self.active.id, &self.signer.skipped, message);
+            context.send_for_target(holder, self.active.id, &self.signer.selection, message);
         }
     }
 
@@ -358,7 +368,7 @@ impl Shard {
         let held = HeldFragments { target: self.target.id, numbers: &self.held };
         let (fragments, cost_bytes) = held.load_requested_fragments(context.store, requests);
         context.charge_requester(requester, cost_bytes);
-        context.send_message(requester, self.active.id, &[], Message::Fragments(fragments));
+        context.send_message(requester, self.active.id, Message::Fragments(fragments));
     }
 
     pub fn has_other_coordinator(&self, context: &Context) -> bool {
@@ -398,9 +408,22 @@ impl Shard {
         seats.filter(|seat| self.target.find_member_index(seat.peer_id).is_some()).count()
     }
 
-    pub fn is_handoff_allowed(&self, now: MonotonicTime) -> bool {
-        let restart_count =
-            self.restart_history.count_repeated_restarts(&self.active, &self.target);
+    /// Whether this peer is to take a seat of the next configuration, or copies for one.
+    pub fn is_candidate(&self) -> bool {
+        self.signer.is_candidate || self.copy.is_some()
+    }
+
+    /// Whether this member may seal for the target of `selection`. Its skipped peers are no cause,
+    /// and nor is a join that it omits.
+    pub fn is_seal_allowed(&self, selection: &Selection, now: MonotonicTime) -> bool {
+        let has_vacancy = selection.skipped.iter().any(|id| self.placement.leaving.contains(id));
+        (self.sealed_at.is_some() || self.joins.allows_seal(&selection.newcomers))
+            && (has_vacancy
+                || self.is_handoff_allowed(&selection.build_target(&self.placement), now))
+    }
+
+    fn is_handoff_allowed(&self, target: &Configuration, now: MonotonicTime) -> bool {
+        let restart_count = self.restart_history.count_repeated_restarts(&self.active, target);
         // A restarted member does not know the others' serving period, so it can seal early.
         let is_idle = |(old, new): &(&Seat, &Seat)| {
             old != new
@@ -408,7 +431,7 @@ impl Shard {
                     && (restart_count > Some(0)
                         || self.restart_history.contains_member(old.peer_id)))
         };
-        let idle_count = self.active.seats.iter().zip(&self.target.seats).filter(is_idle).count();
+        let idle_count = self.active.seats.iter().zip(&target.seats).filter(is_idle).count();
         // Only a sealed member makes an early request, and 3 of them leave no quorum for clients.
         // With under 8 serving members, a write would not survive 2 failures and a departure.
         self.sealed_at.is_some()
@@ -424,7 +447,7 @@ impl Shard {
             || self.sealed_at.is_some()
             || self.is_handoff_requested
             || self.target.seats != self.active.seats;
-        has_cause && self.is_handoff_allowed(now)
+        has_cause && self.is_handoff_allowed(&self.target, now)
     }
 
     pub fn load_stored_manifest(&self, context: &mut Context) -> Option<StoredManifest> {
@@ -555,26 +578,52 @@ impl Shard {
         Ok(context.store.sync()?)
     }
 
-    fn update_target(&mut self, context: &Context) {
-        let (directory, shard) = (context.directory, self.active.id.shard);
+    /// Derives what depends on `placement` and on the status of the members.
+    fn handle_placement(&mut self, context: &Context) {
+        let directory = context.directory;
+        if self.active.find_member_index(context.peer_id).is_some() {
+            self.joins.handle_placement(&self.placement, context.now);
+        } else {
+            self.joins = Joins::default();
+        }
+        self.update_copy(context);
+        self.update_target(context);
+        self.live_member_count =
+            self.active.seats.iter().filter(|seat| context.is_active(seat.peer_id)).count();
         // Genesis has no signed time.
-        let (age_ms, skipped) = match directory.get_activation(shard) {
-            Some(activation) => {
-                (directory.time_ms().abs_diff(activation.time_ms), &activation.skipped[..])
-            }
-            None => (context.now.duration_since(self.created_at).as_millis() as u64, &[][..]),
+        let age_ms = match directory.get_activation(self.active.id.shard) {
+            Some(activation) => directory.time_ms().abs_diff(activation.time_ms),
+            None => context.now.duration_since(self.created_at).as_millis() as u64,
         };
-        self.skipped = if age_ms < SKIP_PERIOD_MS { skipped.to_vec() } else { Vec::new() };
-        let target = compute_target_configuration(directory, shard, &self.skipped);
+        self.is_handoff_requested |= age_ms >= REFRESH_INTERVAL_MS;
+    }
+
+    pub fn update_target(&mut self, context: &Context) {
+        let seats = self.placement.base.seats.iter();
+        let staying = seats.filter(|seat| self.active.find_member_index(seat.peer_id).is_some());
+        // A read continues through a handoff that keeps a quorum of the members.
+        let selection =
+            self.joins.select_target(staying.count().saturating_sub(QUORUM), context.now);
+        let Some(Target { selection, configuration, .. }) = self.resolve_target(context, selection)
+        else {
+            return;
+        };
         // Every coordinator starts again, and they would otherwise all do so at once.
-        if self.record_target_change(&target) {
+        if self.record_target_change(&configuration) {
             self.progressed_at = context.now;
             self.seen_steps.clear();
         }
-        self.target = target;
-        self.live_member_count =
-            self.active.seats.iter().filter(|seat| context.is_active(seat.peer_id)).count();
-        self.is_handoff_requested |= age_ms >= REFRESH_INTERVAL_MS;
+        (self.selection, self.target) = (selection, configuration);
+    }
+
+    fn advance_joins(&mut self, context: &mut Context) {
+        let own_index = self.active.find_member_index(context.peer_id);
+        let Some(own_index) = own_index.filter(|_| !self.joins.is_empty()) else { return };
+        let is_backlogged = context.shared.is_backlogged;
+        for newcomer in self.joins.handle_timeout(own_index, is_backlogged, context.now) {
+            context.send_message(newcomer, self.active.id, Message::Invite);
+        }
+        self.update_target(context);
     }
 
     fn update_due_time(&mut self, context: &mut Context) {
@@ -594,10 +643,10 @@ impl Shard {
             && self.request_timer.start_attempt(REQUEST_RETRY_STEP, now)
         {
             for seat in self.target.seats {
-                context.send_message(
+                context.send_for_target(
                     seat.peer_id,
                     self.active.id,
-                    &self.skipped,
+                    &self.selection,
                     Message::RequestHandoff,
                 );
             }

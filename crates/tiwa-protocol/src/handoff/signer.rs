@@ -1,4 +1,4 @@
-//! A new member's side of a handoff: it copies, recomputes the manifest, and signs.
+//! A new member's side of a handoff: it offers keys, recomputes the manifest, and signs.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,32 +10,29 @@ use tiwa_crypto::{
     onion::OnionSecretKey,
     reshare::{verify_shares, verify_subshare},
     secret::Secret,
-    vss::{Commitments, MemberIndex, SHARE_COUNT},
+    vss::Commitments,
 };
 
 use super::{
-    Complaint, FragmentId, Manifest, ManifestProposal, Message, Offer,
+    Complaint, Manifest, ManifestProposal, Message, Offer, Selection,
     confirmation::{AcceptedProposal, TAKEOVER_TIMEOUT},
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     contribution::CommitTable,
-    coordinator::COPY_PROBE_TIMEOUT,
     durable::{Row, StoredManifest},
     forwarding::Forwarding,
     manifest::MergePlan,
     message_size::MAX_FAULTY_MEMBERS,
     repair::{HeldFragments, VersionStatus},
     shard::Shard,
+    target::Target,
 };
 use crate::{
     directory::{ActivationProposal, DrainReason, PeerId},
-    placement::{Configuration, compute_target_configuration},
+    placement::Configuration,
     register::Commit,
-    time::MonotonicTime,
 };
 
 const INVENTORY_RETRY_STEP: Duration = Duration::from_millis(400);
-/// How long a stored fragment counts as progress. It spans several of a coordinator's requests.
-const COPY_PROGRESS_LIFETIME: Duration = Duration::from_secs(30);
 const PROPOSAL_INTERVAL_STEP: Duration = Duration::from_millis(250);
 /// Proposals of one coordinator that are not rate-limited. Excluding a faulty dealer takes 2.
 const PROPOSAL_BURST_COUNT: u32 = 2 * MAX_FAULTY_MEMBERS as u32 + 1;
@@ -50,12 +47,10 @@ pub(super) enum ProposalSource {
 pub(super) struct SignerState {
     /// Exists only in memory, and only until the next activation.
     ephemeral_secret: Secret,
-    /// The indexes at which a target committee has seated this peer, and whether the fragments of
-    /// each are queued.
-    copies: BTreeMap<MemberIndex, bool>,
-    copy_started_at: Option<MonotonicTime>,
-    /// The skipped peers of the latest target committee that seats this peer.
-    pub skipped: Vec<PeerId>,
+    /// Whether a target committee has seated this peer.
+    pub is_candidate: bool,
+    /// Selects the latest such committee.
+    pub selection: Selection,
     /// The coordinators that wait for this peer's offer.
     waiting_coordinators: BTreeSet<PeerId>,
     /// The offer and the incarnation that signed it. Deriving its keys is expensive.
@@ -71,19 +66,14 @@ impl SignerState {
     pub fn new(context: &mut Context) -> Self {
         Self {
             ephemeral_secret: Secret::generate(&mut context.rng),
-            copies: BTreeMap::new(),
-            copy_started_at: None,
-            skipped: Vec::new(),
+            is_candidate: false,
+            selection: Selection::default(),
             waiting_coordinators: BTreeSet::new(),
             offer: None,
             is_store_failing: false,
             inventory_timer: RetryTimer::default(),
             timers: BTreeMap::new(),
         }
-    }
-
-    pub fn is_candidate(&self) -> bool {
-        !self.copies.is_empty()
     }
 
     fn derive_key_seed(&self, dealer: PeerId) -> Secret {
@@ -102,29 +92,30 @@ impl Shard {
         Ok(())
     }
 
-    /// Fetches what this peer lacks, and sends the offers and signatures that waited for it.
+    /// Fetches a missing manifest, and sends the offers and signatures that waited for it.
     pub fn advance_signer(&mut self, context: &mut Context) -> StepResult {
         if self.due_since.is_some()
             && self.can_take_seat(context)
-            && let Some(member_index) = context.find_seat(&self.target)
+            && context.find_seat(&self.target).is_some()
+            && !self.signer.is_candidate
         {
-            self.start_copy(member_index, self.skipped.clone(), context.now);
+            (self.signer.is_candidate, self.signer.selection) = (true, self.selection.clone());
         }
         if self.needs_manifest(context) {
             self.load_base(context)?;
         }
-        let needs_manifest = self.needs_manifest(context);
-        if needs_manifest || self.signer.copies.values().any(|is_queued| !is_queued) {
-            if self.signer.inventory_timer.start_attempt(INVENTORY_RETRY_STEP, context.now) {
-                self.request_inventory(context, needs_manifest, None);
+        if self.needs_manifest(context) {
+            // A copy sends its own requests.
+            if self.copy.as_ref().is_none_or(|copy| !copy.is_started())
+                && self.signer.inventory_timer.start_attempt(INVENTORY_RETRY_STEP, context.now)
+            {
+                self.request_inventory(context, true, None);
             }
             if !self.substitute_missing_base(context) {
                 return Ok(());
             }
         }
-        if (!self.repair.is_urgent() && self.must_finish_copy(context))
-            || self.is_awaiting_salvage(context)
-        {
+        if self.is_awaiting_salvage(context) {
             return Ok(());
         }
         self.select_salvage(context);
@@ -150,12 +141,7 @@ impl Shard {
             };
             self.signer.offer = Some((context.incarnation, offer.clone()));
             for coordinator in std::mem::take(&mut self.signer.waiting_coordinators) {
-                context.send_message(
-                    coordinator,
-                    self.active.id,
-                    &[],
-                    Message::Offer(offer.clone()),
-                );
+                context.send_message(coordinator, self.active.id, Message::Offer(offer.clone()));
             }
         }
         self.send_signatures(context);
@@ -166,29 +152,20 @@ impl Shard {
         &mut self,
         context: &mut Context,
         coordinator: PeerId,
-        skipped: &[PeerId],
-        target: &Configuration,
+        target: &Target,
     ) -> StepResult {
-        let member_index = context.find_seat(target).ok_or(StepError::Ignored)?;
+        let member_index = context.find_seat(&target.configuration).ok_or(StepError::Ignored)?;
+        let has_copy = self.copy.as_ref().is_some_and(|copy| copy.is_complete(member_index));
         ignore_unless(self.can_take_seat(context))?;
-        self.start_copy(member_index, skipped.to_vec(), context.now);
+        ignore_unless(has_copy || !target.admitted.contains(&member_index))?;
+        (self.signer.is_candidate, self.signer.selection) = (true, target.selection.clone());
         self.send_non_signers(context, coordinator);
-        if self.verify_skipped_peers(context, skipped).is_err() {
+        if self.verify_skipped_peers(context, &target.selection.skipped).is_err() {
             // After an error, a newcomer would discard the shard and its probes.
             return Ok(());
         }
         self.signer.waiting_coordinators.insert(coordinator);
-        self.advance_signer(context)?;
-        if self.signer.waiting_coordinators.contains(&coordinator) {
-            let stored_at = context.shared.repair_budget.get_fragment_stored_at();
-            let message =
-                match stored_at.is_some_and(|at| context.now < at + COPY_PROGRESS_LIFETIME) {
-                    true => Message::CopyAdvanced,
-                    false => Message::Copying,
-                };
-            context.send_message(coordinator, self.active.id, &[], message);
-        }
-        Ok(())
+        self.advance_signer(context)
     }
 
     pub fn handle_inventory(
@@ -206,32 +183,7 @@ impl Shard {
         table.0.retain(|_, commit| commit.proposal.configuration == self.active.id);
         self.audit.add_reported_commits(table.0.values(), context.now);
         let base = self.base.clone().ok_or(StepError::Ignored)?;
-        let carried =
-            base.records.values().filter_map(|entry| Some(&entry.surviving.as_ref()?.commit));
-        let latest: BTreeMap<_, _> = carried
-            .chain(table.0.values())
-            .map(|commit| (commit.proposal.record_id(), &commit.proposal))
-            .collect();
-        for (member_index, is_queued) in self.signer.copies.clone() {
-            if !is_queued {
-                // One member's inventory must not replace a held fragment with another header's.
-                let held = HeldFragments { target: self.target.id, numbers: &self.held };
-                let mut missing: Vec<_> = latest.values().copied().collect();
-                missing.retain(|proposal| {
-                    held.find_fragment(context.store, FragmentId::new(proposal, member_index))
-                        .is_none()
-                });
-                let fragments = missing.into_iter().map(|proposal| (proposal, &base.configuration));
-                self.repair.queue_missing_fragments(
-                    context.store,
-                    held,
-                    member_index,
-                    fragments,
-                    VersionStatus::Reported,
-                );
-                self.signer.copies.insert(member_index, true);
-            }
-        }
+        self.queue_copied_fragments(context, &base, &table);
         self.advance_signer(context)
     }
 
@@ -239,20 +191,22 @@ impl Shard {
         &mut self,
         context: &mut Context,
         coordinator: PeerId,
-        skipped: &[PeerId],
-        target: &Configuration,
+        target: &Target,
         proposal: ManifestProposal,
     ) -> StepResult {
-        // A seal does not name its target, so the dealers' check does not cover `skipped`.
+        let Target { selection: Selection { skipped, newcomers }, configuration, .. } = target;
+        // The dealers' checks do not cover a demanded seal, nor peers whose skipping changes no seat.
+        ignore_unless(self.joins.allows_target(newcomers))?;
         self.verify_skipped_peers(context, skipped)?;
-        let message_hash = proposal.compute_hash(skipped, target);
+        let message_hash = proposal.compute_hash(skipped, configuration);
         let accepted = self.confirmations.accepted.get(&coordinator);
         if accepted.is_none_or(|accepted| accepted.message_hash != message_hash) {
             let (epoch, source) = (proposal.epoch, ProposalSource::Coordinator);
             let hash = self.accept_proposal(context, coordinator, target, proposal, source)?;
             let accepted = AcceptedProposal {
                 message_hash,
-                activation: ActivationProposal::new(target, skipped.to_vec(), hash, epoch),
+                target: target.clone(),
+                activation: ActivationProposal::new(configuration, skipped.clone(), hash, epoch),
                 forwarding: Forwarding::default(),
                 signers: BTreeSet::new(),
                 is_answered: false,
@@ -271,7 +225,7 @@ impl Shard {
         &mut self,
         context: &mut Context,
         sender: PeerId,
-        target: &Configuration,
+        target: &Target,
         proposal: ManifestProposal,
         source: ProposalSource,
     ) -> StepResult<Digest> {
@@ -279,10 +233,15 @@ impl Shard {
         let is_limited = timer.attempt_count >= PROPOSAL_BURST_COUNT;
         let step = if is_limited { PROPOSAL_INTERVAL_STEP } else { Duration::ZERO };
         ignore_unless(timer.start_attempt(step, context.now))?;
-        let result = self.store_proposal(context, target, proposal, source);
+        let result = self.store_proposal(context, &target.configuration, proposal, source);
+        if matches!(result, Ok(Ok(_)))
+            && target.awaits_fragments(&self.repair, &self.active, context.peer_id)
+        {
+            self.repair.mark_urgent();
+        }
         self.signer.is_store_failing = matches!(result, Err(StepError::Store(_)));
         result?.map_err(|objection| {
-            context.send_message(sender, self.active.id, &[], objection);
+            context.send_message(sender, self.active.id, objection);
             StepError::Ignored
         })
     }
@@ -416,10 +375,6 @@ impl Shard {
             VersionStatus::Committed,
         );
         self.repair.set_dealers(dealers.into_iter().collect());
-        let members = target.seats.map(|seat| seat.peer_id);
-        if self.repair.delays_activation(members, |id| context.get_peer_status(id)) {
-            self.repair.mark_urgent();
-        }
         Ok(Ok(manifest_hash))
     }
 
@@ -455,43 +410,19 @@ impl Shard {
     /// Whether this peer is an old or a new member. Holders ignore the requests of any other peer,
     /// which would take its repair bandwidth from other shards until this one is handed off.
     pub fn may_request_fragments(&self, context: &Context) -> bool {
-        self.active.find_member_index(context.peer_id).is_some()
-            || self.list_candidate_members(context).contains(&context.peer_id)
+        let is_seated =
+            |committee: &Configuration| committee.find_member_index(context.peer_id).is_some();
+        let resolve_target = || self.resolve_target(context, self.signer.selection.clone());
+        is_seated(&self.active)
+            || self.placement.find_member_index(context.peer_id).is_some()
+            || (!self.repair.is_idle()
+                && resolve_target().is_some_and(|it| is_seated(&it.configuration)))
     }
 
-    /// Whether this peer is a newcomer whose copy a coordinator may have stopped waiting for.
-    pub fn is_copy_overdue(&self, context: &Context) -> bool {
-        self.active.find_member_index(context.peer_id).is_none()
-            && self.signer.copy_started_at.is_some_and(|at| context.now >= at + COPY_PROBE_TIMEOUT)
-            && self.must_finish_copy(context)
-    }
-
-    /// Whether the latest target committee that seats this peer waits for its fragments.
-    fn must_finish_copy(&self, context: &Context) -> bool {
-        let get_status = |peer_id| context.get_peer_status(peer_id);
-        !self.repair.is_idle()
-            && self.repair.delays_activation(self.list_candidate_members(context), get_status)
-    }
-
-    fn list_candidate_members(&self, context: &Context) -> [PeerId; SHARE_COUNT] {
-        let (shard, skipped) = (self.active.id.shard, &self.signer.skipped);
-        let seats = match *skipped == self.skipped {
-            true => self.target.seats,
-            false => compute_target_configuration(context.directory, shard, skipped).seats,
-        };
-        seats.map(|seat| seat.peer_id)
-    }
-
-    /// A member that has served the active configuration already has its fragments.
-    fn start_copy(&mut self, member_index: MemberIndex, skipped: Vec<PeerId>, now: MonotonicTime) {
-        self.signer.copy_started_at.get_or_insert(now);
-        self.signer.copies.entry(member_index).or_insert(self.has_served && !self.has_gap);
-        self.signer.skipped = skipped;
-    }
-
-    fn needs_manifest(&self, context: &Context) -> bool {
+    pub fn needs_manifest(&self, context: &Context) -> bool {
         let must_install = !self.has_served && context.find_seat(&self.active).is_some();
+        let is_copying = self.copy.as_ref().is_some_and(|copy| copy.is_started());
         (self.base.is_none() || self.loss.has_substitute_base)
-            && (must_install || self.signer.is_candidate())
+            && (must_install || is_copying || self.signer.is_candidate)
     }
 }

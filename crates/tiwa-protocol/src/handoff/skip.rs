@@ -4,9 +4,7 @@
 //! seats. They can also stall a handoff past any delay. Every dealer and signer therefore probes a
 //! skipped peer itself. A peer that answers probes is skipped once 5 members, so at least one honest
 //! coordinator, state that it did not sign their proposals, or once the directory shows its crash loop.
-//!
-//! [`ALL_NEWCOMERS`] moves no seat from a member to another peer, so the same evidence against one
-//! newcomer is enough for it.
+//! A leaving member, or a peer that already has a penalty, needs no evidence.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,11 +18,7 @@ use super::{
     context::{Context, RetryTimer, StepResult, ignore_unless},
     shard::Shard,
 };
-use crate::{
-    directory::PeerId,
-    placement::{ALL_NEWCOMERS, Configuration, compute_target_configuration},
-    time::MonotonicTime,
-};
+use crate::{directory::PeerId, placement::Configuration, time::MonotonicTime};
 
 /// Half of a coordinator's timeout for offers, which wait for the probe.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -85,7 +79,7 @@ impl Shard {
         self.restart_counts.get(&peer_id).is_some_and(|&count| count >= CRASH_LOOP_RESTART_COUNT)
     }
 
-    /// Fails unless each newly skipped, active peer is suspected, or its probe has timed out.
+    /// Fails unless each skipped peer that needs evidence is suspected, or its probe has timed out.
     /// Requests the missing evidence.
     pub fn verify_skipped_peers(
         &mut self,
@@ -94,27 +88,18 @@ impl Shard {
     ) -> StepResult {
         let mut is_verified = true;
         for &peer_id in skipped {
-            if context.is_active(peer_id) && !self.skipped.contains(&peer_id) {
+            if context.is_active(peer_id)
+                && !self.placement.leaving.contains(&peer_id)
+                && context.directory.get_penalty(peer_id).is_none()
+            {
                 is_verified &= self.probe_skipped_peer(peer_id, context.now);
             }
-        }
-        if skipped.contains(&ALL_NEWCOMERS) && !self.skipped.contains(&ALL_NEWCOMERS) {
-            let others: Vec<_> =
-                skipped.iter().copied().filter(|&id| id != ALL_NEWCOMERS).collect();
-            let shard = self.active.id.shard;
-            let mut has_evidence = false;
-            for seat in compute_target_configuration(context.directory, shard, &others).seats {
-                if self.active.find_member_index(seat.peer_id).is_none() {
-                    has_evidence |= self.probe_skipped_peer(seat.peer_id, context.now);
-                }
-            }
-            is_verified &= has_evidence;
         }
         if !is_verified
             && self.accusations.request_timer.start_attempt(PROBE_RETRY_STEP, context.now)
         {
             for seat in self.active.seats {
-                context.send_message(seat.peer_id, self.active.id, &[], Message::GetNonSigners);
+                context.send_message(seat.peer_id, self.active.id, Message::GetNonSigners);
             }
         }
         ignore_unless(is_verified)
@@ -134,12 +119,7 @@ impl Shard {
 
     pub fn send_non_signers(&self, context: &mut Context, to: PeerId) {
         if !self.non_signers.is_empty() {
-            context.send_message(
-                to,
-                self.active.id,
-                &[],
-                Message::NonSigners(self.non_signers.clone()),
-            );
+            context.send_message(to, self.active.id, Message::NonSigners(self.non_signers.clone()));
         }
     }
 
@@ -152,19 +132,16 @@ impl Shard {
                     *timeout_at = context.now + PROBE_TIMEOUT;
                 }
                 if timer.start_attempt(PROBE_RETRY_STEP, context.now) {
-                    context.send_message(peer_id, self.active.id, &[], Message::Probe);
+                    context.send_message(peer_id, self.active.id, Message::Probe);
                 }
             }
         }
     }
 
-    /// A peer that cannot store a proposal, or copy in time, does not answer, so that it can be skipped.
+    /// A peer that cannot store a proposal does not answer, so that it can be skipped.
     pub fn handle_probe(&self, context: &mut Context, from: PeerId) {
-        if !self.signer.is_store_failing
-            && self.can_take_seat(context)
-            && !self.is_copy_overdue(context)
-        {
-            context.send_message(from, self.active.id, &[], Message::ProbeReply);
+        if !self.signer.is_store_failing && self.can_take_seat(context) {
+            context.send_message(from, self.active.id, Message::ProbeReply);
         }
     }
 

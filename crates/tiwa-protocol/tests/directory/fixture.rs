@@ -9,7 +9,7 @@ use tiwa_crypto::{
 };
 use tiwa_protocol::{
     directory::*,
-    placement::{Configuration, QUORUM, ShardId, compute_target_configuration},
+    placement::{Configuration, Placement, QUORUM, ShardId, compute_target_configuration},
 };
 
 pub const START_TIME_MS: u64 = 1_800_000_000_000;
@@ -143,7 +143,11 @@ impl Fixture {
             Digest(self.rng.random()),
             directory.epoch(),
         );
-        let signatures = MemberIndex::ALL[..QUORUM].iter().map(|&index| {
+        let mut joins = Placement::compute(directory, target.id.shard, skipped).joins;
+        joins.retain(|_, _| directory.has_rules_v5());
+        let mut signers = MemberIndex::ALL;
+        signers.sort_by_key(|index| !joins.contains_key(index));
+        let signatures = signers[..QUORUM.max(joins.len())].iter().map(|&index| {
             let key = self.get_key(target.get_seat(index).peer_id);
             (index, proposal.sign(directory.network_id(), key))
         });

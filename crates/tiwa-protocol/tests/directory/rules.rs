@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tiwa_crypto::{hash::hash_value, vss::MemberIndex};
 use tiwa_protocol::{
     directory::*,
-    placement::{ShardId, compute_target_configuration, rank_peers},
+    placement::{Placement, ShardId, compute_target_configuration, rank_peers},
 };
 
 use crate::fixture::{Fixture, advance_epoch};
@@ -277,5 +277,47 @@ fn link_rate_with_a_zero_tick_is_refused() {
             genesis.validate_parameter_change(&change),
             Err(EntryError::InvalidChange(_))
         ));
+    }
+}
+
+#[test]
+fn activation_may_omit_a_join_and_admits_one_only_with_its_newcomers_signature() {
+    let mut fixture = Fixture::new(32, 3);
+    let directory = fixture.announce_founders();
+    let member = directory.get_configuration(SHARD).seats[8].peer_id;
+    let departure = fixture.sign_statement(&directory, member, StatementKind::Leave);
+    let directory = advance_epoch(&directory, &[departure]);
+    let placement = Placement::compute(&directory, SHARD, &[]);
+    assert_eq!(placement.base.seats, directory.get_configuration(SHARD).seats);
+    let validate = |activation| directory.validate_entry(&Entry::Activation(activation));
+    assert_eq!(validate(fixture.sign_activation(&directory, &placement.base, &[])), Ok(()));
+
+    let target = placement.build_target(|_| true);
+    let mut activation = fixture.sign_activation(&directory, &target, &[]);
+    assert_eq!(validate(activation.clone()), Ok(()));
+    let key = fixture.get_key(target.seats[7].peer_id);
+    let signature = activation.proposal.sign(directory.network_id(), key);
+    activation.signatures.insert(MemberIndex::ALL[7], signature);
+    activation.signatures.remove(&MemberIndex::ALL[8]);
+    assert!(matches!(validate(activation), Err(EntryError::InvalidChange(_))));
+}
+
+#[test]
+fn at_most_4_of_32_peers_have_a_penalty_and_it_displaces_none_of_them() {
+    let mut fixture = Fixture::new(32, 3);
+    let mut directory = fixture.announce_founders();
+    let mut skipped = Vec::new();
+    for index in 0..6 {
+        let member = directory.get_configuration(SHARD).seats[index].peer_id;
+        let target = Placement::compute(&directory, SHARD, &[member]).base;
+        let activation = fixture.sign_activation(&directory, &target, &[member]);
+        directory = advance_epoch(&directory, &[Entry::Activation(activation)]);
+        skipped.push(member);
+        let penalized = skipped.iter().filter(|&&id| directory.get_penalty(id).is_some());
+        assert!(penalized.eq(&skipped[index.saturating_sub(3)..]));
+        for shard in (1..directory.shard_count()).map(ShardId) {
+            let seats = compute_target_configuration(&directory, shard, &[]).seats;
+            assert_eq!(seats, directory.get_configuration(shard).seats);
+        }
     }
 }

@@ -15,7 +15,7 @@ use tiwa_protocol::{
     directory::PeerId,
     handoff::{
         CommitSummary, Contribution, Dependency, Envelope, ManifestProposal, MemberStatus, Message,
-        Offer, Seal,
+        Offer, Seal, Selection,
     },
     register::*,
     release::{Ballot, CheckIn, Evidence, ReleaseMessage, RoundMessage},
@@ -107,7 +107,8 @@ fn build_snapshot() -> String {
     for (name, message) in
         build_handoff_messages(proposal.clone().sign_commit(&keys.owner_key), &identity_key)
     {
-        let envelope = Envelope::V1 { active: configuration, skipped: vec![PeerId(9)], message };
+        let selection = Selection { skipped: vec![PeerId(9)], newcomers: [PeerId(10)].into() };
+        let envelope = Envelope::V1 { active: configuration, selection, message };
         add_line(&format!("handoff.{name}"), &encode(&envelope));
     }
     snapshot
@@ -158,7 +159,7 @@ fn build_handoff_messages(
     let summary = CommitSummary { salt: Digest([12; 32]), digests: vec![13, 14] };
     vec![
         ("prepare", Message::Prepare),
-        ("copying", Message::Copying),
+        ("invite", Message::Invite),
         ("offer", Message::Offer(offer.clone())),
         ("seal", Message::Seal([(index, offer)].into())),
         ("contribution", Message::Contribution(Box::new(contribution))),

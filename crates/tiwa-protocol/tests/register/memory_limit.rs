@@ -28,8 +28,11 @@ fn check_list_limit<M: Serialize + DeserializeOwned, E: Serialize>(message: M, e
 #[test]
 fn decoding_stops_at_the_memory_limit() {
     let active = ConfigurationId { shard: ShardId(0), number: 0 };
-    let envelope =
-        Envelope::V1 { active, skipped: Vec::new(), message: Message::Release(Vec::new()) };
+    let envelope = Envelope::V1 {
+        active,
+        selection: Default::default(),
+        message: Message::Release(Vec::new()),
+    };
     check_list_limit(
         envelope,
         (active, ReleaseMessage::GetIndex(FeedId { period: 0, lane: 0 }, 0)),

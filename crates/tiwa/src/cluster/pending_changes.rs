@@ -60,8 +60,7 @@ fn iter_directory_changes(directory: &Directory) -> impl Iterator<Item = String>
         Some(format!("peer {peer_id} {reason}"))
     });
     let due_shards = (0..directory.shard_count()).map(ShardId).filter(|&shard| {
-        let skipped = directory.get_activation(shard).map_or(&[][..], |record| &record.skipped);
-        compute_target_configuration(directory, shard, skipped).seats
+        compute_target_configuration(directory, shard, &[]).seats
             != directory.get_configuration(shard).seats
     });
     peer_changes.chain(due_shards.map(|shard| format!("shard {} needs a handoff", shard.0)))

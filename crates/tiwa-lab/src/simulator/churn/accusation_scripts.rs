@@ -20,7 +20,7 @@ fn send_to_peers(
     message: Message,
 ) {
     let active = cluster.directory.get_configuration(SHARD).id;
-    let encoded = encode(&Envelope::V1 { active, skipped: Vec::new(), message });
+    let encoded = encode(&Envelope::V1 { active, selection: Default::default(), message });
     for &from in senders {
         recipients.iter().for_each(|&to| cluster.send_message(from, to, encoded.clone()));
     }
@@ -150,7 +150,7 @@ fn propose_without_offer(cluster: &mut Cluster) {
     let guards = cluster.directory.iter_peers_with_role(Role::Guard);
     let observers: Vec<_> = guards.map(|(peer_id, _)| peer_id).collect();
     cluster.set_misbehavior(&observers, Some(Misbehavior::Scripted));
-    cluster.set_misbehavior(&[copying], Some(Misbehavior::ClaimCopying));
+    cluster.set_misbehavior(&[copying], Some(Misbehavior::WithholdOffers));
     cluster.set_misbehavior(&others, Some(Misbehavior::WithholdActivations));
     cluster.signature_count = 0;
     for member in others {

@@ -32,7 +32,7 @@ fn fragments_of_another_header_are_not_sent_and_truncate_no_reply() {
     let other_count = MAX_REPLY_BYTES / (held.size_class.ciphertext_bytes() / THRESHOLD) + 1;
     let message =
         Message::GetFragments([vec![(id, other); other_count], vec![(id, held)]].concat());
-    let request = Envelope::V1 { active: active.id, skipped: Vec::new(), message };
+    let request = Envelope::V1 { active: active.id, selection: Default::default(), message };
 
     cluster.set_misbehavior(&[requester], Some(Misbehavior::Scripted));
     cluster.send_message(requester, holder, encode(&request));

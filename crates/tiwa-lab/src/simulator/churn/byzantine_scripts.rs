@@ -5,7 +5,7 @@ use std::time::Duration;
 use tiwa_crypto::encoding::encode;
 use tiwa_protocol::{
     directory::{Finding, PeerId, PeerInfo, PeerStatus},
-    handoff::{Envelope, Message},
+    handoff::{Envelope, Message, Selection},
     placement::{ShardId, compute_target_configuration},
     register::{MAX_RECORDS_PER_SHARD, MemoryStore, RecordStore},
 };
@@ -46,7 +46,8 @@ pub(super) fn omit_seals_at_departure(cluster: &mut Cluster) {
 pub(super) fn replay_inventory(cluster: &mut Cluster) {
     let ([liar, lagging, ..], active) =
         (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
-    let encode_message = |message| encode(&Envelope::V1 { active, skipped: Vec::new(), message });
+    let encode_message =
+        |message| encode(&Envelope::V1 { active, selection: Default::default(), message });
     cluster.set_misbehavior(&[liar], Some(Misbehavior::Scripted));
     let request = Message::GetInventory { needs_manifest: false, summary: None };
     cluster.send_message(liar, lagging, encode_message(request));
@@ -97,7 +98,8 @@ pub(super) fn name_accomplices(cluster: &mut Cluster) {
     for skipped in [&members[1..5], &members[1..3], &[]] {
         let target = compute_target_configuration(&cluster.directory, SHARD, skipped);
         let broadcast = |cluster: &mut Cluster, skipped: &[PeerId], message| {
-            let encoded = encode(&Envelope::V1 { active, skipped: skipped.to_vec(), message });
+            let selection = Selection { skipped: skipped.to_vec(), ..Selection::default() };
+            let encoded = encode(&Envelope::V1 { active, selection, message });
             for peer_id in cluster.list_peer_ids() {
                 cluster.send_message(coordinator, peer_id, encoded.clone());
             }
@@ -184,7 +186,7 @@ fn check_record_cap(cluster: &mut Cluster) {
 pub(super) fn stall_sealed_shard(cluster: &mut Cluster) {
     let (members, active) =
         (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
-    cluster.set_misbehavior(&members[..1], Some(Misbehavior::ClaimCopying));
+    cluster.set_misbehavior(&members[..1], Some(Misbehavior::WithholdOffers));
     for &member in &members[1..4] {
         cluster.call_host(member, |host, store, now, rng| {
             host.handle_seal_demand(store, active, now, rng)
@@ -192,7 +194,7 @@ pub(super) fn stall_sealed_shard(cluster: &mut Cluster) {
     }
     let is_activated =
         cluster.run_until(Duration::from_secs(60), |cluster| cluster.metrics.handoff_count > 0);
-    cluster.check_expectation(is_activated, "a sealed shard does not wait for a ninth copy");
+    cluster.check_expectation(is_activated, "a sealed shard does not wait for a ninth offer");
     cluster.set_misbehavior(&members[..1], None);
 }
 
@@ -202,7 +204,7 @@ pub(super) fn flood_with_requests(cluster: &mut Cluster) {
         (cluster.shuffle_members(), cluster.directory.get_configuration(SHARD).id);
     cluster.set_misbehavior(&[liar], Some(Misbehavior::Scripted));
     let message = Message::GetInventory { needs_manifest: false, summary: None };
-    let request = encode(&Envelope::V1 { active, skipped: Vec::new(), message });
+    let request = encode(&Envelope::V1 { active, selection: Default::default(), message });
     (0..REQUEST_COUNT).for_each(|_| cluster.send_message(liar, victim, request.clone()));
     cluster.run_for(Duration::from_secs(1));
     let is_limited =

@@ -38,7 +38,6 @@ fn shard_replaces_a_failed_member_while_another_is_in_a_crash_loop() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the failed member keeps its seat")]
 fn shard_with_2_skipped_peers_replaces_a_failed_member_while_another_is_in_a_crash_loop() {
     let mut cluster = Cluster::start(1, 1, 1);
     cluster.save_records();
@@ -57,5 +56,5 @@ fn shard_with_2_skipped_peers_replaces_a_failed_member_while_another_is_in_a_cra
         cluster.run_for(Duration::from_secs(3));
     }
     let index = cluster.directory.get_configuration(ShardId(0)).find_member_index(failed_member);
-    assert_eq!(index, None, "known issue: the failed member keeps its seat");
+    assert_eq!(index, None, "the failed member keeps its seat");
 }

@@ -18,11 +18,15 @@ mod departure_tests;
 mod fault_scripts;
 mod fragment_scripts;
 #[cfg(test)]
+mod join_tests;
+#[cfg(test)]
 mod known_issues;
 mod late_signer_scripts;
 #[cfg(test)]
 mod obsolete_copy_tests;
 mod obstruction_scripts;
+#[cfg(test)]
+mod penalty_tests;
 #[cfg(test)]
 mod placement_tests;
 #[cfg(test)]

@@ -15,7 +15,7 @@ fn set_inbox_delay(cluster: &mut Cluster, delay: Duration) {
     cluster.peers.iter_mut().for_each(|peer| peer.inbox_delay = delay);
 }
 
-/// Cuts `silent_peers` off an overloaded network until their replacements have queued their copies.
+/// Cuts `silent_peers` off an overloaded network until the handoffs to their replacements have started.
 fn interrupt_copies(cluster: &mut Cluster, silent_peers: &[PeerId]) {
     set_inbox_delay(cluster, Duration::from_secs(2));
     cluster.set_partitioned(silent_peers, true);
@@ -39,14 +39,18 @@ fn copies_that_a_healed_partition_made_obsolete_delay_no_handoff() {
     let storage_peers = cluster.directory.iter_peers_with_role(Role::Storage);
     let storage_peers = Vec::from_iter(storage_peers.map(|(peer_id, _)| peer_id));
     let (silent_peers, departing_peer) = (&storage_peers[..4], storage_peers[4]);
+    let list_seats = |cluster: &Cluster| {
+        Vec::from_iter(silent_peers.iter().map(|&id| cluster.directory.get_seat_count(id)))
+    };
+    let seat_counts = list_seats(&cluster);
     interrupt_copies(&mut cluster, silent_peers);
     assert!(cluster.is_repaired());
-    assert_eq!(cluster.metrics.handoff_count, 0);
+    assert_eq!(list_seats(&cluster), seat_counts);
 
     cluster.submit_departure(departing_peer);
     let count_seats = |cluster: &Cluster| cluster.directory.get_seat_count(departing_peer);
     cluster.run_until(Duration::from_secs(60), |cluster| count_seats(cluster) == 0);
-    assert_eq!(count_seats(&cluster), 0, "shards wait for the timeout of a copy");
+    assert_eq!(count_seats(&cluster), 0, "shards wait for obsolete copies");
     cluster.wait_for_repair();
     assert_eq!(cluster.report.failures, []);
 }

@@ -210,8 +210,11 @@ pub(super) fn request_handoffs_repeatedly(cluster: &mut Cluster) {
     let [liar, others @ ..] = cluster.shuffle_members();
     for _ in 0..300 {
         let active = cluster.directory.get_configuration(SHARD).id;
-        let request =
-            encode(&Envelope::V1 { active, skipped: Vec::new(), message: Message::RequestHandoff });
+        let request = encode(&Envelope::V1 {
+            active,
+            selection: Default::default(),
+            message: Message::RequestHandoff,
+        });
         others.iter().for_each(|&member| cluster.send_message(liar, member, request.clone()));
         cluster.run_for(Duration::from_secs(1));
     }

@@ -70,10 +70,10 @@ fn restart_during_a_slow_join_is_repaired_without_the_newcomer() {
 
 #[test]
 fn newcomer_whose_copy_stalls_displaces_no_member() {
-    let cluster = add_newcomer(1);
+    let mut cluster = add_newcomer(1);
     let members = list_members(&cluster);
-    let cluster = complete_handoff(cluster);
-    assert!(cluster.is_repaired());
+    assert!(!cluster.run_until(Duration::from_secs(610), |it| !it.is_repaired()));
+    assert!(cluster.seals.is_empty() && cluster.report.failures.is_empty());
     assert_eq!(list_members(&cluster), members);
 }
 

@@ -49,7 +49,8 @@ fn offer_false_salvage(cluster: &mut Cluster, honest_peers: &[PeerId]) {
     // The other fields of a manifest are 4 maps, and an empty map is encoded as 0.
     let manifest = decode(&encode(&(configuration, [0_u8; 4]))).unwrap();
     let message = Message::SalvageManifest(manifest);
-    let message = encode(&Envelope::V1 { active: active.id, skipped: Vec::new(), message });
+    let message =
+        encode(&Envelope::V1 { active: active.id, selection: Default::default(), message });
     for liar in liar_seats {
         for member in members {
             cluster.send_message(liar.peer_id, member, message.clone());

@@ -82,7 +82,7 @@ pub enum ChurnScenario {
     ProbesOnly,
     /// Four members fill their seals with records of their own.
     ForgedRecords,
-    /// A member of a sealed shard claims that it is still copying.
+    /// A member of a sealed shard makes no offer.
     StalledCopy,
     /// A member requests inventories without limit.
     RequestFlood,

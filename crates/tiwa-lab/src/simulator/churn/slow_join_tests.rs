@@ -1,4 +1,4 @@
-//! Repairs while more newcomers copy than an activation can skip one by one.
+//! Repairs while several newcomers copy.
 
 use std::time::Duration;
 
@@ -56,7 +56,7 @@ fn repair_restart_during_joins(is_sealed: bool) -> Cluster {
         });
     }
     cluster.get_peer(members.into_iter().find(|id| target.contains(id)).unwrap()).restart_process();
-    let is_repaired = cluster.run_until(Duration::from_secs(180), Cluster::is_repaired);
+    let is_repaired = cluster.run_until(Duration::from_secs(10), Cluster::is_repaired);
     assert!(is_repaired, "the joins block the repair: {:?}", cluster.metrics);
     assert_eq!(list_members(&cluster), members);
     assert_eq!(cluster.read_records(), 0);
@@ -73,7 +73,7 @@ fn restart_during_4_slow_joins_is_repaired_and_the_joins_follow() {
         cluster.get_peer(newcomer).restart_process();
     }
     let is_joined = |cluster: &Cluster| list_members(cluster) == target && cluster.is_repaired();
-    assert!(cluster.run_until(Duration::from_secs(660), is_joined), "the joins stay deferred");
+    assert!(cluster.run_until(Duration::from_secs(30), is_joined), "the joins stay deferred");
     assert_eq!(cluster.report.failures, []);
 }
 

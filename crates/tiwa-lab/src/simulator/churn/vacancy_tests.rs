@@ -82,6 +82,13 @@ fn owner_and_one_member_keep_a_shard_sealed_for_under_20_s() {
     assert!(duration.as_secs() < 20, "the shard was sealed for {duration:?}");
 }
 
+#[test]
+fn owner_and_one_member_keep_a_shard_sealed_for_under_20_s_during_a_join() {
+    let duration = run_handoff_with_withheld_fragments(true).metrics.max_seal_duration;
+    println!("sealed for {duration:?}");
+    assert!(duration.as_secs() < 20, "the shard was sealed for {duration:?}");
+}
+
 /// With these seeds, the degraded shard's vacant seat is filled during the repair.
 #[test]
 fn shard_whose_vacant_seat_is_filled_is_still_repaired_first() {

@@ -226,6 +226,13 @@ impl DirectoryNode {
         self.submitter.update_statement(&mut self.context);
     }
 
+    /// States whether the peer's disk is too slow for its seats. While it is, the peer sheds them.
+    pub fn set_disk_overloaded(&mut self, is_overloaded: bool, now: MonotonicTime) {
+        self.context.now = now;
+        self.submitter.is_disk_overloaded = is_overloaded;
+        self.submitter.update_statement(&mut self.context);
+    }
+
     /// States whether the peer's store is full, so that placement gives it no further seat.
     pub fn set_store_full(&mut self, is_full: bool, now: MonotonicTime) {
         self.context.now = now;

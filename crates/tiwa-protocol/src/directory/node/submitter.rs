@@ -61,6 +61,7 @@ pub(super) struct Submitter {
     /// `None` until the driver has measured the store.
     pub is_store_full: Option<bool>,
     pub refuses_to_relay: Option<bool>,
+    pub is_disk_overloaded: bool,
     /// `None` until the driver has opened an overlay link, or has failed to for long enough.
     pub has_link_outage: Option<bool>,
     /// `None` until the driver has checked the issuer's files.
@@ -85,6 +86,7 @@ impl Submitter {
             is_leaving: false,
             is_store_full: None,
             refuses_to_relay: None,
+            is_disk_overloaded: false,
             has_link_outage: None,
             is_issuer_failed: None,
             active_standby_since_ms: None,
@@ -229,6 +231,8 @@ impl Submitter {
                 && context.next_epoch.may_set_relay_refusal(peer_id, is_refusing)
             {
                 Some(StatementKind::SetRelayRefusal(is_refusing))
+            } else if self.is_disk_overloaded && context.next_epoch.may_shed_seats(peer_id) {
+                Some(StatementKind::ShedSeats)
             } else {
                 (self.is_store_full)
                     .filter(|&is_full| context.next_epoch.may_set_store_full(peer_id, is_full))

@@ -16,8 +16,6 @@ pub(in crate::handoff) struct RepairBudget {
     bucket: TokenBucket,
     /// Fragment bytes that all shards have requested and still expect.
     requested_bytes: usize,
-    /// When a repair or copy of any shard last yielded a fragment.
-    fragment_stored_at: Option<MonotonicTime>,
 }
 
 impl RepairBudget {
@@ -26,17 +24,12 @@ impl RepairBudget {
             limit: RateLimit { bytes_per_s: bytes_per_s.max(1), burst: BURST },
             bucket: TokenBucket::default(),
             requested_bytes: 0,
-            fragment_stored_at: None,
         }
     }
 
     /// Takes the sum of [`super::Repair::count_requested_bytes`] over all shards.
     pub fn set_requested_bytes(&mut self, byte_count: usize) {
         self.requested_bytes = byte_count;
-    }
-
-    pub fn get_fragment_stored_at(&self) -> Option<MonotonicTime> {
-        self.fragment_stored_at
     }
 
     pub(super) fn allows_request(&self, is_urgent: bool, now: MonotonicTime) -> bool {
@@ -47,9 +40,5 @@ impl RepairBudget {
     pub(super) fn charge_request(&mut self, byte_count: usize, now: MonotonicTime) {
         self.requested_bytes += byte_count;
         self.bucket.consume_bytes(byte_count, self.limit, now);
-    }
-
-    pub(super) fn record_stored_fragment(&mut self, now: MonotonicTime) {
-        self.fragment_stored_at = Some(now);
     }
 }

@@ -32,7 +32,7 @@ use super::{
     durable::{Row, load_ledger},
 };
 use crate::{
-    directory::{PeerId, PeerStatus},
+    directory::PeerId,
     placement::{Configuration, ConfigurationId},
     register::{PieceStore, Proposal, RecordKey, RecordState, RecordStore, StoreError},
     time::MonotonicTime,
@@ -151,21 +151,16 @@ impl Repair {
     }
 
     /// Whether an activation that seats `members` must wait for this queue, because it unseats a
-    /// source. A departed member is none, so its seat is filled before its fragments are rebuilt.
-    pub fn delays_activation(
-        &self,
-        members: [PeerId; SHARE_COUNT],
-        get_status: impl Fn(PeerId) -> PeerStatus,
-    ) -> bool {
-        let is_source =
-            |holder| self.dealers.contains(&holder) || get_status(holder) != PeerStatus::Removed;
+    /// source that has dealt. Any other vacant seat is filled before its fragments are rebuilt.
+    pub fn delays_activation(&self, members: [PeerId; SHARE_COUNT]) -> bool {
+        let is_unseated = |(holder, member)| holder != member && self.dealers.contains(&holder);
         let mut tasks = self.tasks.iter().filter(|(id, _)| !self.history.has_failed(id));
-        tasks.any(|(_, task)| {
-            task.holders
-                .into_iter()
-                .zip(members)
-                .any(|(holder, member)| holder != member && is_source(holder))
-        })
+        tasks.any(|(_, task)| task.holders.into_iter().zip(members).any(is_unseated))
+    }
+
+    /// Ends the copies of every index but `member_index`.
+    pub fn retain_index(&mut self, member_index: Option<MemberIndex>) {
+        self.tasks.retain(|id, _| Some(id.member_index) == member_index);
     }
 
     pub fn iter_missing_fragments(&self) -> impl Iterator<Item = &FragmentId> {
@@ -260,10 +255,8 @@ impl Repair {
     pub fn handle_fragments(
         &mut self,
         destination: FragmentDestination,
-        budget: &mut RepairBudget,
         from: PeerId,
         fragments: Vec<(FragmentId, Vec<Piece>)>,
-        now: MonotonicTime,
     ) -> Result<(), StoreError> {
         let mut finished = BTreeMap::new();
         for (source_id, pieces) in fragments {
@@ -307,9 +300,6 @@ impl Repair {
             destination,
             finished.iter().filter_map(|(&id, pieces)| Some((id, pieces.as_deref()?))),
         )?;
-        if !finished.is_empty() {
-            budget.record_stored_fragment(now);
-        }
         for (id, pieces) in finished {
             self.unavailable.remove(&id);
             let task = self.tasks.remove(&id).filter(|_| pieces.is_none());

@@ -6,7 +6,7 @@ use tiwa_crypto::{hash::Digest, keys::RecordKeys, record::Plaintext, secret::Sec
 
 use super::{super::durable::load_ledger, *};
 use crate::{
-    directory::{LinkRate, generate_local_network},
+    directory::{LinkRate, PeerStatus, generate_local_network},
     placement::ShardId,
     register::{EncodedVersion, MemoryStore, Version},
 };
@@ -100,7 +100,7 @@ impl Newcomer {
             held: &mut self.held,
         };
         let fragments = vec![(id, pieces)];
-        self.repair.handle_fragments(destination, &mut self.budget, from, fragments, self.now)
+        self.repair.handle_fragments(destination, from, fragments)
     }
 
     fn load_own_fragment(&mut self) -> Option<Vec<Piece>> {
@@ -120,7 +120,6 @@ fn fragment_is_copied_from_the_holder_of_its_index_and_not_queued_again() {
     assert_eq!(newcomer.load_own_fragment(), Some(newcomer.get_pieces(0)));
     let target = newcomer.get_target_id();
     assert_eq!((load_ledger(&mut newcomer.store, target).len(), &newcomer.held), (1, &[1].into()));
-    assert_eq!(newcomer.budget.get_fragment_stored_at(), Some(newcomer.now));
     newcomer.queue_versions();
     assert_eq!(newcomer.repair.iter_missing_fragments().count(), 0);
 }
@@ -179,25 +178,21 @@ fn requests_stop_at_the_window_the_rate_limit_and_a_full_store() {
 }
 
 #[test]
-fn activation_waits_only_if_it_unseats_a_source() {
+fn activation_waits_only_if_it_unseats_a_source_that_has_dealt() {
     let mut newcomer = Newcomer::new(1, 1);
     let holders = newcomer.source.seats.map(|seat| seat.peer_id);
-    let delays_activation = |repair: &Repair, replaced_count, removed_count| {
+    let delays_activation = |repair: &Repair, replaced_count| {
         let mut members = holders;
         members[..replaced_count].fill(OWN_ID);
-        repair.delays_activation(members, |id| match holders[..removed_count].contains(&id) {
-            true => PeerStatus::Removed,
-            false => PeerStatus::Silent,
-        })
+        repair.delays_activation(members)
     };
-    for (replaced_count, removed_count) in [(0, 0), (1, 0), (1, 1), (2, 1), (3, 3)] {
-        let actual = delays_activation(&newcomer.repair, replaced_count, removed_count);
-        assert_eq!(actual, replaced_count > removed_count);
+    for (replaced_count, absent_count) in [(0, 0), (1, 1), (2, 1), (3, 3), (1, 0)] {
+        newcomer.repair.set_dealers(holders[absent_count..].iter().copied().collect());
+        let actual = delays_activation(&newcomer.repair, replaced_count);
+        assert_eq!(actual, replaced_count > absent_count);
     }
-    newcomer.repair.set_dealers([holders[0]].into());
-    assert!(delays_activation(&newcomer.repair, 1, 1));
     newcomer.deliver_pieces(0, newcomer.get_pieces(0)).unwrap();
-    assert!(!delays_activation(&newcomer.repair, 1, 0));
+    assert!(!delays_activation(&newcomer.repair, 1));
 }
 
 #[test]

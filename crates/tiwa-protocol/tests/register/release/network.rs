@@ -268,7 +268,8 @@ impl Network {
     ) {
         let batch: ReleaseBatch = messages.into_iter().map(|message| (active, message)).collect();
         let message = Message::Release(batch);
-        let message = encode(&handoff::Envelope::V1 { active, skipped: Vec::new(), message });
+        let message =
+            encode(&handoff::Envelope::V1 { active, selection: Default::default(), message });
         let Peer { host, store, .. } = &mut self.peers[to.0 as usize];
         host.handle_peer_message(store, from, &message, self.now, &mut self.rng);
     }

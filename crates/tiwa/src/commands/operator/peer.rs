@@ -199,6 +199,9 @@ fn build_status_report(
     if let Some(warning) = status.and_then(PeerStatus::describe_wrong_clock) {
         text += &format!("Warning: {warning}\n");
     }
+    if let Some(penalty) = status.and_then(|status| status.penalty) {
+        text += &format!("Warning: {penalty}\n");
+    }
     if status.is_some_and(|status| status.is_directory_stalled) {
         text += "Warning: the peer has had no new directory epoch for 30 s\n";
     }
@@ -230,6 +233,7 @@ fn build_status_report(
         "role": status.and_then(|status| status.role),
         "is_authority": status.map(|status| status.is_authority),
         "seat_count": status.map(|status| status.seat_count),
+        "penalty": status.and_then(|status| status.penalty),
         "epoch": status.map(|status| status.epoch),
         "clock_offset_s": status.and_then(|status| status.clock_offset_s),
         "is_clock_wrong": status.map(PeerStatus::is_clock_wrong),

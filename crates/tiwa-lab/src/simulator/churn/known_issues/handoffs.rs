@@ -2,29 +2,15 @@
 
 use std::time::Duration;
 
-use tiwa_crypto::{encoding::encode, vss::THRESHOLD};
-use tiwa_protocol::{
-    directory::PeerStatus,
-    handoff::{Envelope, Message},
-    placement::compute_target_configuration,
-    register::RecordStore,
-};
+use tiwa_crypto::vss::THRESHOLD;
+use tiwa_protocol::{directory::PeerStatus, register::RecordStore};
 
 use crate::simulator::churn::{
-    adversary::Misbehavior,
     byzantine_scripts::SHARD,
     cluster::{Cluster, Peer},
-    redundancy_tests::{add_newcomer, complete_handoff, list_members, measure_copy_bytes},
     vacancy_tests::run_handoff_with_withheld_fragments,
 };
 use crate::simulator::client::OperationKind;
-
-#[test]
-#[should_panic(expected = "known issue: the shard was sealed for")]
-fn owner_and_one_member_keep_a_shard_sealed_for_under_20_s_during_a_join() {
-    let duration = run_handoff_with_withheld_fragments(true).metrics.max_seal_duration;
-    assert!(duration.as_secs() < 20, "known issue: the shard was sealed for {duration:?}");
-}
 
 #[test]
 #[should_panic(expected = "known issue: the network is degraded")]
@@ -34,44 +20,6 @@ fn owner_and_one_member_do_not_degrade_the_network_status() {
     let report_count = statuses.filter(|status| status.loss.lacks_fragments).count();
     // The faulty member can add a report of its own.
     assert!(report_count + 1 < THRESHOLD, "known issue: the network is degraded");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the newcomer is seated without its fragments")]
-fn seal_during_a_slow_join_keeps_9_complete_members() {
-    let mut cluster = add_newcomer(measure_copy_bytes() / 400);
-    let configuration = cluster.directory.get_configuration(SHARD).id;
-    for member in list_members(&cluster) {
-        cluster.call_host(member, |host, store, now, rng| {
-            host.handle_seal_demand(store, configuration, now, rng)
-        });
-    }
-    let is_repaired = complete_handoff(cluster).is_repaired();
-    assert!(is_repaired, "known issue: the newcomer is seated without its fragments");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the false claims delay the join")]
-fn newcomer_that_falsely_claims_progress_delays_a_join_by_under_5_minutes() {
-    let is_joined = |claims_progress: bool| {
-        let mut cluster = add_newcomer(1);
-        let active = cluster.directory.get_configuration(SHARD).id;
-        let members = list_members(&cluster);
-        let target = compute_target_configuration(&cluster.directory, SHARD, &[]);
-        let mut new_members = target.seats.iter().map(|seat| seat.peer_id);
-        let newcomer = new_members.find(|id| !members.contains(id)).unwrap();
-        let claim =
-            encode(&Envelope::V1 { active, skipped: Vec::new(), message: Message::CopyAdvanced });
-        cluster.set_misbehavior(&[newcomer], Some(Misbehavior::Scripted));
-        (0..150).any(|_| {
-            for member in members.into_iter().filter(|_| claims_progress) {
-                cluster.send_message(newcomer, member, claim.clone());
-            }
-            cluster.run_until(Duration::from_secs(2), |it| it.metrics.handoff_count > 0)
-        })
-    };
-    assert!(is_joined(false));
-    assert!(is_joined(true), "known issue: the false claims delay the join");
 }
 
 #[test]
@@ -129,23 +77,4 @@ fn missed_write_is_repaired_within_35_s_although_no_report_arrives() {
         cluster.run_until(Duration::from_secs(35), |it| it.metrics.handoff_count > 0)
     });
     assert!(is_repaired, "known issue: the repair waits for an audit");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the handoff has renewed the skip")]
-fn skipped_peer_is_seated_after_10_minutes_although_a_member_restarts_meanwhile() {
-    let is_seated = |has_restart: bool| {
-        let mut cluster = complete_handoff(add_newcomer(1));
-        let newcomer = cluster.list_peer_ids().pop().unwrap();
-        // A restart restores the default repair rate.
-        cluster.get_peer(newcomer).restart_process();
-        cluster.run_for(Duration::from_secs(420));
-        let [member, ..] = cluster.shuffle_members();
-        if has_restart {
-            cluster.get_peer(member).restart_process();
-        }
-        cluster.run_until(Duration::from_secs(240), |it| list_members(it).contains(&newcomer))
-    };
-    assert!(is_seated(false));
-    assert!(is_seated(true), "known issue: the handoff has renewed the skip");
 }

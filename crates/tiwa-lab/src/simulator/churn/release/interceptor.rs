@@ -180,7 +180,11 @@ impl Cluster {
         let active = self.directory.get_configuration(ballot.configuration.shard).id;
         let address_message = |message| (active, ReleaseMessage::Round(ballot.record_id, message));
         let message = Message::Release(messages.into_iter().map(address_message).collect());
-        self.send_message(from, to, encode(&Envelope::V1 { active, skipped: Vec::new(), message }));
+        self.send_message(
+            from,
+            to,
+            encode(&Envelope::V1 { active, selection: Default::default(), message }),
+        );
     }
 
     /// Hides every check-in, and shows only the certificates of earlier configurations.

@@ -8,7 +8,7 @@ use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{
     directory::PeerId,
     handoff::{Contribution, Envelope, Message, Offer, Seal},
-    placement::compute_target_configuration,
+    placement::Placement,
     register::{Commit, Receipt, Reply, ReplyBody, Request},
     release::{Evidence, ReleaseMessage, RoundMessage},
 };
@@ -75,13 +75,17 @@ impl Cluster {
     /// Returns what the faulty member `from` sends instead of its host's message, if anything.
     pub fn splice_message(&mut self, from: PeerId, encoded: &[u8]) -> Option<Vec<u8>> {
         let mut envelope = decode(encoded).expect("a host's message decodes");
-        let Envelope::V1 { active, skipped, message } = &mut envelope;
+        let Envelope::V1 { active, selection, message } = &mut envelope;
         let probabilities = self.releases.party.probabilities;
         match message {
             Message::Offer(offer) => self.learn_offer_keys(from, offer),
             // A coordinator's own offer first leaves its host here.
             Message::Seal(offers) => {
-                let target = compute_target_configuration(&self.directory, active.shard, skipped);
+                let target = selection.build_target(&Placement::compute(
+                    &self.directory,
+                    active.shard,
+                    &selection.skipped,
+                ));
                 if let Some(offer) =
                     target.find_member_index(from).and_then(|index| offers.get(&index))
                 {

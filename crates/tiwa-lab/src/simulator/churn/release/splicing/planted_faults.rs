@@ -57,7 +57,7 @@ fn one_disclosed_share_completes_those_of_four_members() {
     cluster.send_message(
         honest,
         faulty[0],
-        encode(&Envelope::V1 { active, skipped: Vec::new(), message }),
+        encode(&Envelope::V1 { active, selection: Default::default(), message }),
     );
     assert!(is_secret_leaked(&mut cluster));
 }
@@ -143,7 +143,7 @@ fn retained_confirmed_record_of_the_faulty_owner_or_a_sole_member_index_is_repor
 fn field_pool_combines_the_fields_of_two_messages() {
     let build_envelope = |number, byte| Envelope::V1 {
         active: ConfigurationId { shard: ShardId(0), number },
-        skipped: Vec::new(),
+        selection: Default::default(),
         message: Message::SharesStored(Digest([byte; 32])),
     };
     let (mut pool, rng) = (FieldPool::default(), &mut SeededRng::seed_from_u64(1));
