@@ -20,8 +20,9 @@ use tiwa_client::{
     vault::{
         inbox::{InboxFile, Mailbox},
         partial_file::PartialFile,
-        root::{ChunkSecret, Root},
+        root::ChunkSecret,
         state::{IDENTITY_FILE_NAME, Identity, StateDirectory},
+        tree::manifest::{Blob, Manifest, Pack},
     },
 };
 use tiwa_crypto::{encoding::encode, envelope::Grant, hash::Digest, keys::RecordId};
@@ -152,21 +153,29 @@ fn build_cache_case(
     })
 }
 
-/// A slot exceeds the longest input, so the input is a list of `(offset, xor_mask)` and a change of
+/// The input is a list of `(offset, xor_mask)` and a change of
 /// the file's length. A chunk that counts as stored must have its original content.
 fn build_partial_file_case() -> Case {
     const CONTENT: &[u8] = b"content";
-    let (digest, range) = (Digest::default(), 0..CONTENT.len() as u64);
-    let chunks = vec![ChunkSecret::derive(&create_secret(), 0, digest).to_reference(digest)];
-    let root = Root { size_bytes: range.end, listing_bytes: None, chunks, upload_secret: None };
+    let (digest, byte_count) = (Digest::default(), CONTENT.len() as u32);
+    let copies = vec![ChunkSecret::derive(&create_secret(), 0, digest).to_reference(digest)];
+    let packs = vec![Pack { nonce: [0; 16], byte_count, copies }];
+    let manifest = std::sync::Arc::new(Manifest { packs, ..Manifest::default() });
+    let blob = Blob { pack_index: Some(0), offset: 0, byte_count, key: None };
     let no_damage = (vec![(0u32, 0u8), (14, 0), (1 << 19, 0)], 0i32);
     Case::from_value("partial-file", &no_damage, move |(edits, added_bytes)| {
         let file = tempfile::tempfile().unwrap();
         let scan_file = || {
-            let [file, lock_file] = [(); 2].map(|()| file.try_clone().unwrap());
-            PartialFile::scan_slots(PathBuf::new(), file, lock_file, create_secret(), root.clone())
+            let files = [(); 2].map(|()| file.try_clone().unwrap());
+            PartialFile::scan_slots(
+                PathBuf::new(),
+                files,
+                create_secret(),
+                manifest.clone(),
+                [0].into(),
+            )
         };
-        scan_file().write_chunk(0, CONTENT.to_vec()).unwrap();
+        scan_file().write_pack(0, CONTENT).unwrap();
         let file_bytes = file.metadata().unwrap().len();
         for (offset, xor_mask) in edits {
             let (offset, mut byte) = (u64::from(offset) % file_bytes, [0]);
@@ -174,8 +183,8 @@ fn build_partial_file_case() -> Case {
             file.write_all_at(&[byte[0] ^ xor_mask], offset).unwrap();
         }
         file.set_len(file_bytes.saturating_add_signed(added_bytes.into())).unwrap();
-        let (mut damaged, mut output) = (scan_file(), Vec::new());
-        assert_eq!(damaged.has_range(&range), damaged.copy_range(&range, &mut output).is_ok());
-        damaged.has_range(&range).then(|| assert_eq!(output, CONTENT))
+        let damaged = scan_file();
+        assert_eq!(damaged.has_blob(&blob), damaged.read_blob(&blob).is_ok());
+        damaged.read_blob(&blob).ok().map(|output| assert_eq!(output, CONTENT))
     })
 }

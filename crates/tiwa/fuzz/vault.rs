@@ -7,9 +7,17 @@ use tiwa_client::vault::{
     catalog::{decode_catalog_entry, encode_catalog_entry},
     chunk_ledger::ChunkLedger,
     index::{CachedRecord, CachedValue, ContentSummary, Index},
-    listing::{NameSource, decode_listing, encode_listing, sum_file_sizes},
+    listing::{NameSource, decode_listing, resolve_paths},
     root::{ChunkSecret, Root},
     state::{INDEX_FILE_NAME, StateDirectory},
+    stream_root::StreamRoot,
+    tree::{
+        keys::TreeKeys,
+        manifest::{Attributes, EntryKind, Manifest},
+        node::TreeRoot,
+        reader::TreeReader,
+        writer::TreeWriter,
+    },
 };
 use tiwa_client::{FeedCursor, Plaintext, Version};
 use tiwa_crypto::{encoding::encode, hash::Digest};
@@ -20,7 +28,7 @@ pub fn build_cases() -> Vec<Case> {
     let (digest, version) = (Digest::default(), Version { counter: 1, random: 2 });
     let chunk_secret = ChunkSecret::derive(&create_secret(), 0, digest);
     let chunks = vec![chunk_secret.to_reference(digest)];
-    let root = Root {
+    let root = StreamRoot {
         size_bytes: 3,
         listing_bytes: Some(4),
         chunks,
@@ -41,16 +49,18 @@ pub fn build_cases() -> Vec<Case> {
     let mut cursor = FeedCursor::default();
     cursor.open_feeds_until(0);
     let mut cases = vec![
-        Case::new("root", root.to_content(false), |bytes| {
+        Case::new("root", Root::Stream(root).to_content(false), |bytes| {
             let root = Root::from_content(bytes).ok()??;
-            Some((root.get_stream_bytes(), root.compute_digest()))
+            Some((root.get_download_bytes(), root.get_digest()))
         }),
+        Case::from_value("tree-root", &build_tree_root(1), |root| check_tree(&root)),
+        Case::from_value("tree-root-with-nodes", &build_tree_root(24), |root| check_tree(&root)),
         Case::from_value("listing", &entries.to_vec(), |entries| {
             check_listing(&entries, NameSource::Owner)
                 .and(check_listing(&entries, NameSource::Sender))
         }),
-        Case::new("listing-bytes", encode_listing(&entries).unwrap(), |bytes| {
-            decode_listing(bytes, 3, NameSource::Sender).ok()
+        Case::new("listing-bytes", encode(&entries[..]), |bytes| {
+            resolve_paths(&decode_listing(bytes, 3).ok()?, NameSource::Sender)
         }),
         Case::new("catalog-entry", catalog_content, |bytes| {
             decode_catalog_entry(&Plaintext { name: "a".into(), content: bytes.to_vec() }).ok()
@@ -77,9 +87,40 @@ pub fn build_cases() -> Vec<Case> {
     cases
 }
 
+/// Builds the root of a directory with `file_count` files, which holds all of its blobs.
+fn build_tree_root(file_count: u8) -> TreeRoot {
+    let (keys, base) = (TreeKeys::derive(&create_secret(), Digest::default()), Manifest::default());
+    let mut writer = TreeWriter::new(keys, create_secret(), create_secret(), &base, &[].into());
+    for index in 0..file_count {
+        writer.start_entry(format!("a/{index:0200}"), EntryKind::File(1), &Attributes::default());
+        writer.add_bytes(&[index]);
+    }
+    writer.finish_tree(true, 0).unwrap().root
+}
+
+/// Every blob of an accepted manifest must lie within its pack.
+fn check_tree(root: &TreeRoot) -> Option<()> {
+    for subtree in [Some("a"), None] {
+        let mut reader = TreeReader::new(Some(root).filter(|it| it.is_valid())?, subtree).ok()?;
+        while let Some(blobs) = reader.start_level().ok()? {
+            for blob in blobs.iter().filter(|blob| blob.pack_index.is_none()) {
+                reader.add_sealed_node(blob, root.inline_bytes[blob.get_range()].to_vec()).ok()?;
+            }
+        }
+        let manifest = reader.finish_manifest().ok()?;
+        for blob in manifest.iter_file_blobs() {
+            let get_length = |index: u32| manifest.packs[index as usize].byte_count as usize;
+            assert!(
+                blob.get_range().end <= blob.pack_index.map_or(root.inline_bytes.len(), get_length)
+            );
+        }
+    }
+    Some(())
+}
+
 /// Extraction requires distinct relative paths, each after its parent directory.
 fn check_listing(entries: &[DirectoryEntry], source: NameSource) -> Option<()> {
-    let resolved = decode_listing(&encode(entries), sum_file_sizes(entries), source).ok()?;
+    let resolved = resolve_paths(entries, source)?;
     let mut sizes = std::collections::BTreeMap::from([(Path::new(""), None)]);
     for entry in &resolved.entries {
         let path = Path::new(&entry.path);

@@ -21,7 +21,8 @@ use tiwa::{
             peer::{self, PeerArguments},
         },
         output::{Report, print_outcome},
-        records::{self, GetArguments, ListArguments, PutArguments, RemoveArguments},
+        put::{self, PutArguments},
+        records::{self, GetArguments, ListArguments, RemoveArguments},
         release::{self, ReleaseCommand},
         session::Session,
         tokens::{self, TokensArguments},
@@ -93,9 +94,9 @@ enum ClientCommand {
     Wipe,
     /// Save a file or a directory of up to 8 GiB as a record
     Put(PutArguments),
-    /// Read the latest version of a record
+    /// Read the latest version of a record, or one path of a directory
     Get(GetArguments),
-    /// List the records
+    /// List the records, or the entries of a directory
     Ls(ListArguments),
     /// Remove a record
     Rm(RemoveArguments),
@@ -131,7 +132,7 @@ async fn run_client_command(command: ClientCommand, session: &mut Session) -> Re
         ClientCommand::Init(arguments) => init::create_state(arguments, session).await,
         ClientCommand::Phrase(command) => device::run_phrase_command(command, session),
         ClientCommand::Wipe => device::wipe_state(session),
-        ClientCommand::Put(arguments) => records::put_record(arguments, session).await,
+        ClientCommand::Put(arguments) => put::put_records(arguments, session).await,
         ClientCommand::Get(arguments) => records::get_record(arguments, session).await,
         ClientCommand::Ls(arguments) => records::list_records(arguments, session).await,
         ClientCommand::Rm(arguments) => records::remove_record(arguments, session).await,

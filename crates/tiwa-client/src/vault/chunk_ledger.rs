@@ -3,15 +3,27 @@
 //! A chunk becomes unused only after a saved write whose content omits it. A read is not enough,
 //! since a root without receipts can surface later, and a copy of this device can still write one.
 //!
+//! A root holds only chunks of the version that it replaces, and new ones. So no root can hold a chunk
+//! again once a saved version has omitted it.
+//!
 //! Every copy of an upload ends with such a write, because an upload continues only over its base
 //! version. That base is never an absent record, since reclaiming makes an absence repeat.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::keys::RecordId;
 
-use super::root::{ChunkSecret, Root};
+use super::{
+    root::ChunkSecret,
+    tree::{
+        manifest::{ChunkSet, Manifest},
+        node::TreeRoot,
+    },
+};
 use crate::{RecordKeys, Secret, Version};
 
 /// The chunks of one name that this device may have to delete.
@@ -24,9 +36,9 @@ pub struct ChunkLedger {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Upload {
     secret: Secret,
-    /// The record's version when the upload began, or before the latest write of its root.
+    /// The record's version when the upload began.
     base_version: Option<Version>,
-    /// Whether such a write was started, and may have taken effect.
+    /// Whether a write of its root was started, and may have taken effect.
     is_published: bool,
 }
 
@@ -42,11 +54,19 @@ pub enum ChunkState {
     Unused,
 }
 
+pub struct SavedTree {
+    pub root: TreeRoot,
+    pub manifest: Manifest,
+}
+
 /// The result of a read of the named record.
+#[derive(Clone)]
 pub struct LatestVersion {
     pub version: Option<Version>,
-    /// Present if the version is chunked and confirmed.
-    pub root: Option<Root>,
+    /// Empty unless the version is chunked and confirmed.
+    pub chunks: Arc<ChunkSet>,
+    /// Present if that version is a tree whose nodes are all readable.
+    pub tree: Option<Arc<SavedTree>>,
     pub is_confirmed: bool,
     /// False for an absent record and for a deletion marker.
     pub has_content: bool,
@@ -84,35 +104,34 @@ impl ChunkLedger {
         saved.map(|(secret, _)| secret.derive_keys()).collect()
     }
 
-    /// Prepares a write over `latest`.
-    pub fn prepare_write(&mut self, latest: &LatestVersion) {
+    /// Prepares a write over `latest`, whose content has the chunks `kept_ids`.
+    pub fn prepare_write(&mut self, latest: &LatestVersion, kept_ids: &BTreeSet<RecordId>) {
         let is_published = self.upload.as_ref().is_some_and(|upload| upload.is_published);
         if (is_published && !latest.is_confirmed) || self.is_upload_outdated(latest) {
             self.end_upload(ChunkState::Replaced);
         }
-        let Some(Root { chunks, upload_secret: Some(upload_secret), .. }) = &latest.root else {
-            return;
+        for (record_id, secret) in latest.chunks.iter().filter(|(it, _)| !kept_ids.contains(it)) {
+            let Some(secret) = secret.clone() else { continue };
+            self.chunks.entry(*record_id).or_insert((secret, ChunkState::Replaced));
+        }
+    }
+
+    /// Prepares the write of a root with `chunk_ids`, after [`Self::prepare_write`]. Returns false
+    /// unless each is a chunk of `latest`, or a saved one of an upload that has not ended.
+    pub fn publish_upload(
+        &mut self,
+        latest: &LatestVersion,
+        chunk_ids: &BTreeSet<RecordId>,
+    ) -> bool {
+        let is_usable = |record_id| {
+            latest.chunks.contains_key(record_id)
+                || self.get_state(record_id) == Some(ChunkState::Saved)
         };
-        for (chunk_index, chunk) in chunks.iter().enumerate() {
-            let secret = ChunkSecret::derive(upload_secret, chunk_index, chunk.digest);
-            self.chunks.entry(chunk.record_id).or_insert((secret, ChunkState::Replaced));
+        if !chunk_ids.iter().all(is_usable) {
+            return false;
         }
-    }
-
-    /// Prepares a write of the upload's `root` over `latest`. Returns false if the upload has ended.
-    pub fn publish_upload(&mut self, latest: &LatestVersion, root: &Root) -> bool {
-        self.end_saved_upload(latest, |saved| saved.compute_digest() == root.compute_digest());
-        let Some(upload) = &mut self.upload else { return false };
-        (upload.base_version, upload.is_published) = (latest.version, true);
+        self.upload.iter_mut().for_each(|upload| upload.is_published = true);
         true
-    }
-
-    /// Ends the upload if `latest` is a root of it, unless `is_repeat` accepts that root. Its writer
-    /// may be a copy of this device, which deletes the upload's other chunks.
-    pub fn end_saved_upload(&mut self, latest: &LatestVersion, is_repeat: impl Fn(&Root) -> bool) {
-        if latest.root.as_ref().is_some_and(|root| self.is_own_root(root) && !is_repeat(root)) {
-            self.end_upload(ChunkState::Replaced);
-        }
     }
 
     pub fn get_upload(&self) -> Option<Upload> {
@@ -124,20 +143,21 @@ impl ChunkLedger {
         self.upload = previous;
     }
 
-    /// Applies a saved write, whose content is `root` if it is chunked.
-    pub fn record_saved_write(&mut self, root: Option<&Root>) {
-        root.into_iter().for_each(|root| self.forget_chunks(root));
+    /// Applies a saved write, whose content has the chunks `kept_ids`.
+    pub fn record_saved_write(&mut self, kept_ids: &BTreeSet<RecordId>) {
+        self.forget_chunks(kept_ids);
         self.upload = None;
         self.chunks.values_mut().for_each(|(_, state)| *state = ChunkState::Unused);
     }
 
-    /// Drops everything that grants write access to the chunks of `root`.
-    pub fn forget_chunks(&mut self, root: &Root) {
-        if self.is_own_root(root) {
-            self.end_upload(ChunkState::Replaced);
-        }
-        for chunk in &root.chunks {
-            self.chunks.remove(&chunk.record_id);
+    /// Drops the write access to the chunks `record_ids`, which a root holds.
+    pub fn forget_chunks<'a>(&mut self, record_ids: impl IntoIterator<Item = &'a RecordId>) {
+        for record_id in record_ids {
+            if let Some((_, ChunkState::Started(_) | ChunkState::Saved)) =
+                self.chunks.remove(record_id)
+            {
+                self.end_upload(ChunkState::Replaced);
+            }
         }
     }
 
@@ -157,21 +177,12 @@ impl ChunkLedger {
         unused.map(|(&record_id, (secret, _))| (record_id, secret.clone())).collect()
     }
 
-    /// Whether another write may have made the upload's chunks unused: one that replaced its root, or
-    /// any write by a device with a copy of this ledger.
+    /// Whether a write may have made the upload's chunks unused: one that replaced its root, or any
+    /// write by a device with a copy of this ledger.
     fn is_upload_outdated(&self, latest: &LatestVersion) -> bool {
         let Some(Upload { base_version, .. }) = self.upload else { return false };
         // The record is also absent after any number of writes, once their removal is reclaimed.
-        if latest.version.is_none() && latest.is_confirmed {
-            return true;
-        }
-        base_version != latest.version
-            && !latest.root.as_ref().is_some_and(|root| self.is_own_root(root))
-    }
-
-    /// Whether `root` holds chunks of the current upload.
-    fn is_own_root(&self, root: &Root) -> bool {
-        root.chunks.iter().any(|chunk| self.get_state(&chunk.record_id) == Some(ChunkState::Saved))
+        (latest.version.is_none() && latest.is_confirmed) || base_version != latest.version
     }
 
     /// The next upload has a new secret, and so reuses no chunk of this one.
@@ -187,47 +198,75 @@ impl ChunkLedger {
 
 #[cfg(test)]
 mod tests {
-    use super::{super::root::tests::build_root, ChunkState::*, *};
+    use tiwa_crypto::hash::Digest;
+
+    use super::{ChunkState::*, *};
 
     const BASE_VERSION: Option<Version> = Some(Version { counter: 1, random: 0 });
-    const MARKER: LatestVersion =
-        LatestVersion { version: BASE_VERSION, root: None, is_confirmed: true, has_content: false };
     const LATER_VERSION: Option<Version> = Some(Version { counter: 2, random: 0 });
 
+    fn build_version(version: Option<Version>, chunks: &ChunkSet) -> LatestVersion {
+        let (has_content, chunks) = (!chunks.is_empty(), Arc::new(chunks.clone()));
+        LatestVersion { version, chunks, tree: None, is_confirmed: true, has_content }
+    }
+
+    fn build_marker() -> LatestVersion {
+        build_version(BASE_VERSION, &ChunkSet::new())
+    }
+
+    /// Saves one chunk for each of `digest_bytes`.
     fn upload_chunks(
         ledger: &mut ChunkLedger,
         latest: &LatestVersion,
         digest_bytes: &[u8],
-    ) -> Root {
+    ) -> ChunkSet {
         let upload_secret = ledger.begin_upload(latest);
-        let root = build_root(&upload_secret, digest_bytes);
-        for (chunk_index, chunk) in root.chunks.iter().enumerate() {
-            let secret = ChunkSecret::derive(&upload_secret, chunk_index, chunk.digest);
-            ledger.chunks.insert(chunk.record_id, (secret, Saved));
-        }
-        root
+        let upload_chunk = |&byte: &u8| {
+            let secret = ChunkSecret::derive(&upload_secret, 0, Digest([byte; 32]));
+            let record_id = secret.derive_keys().record_id();
+            ledger.chunks.insert(record_id, (secret.clone(), Saved));
+            (record_id, Some(secret))
+        };
+        digest_bytes.iter().map(upload_chunk).collect()
     }
 
-    fn list_states(ledger: &ChunkLedger, root: &Root) -> Vec<Option<ChunkState>> {
-        root.chunks.iter().map(|chunk| ledger.get_state(&chunk.record_id)).collect()
+    fn list_ids(chunk_sets: &[&ChunkSet]) -> BTreeSet<RecordId> {
+        chunk_sets.iter().flat_map(|chunks| chunks.keys().copied()).collect()
+    }
+
+    fn begin_write(
+        ledger: &mut ChunkLedger,
+        latest: &LatestVersion,
+        chunk_sets: &[&ChunkSet],
+    ) -> bool {
+        ledger.prepare_write(latest, &list_ids(chunk_sets));
+        ledger.publish_upload(latest, &list_ids(chunk_sets))
+    }
+
+    fn list_states(ledger: &ChunkLedger, chunks: &ChunkSet) -> Vec<Option<ChunkState>> {
+        chunks.keys().map(|record_id| ledger.get_state(record_id)).collect()
     }
 
     #[test]
     fn only_a_saved_write_makes_the_chunks_that_it_omits_unused() {
         let mut ledger = ChunkLedger::default();
-        let previous = build_root(&Secret::from_bytes([7; 32]), &[1]);
-        let first = upload_chunks(&mut ledger, &MARKER, &[1, 2]);
-        ledger.prepare_write(&LatestVersion { root: Some(previous.clone()), ..MARKER });
-        assert!(ledger.publish_upload(&MARKER, &first));
+        let previous = upload_chunks(&mut ChunkLedger::default(), &build_marker(), &[1]);
+        let latest = build_version(BASE_VERSION, &previous);
+        let [kept, dropped] = [1, 2].map(|byte| upload_chunks(&mut ledger, &latest, &[byte]));
+        assert!(begin_write(&mut ledger, &latest, &[&kept, &dropped]));
         ledger.abandon_upload();
         assert!(ledger.list_unused_chunks().is_empty());
 
-        let latest = LatestVersion { version: LATER_VERSION, root: Some(first.clone()), ..MARKER };
-        let second = upload_chunks(&mut ledger, &latest, &[1, 3]);
-        ledger.record_saved_write(Some(&second));
-        assert_eq!(list_states(&ledger, &previous), [Some(Unused)]);
-        assert_eq!(list_states(&ledger, &first), [None, Some(Unused)]);
-        assert_eq!(list_states(&ledger, &second), [None, None]);
+        let latest = build_version(
+            LATER_VERSION,
+            &kept.clone().into_iter().chain(dropped.clone()).collect(),
+        );
+        let added = upload_chunks(&mut ledger, &latest, &[3]);
+        assert!(begin_write(&mut ledger, &latest, &[&kept, &added]));
+        ledger.record_saved_write(&list_ids(&[&kept, &added]));
+        let states =
+            [previous, dropped, kept, added].map(|chunks| list_states(&ledger, &chunks)[0]);
+        assert_eq!(states, [Some(Unused), Some(Unused), None, None]);
         assert!(ledger.upload.is_none());
     }
 
@@ -245,12 +284,11 @@ mod tests {
             (true, LATER_VERSION, true, Replaced),
         ] {
             let mut ledger = ChunkLedger::default();
-            let root = upload_chunks(&mut ledger, &MARKER, &[1]);
-            assert!(!is_published || ledger.publish_upload(&MARKER, &root));
-            let latest = LatestVersion { version, is_confirmed, ..MARKER };
-            ledger.prepare_write(&latest);
-            assert_eq!(list_states(&ledger, &root), [Some(expected)]);
-            assert_eq!(ledger.publish_upload(&latest, &root), expected == Saved);
+            let chunks = upload_chunks(&mut ledger, &build_marker(), &[1]);
+            assert!(!is_published || begin_write(&mut ledger, &build_marker(), &[&chunks]));
+            let latest = LatestVersion { version, is_confirmed, ..build_marker() };
+            assert_eq!(begin_write(&mut ledger, &latest, &[&chunks]), expected == Saved);
+            assert_eq!(list_states(&ledger, &chunks), [Some(expected)]);
         }
     }
 
@@ -258,39 +296,55 @@ mod tests {
     fn upload_over_an_absent_record_continues_only_while_that_is_unconfirmed() {
         for is_confirmed in [false, true] {
             let mut ledger = ChunkLedger::default();
-            let absent = LatestVersion { version: None, is_confirmed, ..MARKER };
-            let root = upload_chunks(&mut ledger, &absent, &[1]);
-            ledger.prepare_write(&absent);
-            assert_eq!(ledger.publish_upload(&absent, &root), !is_confirmed);
+            let absent = LatestVersion { version: None, is_confirmed, ..build_marker() };
+            let chunks = upload_chunks(&mut ledger, &absent, &[1]);
+            assert_eq!(begin_write(&mut ledger, &absent, &[&chunks]), !is_confirmed);
         }
     }
 
     #[test]
-    fn saved_root_of_an_upload_is_replaced_only_by_the_same_root() {
-        for (digest_bytes, expected) in [([1, 2], true), ([1, 3], false)] {
+    fn later_version_is_replaced_only_by_a_root_of_its_own_chunks() {
+        for is_kept in [true, false] {
             let mut ledger = ChunkLedger::default();
-            let root = Some(upload_chunks(&mut ledger, &MARKER, &[1, 2]));
-            let latest = LatestVersion { version: LATER_VERSION, root, ..MARKER };
-            let root = upload_chunks(&mut ledger, &latest, &digest_bytes);
-            ledger.prepare_write(&latest);
-            assert_eq!(ledger.publish_upload(&latest, &root), expected);
+            let [saved, omitted] =
+                [1, 2].map(|byte| upload_chunks(&mut ledger, &build_marker(), &[byte]));
+            let latest = build_version(LATER_VERSION, &saved);
+            let second = if is_kept { &saved } else { &omitted };
+            assert_eq!(begin_write(&mut ledger, &latest, &[&saved, second]), is_kept);
         }
+    }
+
+    #[test]
+    fn chunk_of_the_base_is_not_reused_after_another_device_has_dropped_it() {
+        let reused = upload_chunks(&mut ChunkLedger::default(), &build_marker(), &[1]);
+        let mut ledger = ChunkLedger::default();
+        ledger.begin_upload(&build_version(BASE_VERSION, &reused));
+        assert!(!begin_write(
+            &mut ledger,
+            &build_version(LATER_VERSION, &ChunkSet::new()),
+            &[&reused]
+        ));
     }
 
     #[test]
     fn upload_resumes_only_while_the_record_is_unchanged() {
         let mut ledger = ChunkLedger::default();
-        let changed = LatestVersion { version: LATER_VERSION, ..MARKER };
-        let [first, resumed, restarted] = [&MARKER, &MARKER, &changed]
-            .map(|latest| upload_chunks(&mut ledger, latest, &[1]).chunks[0].record_id);
+        let [first, resumed, restarted] =
+            [BASE_VERSION, BASE_VERSION, LATER_VERSION].map(|version| {
+                list_ids(&[&upload_chunks(
+                    &mut ledger,
+                    &LatestVersion { version, ..build_marker() },
+                    &[1],
+                )])
+            });
         assert!(first == resumed && first != restarted);
     }
 
     #[test]
     fn abandoned_upload_without_a_root_is_unused() {
         let mut ledger = ChunkLedger::default();
-        let root = upload_chunks(&mut ledger, &MARKER, &[1]);
+        let chunks = upload_chunks(&mut ledger, &build_marker(), &[1]);
         ledger.abandon_upload();
-        assert_eq!(list_states(&ledger, &root), [Some(Unused)]);
+        assert_eq!(list_states(&ledger, &chunks), [Some(Unused)]);
     }
 }

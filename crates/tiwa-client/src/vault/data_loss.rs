@@ -246,6 +246,7 @@ impl RecordInfo {
             name,
             size_bytes: 0,
             is_directory: false,
+            is_seen: false,
             version: Version::start_generation(0),
             proof: None,
             has_release: false,

@@ -18,7 +18,7 @@ const MARKER_TEXT: &str = "This directory is INCOMPLETE. Repeat the download to 
 /// Returns the name of the file that is in a directory while it gets the entries of `content`.
 pub fn format_marker_name(content: &Content) -> String {
     let digest = match &content.body {
-        Body::Chunked(root) => Some(root.compute_digest()),
+        Body::Chunked(root) => Some(root.get_digest()),
         Body::Inline(_) => None,
     };
     format!("{INCOMPLETE_PREFIX}{:016x}.txt", hash_value("tiwa/1/move-marker", &digest).to_u64())

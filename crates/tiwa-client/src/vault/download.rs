@@ -1,6 +1,9 @@
 //! Opens records and releases, and streams their content.
 
-use std::path::Path;
+use std::{
+    path::Path,
+    sync::{Arc, OnceLock},
+};
 
 use tiwa_crypto::{hash::hash_value, size_class::SizeClass};
 use tokio::sync::mpsc;
@@ -11,18 +14,21 @@ use super::{
         NameSource, REHEARSAL_FILE_NAME, Rename, convert_record_name, is_restricted_volume,
     },
     index::{CachedRecord, derive_record_index, normalize_name},
+    pack_reader::BlobStream,
     root::{Root, StructuredContent},
     staging::erase_abandoned_directories,
-    transfer::{ChunkJob, Transfer},
+    tree::{
+        keys::TreeKeys,
+        manifest::{Entry, EntryKind, Manifest},
+        merge::Baseline,
+    },
 };
-use crate::{OpenedEnvelope, Plaintext, ReadHint};
+use crate::{OpenedEnvelope, Plaintext, ReadHint, Version};
 
 const REHEARSAL_TEXT: &str = "\
 THIS IS A REHEARSAL. Nothing has been released, and the sender has not missed a check-in.
 The sender is testing that a release would reach you. Tell them that this test arrived.
 ";
-/// Most chunks that are in flight or wait for an earlier one.
-const MAX_BUFFERED_CHUNKS: usize = 64;
 
 /// One version of a file or directory. Its chunks, if it has any, are not downloaded yet.
 pub struct Content {
@@ -36,7 +42,11 @@ pub struct Content {
     pub is_rehearsal: bool,
     pub(super) body: Body,
     /// The version that counts as seen after the download, or `None` for a release.
-    own_record: Option<CachedRecord>,
+    pub(super) own_record: Option<CachedRecord>,
+    /// The path of the content in its record, unless it is the whole record.
+    pub(super) subtree: Option<String>,
+    /// The entries of chunked content, once they are read.
+    pub(super) manifest: OnceLock<Arc<Manifest>>,
 }
 
 pub enum Body {
@@ -48,18 +58,39 @@ impl Content {
     fn new(plaintext: Plaintext, own_record: Option<CachedRecord>) -> Result<Self, VaultError> {
         let structured = StructuredContent::from_bytes(&plaintext.content)?;
         let is_rehearsal = matches!(structured, Some(StructuredContent::RehearsalV1));
-        let (name, body) = match structured {
-            None => (plaintext.name, Body::Inline(plaintext.content)),
-            Some(StructuredContent::RootV1(root)) => (plaintext.name, Body::Chunked(root)),
-            Some(StructuredContent::RehearsalV1) => {
+        let (name, body) = match structured.and_then(StructuredContent::into_root) {
+            Some(root) => (plaintext.name, Body::Chunked(root)),
+            None if is_rehearsal => {
                 (REHEARSAL_FILE_NAME.to_owned(), Body::Inline(REHEARSAL_TEXT.into()))
             }
+            None => (plaintext.name, Body::Inline(plaintext.content)),
         };
         let (size_bytes, is_directory) = match &body {
             Body::Inline(content) => (content.len() as u64, false),
-            Body::Chunked(root) => (root.size_bytes, root.listing_bytes.is_some()),
+            Body::Chunked(root) => (root.get_size_bytes(), root.is_directory()),
         };
-        Ok(Self { name, size_bytes, is_directory, is_rehearsal, body, own_record })
+        let (subtree, manifest) = (None, OnceLock::new());
+        Ok(Self {
+            name,
+            size_bytes,
+            is_directory,
+            is_rehearsal,
+            body,
+            own_record,
+            subtree,
+            manifest,
+        })
+    }
+
+    /// Returns the content's path in its record, unless it is the whole record.
+    pub fn get_path(&self) -> Option<&str> {
+        self.subtree.as_deref()
+    }
+
+    /// Returns the path of `entry` below this directory.
+    pub(super) fn get_relative_path<'a>(&self, entry: &'a Entry) -> &'a str {
+        let prefix_bytes = self.subtree.as_ref().map_or(0, |subtree| subtree.len() + 1);
+        entry.path.get(prefix_bytes..).unwrap_or_default()
     }
 
     /// Converts the name to one path component. That of a release is also not hidden.
@@ -99,8 +130,8 @@ impl Content {
     /// owner's record of exactly that name.
     pub(super) fn derive_distinct_name(&self, file_name: &str) -> Option<String> {
         let Body::Chunked(root) = &self.body else { return None };
-        let digest = hash_value("tiwa/1/distinct-name", &root.chunks.first()?.record_id);
-        (self.own_record.is_none() || self.name != file_name)
+        let digest = hash_value("tiwa/2/distinct-name", &(root.to_content(true), &self.subtree));
+        (self.own_record.is_none() || self.subtree.is_some() || self.name != file_name)
             .then(|| format!("{:016x}", digest.to_u64()))
     }
 
@@ -174,53 +205,84 @@ impl Vault {
         match &content.body {
             _ if content.is_directory => Err(VaultError::IsDirectory),
             Body::Inline(bytes) => send_bytes(&output, bytes.clone()).await,
-            Body::Chunked(root) => self.send_chunks(root, output, on_progress).await,
+            Body::Chunked(_) => {
+                let manifest = self.read_content_manifest(content).await?;
+                if manifest.entries.iter().any(|entry| entry.kind == EntryKind::SymbolicLink) {
+                    return Err(VaultError::IsSymbolicLink);
+                }
+                let mut blobs = BlobStream::new(self, &manifest, on_progress);
+                while let Some(bytes) = blobs.read_blob().await? {
+                    send_bytes(&output, bytes).await?;
+                }
+                Ok(())
+            }
         }
     }
 
-    /// Sends the chunks of `root` to `output`, in order.
-    async fn send_chunks(
+    /// Returns the entries of `content`, of which inline content has none.
+    pub(super) async fn read_content_manifest(
         &self,
-        root: &Root,
-        output: mpsc::Sender<Vec<u8>>,
-        on_progress: ProgressCallback<'_>,
+        content: &Content,
+    ) -> Result<Arc<Manifest>, VaultError> {
+        let Body::Chunked(root) = &content.body else { return Ok(Arc::default()) };
+        if let Some(manifest) = content.manifest.get() {
+            return Ok(manifest.clone());
+        }
+        let manifest = self.read_manifest(root, None, self.get_record_index(content)).await?;
+        Ok(content.manifest.get_or_init(|| manifest.into()).clone())
+    }
+
+    /// Returns `None` for a release.
+    pub(super) fn get_record_index(&self, content: &Content) -> Option<u64> {
+        Some(derive_record_index(&self.seed, content.own_record.as_ref()?.get_name()?))
+    }
+
+    /// Returns `None` unless `content` is a tree of the owner's.
+    pub(super) fn derive_tree_keys(&self, content: &Content) -> Option<TreeKeys> {
+        let Body::Chunked(Root::Tree(root)) = &content.body else { return None };
+        content.own_record.as_ref().map(|_| TreeKeys::derive(&self.seed, root.salt))
+    }
+
+    /// Like [`Self::mark_seen`]. A directory also becomes the baseline of each of `copies`, which are
+    /// those of [`Self::derive_copy_id`].
+    pub(super) fn mark_downloaded(
+        &self,
+        content: &Content,
+        copies: &[Option<&Path>],
     ) -> Result<(), VaultError> {
-        let (mut output_index, mut unrequested) = (0, 0..root.chunks.len());
-        let mut transfer = Transfer::new(self, Some(root.size_bytes), on_progress);
-        let mut received = std::collections::BTreeMap::new();
-        transfer.add_completed_bytes(0);
-        loop {
-            while transfer.has_capacity()
-                && unrequested.start < output_index + MAX_BUFFERED_CHUNKS
-                && let Some(chunk_index) = unrequested.next()
-            {
-                let byte_count = root.get_chunk_bytes(chunk_index);
-                let job = ChunkJob::Read(root.chunks[chunk_index].clone(), byte_count);
-                transfer.add_job(chunk_index, job);
-            }
-            let Some((chunk_index, _, bytes)) = transfer.wait_for_job().await? else {
-                return Ok(());
-            };
-            transfer.add_completed_bytes(bytes.len() as u64);
-            received.insert(chunk_index, bytes);
-            while let Some(bytes) = received.remove(&output_index) {
-                send_bytes(&output, bytes).await?;
-                output_index += 1;
+        if let Some((keys, manifest)) = self.derive_tree_keys(content).zip(content.manifest.get())
+            && content.is_directory
+            && content.subtree.is_none()
+        {
+            let baseline = Baseline::new(&keys, &manifest.entries);
+            for &directory in copies {
+                self.state
+                    .store_baseline(self.derive_copy_id(&content.name, directory), &baseline)?;
             }
         }
+        self.mark_seen(content)
     }
 
     /// Whether the record of `content` has a later version, whose writer may have deleted the chunks.
     pub(super) async fn is_superseded(&self, content: &Content) -> bool {
-        let Some(record) = &content.own_record else { return false };
-        let record_index = derive_record_index(&self.seed, &content.name);
-        let read = self.read_checked(record_index, None, ReadHint::HeaderOnly).await;
-        read.is_ok_and(|read| read.version > Some(record.version))
+        match content.own_record.as_ref().zip(self.get_record_index(content)) {
+            Some((record, record_index)) => {
+                self.has_later_version(record_index, record.version).await
+            }
+            None => false,
+        }
     }
 
-    /// Records that the owner has received `content`, so this device may overwrite or remove it.
+    pub(super) async fn has_later_version(&self, record_index: u64, version: Version) -> bool {
+        let read = self.read_checked(record_index, None, ReadHint::HeaderOnly).await;
+        read.is_ok_and(|read| read.version > Some(version))
+    }
+
+    /// Records that the owner has received `content`, so this device may overwrite or remove it. A part
+    /// of a directory does not count.
     pub fn mark_seen(&self, content: &Content) -> Result<(), VaultError> {
-        let Some(mut record) = content.own_record.clone() else { return Ok(()) };
+        let record = content.own_record.clone().filter(|_| content.subtree.is_none());
+        let Some(mut record) = record else { return Ok(()) };
         record.mark_seen();
         self.cache_records(&[(derive_record_index(&self.seed, &content.name), record)]).map(drop)
     }

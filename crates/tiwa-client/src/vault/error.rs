@@ -26,6 +26,9 @@ pub enum VaultError {
     /// A quorum confirmed that the record was never written, or is removed.
     #[error("no record has this name")]
     NotFound,
+    /// A quorum confirmed that the record has no entry with this relative path.
+    #[error("the record has no entry {0:?}")]
+    PathNotFound(String),
     /// The record exists, and the mode is [`super::PutMode::Create`].
     #[error("a record with this name already exists")]
     AlreadyExists,
@@ -33,6 +36,9 @@ pub enum VaultError {
     /// [`super::Vault::get`] returns that content and clears the conflict.
     #[error("conflict: another device saved a version that this device has not read")]
     UnseenVersion,
+    /// Both the local copy of a directory and another device have changed these relative paths.
+    #[error("conflict: another device has also changed {}", format_paths(.0))]
+    ConflictingPaths(Vec<String>),
     /// The owner has not accepted these effects. See [`super::Vault::with_consent_handler`].
     #[error("the change needs explicit consent; nothing was changed")]
     ConsentRequired(Vec<Hazard>),
@@ -116,16 +122,31 @@ pub enum VaultError {
     ContentTooLarge,
     /// A directory exceeds a limit on its entries.
     #[error(
-        "the directory has over {MAX_ENTRY_COUNT} entries or 16 MiB of paths, or a path of over \
-         {MAX_PATH_BYTES} bytes or {MAX_PATH_DEPTH} levels; save an archive of it instead"
+        "the directory has over {MAX_ENTRY_COUNT} entries or 16 MiB of paths; \
+         save an archive of it instead"
     )]
     ListingTooLarge,
+    /// This relative path in a directory exceeds a limit.
+    #[error(
+        "{0:?} has over {MAX_PATH_BYTES} bytes or {MAX_PATH_DEPTH} levels; \
+         exclude it, or save an archive of the directory"
+    )]
+    PathTooLong(String),
     /// A directory holds this entry, which a record cannot represent.
     #[error(
-        "{0:?} is a symbolic link or a special file, or its name is not UTF-8; \
-         move or rename it, or save an archive of the directory"
+        "{0:?} is a special file, or its name is not UTF-8; \
+         exclude or rename it, or save an archive of the directory"
     )]
     UnsupportedFile(PathBuf),
+    /// The call needs a file, and the entry is a symbolic link.
+    #[error("the entry is a symbolic link")]
+    IsSymbolicLink,
+    /// See [`super::Vault::update_copy`].
+    #[error(
+        "only a whole directory can be updated, if this release of Tiwa saved it and the file \
+         system can hold its names; download it to a new path"
+    )]
+    NotUpdatable,
     /// The call needs a file, and the record is a directory.
     #[error("the record is a directory")]
     IsDirectory,
@@ -140,7 +161,7 @@ pub enum VaultError {
     #[error(
         "the directory is INCOMPLETE: the network has lost, or cannot reach, {}; \
          its other files are in {path:?}",
-        format_lost_paths(.lost_paths)
+        format_paths(.lost_paths)
     )]
     IncompleteDirectory {
         /// A directory with every other file. A text file beside it lists `lost_paths`.
@@ -207,7 +228,7 @@ fn format_failures(failures: &[(PathBuf, io::Error)]) -> String {
     Vec::from_iter(failures.iter().map(|(path, error)| format!("{path:?} ({error})"))).join(", ")
 }
 
-fn format_lost_paths(paths: &[String]) -> String {
+fn format_paths(paths: &[String]) -> String {
     const MAX_NAMED_COUNT: usize = 10;
     let names: Vec<_> =
         paths.iter().take(MAX_NAMED_COUNT).map(|path| format!("{path:?}")).collect();

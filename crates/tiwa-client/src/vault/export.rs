@@ -29,7 +29,9 @@ const MIN_FREE_BYTES: u128 = 1 << 30;
 /// A small release leaves this much instead, or a tenth of the volume if that is less.
 const MIN_FREE_BYTES_AFTER_SMALL_RELEASE: u128 = 256 << 20;
 /// A directory with a longer listing is not small, since each entry can take a block.
-const MAX_SMALL_LISTING_BYTES: u64 = 16 << 10;
+const MAX_SMALL_LISTING_BYTES: u64 = 64 << 10;
+/// The packs of a small release can be half unused.
+const MAX_SMALL_CHUNK_BYTES: u64 = 3 * MAX_CONTENT_BYTES as u64;
 const MAX_COPY_COUNT: usize = 10_000;
 /// A longer extension counts as part of the stem, so that a numbered name fits.
 const MAX_EXTENSION_BYTES: usize = MAX_FILE_NAME_BYTES / 2;
@@ -100,7 +102,7 @@ impl Vault {
             let original_path = rename.original_path.get(content.name.len() + 1..)?.to_owned();
             Some(Rename { original_path, path })
         };
-        self.mark_seen(content)
+        self.mark_downloaded(content, &[Some(&path)])
             .map(|()| renames.into_iter().filter_map(remove_record_name).collect())
     }
 
@@ -132,7 +134,7 @@ impl Vault {
                 move_content,
             )
             .await?;
-        self.mark_seen(content).map(|()| copy)
+        self.mark_downloaded(content, &[Some(&copy.path), None]).map(|()| copy)
     }
 
     /// Creates the subdirectory [`OpenedEnvelope::get_id`] of `output_directory` atomically, and
@@ -229,14 +231,16 @@ impl Vault {
         let (byte_count, max_bytes) = match &content.body {
             Body::Inline(_) => (content.size_bytes, measure_usable_bytes(output_directory, true)?),
             Body::Chunked(root) => {
-                let is_small = root.get_stream_bytes() <= MAX_CONTENT_BYTES as u64
-                    && root.listing_bytes <= Some(MAX_SMALL_LISTING_BYTES);
+                let (chunk_bytes, listing_bytes) = root.get_download_bytes();
+                let is_small = content.size_bytes <= MAX_CONTENT_BYTES as u64
+                    && chunk_bytes <= MAX_SMALL_CHUNK_BYTES
+                    && listing_bytes <= MAX_SMALL_LISTING_BYTES;
                 // The content is decrypted before its partial file, which may be sparse, is deleted.
                 let partial_bytes =
                     partial_path.metadata().map_or(0, |metadata| metadata.blocks() * 512);
                 let max_bytes = measure_usable_bytes(output_directory, is_small)?
                     .min(measure_usable_bytes(&self.state.path, is_small)?);
-                ((2 * root.get_stream_bytes()).saturating_sub(partial_bytes), max_bytes)
+                (content.size_bytes + chunk_bytes.saturating_sub(partial_bytes), max_bytes)
             }
         };
         let reservation = DiskReservation::new(reserved_bytes, byte_count.max(1), max_bytes);

@@ -1,25 +1,27 @@
 //! Downloads content into a partial file, and decrypts it on its destination's file system.
 
 use std::{
-    fs::{self, DirBuilder, File},
+    fs,
     io::{self, ErrorKind},
-    ops::Range,
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
 use tiwa_crypto::hash::hash_value;
-use tiwa_fs::{rename_durably, sync_path, write_private_file};
+use tiwa_fs::{rename_durably, write_private_file};
 
 use super::{
-    Content, DirectoryEntry, ProgressCallback, Vault, VaultError,
+    Content, ProgressCallback, Vault, VaultError,
     download::Body,
     file_name::{LOST_LIST_FILE_NAME, NameSource, RENAME_LIST_FILE_NAME, Rename},
-    listing::{ResolvedListing, decode_listing},
+    listing::{ResolvedListing, resolve_paths},
     partial_file::PartialFile,
-    root::Root,
+    restoration::{Restorer, add_path, sync_tree},
     source::run_blocking,
     staging::StagingDirectory,
+    tree::{
+        keys::TreeKeys,
+        manifest::{Entry, Manifest},
+    },
 };
 
 /// Starts the name of a directory with the intact files of an incomplete download.
@@ -69,37 +71,46 @@ impl Vault {
             Body::Chunked(root) => root,
         };
         let partial_key = partial_key.unwrap_or_else(|| parent.join(file_name));
-        let mut file = self.open_partial_file(root, &partial_key).await?;
-        let listing = self.download_content(content, source, root, &mut file, on_progress).await?;
-        let (entries, renames) = listing.map(|listing| (listing.entries, listing.renames)).unzip();
-        reserve_entries(entries.as_ref().map_or(0, Vec::len))?;
+        let manifest = self.read_content_manifest(content).await?;
+        let mut listing = content
+            .is_directory
+            .then(|| resolve_entries(content, &manifest, source))
+            .transpose()?;
+        reserve_entries(listing.as_ref().map_or(0, |listing| listing.entries.len()))?;
+        let pack_indexes = manifest.list_file_packs();
+        let mut file = self.open_partial_file(manifest.clone(), pack_indexes, &partial_key).await?;
+        if let Some(error) = self.fill_partial_file(&mut file, on_progress).await?
+            && (!content.is_directory || self.is_superseded(content).await)
+        {
+            return Err(error);
+        }
+        let renames = listing.as_mut().map(|listing| std::mem::take(&mut listing.renames));
         let renames = content.list_renames(&renames.unwrap_or_default(), source);
-        let lost_paths: Vec<_> = locate_entries(entries.as_deref().unwrap_or_default())
-            .filter(|(_, range)| !file.has_range(range))
-            .map(|(entry, _)| entry.path.clone())
-            .collect();
+        let lost_paths: Vec<_> =
+            (listing.iter().flat_map(|listing| iter_entries(listing, &manifest)))
+                .filter(|(_, entry)| !is_downloaded(*entry, &file))
+                .map(|(path, _)| path.to_owned())
+                .collect();
         // A retry that gains no file finds its earlier result, and makes no further copy.
-        let result_id = (root.compute_digest(), file_name.as_encoded_bytes(), &lost_paths);
+        let result_id = (root.get_digest(), file_name.as_encoded_bytes(), &lost_paths);
         let result_id = hash_value("tiwa/1/incomplete-directory", &result_id).to_u64();
         let incomplete_directory =
             staging_parent.join(format!("{INCOMPLETE_PREFIX}{result_id:016x}"));
         if lost_paths.is_empty() || !incomplete_directory.exists() {
             let staging = create_staging()?;
             write_rename_list(&staging.path, &renames).map_err(convert_error)?;
-            let (path, size_bytes) = (staging.path.join(file_name), root.size_bytes);
+            let (path, keys) = (staging.path.join(file_name), self.derive_tree_keys(content));
             let extraction = run_blocking(move || {
-                match entries {
-                    Some(entries) => extract_directory(&mut file, &entries, &path)?,
-                    None => extract_file(&mut file, &(0..size_bytes), &path)?,
-                }
-                for entry in walkdir::WalkDir::new(&staging.path) {
-                    sync_path(entry?.path())?;
-                }
+                extract_content(&file, &manifest, listing.as_ref(), keys, &path)?;
+                sync_tree(&staging.path)?;
                 Ok((staging, path, file))
             });
             let result = extraction.await;
             self.state.check_identity()?;
-            let (staging, path, file) = result.map_err(convert_error)?;
+            let (staging, path, file) = result.map_err(|error: io::Error| match error.kind() {
+                ErrorKind::InvalidData => VaultError::UnexpectedRecord,
+                _ => convert_error(error),
+            })?;
             if lost_paths.is_empty() {
                 let output = move_content(&path, renames).map_err(convert_error)?;
                 fs::remove_file(&file.path).map_err(VaultError::for_path(&file.path))?;
@@ -118,33 +129,6 @@ impl Vault {
         let path = incomplete_directory.join(file_name);
         Err(VaultError::IncompleteDirectory { path, lost_paths })
     }
-
-    /// Fills `file`, and returns the entries of a directory. Only a directory may lack chunks.
-    async fn download_content(
-        &self,
-        content: &Content,
-        source: NameSource,
-        root: &Root,
-        file: &mut PartialFile,
-        on_progress: ProgressCallback<'_>,
-    ) -> Result<Option<ResolvedListing>, VaultError> {
-        let stream_range = 0..root.get_stream_bytes();
-        let chunk_error = self.download_missing_chunks(file, &stream_range, on_progress).await?;
-        if content.is_directory && (chunk_error.is_none() || !self.is_superseded(content).await) {
-            for range in root.list_listing_ranges() {
-                if range.start >= stream_range.end {
-                    self.download_missing_chunks(file, &range, &|_| {}).await?;
-                }
-                if file.has_range(&range) {
-                    let mut listing = Vec::new();
-                    let result = file.copy_range(&range, &mut listing);
-                    result.map_err(VaultError::for_path(&file.path))?;
-                    return decode_listing(&listing, content.size_bytes, source).map(Some);
-                }
-            }
-        }
-        chunk_error.map_or(Ok(None), Err)
-    }
 }
 
 fn write_rename_list(directory: &Path, renames: &[Rename]) -> io::Result<()> {
@@ -159,34 +143,50 @@ fn write_rename_list(directory: &Path, renames: &[Rename]) -> io::Result<()> {
     write_private_file(&directory.join(RENAME_LIST_FILE_NAME), lines.as_bytes())
 }
 
-/// Pairs each entry with its range of the stream.
-fn locate_entries(
-    entries: &[DirectoryEntry],
-) -> impl Iterator<Item = (&DirectoryEntry, Range<u64>)> {
-    entries.iter().scan(0, |offset, entry| {
-        let start = *offset;
-        *offset += entry.size_bytes.unwrap_or(0);
-        Some((entry, start..*offset))
-    })
+/// Assigns each entry of the directory `content` its path on disk.
+fn resolve_entries(
+    content: &Content,
+    manifest: &Manifest,
+    source: NameSource,
+) -> Result<ResolvedListing, VaultError> {
+    let convert_entry =
+        |entry: &Entry| entry.kind.to_directory_entry(content.get_relative_path(entry));
+    let entries = Vec::from_iter(manifest.entries.iter().map(convert_entry));
+    resolve_paths(&entries, source).ok_or(VaultError::UnexpectedRecord)
 }
 
-/// Creates the directory `path` from resolved `entries`, without the files that lack a chunk.
-fn extract_directory(
-    file: &mut PartialFile,
-    entries: &[DirectoryEntry],
+/// Pairs each path of `listing` with its entry, which an implied parent lacks.
+fn iter_entries<'a>(
+    listing: &'a ResolvedListing,
+    manifest: &'a Manifest,
+) -> impl Iterator<Item = (&'a str, Option<&'a Entry>)> {
+    let entries = listing.original_indexes.iter().map(|index| Some(&manifest.entries[(*index)?]));
+    listing.entries.iter().map(|entry| entry.path.as_str()).zip(entries)
+}
+
+fn is_downloaded(entry: Option<&Entry>, file: &PartialFile) -> bool {
+    entry.is_none_or(|entry| entry.blobs.iter().all(|blob| file.has_blob(blob)))
+}
+
+/// Creates the file `path`, or with a `listing` the directory, without the files that lack a chunk.
+fn extract_content(
+    file: &PartialFile,
+    manifest: &Manifest,
+    listing: Option<&ResolvedListing>,
+    keys: Option<TreeKeys>,
     path: &Path,
 ) -> io::Result<()> {
-    DirBuilder::new().mode(0o700).create(path)?;
-    for (entry, range) in locate_entries(entries) {
-        if entry.size_bytes.is_none() {
-            DirBuilder::new().mode(0o700).create(path.join(&entry.path))?;
-        } else if file.has_range(&range) {
-            extract_file(file, &range, &path.join(&entry.path))?;
+    let mut restorer = Restorer::new(keys, |blob| file.read_blob(blob));
+    let Some(listing) = listing else {
+        return restorer.create_entry(manifest.entries.first(), path);
+    };
+    restorer.create_entry(None, path)?;
+    for (relative_path, entry) in iter_entries(listing, manifest) {
+        if is_downloaded(entry, file) {
+            let result = restorer.create_entry(entry, &path.join(relative_path));
+            result.map_err(add_path(relative_path.as_ref()))?;
         }
     }
+    restorer.set_directory_times();
     Ok(())
-}
-
-fn extract_file(file: &mut PartialFile, range: &Range<u64>, path: &Path) -> io::Result<()> {
-    file.copy_range(range, File::options().write(true).create_new(true).mode(0o600).open(path)?)
 }

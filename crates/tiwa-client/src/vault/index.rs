@@ -185,6 +185,7 @@ impl CachedRecord {
             size_bytes: summary.size_bytes,
             is_directory: matches!(self.value, CachedValue::Root { is_directory: true, .. }),
             version: self.version,
+            is_seen: summary.is_seen,
             proof: self.proof.clone(),
             has_release: self.as_release().is_some(),
             is_fired: self.is_fired(),

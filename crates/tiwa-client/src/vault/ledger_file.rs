@@ -1,18 +1,21 @@
 //! The encrypted file of one name's [`ChunkLedger`], and the deletion of unused chunks.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File, TryLockError},
     os::unix::fs::MetadataExt,
     time::Duration,
 };
 
 use rand::seq::SliceRandom;
+use tiwa_crypto::keys::RecordId;
 
 use super::{
     ProgressCallback, Vault, VaultError,
     chunk_ledger::{ChunkLedger, LatestVersion, Upload},
     index::CachedRecord,
-    root::{CHUNK_BYTES, Root},
+    pack_reader::PackRetries,
+    root::{CHUNK_BYTES, ChunkSecret, Root},
     state::StateDirectory,
     transfer::{ChunkJob, Transfer},
 };
@@ -24,6 +27,8 @@ const TRANSFER_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
 /// Exclusive access to a ledger. Its file exists only while it lists a chunk.
 pub struct LedgerFile<'a> {
     pub ledger: ChunkLedger,
+    /// The version that the upload has read, so that the write of its root need not.
+    pub latest: Option<LatestVersion>,
     state: &'a StateDirectory,
     file_name: String,
     _lock_file: File,
@@ -52,7 +57,13 @@ impl StateDirectory {
             let lock_file = self.open_lock_file(&format!("{file_name}.lock"))?;
             if lock_linked_file(&lock_file)? {
                 let ledger = self.load_ledger(record_index)?;
-                return Ok(LedgerFile { ledger, state: self, file_name, _lock_file: lock_file });
+                return Ok(LedgerFile {
+                    ledger,
+                    latest: None,
+                    state: self,
+                    file_name,
+                    _lock_file: lock_file,
+                });
             }
         }
     }
@@ -74,16 +85,16 @@ pub fn lock_linked_file(file: &File) -> Result<bool, VaultError> {
 }
 
 impl LedgerFile<'_> {
-    /// Stores that a write over `latest` starts, whose content is `root` if it is chunked. Returns the
-    /// upload for [`Self::revert_write`]. Fails if the upload of `root` has ended.
+    /// Stores that a write over `latest` starts, whose content has `chunk_ids` if it is chunked. Returns
+    /// the upload for [`Self::revert_write`]. Fails if one of those chunks may be deleted.
     pub fn begin_write(
         &mut self,
         latest: &LatestVersion,
-        root: Option<&Root>,
+        chunk_ids: Option<&BTreeSet<RecordId>>,
     ) -> Result<Option<Upload>, VaultError> {
-        self.ledger.prepare_write(latest);
+        self.ledger.prepare_write(latest, chunk_ids.unwrap_or(&BTreeSet::new()));
         let previous_upload = self.ledger.get_upload();
-        let is_outdated = root.is_some_and(|root| !self.ledger.publish_upload(latest, root));
+        let is_outdated = chunk_ids.is_some_and(|ids| !self.ledger.publish_upload(latest, ids));
         self.store_ledger()?;
         if is_outdated { Err(VaultError::Contention) } else { Ok(previous_upload) }
     }
@@ -95,8 +106,8 @@ impl LedgerFile<'_> {
     }
 
     /// Ignores a full disk, which must not hide the saved write and leaves the same state as a crash.
-    pub fn complete_write(&mut self, root: Option<&Root>) {
-        self.ledger.record_saved_write(root);
+    pub fn complete_write(&mut self, chunk_ids: Option<&BTreeSet<RecordId>>) {
+        self.ledger.record_saved_write(chunk_ids.unwrap_or(&BTreeSet::new()));
         let _ = self.store_ledger();
     }
 
@@ -142,9 +153,10 @@ impl Vault {
             };
             // A ledger from a backup may list chunks that the record has since come to hold.
             let index = self.refresh_records(vec![record_index]).await?;
+            let latest = index.records.get(&record_index);
             let latest =
-                self.read_root(record_index, index.records.get(&record_index), true).await?;
-            latest.root.iter().for_each(|root| file.ledger.forget_chunks(root));
+                self.read_root(record_index, latest, true, None, PackRetries::Never).await?;
+            file.ledger.forget_chunks(latest.chunks.keys());
             // After a failure, such as a lack of tokens, the upload expires again 14 days later.
             if is_expired
                 && file.ledger.has_unpublished_upload()
@@ -153,7 +165,41 @@ impl Vault {
                 file.ledger.abandon_upload();
             }
             file.store_ledger()?;
-            self.delete_listed_chunks(&mut file, on_progress).await?;
+            let unused = file.ledger.list_unused_chunks();
+            let forget_chunk = |record_id| {
+                file.ledger.chunks.remove(&record_id);
+                file.store_ledger()
+            };
+            self.delete_chunks(unused, on_progress, forget_chunk).await?;
+        }
+        Ok(())
+    }
+
+    /// Drops this device's write access to the chunks of `root`, which is about to get a release.
+    pub(super) async fn forget_released_chunks(
+        &self,
+        record_index: u64,
+        root: &Root,
+    ) -> Result<(), VaultError> {
+        let ledger = self.state.load_ledger(record_index)?;
+        if ledger.chunks.is_empty() {
+            return Ok(());
+        }
+        let chunks = match root {
+            Root::Stream(root) => root.list_chunks(),
+            Root::Tree(tree) => {
+                let read = self.read_tree(tree, None, Some(record_index), PackRetries::Never);
+                match Box::pin(read).await {
+                    // An outage must not keep the owner from changing a release that is already set.
+                    Err(_) if tree.owner_secret.is_none() => return Ok(()),
+                    read => read?.list_chunks(None),
+                }
+            }
+        };
+        if chunks.keys().any(|record_id| ledger.get_state(record_id).is_some()) {
+            let mut file = self.state.lock_ledger(record_index)?;
+            file.ledger.forget_chunks(chunks.keys());
+            file.store_ledger()?;
         }
         Ok(())
     }
@@ -190,12 +236,13 @@ impl Vault {
         }
     }
 
-    async fn delete_listed_chunks(
+    /// Deletes `unused` until the first failure, and calls `on_deleted` after each.
+    pub(super) async fn delete_chunks(
         &self,
-        file: &mut LedgerFile<'_>,
+        mut unused: Vec<(RecordId, ChunkSecret)>,
         on_progress: ProgressCallback<'_>,
+        mut on_deleted: impl FnMut(RecordId) -> Result<(), VaultError>,
     ) -> Result<(), VaultError> {
-        let mut unused = file.ledger.list_unused_chunks();
         // An unavailable chunk must not stop every call at the same point.
         unused.shuffle(&mut rand::rng());
         let total_bytes = unused.len() as u64 * CHUNK_BYTES as u64;
@@ -204,11 +251,14 @@ impl Vault {
             while transfer.has_capacity()
                 && let Some((record_id, secret)) = unused.pop()
             {
-                transfer.add_job(record_id, ChunkJob::Delete(secret));
+                // A chunk that once had a release does not fit the secret of a later root.
+                match secret.derive_keys().record_id() == record_id {
+                    true => transfer.add_job(record_id, ChunkJob::Delete(secret)),
+                    false => on_deleted(record_id)?,
+                }
             }
             let Some((record_id, ..)) = transfer.wait_for_job().await? else { break };
-            file.ledger.chunks.remove(&record_id);
-            file.store_ledger()?;
+            on_deleted(record_id)?;
             transfer.add_completed_bytes(CHUNK_BYTES as u64);
         }
         transfer.close().await;

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
-use tiwa_crypto::encoding::{decode, encode};
+use tiwa_crypto::encoding::decode;
 
 pub use super::file_name::NameSource;
 use super::{
@@ -31,6 +31,8 @@ pub struct DirectoryEntry {
 pub struct ResolvedListing {
     /// With unique relative paths, each after its parent. Files keep their order.
     pub entries: Vec<DirectoryEntry>,
+    /// For each of `entries`, the index of the original entry. It is `None` for an implied parent.
+    pub original_indexes: Vec<Option<usize>>,
     /// The entries whose last component was changed.
     pub renames: Vec<Rename>,
 }
@@ -53,42 +55,46 @@ pub fn sum_file_sizes(entries: &[DirectoryEntry]) -> u64 {
     entries.iter().filter_map(|entry| entry.size_bytes).fold(0, u64::saturating_add)
 }
 
-/// Fails unless the owner and the recipients can both decode the result.
-pub fn encode_listing(entries: &[DirectoryEntry]) -> Result<Vec<u8>, VaultError> {
-    let listing = encode(entries);
-    let is_valid = listing.len() <= MAX_LISTING_BYTES
+/// Fails unless the owner and the recipients can both resolve `entries`.
+pub fn check_entries(entries: &[DirectoryEntry]) -> Result<(), VaultError> {
+    if let Some(entry) = entries.iter().find(|entry| is_too_long(&entry.path)) {
+        return Err(VaultError::PathTooLong(entry.path.clone()));
+    }
+    let is_valid = entries.len() <= MAX_ENTRY_COUNT
         && resolve_paths(entries, NameSource::Owner).is_some()
         && resolve_paths(entries, NameSource::Sender).is_some();
-    is_valid.then_some(listing).ok_or(VaultError::ListingTooLarge)
+    is_valid.then_some(()).ok_or(VaultError::ListingTooLarge)
 }
 
-pub fn decode_listing(
-    listing: &[u8],
-    size_bytes: u64,
-    source: NameSource,
-) -> Result<ResolvedListing, VaultError> {
+/// Decodes the listing of a stream root, whose files have `size_bytes` in total.
+pub fn decode_listing(listing: &[u8], size_bytes: u64) -> Result<Vec<DirectoryEntry>, VaultError> {
     // An entry of 2 encoded bytes takes 40 in memory, so the leading count is checked first.
     let entry_count = (1..=3).find_map(|length| decode::<usize>(listing.get(..length)?).ok());
     let entries = entry_count
         .filter(|&count| count <= MAX_ENTRY_COUNT)
         .and_then(|_| decode::<Vec<DirectoryEntry>>(listing).ok());
-    let entries = entries.filter(|entries| sum_file_sizes(entries) == size_bytes);
-    entries.and_then(|entries| resolve_paths(&entries, source)).ok_or(VaultError::UnexpectedRecord)
+    entries.filter(|it| sum_file_sizes(it) == size_bytes).ok_or(VaultError::UnexpectedRecord)
+}
+
+fn is_too_long(path: &str) -> bool {
+    path.len() > MAX_PATH_BYTES || path.split('/').count() > MAX_PATH_DEPTH
 }
 
 /// Returns `None` if a limit is exceeded.
-fn resolve_paths(entries: &[DirectoryEntry], source: NameSource) -> Option<ResolvedListing> {
-    let mut resolver = PathResolver::default();
-    for DirectoryEntry { path, size_bytes } in entries {
-        if path.len() > MAX_PATH_BYTES || path.split('/').count() > MAX_PATH_DEPTH {
+pub fn resolve_paths(entries: &[DirectoryEntry], source: NameSource) -> Option<ResolvedListing> {
+    let (mut resolver, mut original_indexes) = (PathResolver::default(), Vec::new());
+    for (original_index, DirectoryEntry { path, size_bytes }) in entries.iter().enumerate() {
+        if is_too_long(path) {
             return None;
         }
-        resolver.add_entry(path, *size_bytes, source);
+        let entry_index = resolver.add_entry(path, *size_bytes, source);
         if resolver.entries.len() > MAX_ENTRY_COUNT || resolver.path_bytes > MAX_LISTING_BYTES {
             return None;
         }
+        original_indexes.resize(resolver.entries.len(), None);
+        original_indexes[entry_index] = Some(original_index);
     }
-    Some(ResolvedListing { entries: resolver.entries, renames: resolver.renames })
+    Some(ResolvedListing { entries: resolver.entries, original_indexes, renames: resolver.renames })
 }
 
 impl<'a> PathResolver<'a> {
@@ -129,13 +135,16 @@ impl<'a> PathResolver<'a> {
 
 #[cfg(test)]
 mod tests {
+    use tiwa_crypto::encoding::encode;
+
     use super::*;
 
     fn resolve_files(paths: &[&str], source: NameSource) -> Result<Vec<String>, VaultError> {
         let build_entry =
             |path: &&str| DirectoryEntry { path: path.to_string(), size_bytes: Some(1) };
         let listing = encode(&paths.iter().map(build_entry).collect::<Vec<_>>());
-        let entries = decode_listing(&listing, paths.len() as u64, source)?.entries;
+        let entries = decode_listing(&listing, paths.len() as u64)?;
+        let entries = resolve_paths(&entries, source).ok_or(VaultError::UnexpectedRecord)?.entries;
         Ok(entries.into_iter().map(|entry| entry.path).collect())
     }
 
@@ -163,6 +172,6 @@ mod tests {
             let paths: Vec<_> = paths.iter().map(String::as_str).collect();
             assert!(resolve_files(&paths, NameSource::Owner).is_err());
         }
-        assert!(decode_listing(&encode_listing(&[]).unwrap(), 1, NameSource::Owner).is_err());
+        assert!(decode_listing(&encode::<[DirectoryEntry]>(&[]), 1).is_err());
     }
 }

@@ -18,11 +18,13 @@ pub mod chunk_ledger;
 mod clock_offset;
 mod commit_gate;
 mod consent;
+mod content_copy;
 mod creation;
 mod data_loss;
 mod deadlines;
 mod destination;
 mod download;
+mod entries;
 mod error;
 mod export;
 mod extraction;
@@ -41,6 +43,8 @@ mod loss_history;
 mod names;
 mod optimistic_write;
 mod outage;
+mod pack_reader;
+mod pack_upload;
 #[doc(hidden)]
 pub mod partial_file;
 mod phrase;
@@ -53,6 +57,7 @@ mod release_report;
 mod release_scan;
 mod release_visit;
 mod remote;
+mod restoration;
 mod retry;
 #[doc(hidden)]
 pub mod root;
@@ -62,9 +67,16 @@ mod source;
 mod staging;
 #[doc(hidden)]
 pub mod state;
+#[doc(hidden)]
+pub mod stream_root;
 mod tokens;
 mod transfer;
+#[doc(hidden)]
+pub mod tree;
+mod update;
 mod upload;
+mod upload_base;
+mod upload_source;
 mod wipe;
 mod write;
 
@@ -81,6 +93,7 @@ pub use consent::Hazard;
 pub use data_loss::RecordLoss;
 pub use deadlines::ApproachingDeadline;
 pub use download::Content;
+pub use entries::EntryInfo;
 pub use error::VaultError;
 pub use export::SavedCopy;
 pub use file_name::{REHEARSAL_FILE_NAME, RENAME_LIST_FILE_NAME, Rename};
@@ -96,12 +109,14 @@ pub use release_plan::{Deadline, ReleaseChange, ReleasePlan};
 pub use release_report::{ReleaseInfo, ReleaseReport, ReleaseState};
 pub use seen_releases::{ExternalChange, ReleaseTerms};
 use serde::{Deserialize, Serialize};
-pub use source::{stream_reader, verify_second_pass};
+pub use source::{PathFilter, stream_reader, verify_second_pass};
 use state::{Identity, StateDirectory};
 pub use tiwa_fs::write_private_file;
 pub use tiwa_protocol::directory::SignedGenesis;
 use tiwa_protocol::{directory::PeerId, placement::Configuration};
 pub use transfer::{Progress, ProgressCallback, TransferState};
+pub use update::CopyUpdate;
+pub use upload::PutOptions;
 
 use crate::{
     Client, MemberFault, NetworkView, SaveProof, Secret, Version,
@@ -166,6 +181,9 @@ pub struct RecordInfo {
     pub is_directory: bool,
     /// The version.
     pub version: Version,
+    /// Whether this device has read or written the content, and so may overwrite it. It is false after
+    /// a save that has merged another device's changes.
+    pub is_seen: bool,
     /// The verified receipts, if this device saved the version.
     pub proof: Option<StoredProof>,
     /// Whether the version has a release, fired or not.

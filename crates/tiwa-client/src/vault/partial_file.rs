@@ -1,15 +1,17 @@
 //! The encrypted chunks of an unfinished download, in the state directory.
 //!
-//! Each chunk has a slot of one size. Its key derives from the seed and from the root, which is never
-//! stored, so the file is unreadable after a wipe or after the record's removal.
+//! Each pack has a slot, which is encrypted in pages so that a blob is read without the rest. Its key
+//! derives from the seed and from the root, which is never stored, so the file is unreadable after a
+//! wipe or after the record's removal.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
-    io::{self, Write},
+    io,
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use tiwa_crypto::{
@@ -18,28 +20,26 @@ use tiwa_crypto::{
 };
 
 use super::{
-    ProgressCallback, Vault, VaultError,
+    Progress, ProgressCallback, TransferState, Vault, VaultError,
     ledger_file::{is_transfer_expired, lock_linked_file},
-    root::{CHUNK_BYTES, Root, get_chunk_indexes},
+    pack_reader::PackRetries,
     source::run_blocking,
-    transfer::{ChunkJob, Transfer},
+    tree::manifest::{Blob, Manifest},
 };
-use crate::{OperationError, Secret};
+use crate::Secret;
 
-const SLOT_BYTES: usize = NONCE_BYTES + CHUNK_BYTES + TAG_BYTES;
-/// A download ends once its lost chunks outnumber its stored ones by more than this. Otherwise a
-/// sender could occupy an inbox for hours with a root whose chunks were never saved.
-const MAX_EXCESS_LOST_COUNT: usize = 8;
+const PAGE_BYTES: usize = 16 << 10;
+const PAGE_OVERHEAD_BYTES: usize = NONCE_BYTES + TAG_BYTES;
 
-/// Exclusive access to the chunks of `root` that are downloaded so far.
+/// Exclusive access to the packs of `manifest` that are downloaded so far.
 pub struct PartialFile {
     pub path: PathBuf,
     file: File,
     seed: Secret,
-    root: Root,
+    manifest: Arc<Manifest>,
+    /// The position of the slot of each needed pack, by pack index.
+    slot_offsets: BTreeMap<usize, u64>,
     stored_indexes: BTreeSet<usize>,
-    /// The latest decrypted chunk and its index, since small files share a chunk.
-    cached_chunk: Option<(usize, Vec<u8>)>,
     _lock_file: File,
 }
 
@@ -49,67 +49,87 @@ pub fn is_partial_file(file_name: &str) -> bool {
 }
 
 impl PartialFile {
-    /// A slot that is torn, or that holds a chunk of another root, counts as empty.
+    /// It holds the packs with `pack_indexes`. A slot that is torn, or that holds another pack, counts
+    /// as empty.
     pub fn scan_slots(
         path: PathBuf,
-        file: File,
-        lock_file: File,
+        [file, lock_file]: [File; 2],
         seed: Secret,
-        root: Root,
+        manifest: Arc<Manifest>,
+        pack_indexes: BTreeSet<usize>,
     ) -> Self {
-        let stored_indexes = BTreeSet::new();
+        let get_length = |pack_index: usize| manifest.packs[pack_index].byte_count as usize;
+        let mut file_bytes = 0;
+        let allocate_slot = |&pack_index: &usize| {
+            let (offset, length) = (file_bytes, get_length(pack_index));
+            file_bytes += (length + length.div_ceil(PAGE_BYTES) * PAGE_OVERHEAD_BYTES) as u64;
+            (pack_index, offset)
+        };
         let mut partial_file = Self {
             path,
             file,
             seed,
-            root,
-            stored_indexes,
-            cached_chunk: None,
+            manifest: manifest.clone(),
+            slot_offsets: pack_indexes.iter().map(allocate_slot).collect(),
+            stored_indexes: BTreeSet::new(),
             _lock_file: lock_file,
         };
-        partial_file.stored_indexes = (0..partial_file.root.chunks.len())
-            .filter(|&chunk_index| partial_file.read_chunk(chunk_index).is_ok())
+        partial_file.stored_indexes = (pack_indexes.into_iter())
+            .filter(|&index| partial_file.read_range(index, 0..get_length(index)).is_ok())
             .collect();
         partial_file
     }
 
-    pub fn has_range(&self, range: &Range<u64>) -> bool {
-        get_chunk_indexes(range).all(|chunk_index| self.stored_indexes.contains(&chunk_index))
+    pub fn has_blob(&self, blob: &Blob) -> bool {
+        blob.pack_index.is_none_or(|index| self.stored_indexes.contains(&(index as usize)))
     }
 
-    /// Decrypts the bytes in `range` to `output`.
-    pub fn copy_range(&mut self, range: &Range<u64>, mut output: impl Write) -> io::Result<()> {
-        for chunk_index in get_chunk_indexes(range) {
-            let chunk = match self.cached_chunk.take() {
-                Some((cached_index, chunk)) if cached_index == chunk_index => chunk,
-                _ => self.read_chunk(chunk_index)?,
-            };
-            let offset = chunk_index as u64 * CHUNK_BYTES as u64;
-            let end = (range.end - offset).min(CHUNK_BYTES as u64) as usize;
-            output.write_all(&chunk[range.start.saturating_sub(offset) as usize..end])?;
-            self.cached_chunk = Some((chunk_index, chunk));
+    /// Returns the content of `blob`. The error's kind is `InvalidData` if its sender made it invalid.
+    pub fn read_blob(&self, blob: &Blob) -> io::Result<Vec<u8>> {
+        let stored = match blob.pack_index {
+            None => self.manifest.inline_bytes[blob.get_range()].to_vec(),
+            Some(pack_index) => self.read_range(pack_index as usize, blob.get_range())?,
+        };
+        blob.open_content(stored).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    }
+
+    pub fn write_pack(&mut self, pack_index: usize, pack: &[u8]) -> io::Result<()> {
+        let key = self.derive_key(pack_index);
+        let seal_page = |(page_index, page): (usize, &[u8])| {
+            key.seal_message(&(page_index as u64).to_le_bytes(), page, &mut rand::rng())
+        };
+        let pages = Vec::from_iter(pack.chunks(PAGE_BYTES).enumerate().map(seal_page));
+        self.file.write_all_at(&pages.concat(), self.slot_offsets[&pack_index])?;
+        self.stored_indexes.insert(pack_index);
+        Ok(())
+    }
+
+    fn read_range(&self, pack_index: usize, range: Range<usize>) -> io::Result<Vec<u8>> {
+        let (key, pack_bytes) =
+            (self.derive_key(pack_index), self.manifest.packs[pack_index].byte_count);
+        let slot_offset = *self.slot_offsets.get(&pack_index).ok_or(io::ErrorKind::NotFound)?;
+        let mut bytes = Vec::with_capacity(range.len());
+        for page_index in range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES) {
+            let start = page_index * PAGE_BYTES;
+            let mut page =
+                vec![0; (pack_bytes as usize - start).min(PAGE_BYTES) + PAGE_OVERHEAD_BYTES];
+            let offset = slot_offset + (start + page_index * PAGE_OVERHEAD_BYTES) as u64;
+            self.file.read_exact_at(&mut page, offset)?;
+            let page = key
+                .open_message(&(page_index as u64).to_le_bytes(), &page)
+                .map_err(io::Error::other)?;
+            bytes.extend(
+                &page[range.start.saturating_sub(start)..page.len().min(range.end - start)],
+            );
         }
-        Ok(())
+        Ok(bytes)
     }
 
-    /// Returns the chunk with its zero padding.
-    fn read_chunk(&self, chunk_index: usize) -> io::Result<Vec<u8>> {
-        let mut slot = vec![0; SLOT_BYTES];
-        self.file.read_exact_at(&mut slot, chunk_index as u64 * SLOT_BYTES as u64)?;
-        self.derive_key(chunk_index).open_message(&[], &slot).map_err(io::Error::other)
-    }
-
-    pub fn write_chunk(&mut self, chunk_index: usize, mut chunk: Vec<u8>) -> io::Result<()> {
-        chunk.resize(CHUNK_BYTES, 0);
-        let slot = self.derive_key(chunk_index).seal_message(&[], &chunk, &mut rand::rng());
-        self.file.write_all_at(&slot, chunk_index as u64 * SLOT_BYTES as u64)?;
-        self.stored_indexes.insert(chunk_index);
-        Ok(())
-    }
-
-    fn derive_key(&self, chunk_index: usize) -> AeadKey {
-        let context = (&self.root.chunks[chunk_index], self.root.get_chunk_bytes(chunk_index));
-        AeadKey::new(&self.seed.derive_secret("tiwa/1/partial-chunk", &context))
+    fn derive_key(&self, pack_index: usize) -> AeadKey {
+        let pack = &self.manifest.packs[pack_index];
+        AeadKey::new(
+            &self.seed.derive_secret("tiwa/2/partial-pack", &(&pack.copies[0], pack.byte_count)),
+        )
     }
 }
 
@@ -119,10 +139,11 @@ impl Vault {
         self.state.path.join(self.derive_partial_file_name(destination))
     }
 
-    /// Opens or creates the partial file for `destination`.
+    /// Opens or creates the partial file for `destination`, which gets the packs with `pack_indexes`.
     pub(super) async fn open_partial_file(
         &self,
-        root: &Root,
+        manifest: Arc<Manifest>,
+        pack_indexes: BTreeSet<usize>,
         destination: &Path,
     ) -> Result<PartialFile, VaultError> {
         let lock_file = self.state.open_lock_file(&self.derive_partial_file_name(destination))?;
@@ -134,54 +155,50 @@ impl Vault {
         // The lock file's descriptor only appends.
         let file = File::options().read(true).write(true).open(&path);
         let file = file.map_err(VaultError::for_path(&path))?;
-        let (seed, root) = (self.seed.clone(), root.clone());
-        Ok(run_blocking(move || PartialFile::scan_slots(path, file, lock_file, seed, root)).await)
+        let (seed, files) = (self.seed.clone(), [file, lock_file]);
+        Ok(run_blocking(move || PartialFile::scan_slots(path, files, seed, manifest, pack_indexes))
+            .await)
     }
 
-    /// Adds the chunks of `range` to `file`. If some are lost or stay unavailable, it adds the
-    /// others and returns the error of one.
-    pub(super) async fn download_missing_chunks(
+    /// Adds its missing packs to `file`. If some are lost or stay unavailable, it adds the others and
+    /// returns the error of one.
+    pub(super) async fn fill_partial_file(
         &self,
         file: &mut PartialFile,
-        range: &Range<u64>,
         on_progress: ProgressCallback<'_>,
     ) -> Result<Option<VaultError>, VaultError> {
-        let mut transfer = Transfer::new(self, Some(range.end - range.start), on_progress);
-        let (mut stored_bytes, mut lost_count, mut chunk_error) = (0, 0, None);
-        for chunk_index in get_chunk_indexes(range) {
-            let byte_count = file.root.get_chunk_bytes(chunk_index);
-            if file.stored_indexes.contains(&chunk_index) {
-                stored_bytes += byte_count as u64;
-            } else {
-                let chunk = file.root.chunks[chunk_index].clone();
-                transfer.add_job(chunk_index, ChunkJob::Read(chunk, byte_count));
-            }
-        }
-        transfer.add_completed_bytes(stored_bytes);
-        loop {
-            match transfer.wait_for_job().await {
-                Ok(None) => return Ok(chunk_error),
-                Ok(Some((chunk_index, _, chunk))) => {
-                    let byte_count = chunk.len() as u64;
-                    let result = file.write_chunk(chunk_index, chunk);
-                    result.map_err(VaultError::for_path(&file.path))?;
-                    transfer.add_completed_bytes(byte_count);
-                }
-                // The guard is reachable, but every remaining chunk was refused until the timeout.
-                Err(error) if error.as_operation_error() == Some(&OperationError::Refused) => {
-                    return Ok(Some(error));
-                }
-                Err(error) => {
-                    lost_count += 1;
-                    if !error.is_absent_chunk()
-                        || lost_count > file.stored_indexes.len() + MAX_EXCESS_LOST_COUNT
-                    {
-                        return Err(error);
-                    }
-                    chunk_error = Some(error);
-                }
-            }
-        }
+        let (manifest, stored_count) = (file.manifest.clone(), file.stored_indexes.len());
+        let (stored, missing): (BTreeSet<usize>, BTreeSet<usize>) =
+            file.slot_offsets.keys().partition(|&index| file.stored_indexes.contains(index));
+        let [stored_bytes, missing_bytes] = [&stored, &missing].map(|indexes| {
+            indexes.iter().map(|&it| u64::from(manifest.packs[it].byte_count)).sum::<u64>()
+        });
+        let total_bytes = Some(stored_bytes + missing_bytes);
+        let report_progress = |Progress { completed_bytes, state, .. }| {
+            on_progress(Progress {
+                completed_bytes: stored_bytes + completed_bytes,
+                total_bytes,
+                state,
+            })
+        };
+        report_progress(Progress {
+            completed_bytes: 0,
+            total_bytes,
+            state: TransferState::Running,
+        });
+        let add_pack = |pack_index, pack: Vec<u8>| {
+            file.write_pack(pack_index, &pack).map_err(VaultError::for_path(&file.path))
+        };
+        let retries = PackRetries::UntilTimeout;
+        self.download_packs(
+            &manifest.packs,
+            missing,
+            stored_count,
+            retries,
+            &report_progress,
+            add_pack,
+        )
+        .await
     }
 
     fn derive_partial_file_name(&self, destination: &Path) -> String {

@@ -63,12 +63,7 @@ impl Vault {
         }
         if let Some(root) = &plan.root {
             plan.plaintext.content = root.to_content(true);
-            let ledger = self.state.load_ledger(record_index)?;
-            if root.chunks.iter().any(|chunk| ledger.get_state(&chunk.record_id).is_some()) {
-                let mut file = self.state.lock_ledger(record_index)?;
-                file.ledger.forget_chunks(root);
-                file.store_ledger()?;
-            }
+            self.forget_released_chunks(record_index, root).await?;
         }
         let terms = ReleaseTerms::new(&plan.draft.policy, plan.note());
         let content = Some((plan.plaintext, Some(plan.draft)));

@@ -9,7 +9,7 @@ use super::{
     index::{CachedRecord, Intent, derive_record_index, normalize_name},
     release::UnfiredContent,
     release::build_note,
-    root::{ChunkReference, Root},
+    root::Root,
 };
 use crate::{Plaintext, Recipient, ReleaseDraft, ReleaseNote, stopwatch::Stopwatch};
 
@@ -138,7 +138,7 @@ impl Vault {
         self.authorize_release(record_index, &record, hazard)?;
         // A lost chunk must not keep the owner from changing a release that is already set.
         if let (Some(root), None) = (&root, current) {
-            let chunks = root.chunks.iter().map(ChunkReference::derive_keys).collect();
+            let chunks = self.list_chunk_keys(root, record_index).await?;
             let missing_ids = self.find_missing_chunks(chunks, on_progress).await?;
             if !missing_ids.is_empty() {
                 return Err(VaultError::LostChunks(missing_ids.len()));

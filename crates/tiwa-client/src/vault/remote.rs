@@ -328,13 +328,9 @@ impl Vault {
                 Ok(match (Root::from_content(content)?, release) {
                     (Some(root), release) => {
                         let (size_bytes, digest) =
-                            (root.size_bytes as usize, root.compute_digest());
+                            (root.get_size_bytes() as usize, root.get_digest());
                         let summary = ContentSummary { size_bytes, digest, ..summary };
-                        CachedValue::Root {
-                            summary,
-                            release,
-                            is_directory: root.listing_bytes.is_some(),
-                        }
+                        CachedValue::Root { summary, release, is_directory: root.is_directory() }
                     }
                     (None, Some(release)) => CachedValue::ContentWithRelease(summary, release),
                     (None, None) => CachedValue::Content(summary),

@@ -1,20 +1,39 @@
 //! Reads files and directories as byte streams, without blocking the runtime.
 
 use std::{
-    fs::File,
+    collections::HashMap,
+    fs::{File, Metadata},
     io::{self, Read, Seek},
-    os::unix::fs::MetadataExt,
+    os::unix::{ffi::OsStringExt, fs::MetadataExt},
     path::{Path, PathBuf},
+    sync::Arc,
     time::SystemTime,
 };
 
 use futures_util::{Stream, TryStreamExt, stream};
+use tiwa_crypto::hash::hash_value;
 use walkdir::WalkDir;
 
-use super::{DirectoryEntry, VaultError, listing::MAX_ENTRY_COUNT, root::CHUNK_BYTES};
+use super::{
+    VaultError,
+    listing::MAX_ENTRY_COUNT,
+    restoration::add_path,
+    root::CHUNK_BYTES,
+    tree::manifest::{Attributes, EntryKind},
+};
 
 const CHANGED_FILE_MESSAGE: &str = "the file changed during the upload, so nothing was saved; \
                                     stop the program that writes it, or save a copy";
+
+/// Selects entries of a directory by their relative paths.
+pub type PathFilter = Arc<dyn Fn(&Path) -> bool + Send + Sync>;
+
+/// An entry of a directory on disk.
+pub struct SourceEntry {
+    pub path: String,
+    pub kind: EntryKind,
+    pub attributes: Attributes,
+}
 
 /// Reads a regular file, and fails at its end unless the bytes were one version of it, and no other
 /// file has replaced it.
@@ -77,20 +96,47 @@ pub fn verify_second_pass(
     })
 }
 
-/// Lists `directory` recursively, in name order. It fails rather than omit an entry.
-pub fn list_directory(directory: &Path) -> Result<Vec<DirectoryEntry>, VaultError> {
+/// Whether a file takes less space than its length.
+pub fn has_holes(metadata: &Metadata) -> bool {
+    metadata.is_file() && metadata.blocks().saturating_mul(512) < metadata.len()
+}
+
+/// Lists `directory` recursively, in name order. It fails rather than omit an entry that is not excluded.
+pub fn list_directory(
+    directory: &Path,
+    is_excluded: &dyn Fn(&Path) -> bool,
+) -> Result<Vec<SourceEntry>, VaultError> {
+    let mut link_groups = HashMap::new();
     let convert_entry = |entry: walkdir::Result<walkdir::DirEntry>| {
         let convert_error = |error: walkdir::Error| VaultError::Stream(error.into());
         let entry = entry.map_err(convert_error)?;
         let metadata = entry.metadata().map_err(convert_error)?;
+        let kind = (metadata.is_file().then_some(EntryKind::File(metadata.len())))
+            .or(metadata.is_dir().then_some(EntryKind::Directory))
+            .or(metadata.is_symlink().then_some(EntryKind::SymbolicLink));
         let path = entry.path().strip_prefix(directory).ok().and_then(Path::to_str);
-        let path = (path.filter(|_| metadata.is_file() || metadata.is_dir()))
-            .ok_or_else(|| VaultError::UnsupportedFile(entry.path().to_owned()))?;
-        let size_bytes = metadata.is_file().then_some(metadata.len());
-        Ok(DirectoryEntry { path: path.to_owned(), size_bytes })
+        let (path, kind) =
+            path.zip(kind).ok_or_else(|| VaultError::UnsupportedFile(entry.path().to_owned()))?;
+        let link_target = metadata.is_symlink().then(|| entry.path().read_link()).transpose();
+        let link_target = link_target.map_err(VaultError::for_path(entry.path()))?;
+        // The first path stands for the inode, whose number differs in every copy.
+        let link_group = (metadata.is_file() && metadata.nlink() > 1).then(|| {
+            let new_group = || hash_value("tiwa/2/link-group", path).to_u64();
+            *link_groups.entry((metadata.dev(), metadata.ino())).or_insert_with(new_group)
+        });
+        let attributes = Attributes {
+            modified_at: Some((metadata.mtime(), metadata.mtime_nsec() as u32)),
+            is_executable: metadata.is_file() && metadata.mode() & 0o100 != 0,
+            has_holes: has_holes(&metadata),
+            link_group,
+            link_target: link_target.map(|target| target.into_os_string().into_vec()),
+        };
+        Ok(SourceEntry { path: path.to_owned(), kind, attributes })
     };
     let entries = WalkDir::new(directory).min_depth(1).sort_by_file_name().into_iter();
-    // One entry above the limit makes the encoding of the listing fail.
+    let entries =
+        entries.filter_entry(|it| !it.path().strip_prefix(directory).is_ok_and(is_excluded));
+    // One entry above the limit makes the check of the entries fail.
     entries.take(MAX_ENTRY_COUNT + 1).map(convert_entry).collect()
 }
 
@@ -129,9 +175,11 @@ impl Read for ConsistentReader {
 }
 
 impl DirectoryReader {
-    pub fn new(directory: &Path, entries: &[DirectoryEntry]) -> Self {
-        let locate_file =
-            |entry: &DirectoryEntry| Some((directory.join(&entry.path), entry.size_bytes?));
+    pub fn new(directory: &Path, entries: &[SourceEntry]) -> Self {
+        let locate_file = |entry: &SourceEntry| match entry.kind {
+            EntryKind::File(size_bytes) => Some((directory.join(&entry.path), size_bytes)),
+            _ => None,
+        };
         let files: Vec<_> = entries.iter().filter_map(locate_file).collect();
         Self { files: files.into_iter(), current: None }
     }
@@ -139,17 +187,13 @@ impl DirectoryReader {
 
 impl Read for DirectoryReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let add_path = |path: &Path, error: io::Error| {
-            io::Error::new(error.kind(), format!("{path:?}: {error}"))
-        };
         while !buffer.is_empty() {
             if let Some((path, file, unread_bytes)) = &mut self.current {
-                let byte_count = file.read(buffer).map_err(|error| add_path(path, error))?;
+                let byte_count = file.read(buffer).map_err(add_path(path))?;
                 if byte_count as u64 > *unread_bytes || (byte_count == 0 && *unread_bytes > 0) {
-                    return Err(add_path(
-                        path,
-                        io::Error::other("its size changed during the upload"),
-                    ));
+                    return Err(add_path(path)(io::Error::other(
+                        "its size changed during the upload",
+                    )));
                 } else if byte_count > 0 {
                     *unread_bytes -= byte_count as u64;
                     return Ok(byte_count);
@@ -158,7 +202,7 @@ impl Read for DirectoryReader {
             let Some((path, size_bytes)) = self.files.next() else { break };
             let file = File::open(&path)
                 .and_then(|file| ConsistentReader::new(file, &path))
-                .map_err(|error| add_path(&path, error))?;
+                .map_err(add_path(&path))?;
             self.current = Some((path, file, size_bytes));
         }
         Ok(0)
@@ -187,21 +231,21 @@ mod tests {
     }
 
     #[test]
-    fn resized_file_and_symbolic_link_are_errors() {
+    fn resized_file_and_special_file_are_errors() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path();
         for (name, content) in [("a", "first"), ("b", ""), ("c", "last")] {
             fs::write(path.join(name), content).unwrap();
         }
-        let entries = list_directory(path).unwrap();
+        let entries = list_directory(path, &|_| false).unwrap();
         let read_files = || io::read_to_string(DirectoryReader::new(path, &entries));
         assert_eq!(read_files().unwrap(), "firstlast");
         for content in ["fir", "first!"] {
             fs::write(path.join("a"), content).unwrap();
             assert!(read_files().unwrap_err().to_string().contains("size changed"));
         }
-        std::os::unix::fs::symlink("a", path.join("link")).unwrap();
-        assert!(matches!(list_directory(path), Err(VaultError::UnsupportedFile(_))));
+        nix::unistd::mkfifo(&path.join("pipe"), nix::sys::stat::Mode::S_IRWXU).unwrap();
+        assert!(matches!(list_directory(path, &|_| false), Err(VaultError::UnsupportedFile(_))));
     }
 
     #[test]
@@ -209,7 +253,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let [path, temporary_path] = ["ledger", "temporary"].map(|it| directory.path().join(it));
         fs::write(&path, "AAAA").unwrap();
-        let entries = list_directory(directory.path()).unwrap();
+        let entries = list_directory(directory.path(), &|_| false).unwrap();
         let mut reader = DirectoryReader::new(directory.path(), &entries);
         reader.read_exact(&mut [0; 2]).unwrap();
         fs::write(&temporary_path, "BBBB").unwrap();
@@ -223,7 +267,7 @@ mod tests {
         let path = directory.path().join("ledger");
         fs::write(&path, "AAAA").unwrap();
         let modified_at = path.metadata().unwrap().modified().unwrap();
-        let entries = list_directory(directory.path()).unwrap();
+        let entries = list_directory(directory.path(), &|_| false).unwrap();
         let mut readers: [Box<dyn Read>; 2] = [
             Box::new(ConsistentReader::new(File::open(&path).unwrap(), &path).unwrap()),
             Box::new(DirectoryReader::new(directory.path(), &entries)),

@@ -35,6 +35,8 @@ const CHECK_IN_LOCK_FILE_NAME: &str = "check-in.lock";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A transfer continues after this long, in case the process that holds the lock is suspended.
 const MAX_PAUSE: Duration = Duration::from_secs(180);
+/// About 3 s of downloads at 384 kbit/s.
+const MAX_SHARED_BYTES: u64 = 128 << 10;
 /// Most chunks in flight: about 3 s of uploads at 50 Mbit/s.
 const MAX_WINDOW: usize = 20;
 /// The window grows after a faster chunk and shrinks after a slower one. That keeps the queue on a
@@ -124,6 +126,15 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
     pub fn without_retries(self) -> Self {
         let outage_timeout = Duration::ZERO;
         Self { outage: Outage::with_timeout(outage_timeout), outage_timeout, ..self }
+    }
+
+    /// Uses the connection of `vault` if all jobs together have `total_bytes` that delay its other
+    /// operations by little. That saves the round trips of a new connection.
+    pub fn share_connection_if_small(self, vault: &Vault, total_bytes: u64) -> Self {
+        match total_bytes {
+            ..=MAX_SHARED_BYTES => Self { vault: vault.clone(), window: MAX_WINDOW, ..self },
+            _ => self,
+        }
     }
 
     pub fn has_capacity(&self) -> bool {

@@ -1,115 +1,70 @@
-//! Saves content of any size: as one record up to 2 MiB, and otherwise as chunks and a root.
+//! Saves content of any size: a file of up to 2 MiB as one record, and anything else as a tree.
 
 use std::{
-    collections::VecDeque,
-    fs::File,
-    io::{self, Read},
-    ops::{
-        ControlFlow::{Break, Continue},
-        Range,
-    },
+    collections::BTreeSet,
+    io,
+    ops::ControlFlow::{Break, Continue},
     path::Path,
+    sync::Arc,
 };
 
-use futures_util::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
-use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
+use futures_util::{Stream, StreamExt, stream};
+use tiwa_crypto::hash::Digest;
 
 use super::{
     DirectoryEntry, Progress, ProgressCallback, PutMode, RecordInfo, Vault, VaultError,
     chunk_ledger::{ChunkState, LatestVersion},
-    index::{CachedRecord, derive_record_index, hash_content, normalize_name},
+    index::{CachedRecord, derive_record_index, normalize_name},
     ledger_file::LedgerFile,
-    listing::{encode_listing, sum_file_sizes},
     outage::Outage,
+    pack_upload::PackUpload,
     retry::{UnknownOutcomes, retry_on_conflict},
-    root::{
-        CHUNK_BYTES, ChunkSecret, MAX_TOTAL_BYTES, Root, STRUCTURED_PREFIX, locate_listing_copy,
+    root::{CHUNK_BYTES, Root},
+    source::PathFilter,
+    staging::erase_abandoned_directories,
+    transfer::TransferState,
+    tree::{
+        keys::TreeKeys,
+        manifest::Manifest,
+        merge::Baseline,
+        writer::{MAX_INLINE_FILE_BYTES, TreeWriter},
     },
-    source::{ConsistentReader, DirectoryReader, list_directory, run_blocking, stream_reader},
-    transfer::{ChunkJob, Transfer, TransferState},
-    write::{Change, ContentKind},
+    upload_base::UploadBase,
+    upload_source::UploadSource,
+    write::{Change, ContentKind, NewRoot},
 };
 use crate::{ReadHint, Secret, Version};
 
-/// One run of an upload is assumed to send a chunk at most this often. More cost one extra attempt.
-const ATTEMPTS_PER_RUN: u64 = 1024;
+/// A directory on disk is read again this often while other devices save versions during its upload.
+const MAX_MERGE_ATTEMPTS: usize = 4;
 
-/// Splits files, followed by their listing and its copy, into chunks.
-struct Chunker<'a> {
-    /// `None` once it has ended.
-    files: Option<BoxStream<'a, io::Result<Vec<u8>>>>,
-    listing: Option<Vec<u8>>,
-    /// The files must have this length if there is a listing. Otherwise it is an estimate.
-    expected_bytes: Option<u64>,
-    file_bytes: u64,
-    buffer: VecDeque<u8>,
+/// The arguments of [`Vault::put_path_with`].
+#[derive(Clone)]
+pub struct PutOptions {
+    /// What to do if the name exists.
+    pub mode: PutMode,
+    /// Gets the relative path of each entry of a directory. If it returns true, the entry and those
+    /// below it are not saved.
+    pub is_excluded: PathFilter,
+    /// Whether to check that each chunk of the replaced version exists before it is reused. That
+    /// costs one small read a chunk, and is done anyway after a recorded loss of data.
+    pub verifies_chunks: bool,
 }
 
-impl<'a> Chunker<'a> {
-    fn new(
-        files: BoxStream<'a, io::Result<Vec<u8>>>,
-        entries: Option<&[DirectoryEntry]>,
-    ) -> Result<Self, VaultError> {
-        Ok(Self {
-            files: Some(files),
-            listing: entries.map(encode_listing).transpose()?,
-            expected_bytes: entries.map(sum_file_sizes),
-            file_bytes: 0,
-            buffer: VecDeque::new(),
-        })
-    }
+/// What is known of an upload before its content is read.
+struct UploadRequest<'a> {
+    name: &'a str,
+    mode: PutMode,
+    content_kind: ContentKind,
+    /// What it takes without a version to reuse.
+    new_bytes: u64,
+    /// Whether it has no chunk, and so needs no marker.
+    fits_in_root: bool,
+}
 
-    /// Reads until the buffer has `byte_count` bytes or the stream has ended.
-    async fn fill_buffer(&mut self, byte_count: usize) -> Result<(), VaultError> {
-        while self.buffer.len() < byte_count
-            && let Some(files) = &mut self.files
-        {
-            let bytes = files.try_next().await.map_err(VaultError::Stream)?;
-            self.file_bytes += bytes.as_ref().map_or(0, Vec::len) as u64;
-            if self.expected_bytes.max(Some(self.file_bytes)) > Some(MAX_TOTAL_BYTES) {
-                return Err(VaultError::ContentTooLarge);
-            }
-            if bytes.is_none() {
-                self.files = None;
-                if self.listing.is_some() && self.expected_bytes != Some(self.file_bytes) {
-                    let message = "the content's length differs from the total of the entries";
-                    return Err(VaultError::Stream(io::Error::other(message)));
-                }
-            }
-            self.buffer.extend(bytes.as_deref().or(self.listing.as_deref()).unwrap_or_default());
-        }
-        Ok(())
-    }
-
-    async fn read_chunk(&mut self) -> Result<Option<Vec<u8>>, VaultError> {
-        self.fill_buffer(CHUNK_BYTES).await?;
-        if self.buffer.is_empty()
-            && let Some(listing) = self.listing.take()
-            && !locate_listing_copy(self.file_bytes, Some(listing.len() as u64)).is_empty()
-        {
-            self.buffer.extend(listing);
-        }
-        let mut chunk = vec![0; self.buffer.len().min(CHUNK_BYTES)];
-        self.buffer.read_exact(&mut chunk).expect("the buffer has that many bytes");
-        Ok((!chunk.is_empty()).then_some(chunk))
-    }
-
-    /// Returns the expected range of the listing's copy, and the expected length of all chunks.
-    fn estimate_layout(&self) -> (Range<u64>, Option<u64>) {
-        let listing_bytes = self.listing.as_ref().map(|listing| listing.len() as u64);
-        let copy_range = locate_listing_copy(self.expected_bytes.unwrap_or(0), listing_bytes);
-        let metadata_bytes = listing_bytes.unwrap_or(0) + copy_range.end - copy_range.start;
-        (copy_range, self.expected_bytes.map(|bytes| bytes + metadata_bytes))
-    }
-
-    /// Whether `root` has the expected length and the buffered chunks. No chunk has been read yet.
-    fn may_equal_root(&self, root: &Root) -> bool {
-        let buffer = Vec::from(self.buffer.clone());
-        // The last chunk is partial while the stream continues.
-        let chunks =
-            buffer.chunks(CHUNK_BYTES).filter(|it| it.len() == CHUNK_BYTES || self.files.is_none());
-        self.expected_bytes.is_none_or(|bytes| bytes == root.size_bytes)
-            && chunks.zip(&root.chunks).all(|(bytes, chunk)| hash_content(bytes) == chunk.digest)
+impl From<PutMode> for PutOptions {
+    fn from(mode: PutMode) -> Self {
+        Self { mode, is_excluded: Arc::new(|_| false), verifies_chunks: false }
     }
 }
 
@@ -128,7 +83,7 @@ impl Vault {
     }
 
     /// Like [`Self::put_stream`], for the file or directory at `path`. It fails if a file changes
-    /// while it is read.
+    /// while it is read. A directory keeps its modification times, executable bits, links and holes.
     pub async fn put_path(
         &self,
         name: &str,
@@ -136,27 +91,40 @@ impl Vault {
         mode: PutMode,
         on_progress: ProgressCallback<'_>,
     ) -> Result<RecordInfo, VaultError> {
-        let file = File::open(path).map_err(VaultError::for_path(path))?;
-        let metadata = file.metadata().map_err(VaultError::for_path(path))?;
-        let chunker = if metadata.is_dir() {
-            let directory = path.to_owned();
-            let entries = run_blocking(move || list_directory(&directory)).await?;
-            let files = stream_reader(DirectoryReader::new(path, &entries));
-            Chunker::new(files.boxed(), Some(&entries))?
-        } else if metadata.is_file() {
-            let reader = ConsistentReader::new(file, path).map_err(VaultError::for_path(path))?;
-            let expected_bytes = Some(metadata.len());
-            Chunker { expected_bytes, ..Chunker::new(stream_reader(reader).boxed(), None)? }
-        } else {
-            Chunker::new(stream_reader(file).boxed(), None)?
-        };
-        self.put_content(name, chunker, mode, on_progress).await
+        self.put_path_with(name, path, &mode.into(), on_progress).await
+    }
+
+    /// Like [`Self::put_path`], with further `options`.
+    pub async fn put_path_with(
+        &self,
+        name: &str,
+        path: &Path,
+        options: &PutOptions,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<RecordInfo, VaultError> {
+        // An interrupted update leaves its temporary directory inside the copy.
+        if !self.state.is_in_memory() && path.is_dir() {
+            erase_abandoned_directories(&self.state.path);
+        }
+        let mut attempt_count = 0;
+        loop {
+            let source = UploadSource::open_path(path, options.is_excluded.clone()).await?;
+            let is_directory = source.is_directory;
+            attempt_count += 1;
+            match self.put_content(name, source, options, on_progress).await {
+                Err(VaultError::Contention)
+                    if is_directory && attempt_count < MAX_MERGE_ATTEMPTS => {}
+                result => return result,
+            }
+        }
     }
 
     /// Like [`Self::put`], for up to 8 GiB in bounded memory. With `entries` it saves a directory,
     /// and `content` is the concatenation of its files in that order.
     ///
-    /// After an interruption, the next call for `name` skips the unchanged chunks that are saved.
+    /// It uploads only what the replaced version lacks. After an interruption, the next call for
+    /// `name` also skips the chunks that are saved. If another device has changed other files of a
+    /// directory since this one saved or downloaded it, the new version has the changes of both.
     pub async fn put_stream(
         &self,
         name: &str,
@@ -165,48 +133,131 @@ impl Vault {
         mode: PutMode,
         on_progress: ProgressCallback<'_>,
     ) -> Result<RecordInfo, VaultError> {
-        self.put_content(name, Chunker::new(content.boxed(), entries)?, mode, on_progress).await
+        let source = UploadSource::from_stream(content.boxed(), entries)?;
+        self.put_content(name, source, &mode.into(), on_progress).await
     }
 
     async fn put_content(
         &self,
         name: &str,
-        mut chunker: Chunker<'_>,
-        mode: PutMode,
+        mut source: UploadSource<'_>,
+        options: &PutOptions,
         on_progress: ProgressCallback<'_>,
     ) -> Result<RecordInfo, VaultError> {
         let name = normalize_name(name)?;
-        chunker.fill_buffer(MAX_CONTENT_BYTES + 1).await?;
-        let is_inline = chunker.listing.is_none()
-            && chunker.buffer.len() <= MAX_CONTENT_BYTES
-            && !chunker.buffer.make_contiguous().starts_with(STRUCTURED_PREFIX);
-        let record = if is_inline {
-            let change = Change::Inline(chunker.buffer.make_contiguous());
-            self.apply_change(&name, change, mode, &mut None).await?
-        } else {
-            let mut file = self.state.lock_ledger(derive_record_index(&self.seed, &name))?;
-            let upload_secret =
-                Box::pin(self.prepare_upload(&name, mode, &mut chunker, &mut file, on_progress))
-                    .await?;
-            let root = self.upload_chunks(chunker, upload_secret, &mut file, on_progress).await?;
-            self.save_root(&name, &root, mode, file, on_progress).await?
+        let record = match source.read_inline_content().await? {
+            Some(content) => {
+                self.apply_change(&name, Change::Inline(content), options.mode, None, &mut None)
+                    .await?
+            }
+            None => Box::pin(self.upload_tree(&name, source, options, on_progress)).await?,
         };
         Ok(record.to_info().expect("the saved version has content"))
     }
 
-    /// Writes `root` through an outage, unless one of its chunks is missing before an attempt.
+    async fn upload_tree(
+        &self,
+        name: &str,
+        mut source: UploadSource<'_>,
+        options: &PutOptions,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<CachedRecord, VaultError> {
+        let record_index = derive_record_index(&self.seed, name);
+        let mut file = self.state.lock_ledger(record_index)?;
+        let copy_id = self.derive_copy_id(name, source.directory.as_deref());
+        let baseline = self.state.load_baseline(copy_id).filter(|_| source.is_directory);
+        let total_bytes = source.expected_bytes;
+        let report_state =
+            &|progress| on_progress(Progress { completed_bytes: 0, total_bytes, ..progress });
+        let (content_kind, new_bytes) = (source.to_kind(), source.estimate_stored_bytes());
+        let preparation = UploadRequest {
+            name,
+            mode: options.mode,
+            content_kind,
+            new_bytes,
+            fits_in_root: source.fits_in_root(),
+        };
+        let (upload_secret, base) =
+            Box::pin(self.prepare_upload(preparation, baseline.as_ref(), &mut file, report_state))
+                .await?;
+        let (no_manifest, tree) = (Manifest::default(), base.latest.tree.clone());
+        let manifest = tree.as_ref().map_or(&no_manifest, |tree| &tree.manifest);
+        let loss_time_ms =
+            self.network().list_data_losses().last().map_or(0, |loss| loss.time_ms());
+        let mut missing_ids = BTreeSet::new();
+        if tree
+            .as_ref()
+            .is_some_and(|it| options.verifies_chunks || it.root.checked_at_ms < loss_time_ms)
+        {
+            missing_ids =
+                self.find_missing_chunks(manifest.list_chunk_keys(), report_state).await?;
+        }
+        let new_salt = || Digest(*upload_secret.derive_secret("tiwa/2/salt", &()).expose_bytes());
+        let keys =
+            TreeKeys::derive(&self.seed, tree.as_ref().map_or_else(new_salt, |it| it.root.salt));
+        let owner_secret = tree.as_ref().and_then(|tree| tree.root.owner_secret.clone());
+        let owner_secret =
+            owner_secret.unwrap_or_else(|| upload_secret.derive_secret("tiwa/2/owner-secret", &()));
+        let mut writer = TreeWriter::new(keys, owner_secret, upload_secret, manifest, &missing_ids);
+        let mut upload = PackUpload::new(self, Some(&mut file), total_bytes, on_progress);
+        source.write_entries(&mut writer, &mut upload).await?;
+
+        let next_baseline = Baseline::new(&writer.keys, &writer.entries);
+        let merged_digest = tree.as_ref().filter(|_| base.needs_merge).map(|tree| tree.root.digest);
+        let mut is_seen = true;
+        if let Some(baseline) = baseline.as_ref().filter(|_| base.needs_merge) {
+            is_seen = !writer.merge_entries(baseline, manifest)?;
+        }
+        let new_tree = writer.finish_tree(source.is_directory, loss_time_ms)?;
+        upload.finish_chunks(&mut writer).await?;
+        let chunk_ids = new_tree.manifest.list_chunks(None).into_keys().collect();
+        let root = NewRoot { root: Root::Tree(new_tree.root), chunk_ids, merged_digest, is_seen };
+        // A merge keeps files of the replaced version, even if they are lost.
+        if let lost_count @ 1.. = missing_ids.intersection(&root.chunk_ids).count() {
+            return Err(VaultError::LostChunks(lost_count));
+        }
+        if let Some(baseline) = baseline.clone() {
+            self.state.store_baseline(copy_id, &baseline.add_candidate(&next_baseline))?;
+        }
+        let record = match self.save_root(name, &root, options.mode, base, file, on_progress).await
+        {
+            // A repeat merges the version that another device has saved meanwhile.
+            Err(VaultError::UnseenVersion) if baseline.is_some() => {
+                return Err(VaultError::Contention);
+            }
+            result => result?,
+        };
+        self.state.store_nodes(record_index, new_tree.sealed_nodes);
+        if source.is_directory {
+            // A full disk must not hide the saved write, and the stored baseline is still safe.
+            let _ = self.state.store_baseline(copy_id, &next_baseline);
+        }
+        Ok(record)
+    }
+
+    /// Identifies the copy of the record `name` in `directory`, or the one that is saved as a stream.
+    pub(super) fn derive_copy_id(&self, name: &str, directory: Option<&Path>) -> u64 {
+        let directory =
+            directory.map(|path| path.canonicalize().unwrap_or_else(|_| path.to_owned()));
+        let directory = directory.as_ref().map(|path| path.as_os_str().as_encoded_bytes());
+        Digest(*self.seed.derive_secret("tiwa/2/copy-id", &(name, directory)).expose_bytes())
+            .to_u64()
+    }
+
+    /// Writes `root` through an outage, unless one of its new chunks is missing before an attempt.
     async fn save_root(
         &self,
         name: &str,
-        root: &Root,
+        root: &NewRoot,
         mode: PutMode,
-        file: LedgerFile<'_>,
+        base: UploadBase,
+        mut file: LedgerFile<'_>,
         on_progress: ProgressCallback<'_>,
     ) -> Result<CachedRecord, VaultError> {
+        file.latest = Some(base.latest);
         let (mut file, mut outage) = (Some(file), Outage::default());
-        let mut unknown = UnknownOutcomes::default();
-        let completed_bytes =
-            (0..root.chunks.len()).map(|it| root.get_chunk_bytes(it) as u64).sum();
+        let (mut unknown, mut first_base) = (UnknownOutcomes::default(), base.write_base);
+        let completed_bytes = root.root.get_size_bytes();
         let report_state = |progress| {
             on_progress(Progress {
                 completed_bytes,
@@ -218,7 +269,8 @@ impl Vault {
             let attempt = async {
                 let locked_file = file.as_mut().expect("apply_change keeps the lock");
                 self.end_incomplete_upload(locked_file, &report_state).await?;
-                self.apply_change(name, Change::Chunked(root), mode, &mut file).await
+                self.apply_change(name, Change::Chunked(root), mode, first_base.take(), &mut file)
+                    .await
             };
             match attempt.await {
                 Ok(record) => return Ok(record),
@@ -250,37 +302,36 @@ impl Vault {
     /// gets a permanent marker as the upload's base version.
     async fn prepare_upload(
         &self,
-        name: &str,
-        mode: PutMode,
-        chunker: &mut Chunker<'_>,
+        UploadRequest { name, mode, content_kind, new_bytes, fits_in_root }: UploadRequest<'_>,
+        baseline: Option<&Baseline>,
         file: &mut LedgerFile<'_>,
         on_progress: ProgressCallback<'_>,
-    ) -> Result<Secret, VaultError> {
+    ) -> Result<(Secret, UploadBase), VaultError> {
         let record_index = derive_record_index(&self.seed, name);
-        let kind = ContentKind {
-            is_empty: chunker.files.is_none() && chunker.file_bytes == 0,
-            is_directory: chunker.listing.is_some(),
-        };
-        let (copy_range, total_bytes) = chunker.estimate_layout();
-        let chunk_count = copy_range.end.div_ceil(CHUNK_BYTES as u64);
-        let report_state =
-            &|progress| on_progress(Progress { completed_bytes: 0, total_bytes, ..progress });
-        retry_on_conflict((file, chunker), |(file, chunker)| async move {
-            let latest = self.check_upload(name, mode, kind).await?;
-            self.end_incomplete_upload(file, report_state).await?;
-            file.ledger.end_saved_upload(&latest, |root| chunker.may_equal_root(root));
-            let upload_secret = file.ledger.begin_upload(&latest);
+        retry_on_conflict(file, |file| async move {
+            let mut base = self.check_upload(name, mode, content_kind, baseline).await?;
+            self.end_incomplete_upload(file, on_progress).await?;
+            let mut upload_secret = file.ledger.begin_upload(&base.latest);
+            if fits_in_root {
+                return Ok(Break((upload_secret, base)));
+            }
+            let reusable_bytes = base.latest.tree.as_ref().map_or(0, |tree| tree.root.size_bytes);
+            let chunk_count = (new_bytes
+                .saturating_sub(reusable_bytes + MAX_INLINE_FILE_BYTES as u64))
+            .div_ceil(CHUNK_BYTES as u64);
             let started_chunks = (file.ledger.chunks.values())
                 .filter(|(_, state)| matches!(state, ChunkState::Started(_) | ChunkState::Saved));
             self.check_token_balance(chunk_count.saturating_sub(started_chunks.count() as u64))?;
-            match self.save_base_marker(record_index, &latest, report_state).await {
-                Err(error) if error.is_conflict() => Ok(Continue((file, chunker))),
-                Err(error) => Err(error),
-                Ok(None) => Ok(Break(upload_secret)),
+            match self.save_base_marker(record_index, &base.latest, on_progress).await {
+                Err(error) if error.is_conflict() => return Ok(Continue(file)),
+                Err(error) => return Err(error),
+                Ok(None) => {}
                 Ok(version) => {
-                    Ok(Break(file.ledger.begin_upload(&LatestVersion { version, ..latest })))
+                    (base.latest.version, base.write_base) = (version, None);
+                    upload_secret = file.ledger.begin_upload(&base.latest);
                 }
             }
+            Ok(Break((upload_secret, base)))
         })
         .await
     }
@@ -326,47 +377,5 @@ impl Vault {
         }
         let read = self.read_checked(record_index, None, ReadHint::HeaderOnly).await?;
         Ok(!read.is_permanent_marker || read.version != latest.version)
-    }
-
-    /// Returns the root once every chunk is saved. The ledger lists a chunk before it is sent.
-    async fn upload_chunks(
-        &self,
-        mut chunker: Chunker<'_>,
-        upload_secret: Secret,
-        file: &mut LedgerFile<'_>,
-        on_progress: ProgressCallback<'_>,
-    ) -> Result<Root, VaultError> {
-        let listing_bytes = chunker.listing.as_ref().map(|listing| listing.len() as u64);
-        let mut transfer = Transfer::new(self, chunker.estimate_layout().1, on_progress);
-        transfer.add_completed_bytes(0);
-        let mut chunks = Vec::new();
-        loop {
-            while transfer.has_capacity()
-                && let Some(content) = chunker.read_chunk().await?
-            {
-                let digest = hash_content(&content);
-                let secret = ChunkSecret::derive(&upload_secret, chunks.len(), digest);
-                let chunk = secret.to_reference(digest);
-                match file.ledger.start_chunk(chunk.record_id, &secret) {
-                    Some(run_count) => {
-                        let attempt_count = run_count * ATTEMPTS_PER_RUN;
-                        let job =
-                            ChunkJob::Write { secret, content: content.into(), attempt_count };
-                        transfer.add_job(chunk.record_id, job);
-                    }
-                    None => transfer.add_completed_bytes(content.len() as u64),
-                }
-                chunks.push(chunk);
-            }
-            file.store_ledger()?;
-            let Some((record_id, job, _)) = transfer.wait_for_job().await? else { break };
-            if let ChunkJob::Write { secret, content, .. } = job {
-                file.ledger.chunks.insert(record_id, (secret, ChunkState::Saved));
-                transfer.add_completed_bytes(content.len() as u64);
-            }
-        }
-        transfer.close().await;
-        let size_bytes = chunker.file_bytes;
-        Ok(Root { size_bytes, listing_bytes, chunks, upload_secret: Some(upload_secret) })
     }
 }

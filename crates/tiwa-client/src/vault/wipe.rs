@@ -27,6 +27,7 @@ use super::{
 const STATE_FILE_STEMS: &[&str] = &[
     "application",
     "avoided-peers",
+    "baselines",
     "catalog",
     "catalog-read",
     // Only earlier builds create it.
@@ -45,6 +46,7 @@ const STATE_FILE_STEMS: &[&str] = &[
     "firings",
     "listed-releases",
     "loss-history",
+    "manifest-nodes",
     "index",
     "index-changes",
     "phrase-unconfirmed",

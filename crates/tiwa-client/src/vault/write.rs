@@ -1,10 +1,12 @@
 //! Conditional writes of a named record, which never discard content that the owner has not seen.
 
 use std::{
+    collections::BTreeSet,
     ops::ControlFlow::{self, Break, Continue},
     time::Duration,
 };
 
+use tiwa_crypto::{hash::Digest, keys::RecordId};
 use tokio::time::timeout;
 
 use super::{
@@ -16,21 +18,37 @@ use super::{
     },
     ledger_file::LedgerFile,
     outage::is_transient,
+    pack_reader::PackRetries,
     retry::retry_on_conflict,
     root::Root,
 };
-use crate::{ClientError, OperationError, Plaintext, ReadHint, ReleaseDraft, TokenError, Version};
+use crate::{
+    ClientError, OperationError, Plaintext, ReleaseDraft, TokenError, Version, stopwatch::Stopwatch,
+};
 
 /// The removal of a record with a release waits for the write of its catalog entry for 1% of the time
 /// until its deadline, within these limits.
 const MIN_CANCELLATION_DELAY: Duration = Duration::from_secs(3);
 const MAX_CANCELLATION_DELAY: Duration = Duration::from_secs(60);
+/// After a longer upload, the record is read again before its root is written.
+const MAX_BASE_AGE: Duration = Duration::from_secs(10);
+
+/// The root of an upload whose chunks are saved.
+pub struct NewRoot {
+    pub root: Root,
+    /// All of its chunks, reused ones included.
+    pub chunk_ids: BTreeSet<RecordId>,
+    /// The digest of the content whose changes it has merged, and which it may therefore replace.
+    pub merged_digest: Option<Digest>,
+    /// False if it has changes that this device has not downloaded.
+    pub is_seen: bool,
+}
 
 /// The next version of a named record.
 #[derive(Clone, Copy)]
 pub enum Change<'a> {
     Inline(&'a [u8]),
-    Chunked(&'a Root),
+    Chunked(&'a NewRoot),
     Deletion,
 }
 
@@ -48,6 +66,16 @@ pub struct WriteBase {
     /// Has the record's version, if there is one.
     pub index: Index,
     pub is_confirmed: bool,
+    pub age: Stopwatch,
+}
+
+impl WriteBase {
+    /// Lets a write replace the record's content if that has `digest`.
+    pub fn accept_content(&mut self, record_index: u64, digest: Digest) {
+        let record = self.index.records.get_mut(&record_index);
+        let record = record.filter(|it| it.as_content().is_some_and(|it| it.digest == digest));
+        record.into_iter().for_each(CachedRecord::mark_seen);
+    }
 }
 
 /// What is known of new content before it is uploaded.
@@ -61,7 +89,9 @@ impl<'a> Change<'a> {
     pub fn to_kind(self) -> Option<ContentKind> {
         let (is_empty, is_directory) = match self {
             Self::Inline(content) => (content.is_empty(), false),
-            Self::Chunked(root) => (root.size_bytes == 0, root.listing_bytes.is_some()),
+            Self::Chunked(NewRoot { root, .. }) => {
+                (root.get_size_bytes() == 0, root.is_directory())
+            }
             Self::Deletion => return None,
         };
         Some(ContentKind { is_empty, is_directory })
@@ -70,7 +100,7 @@ impl<'a> Change<'a> {
     fn to_intent(self, record_index: u64) -> Intent {
         let content_digest = match self {
             Self::Inline(content) => Some(hash_content(content)),
-            Self::Chunked(root) => Some(root.compute_digest()),
+            Self::Chunked(root) => Some(root.root.get_digest()),
             Self::Deletion => None,
         };
         Intent { record_index, content_digest }
@@ -79,13 +109,13 @@ impl<'a> Change<'a> {
     fn to_plaintext(self, name: &str, has_release: bool) -> Option<Plaintext> {
         let content = match self {
             Self::Inline(content) => content.to_vec(),
-            Self::Chunked(root) => root.to_content(has_release),
+            Self::Chunked(root) => root.root.to_content(has_release),
             Self::Deletion => return None,
         };
         Some(Plaintext { name: name.to_owned(), content })
     }
 
-    fn as_root(self) -> Option<&'a Root> {
+    fn as_root(self) -> Option<&'a NewRoot> {
         let Self::Chunked(root) = self else { return None };
         Some(root)
     }
@@ -103,8 +133,9 @@ impl Vault {
             self.update_index(|index| index.add_intent(intent))?;
         }
         let mut ledger_file = None;
-        let result =
-            self.apply_change(&name, Change::Deletion, PutMode::Overwrite, &mut ledger_file).await;
+        let result = self
+            .apply_change(&name, Change::Deletion, PutMode::Overwrite, None, &mut ledger_file)
+            .await;
         match (result, ledger_file) {
             // Only a record that has no version needs a token, so the upload has saved no root.
             // One without receipts can still surface, so the chunks only lose their keys.
@@ -123,6 +154,7 @@ impl Vault {
                 let deletion = result?;
                 drop(ledger_file);
                 self.remove_seen_terms(record_index);
+                self.state.store_nodes(record_index, Vec::new());
                 let result = Box::pin(self.erase_catalog_entries(&name, &deletion)).await;
                 result.map_err(|error| VaultError::NameNotErased(Box::new(error)))?;
             }
@@ -135,12 +167,14 @@ impl Vault {
     }
 
     /// Reads the record, checks that the write is allowed, and writes over exactly that version. It
-    /// locks `ledger_file` if chunks are involved and the caller has not.
+    /// locks `ledger_file` if chunks are involved and the caller has not. A recent `first_base` replaces
+    /// the first read.
     pub(super) async fn apply_change<'a>(
         &'a self,
         name: &str,
         change: Change<'_>,
         mode: PutMode,
+        first_base: Option<WriteBase>,
         ledger_file: &mut Option<LedgerFile<'a>>,
     ) -> Result<CachedRecord, VaultError> {
         let intent = change.to_intent(derive_record_index(&self.seed, name));
@@ -148,7 +182,7 @@ impl Vault {
         // Remembers an abandoned version, so that the next write does not wait for its commit.
         let record_id = self.derive_keys(intent.record_index).record_id();
         let _activity = self.client.active_records.open_record(record_id);
-        let mut first_base = None;
+        let mut first_base = first_base.filter(|base| base.age.is_within(MAX_BASE_AGE));
         if self.may_write_optimistically(write, index) {
             match Box::pin(self.write_optimistically(write, index)).await? {
                 Break(record) => return Ok(record),
@@ -181,12 +215,17 @@ impl Vault {
     async fn attempt_change<'a>(
         &'a self,
         write: NamedWrite<'_>,
-        base: WriteBase,
+        mut base: WriteBase,
         conflicting_version: Option<Version>,
         ledger_file: &mut Option<LedgerFile<'a>>,
     ) -> Result<ControlFlow<CachedRecord, Option<Version>>, VaultError> {
         let NamedWrite { name, change, mode, intent } = write;
         let (record_index, is_confirmed) = (intent.record_index, base.is_confirmed);
+        let chunk_ids = change.as_root().map(|root| &root.chunk_ids);
+        let is_seen = change.as_root().is_none_or(|root| root.is_seen);
+        if let Some(digest) = change.as_root().and_then(|root| root.merged_digest) {
+            base.accept_content(record_index, digest);
+        }
         let latest = base.index.records.get(&record_index);
         self.authorize_write(&base.index, intent, mode, change.to_kind(), is_confirmed)?;
         if ledger_file.is_none() && self.involves_chunks(record_index, latest)? {
@@ -194,12 +233,15 @@ impl Vault {
         }
         let mut previous_upload = None;
         if let Some(file) = ledger_file {
-            previous_upload = match self.read_root(record_index, latest, is_confirmed).await {
+            previous_upload = match Box::pin(self.read_replaced_version(write, &base, file)).await {
                 Err(VaultError::Contention) => return Ok(Continue(conflicting_version)),
-                latest => file.begin_write(&latest?, change.as_root())?,
+                latest => file.begin_write(&latest?, chunk_ids)?,
             };
         }
-        self.update_index(|index| index.add_intent(intent))?;
+        // An intent permits an overwrite, which would discard the merged changes.
+        if is_seen {
+            self.update_index(|index| index.add_intent(intent))?;
+        }
         // An upload over an unconfirmed record has no marker as its base.
         let mut keeps_marker = !is_confirmed && ledger_file.is_some();
         // Without the marker, other devices would take a remaining entry as proof of a rollback.
@@ -217,7 +259,7 @@ impl Vault {
             None if keeps_marker => {
                 self.write_permanent_marker(record_index, replaced_version).await
             }
-            content => self.write_version(record_index, content, replaced_version, true).await,
+            content => self.write_version(record_index, content, replaced_version, is_seen).await,
         };
         if let (Some(file), Some(_), Err(error)) = (&mut *ledger_file, change.as_root(), &result)
             && error.has_changed_nothing()
@@ -234,9 +276,31 @@ impl Vault {
             }
             result => result?,
         };
-        ledger_file.iter_mut().for_each(|file| file.complete_write(change.as_root()));
+        ledger_file.iter_mut().for_each(|file| file.complete_write(chunk_ids));
         self.complete_change(write, &base, &record).await;
         Ok(Break(record))
+    }
+
+    /// Returns the chunks of `base`, which `write` replaces.
+    async fn read_replaced_version(
+        &self,
+        write: NamedWrite<'_>,
+        base: &WriteBase,
+        file: &LedgerFile<'_>,
+    ) -> Result<LatestVersion, VaultError> {
+        let record_index = write.intent.record_index;
+        let latest = base.index.records.get(&record_index);
+        let state = (latest.map(|record| record.version), base.is_confirmed);
+        if let Some(known) =
+            file.latest.as_ref().filter(|it| (it.version, it.is_confirmed) == state)
+        {
+            return Ok(known.clone());
+        }
+        // A root with a release gives no write access, and its manifest must not delay a cancellation.
+        if write.change.as_root().is_none() && latest.and_then(CachedRecord::as_release).is_some() {
+            return Ok(LatestVersion::without_chunks(latest, base.is_confirmed));
+        }
+        self.read_root(record_index, latest, base.is_confirmed, None, PackRetries::Never).await
     }
 
     /// Whether a write over `latest` needs the record's ledger.
@@ -307,31 +371,6 @@ impl Vault {
             Err(error) if is_transient(&error) && latest.as_content().is_some() => Err(error),
             result => Ok(result.is_ok()),
         }
-    }
-
-    /// Fails before the first chunk is sent if the root could not be saved.
-    pub(super) async fn check_upload(
-        &self,
-        name: &str,
-        mode: PutMode,
-        kind: ContentKind,
-    ) -> Result<LatestVersion, VaultError> {
-        let record_index = derive_record_index(&self.seed, name);
-        retry_on_conflict((), |()| async move {
-            let WriteBase { index, is_confirmed } = self.read_write_base(name, mode, true).await?;
-            let latest = index.records.get(&record_index);
-            if let Some(existing) = latest.and_then(CachedRecord::as_content) {
-                // The digest is not known yet. Only a creation is assumed to repeat the same content.
-                let content_digest = Some(existing.digest).filter(|_| mode == PutMode::Create);
-                let intent = Intent { record_index, content_digest };
-                self.authorize_write(&index, intent, mode, Some(kind), is_confirmed)?;
-            }
-            match self.read_root(record_index, latest, is_confirmed).await {
-                Err(VaultError::Contention) => Ok(Continue(())),
-                result => result.map(Break),
-            }
-        })
-        .await
     }
 
     /// Fails unless `intent` may replace the version in `index`. `kind` is `None` for a deletion.
@@ -406,26 +445,7 @@ impl Vault {
         if mode == PutMode::Overwrite && latest.is_some_and(CachedRecord::is_fired) {
             return Err(VaultError::Fired);
         }
-        Ok(WriteBase { index, is_confirmed })
-    }
-
-    /// Downloads the root of exactly the version `latest`, if that is chunked and confirmed. It fails
-    /// with [`VaultError::Contention`] if the record has another version by now.
-    pub(super) async fn read_root(
-        &self,
-        record_index: u64,
-        latest: Option<&CachedRecord>,
-        is_confirmed: bool,
-    ) -> Result<LatestVersion, VaultError> {
-        let (version, mut root) = (latest.map(|record| record.version), None);
-        if is_confirmed && latest.is_some_and(CachedRecord::is_chunked) {
-            let read =
-                self.isolate_downloads().read_record(record_index, latest, ReadHint::None).await?;
-            let read = read.filter(|(record, _)| Some(record.version) == version);
-            root = Root::from_content(&read.ok_or(VaultError::Contention)?.1)?;
-        }
-        let has_content = latest.and_then(CachedRecord::as_content).is_some();
-        Ok(LatestVersion { version, root, is_confirmed, has_content })
+        Ok(WriteBase { index, is_confirmed, age: Stopwatch::start() })
     }
 }
 

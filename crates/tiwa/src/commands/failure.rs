@@ -186,7 +186,7 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
         Some(VaultError::LostChunks(_)) => (
             EXIT_ERROR,
             "error",
-            "save the content again with `tiwa put --overwrite FILE`, and then set the release",
+            "save the content again with `tiwa put --overwrite --verify FILE`, and then set the release",
         ),
         Some(VaultError::OutdatedPlan) => (
             EXIT_ERROR,
@@ -199,6 +199,15 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             "these paths may hold keys or decrypted files; delete them yourself",
         ),
         Some(VaultError::NotFound) => (EXIT_NOT_FOUND, "not_found", "`tiwa ls` lists the names"),
+        Some(VaultError::PathNotFound(_)) => {
+            (EXIT_NOT_FOUND, "not_found", "`tiwa ls NAME` lists a directory's entries")
+        }
+        Some(VaultError::ConflictingPaths(_)) => (
+            EXIT_ERROR,
+            "conflict",
+            "nothing was changed; read the saved version with `tiwa get NAME -o OTHER_DIRECTORY`, \
+             merge what you need, and save with `tiwa put --overwrite`",
+        ),
         Some(VaultError::InvalidNameLength(_)) => (EXIT_USAGE, "usage", "use another name"),
         Some(VaultError::IsDirectory) => {
             (EXIT_USAGE, "usage", "pass -o with a new directory's path")

@@ -18,6 +18,7 @@ pub mod operator;
 pub mod output;
 pub mod profile;
 mod progress;
+pub mod put;
 pub mod records;
 pub mod release;
 mod release_terms;

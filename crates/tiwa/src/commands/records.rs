@@ -1,12 +1,12 @@
-//! `tiwa put`, `get`, `ls` and `rm`.
+//! `tiwa get`, `ls` and `rm`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tiwa_client::{
     Vault,
-    vault::{PutMode, RecordInfo, RecordLoss, VaultError, stream_reader},
+    vault::{EntryInfo, RecordInfo, RecordLoss, VaultError},
 };
 use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
 use unicode_normalization::UnicodeNormalization;
@@ -14,27 +14,17 @@ use unicode_normalization::UnicodeNormalization;
 use super::{
     destination::Destination,
     failure::UsageError,
-    input::{ask_confirmation, is_standard_stream},
+    input::ask_confirmation,
     output::{Report, escape_controls, print_progress},
     progress::create_progress_display,
+    put::Exclusions,
     session::Session,
 };
 
 #[derive(clap::Args)]
-pub struct PutArguments {
-    /// The file or directory to save, or - for standard input
-    file: PathBuf,
-    /// The record's name, of 1 to 255 bytes [default: the file name]
-    #[arg(long)]
-    name: Option<String>,
-    /// Replace the record if it exists
-    #[arg(long)]
-    overwrite: bool,
-}
-
-#[derive(clap::Args)]
+#[command(mut_arg("patterns", |argument| argument.requires("update")))]
 pub struct GetArguments {
-    /// The record's name
+    /// The record's name, or NAME/PATH for one entry of a directory
     name: String,
     /// The file to create or replace, the directory to create, or - for standard output
     #[arg(long, short, value_name = "FILE", default_value = "-")]
@@ -42,10 +32,18 @@ pub struct GetArguments {
     /// If the record is unconfirmed, read its surviving version, which may not be the latest
     #[arg(long)]
     accept_unconfirmed: bool,
+    /// Bring the existing directory at -o up to date, and keep the changes that only it has
+    #[arg(long, requires = "output")]
+    update: bool,
+    #[command(flatten)]
+    exclusions: Exclusions,
 }
 
 #[derive(clap::Args)]
 pub struct ListArguments {
+    /// List the entries of this directory record, or those below NAME/PATH
+    #[arg(conflicts_with_all = ["cached", "accept_unconfirmed", "repair", "acknowledge_loss"])]
+    name: Option<String>,
     /// Show sizes, as --json does; this reads every record, so peers can tell that they share an owner
     #[arg(long, short)]
     long: bool,
@@ -69,53 +67,15 @@ pub struct RemoveArguments {
     name: String,
 }
 
-pub async fn put_record(arguments: PutArguments, session: &mut Session) -> Result<Report> {
-    let name = &match arguments.name {
-        Some(name) => name,
-        None => get_default_name(&arguments.file)?,
-    };
-    let mode = if arguments.overwrite { PutMode::Overwrite } else { PutMode::Create };
-    let vault = session.open_vault()?;
-    let cached_records = vault.list_cached()?;
-    let on_progress = create_progress_display("Uploading");
-    let result = if is_standard_stream(&arguments.file) {
-        vault.put_stream(name, None, stream_reader(std::io::stdin()), mode, &on_progress).await
-    } else {
-        vault.put_path(name, &arguments.file, mode, &on_progress).await
-    };
-    drop(on_progress);
-    let record = result.with_context(|| format!("cannot save {name:?}"))?;
-    let signers = record.list_receipt_signers();
-    print_progress(&format!(
-        "Saved {name:?}: {} bytes, version {}, {} signed receipts.",
-        record.size_bytes,
-        record.version.sequence(),
-        signers.len()
-    ));
-    if record.has_release {
-        print_progress(
-            "Its release stays set, with the same deadline, and now covers this content.",
-        );
-    } else if cached_records.iter().any(|cached| cached.name == record.name && cached.has_release) {
-        print_progress(
-            "warning: this record no longer has a release; set one with \
-             `tiwa release set NAME --to RECIPIENT --after DURATION`",
-        );
-    }
-    delete_unused_chunks(vault).await;
-    let mut json = describe_record(&record);
-    json["receipts"] = signers.iter().map(|peer_id| json!({ "peer_id": peer_id })).collect();
-    Ok(Report::from_json(json))
-}
-
 pub async fn get_record(arguments: GetArguments, session: &mut Session) -> Result<Report> {
-    let GetArguments { name, output, accept_unconfirmed } = arguments;
+    let GetArguments { name, output, accept_unconfirmed, update, exclusions } = arguments;
+    let is_excluded = exclusions.build_filter()?;
     let destination =
         Destination::open(&output).with_context(|| format!("cannot write to {output:?}"))?;
     let is_embedded = session.is_json && matches!(destination, Destination::StandardOutput);
     let describe_error = || format!("cannot read {name:?}");
     let vault = session.open_vault()?;
-    let mut result = vault.open_record(&name).await;
+    let mut result = vault.open_path(&name).await;
     let is_unconfirmed = accept_unconfirmed
         && result
             .as_ref()
@@ -130,8 +90,24 @@ pub async fn get_record(arguments: GetArguments, session: &mut Session) -> Resul
     }
     let mut json = describe_record(&record);
     json["unconfirmed"] = json!(is_unconfirmed);
-    if is_embedded && !content.is_directory {
-        if record.size_bytes > MAX_CONTENT_BYTES {
+    if let Some(path) = content.get_path() {
+        (json["path"], json["size_bytes"]) = (json!(path), json!(content.size_bytes));
+        json["is_directory"] = json!(content.is_directory);
+    }
+    if update && output.is_dir() {
+        let on_progress = create_progress_display("Downloading");
+        let result = vault.update_copy(&content, &output, is_excluded, &on_progress).await;
+        drop(on_progress);
+        let update = result.with_context(|| format!("cannot update {output:?}"))?;
+        let (written_count, removed_count) =
+            (update.written_paths.len(), update.removed_paths.len());
+        print_progress(&format!(
+            "Updated {output:?}: {written_count} written, {removed_count} removed."
+        ));
+        (json["written_paths"], json["removed_paths"]) =
+            (json!(update.written_paths), json!(update.removed_paths));
+    } else if is_embedded && !content.is_directory {
+        if content.size_bytes > MAX_CONTENT_BYTES as u64 {
             return Err(UsageError("--json embeds at most 2 MiB; pass -o FILE".to_owned()).into());
         }
         let bytes = vault.fetch_content(&content).await.with_context(describe_error)?;
@@ -150,6 +126,9 @@ pub async fn get_record(arguments: GetArguments, session: &mut Session) -> Resul
 }
 
 pub async fn list_records(arguments: ListArguments, session: &mut Session) -> Result<Report> {
+    if let Some(name) = arguments.name {
+        return list_entries(session.open_vault()?, &name, arguments.long).await;
+    }
     let is_json = session.is_json;
     if arguments.repair && !session.is_confirmed {
         ask_confirmation("Keep the surviving names, without waiting for the missing members?")?;
@@ -219,6 +198,46 @@ pub async fn list_records(arguments: ListArguments, session: &mut Session) -> Re
     })
 }
 
+async fn list_entries(vault: &Vault, name: &str, is_long: bool) -> Result<Report> {
+    let describe_error = || format!("cannot list {name:?}");
+    let mut result = vault.open_path(name).await;
+    if let (Err(VaultError::NotFound), Some(trimmed @ [_, ..])) =
+        (&result, name.strip_suffix('/').map(str::as_bytes))
+    {
+        result = vault.open_path(&name[..trimmed.len()]).await;
+    }
+    let (record, content) = result.with_context(describe_error)?;
+    let entries = vault.list_entries(&content).await.with_context(describe_error)?;
+    let format_row = |entry: &EntryInfo| {
+        let path = escape_controls(&entry.path, &[]) + if entry.is_directory { "/" } else { "" };
+        if !is_long {
+            return path + "\n";
+        }
+        let time =
+            entry.modified_at_s.and_then(|seconds| jiff::Timestamp::from_second(seconds).ok());
+        let time = time.map(|it| {
+            it.to_zoned_datetime(jiff::tz::TimeZone::system()).strftime("%F %R").to_string()
+        });
+        let target = (entry.link_target.as_ref())
+            .map(|target| format!(" -> {}", escape_controls(&target.to_string_lossy(), &[])));
+        let (time, target) = (time.unwrap_or_default(), target.unwrap_or_default());
+        format!("{:>10}  {time:<16}  {path}{target}\n", entry.size_bytes)
+    };
+    let describe_entry = |entry: &EntryInfo| {
+        json!({
+            "path": entry.path,
+            "size_bytes": entry.size_bytes,
+            "is_directory": entry.is_directory,
+            "is_executable": entry.is_executable,
+            "modified_unix_s": entry.modified_at_s,
+            "link_target": entry.link_target.as_ref().map(|target| target.to_string_lossy()),
+        })
+    };
+    let mut json = describe_record(&record);
+    json["entries"] = entries.iter().map(describe_entry).collect();
+    Ok(Report { text: entries.iter().map(format_row).collect(), json })
+}
+
 fn warn_of_unconfirmed(records: Vec<(RecordInfo, bool)>) -> Vec<RecordInfo> {
     for (record, _) in records.iter().filter(|(_, is_unconfirmed)| *is_unconfirmed) {
         print_progress(&format!(
@@ -259,30 +278,12 @@ pub fn explain_trailing_slash(name: &str) -> impl FnOnce(VaultError) -> anyhow::
 }
 
 /// A failure is only a warning, because no record holds the keys of these chunks any more.
-async fn delete_unused_chunks(vault: &Vault) {
+pub async fn delete_unused_chunks(vault: &Vault) {
     let result =
         vault.delete_unused_chunks(&create_progress_display("Deleting unused chunks")).await;
     if let Err(error) = result {
         print_progress(&format!("warning: unused chunks remain until the next put or rm: {error}"));
     }
-}
-
-fn get_default_name(path: &Path) -> Result<String> {
-    if is_standard_stream(path) {
-        let message = "standard input has no file name; pass --name NAME";
-        return Err(UsageError(message.to_owned()).into());
-    }
-    // Only `.`, `..` and the like are resolved, since a symbolic link keeps its own name.
-    let path = match path.file_name() {
-        Some(_) => path.to_owned(),
-        None => path.canonicalize().with_context(|| format!("cannot access {path:?}"))?,
-    };
-    let defect = match path.file_name().map(|file_name| file_name.to_str()) {
-        Some(Some(name)) => return Ok(name.to_owned()),
-        Some(None) => "UTF-8 file name",
-        None => "file name",
-    };
-    Err(UsageError(format!("{path:?} has no {defect}; pass --name NAME")).into())
 }
 
 /// `random` is hexadecimal because many JSON parsers round integers above 2^53.

@@ -10,12 +10,12 @@ use tiwa_client::{
 
 use crate::{
     cluster::run_scenario,
-    interruption::{PASSPHRASE, poll_until},
+    interruption::{PASSPHRASE, generate_bytes, poll_until},
     removed_names::create_devices,
 };
 
 async fn save_chunked(vault: &Vault, content: &[u8]) -> Result<(), VaultError> {
-    let content = [STRUCTURED_PREFIX, content].concat();
+    let content = [STRUCTURED_PREFIX, content, &generate_bytes(1, 40_000)].concat();
     Box::pin(vault.put("story", content, PutMode::Overwrite)).await.map(drop)
 }
 

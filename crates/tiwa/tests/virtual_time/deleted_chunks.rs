@@ -23,7 +23,9 @@ use tiwa_client::{
 
 use crate::{
     cluster::{Cluster, run_scenario},
-    interruption::{PASSPHRASE, StoredDevice, force_handoffs, poll_until, save_directory},
+    interruption::{
+        PASSPHRASE, StoredDevice, force_handoffs, generate_bytes, poll_until, save_directory,
+    },
     owner::{check_in, read_text, save_text, set_release},
 };
 
@@ -82,7 +84,7 @@ async fn resume_in_copy(
     discard_upload: impl AsyncFnOnce(&mut Cluster, &StoredDevice),
 ) {
     let original = StoredDevice::create(cluster, &Secret::generate(&mut rand::rng()));
-    let (content, completed_bytes) = (vec![7; CHUNK_BYTES], AtomicU64::new(0));
+    let (content, completed_bytes) = (generate_bytes(1, CHUNK_BYTES), AtomicU64::new(0));
     let on_progress = |it: Progress| completed_bytes.store(it.completed_bytes, Ordering::Relaxed);
     let has_saved_chunk = || completed_bytes.swap(0, Ordering::Relaxed) > 0;
     drop(
@@ -163,7 +165,7 @@ fn expiry_of_an_overwrite_keeps_the_content_and_its_release() {
         let vault = &device.vault;
         save_text(vault, "story", "saved").await;
         set_release(vault, "story", Duration::from_secs(3600)).await;
-        let content = [STRUCTURED_PREFIX, b"chunked"].concat();
+        let content = [STRUCTURED_PREFIX, &generate_bytes(1, 40_000)].concat();
         let has_ledger = || {
             let mut paths = fs::read_dir(&device.state_path).unwrap().map(|it| it.unwrap().path());
             paths.any(|it| it.to_string_lossy().contains("chunks-") && it.extension().is_none())
@@ -196,8 +198,8 @@ fn suspended_deletion_keeps_the_chunks_that_a_copy_of_the_device_saves_over_thei
     run_scenario(12, 1, async |cluster| {
         let original = StoredDevice::create(cluster, &Secret::from_bytes([1; 32]));
         // Only their second chunks differ.
-        let [draft, edited] =
-            [1, 2].map(|byte| [STRUCTURED_PREFIX, &vec![7; CHUNK_BYTES], &[byte]].concat());
+        let [draft, edited] = [1, 2]
+            .map(|byte| [STRUCTURED_PREFIX, &generate_bytes(1, CHUNK_BYTES), &[byte]].concat());
         let completed_bytes = AtomicU64::new(0);
         let on_progress =
             |it: Progress| completed_bytes.store(it.completed_bytes, Ordering::Relaxed);

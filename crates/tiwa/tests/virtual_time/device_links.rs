@@ -224,7 +224,9 @@ fn deletion_of_chunks_does_not_wait_for_the_end_of_an_outage() {
         let address = SocketAddr::from(([198, 19, 2, 1], 1));
         let (_, vault) = cluster.create_stored_device(Secret::from_bytes([1; 32]));
         let vault = vault.with_dialer(Arc::new(cluster.network.create_dialer(address.ip())));
-        save_directory(&vault, &vec![7; CHUNK_BYTES], &|_| {}).await.unwrap();
+        save_directory(&vault, &crate::interruption::generate_bytes(1, CHUNK_BYTES), &|_| {})
+            .await
+            .unwrap();
         vault.remove("story").await.unwrap();
         let completed_bytes = AtomicU64::new(0);
         let on_progress =

@@ -21,7 +21,7 @@ use tiwa_client::{
     vault::{
         DirectoryEntry, PutMode, VaultError,
         index::derive_record_index,
-        root::{CHUNK_BYTES, ChunkSecret, Root, STRUCTURED_PREFIX},
+        root::{Root, STRUCTURED_PREFIX},
     },
 };
 use tiwa_protocol::directory::Role;
@@ -30,7 +30,7 @@ use tokio::time::timeout;
 
 use crate::{
     cluster::{run_scenario, sleep_s},
-    interruption::{StoredDevice, poll_until, save_directory},
+    interruption::{StoredDevice, generate_bytes, poll_until, save_directory},
     lost_shards::{abandon_all_shards, erase_stores},
     network::VirtualDialer,
     owner::{save_text, set_release},
@@ -83,7 +83,7 @@ fn directory_is_decrypted_inside_a_destination_that_cannot_be_replaced() {
         assert_eq!(parent.metadata().unwrap().modified().unwrap(), std::time::UNIX_EPOCH);
         result.unwrap();
         assert_eq!(fs::read(volume.path().join("file")).unwrap(), b"content");
-        assert_eq!(fs::read_dir(&volume).unwrap().count(), 1);
+        assert_eq!(fs::read_dir(&volume).unwrap().count(), 2);
 
         drop(volume);
         save_text(&vault, "notes", "content").await;
@@ -98,17 +98,23 @@ fn wipe_erases_the_intact_files_of_an_incomplete_directory() {
     run_scenario(12, 1, async |cluster| {
         let seed = Secret::from_bytes([1; 32]);
         let StoredDevice { vault, state_path } = StoredDevice::create(cluster, &seed);
-        // The file fills chunk 0, so the listing survives its deletion.
-        save_directory(&vault, &vec![7; CHUNK_BYTES], &|_| {}).await.unwrap();
+        // The root holds `file`, which survives the deletion of the only chunk.
+        save_directory(&vault, b"content", &|_| {}).await.unwrap();
         let client = Client::new(vault.network(), &seed);
         let network_id = vault.network().directory().network_id();
         let keys = RecordKeys::derive(&seed, &network_id, derive_record_index(&seed, "story"));
         let ReadValue::Found(root) = client.read(&keys, ReadHint::None).await.unwrap().value else {
             panic!("the root is missing");
         };
-        let Root { chunks, upload_secret, .. } =
-            Root::from_content(&root.content).unwrap().unwrap();
-        let keys = ChunkSecret::derive(&upload_secret.unwrap(), 0, chunks[0].digest).derive_keys();
+        let Some(Root::Tree(root)) = Root::from_content(&root.content).unwrap() else {
+            panic!("the root is no tree");
+        };
+        let keys = root.node.packs[0]
+            .iter_secrets(&root.owner_secret.unwrap())
+            .next()
+            .unwrap()
+            .1
+            .derive_keys();
         let version = client.read(&keys, ReadHint::HeaderOnly).await.unwrap().version;
         client.write(&keys, None, Precondition::Overwrite(version)).await.unwrap();
 
@@ -126,7 +132,8 @@ fn wipe_erases_the_intact_files_of_an_incomplete_directory() {
 fn lost_chunk_of_a_file_is_reported_as_a_loss_of_data() {
     run_scenario(12, 1, async |cluster| {
         let (_, vault) = cluster.create_owner();
-        vault.put("notes", STRUCTURED_PREFIX.to_vec(), PutMode::Create).await.unwrap();
+        let content = [STRUCTURED_PREFIX, &generate_bytes(1, 40_000)].concat();
+        vault.put("notes", content, PutMode::Create).await.unwrap();
         let (_, content) = vault.open_record("notes").await.unwrap();
         erase_stores(cluster, &cluster.list_peers_with_role(Role::Storage)[..5]).await;
         abandon_all_shards(cluster).await;
@@ -219,7 +226,8 @@ fn different_contents_with_one_file_name_download_at_once() {
     run_scenario(12, 1, async |cluster| {
         let (_, vault) = cluster.create_owner();
         let (names, mut contents) = (["a/b", "a_b"], Vec::new());
-        let get_bytes = |name: &str| [STRUCTURED_PREFIX, name.as_bytes()].concat();
+        let get_bytes =
+            |name: &str| [STRUCTURED_PREFIX, name.as_bytes(), &generate_bytes(1, 40_000)].concat();
         for name in names {
             vault.put(name, get_bytes(name), PutMode::Create).await.unwrap();
             contents.push(vault.open_record(name).await.unwrap().1);

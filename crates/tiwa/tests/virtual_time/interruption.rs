@@ -3,6 +3,8 @@
 use std::{future::poll_fn, path::PathBuf, pin::Pin, process::Command, sync::Arc, task::Poll};
 
 use futures_util::stream;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tiwa_client::{
     Secret, Vault,
     vault::{DirectoryEntry, ProgressCallback, PutMode, RecordInfo, VaultError},
@@ -34,14 +36,26 @@ impl StoredDevice {
     }
 }
 
-/// Saves the directory `story`, whose only entry `file` has `content`.
+/// Returns bytes in which no blob repeats.
+pub fn generate_bytes(seed: u64, byte_count: usize) -> Vec<u8> {
+    let mut bytes = vec![0; byte_count];
+    ChaCha8Rng::seed_from_u64(seed).fill_bytes(&mut bytes);
+    bytes
+}
+
+/// Saves the directory `story`, whose entry `file` has `content`. Its other file makes it take a chunk,
+/// which a download reads on a connection of its own.
 pub async fn save_directory(
     vault: &Vault,
     content: &[u8],
     on_progress: ProgressCallback<'_>,
 ) -> Result<RecordInfo, VaultError> {
-    let entries = [DirectoryEntry { path: "file".into(), size_bytes: Some(content.len() as u64) }];
-    let content = stream::iter([Ok(content.to_vec())]);
+    let files = [("file", content.to_vec()), ("photo", generate_bytes(u64::MAX, 140_000))];
+    let entries = (files.each_ref()).map(|(path, bytes)| DirectoryEntry {
+        path: path.to_string(),
+        size_bytes: Some(bytes.len() as u64),
+    });
+    let content = stream::iter(files.map(|(_, bytes)| Ok(bytes)));
     Box::pin(vault.put_stream("story", Some(&entries), content, PutMode::Create, on_progress)).await
 }
 

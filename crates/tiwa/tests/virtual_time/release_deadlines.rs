@@ -181,10 +181,12 @@ fn waiting_spread_pauses_no_transfer() {
         let (_, vault) = cluster.create_owner();
         save_text(&vault, "notes", "content").await;
         set_release(&vault, "notes", 10 * YEAR).await;
-        // A directory is always chunked.
+        // The directory takes a chunk.
         let path = cluster.root.path().join("archive");
         std::fs::create_dir(&path)
-            .and_then(|()| std::fs::write(path.join("memo"), "text"))
+            .and_then(|()| {
+                std::fs::write(path.join("memo"), crate::interruption::generate_bytes(1, 40_000))
+            })
             .unwrap();
         let options = CheckInOptions { spread: YEAR, ..CheckInOptions::default() };
         let check_in = vault.check_in_with(options, |_| {}).then(|_| pending());

@@ -61,7 +61,7 @@ fn assert_tokens_exhausted(result: Result<RecordInfo, VaultError>) {
 fn create_source_directory(cluster: &Cluster) -> PathBuf {
     let path = cluster.root.path().join("archive");
     std::fs::create_dir(&path).unwrap();
-    std::fs::write(path.join("memo.txt"), "content").unwrap();
+    std::fs::write(path.join("memo.txt"), crate::interruption::generate_bytes(1, 40_000)).unwrap();
     path
 }
 

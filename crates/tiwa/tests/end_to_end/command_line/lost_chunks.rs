@@ -5,9 +5,9 @@ use std::fs;
 use serde_json::{Value, json};
 use tiwa_client::{
     Client, Precondition, ReadHint, ReadValue, RecordKeys, Secret, Vault,
-    vault::parse_recovery_phrase,
+    vault::{parse_recovery_phrase, root::Root},
 };
-use tiwa_crypto::{encoding::decode, hash::Digest, keys::RecordId};
+use tiwa_crypto::hash::Digest;
 
 use super::{
     releases::{get_address, wait_for_inbox},
@@ -17,20 +17,17 @@ use super::{
 
 const CHUNK_BYTES: usize = 512 << 10;
 
-/// The size, the listing's length, the chunks and the upload secret.
-type Root = (u64, Option<u64>, Vec<(RecordId, Secret, Digest)>, Option<Secret>);
-
 pub fn derive_record_keys(client: &Client, seed: &Secret, name: &str) -> RecordKeys {
     let name_hash = Digest(*seed.derive_secret("tiwa/1/record-name", name).expose_bytes());
     let network_id = client.network().directory().network_id();
     RecordKeys::derive(seed, &network_id, name_hash.to_u64() | 1 << 63)
 }
 
-/// Saves the directory `story`. Its chunk 1 holds the end of `b`, then `d/e` and the listing. Chunk 2
-/// is the listing's copy.
+/// Saves the directory `story`. Its root holds `a` and the manifest, and its chunk 1 holds the end of `b`
+/// and `d/e`.
 pub fn save_directory(device: &Device) {
     fs::create_dir_all(device.get_path("story/d")).unwrap();
-    for (name, byte_count) in [("a", 1000), ("b", CHUNK_BYTES), ("c", 0), ("d/e", 10)] {
+    for (name, byte_count) in [("a", 1000), ("b", CHUNK_BYTES), ("c", 0), ("d/e", 30_000)] {
         fs::write(device.get_path("story").join(name), generate_content(byte_count)).unwrap();
     }
     device.build_command("put story").expect_exit(0);
@@ -43,21 +40,19 @@ pub fn create_client(device: &Device, phrase: &str) -> (Client, Secret) {
     (Client::new(view, &seed), seed)
 }
 
-/// Derives the owner keys of the chunks of `name` from the stored format, which this also pins.
+/// Derives the owner keys of the chunks of `name`, whose manifest is in its root.
 pub async fn derive_chunk_keys(client: &Client, seed: &Secret, name: &str) -> Vec<RecordKeys> {
     let root_keys = derive_record_keys(client, seed, name);
     let ReadValue::Found(root) = client.read(&root_keys, ReadHint::None).await.unwrap().value
     else {
         panic!("the root of {name:?} is missing");
     };
-    let encoded = root.content.strip_prefix(b"\0tiwa/structured-content\0\0").unwrap();
-    let (_, _, chunks, upload_secret): Root = decode(encoded).unwrap();
-    let derive_keys = |((_, record_secret, digest), chunk_index): ((_, _, Digest), u64)| {
-        let secret =
-            upload_secret.as_ref().unwrap().derive_secret("tiwa/1/chunk", &(chunk_index, digest));
-        RecordKeys::for_writer(&secret.derive_secret("tiwa/1/chunk-owner", &()), record_secret)
+    let Some(Root::Tree(root)) = Root::from_content(&root.content).unwrap() else {
+        panic!("the root of {name:?} is no tree");
     };
-    chunks.into_iter().zip(0..).map(derive_keys).collect()
+    let owner_secret = &root.owner_secret.unwrap();
+    let secrets = root.node.packs.iter().flat_map(|pack| pack.iter_secrets(owner_secret));
+    secrets.map(|(_, secret)| secret.derive_keys()).collect()
 }
 
 #[tokio::main(flavor = "current_thread")]

@@ -4,6 +4,7 @@ mod check_in_cost;
 mod cluster;
 mod connection_errors;
 mod devices;
+mod directories;
 mod faults;
 mod full_disk;
 mod input;

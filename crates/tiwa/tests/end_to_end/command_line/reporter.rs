@@ -220,9 +220,12 @@ fn rehearse_and_wipe(network: &TestNetwork) {
 async fn overwrite_and_remove_chunks(network: &TestNetwork) {
     let (laptop, phrase) = network.create_owner();
     let open_vault = || Vault::open(&laptop.get_path("home"), "test passphrase").unwrap();
-    laptop.build_put("data", ROOT_LIKE_CONTENT).expect_exit(0);
+    // Each is too large for its root, and so takes a chunk.
+    let [first_content, second_content] = [40_000, 40_001]
+        .map(|byte_count| [ROOT_LIKE_CONTENT, &generate_content(byte_count)].concat());
+    laptop.build_put("data", &first_content).expect_exit(0);
     let (_, first_version) = open_vault().open_record("data").await.unwrap();
-    let (desktop, second_content) = (network.recover_device(&phrase), ROOT_LIKE_CONTENT.repeat(2));
+    let desktop = network.recover_device(&phrase);
     desktop.build_put("data --overwrite --yes", &second_content).expect_exit(0);
     assert!(matches!(
         open_vault().read_content(&first_version).await,

@@ -1,0 +1,163 @@
+//! Reads the version that a write of chunks, or over chunks, replaces.
+
+use std::{
+    ops::ControlFlow::{Break, Continue},
+    sync::Arc,
+};
+
+use super::{
+    PutMode, Vault, VaultError, check_name,
+    chunk_ledger::{LatestVersion, SavedTree},
+    index::{CachedRecord, Intent, derive_record_index},
+    pack_reader::PackRetries,
+    retry::retry_on_conflict,
+    root::Root,
+    tree::{keys::TreeKeys, merge::Baseline, reader::TreeRead},
+    write::{ContentKind, WriteBase},
+};
+use crate::{ReadHint, stopwatch::Stopwatch};
+
+/// The version from which an upload starts.
+pub struct UploadBase {
+    pub latest: LatestVersion,
+    /// Whether this device has not read its content, and has a baseline to merge it.
+    pub needs_merge: bool,
+    /// The read that found it, unless the upload has since written a marker.
+    pub write_base: Option<WriteBase>,
+}
+
+impl LatestVersion {
+    pub(super) fn without_chunks(record: Option<&CachedRecord>, is_confirmed: bool) -> Self {
+        let has_content = record.and_then(CachedRecord::as_content).is_some();
+        let version = record.map(|record| record.version);
+        Self { version, chunks: Arc::default(), tree: None, is_confirmed, has_content }
+    }
+}
+
+impl Vault {
+    /// Fails before the first chunk is sent if the root could not be saved. With a `baseline`, the root
+    /// may replace a version of the same tree that this device has not read.
+    pub(super) async fn check_upload(
+        &self,
+        name: &str,
+        mode: PutMode,
+        kind: ContentKind,
+        baseline: Option<&Baseline>,
+    ) -> Result<UploadBase, VaultError> {
+        let record_index = derive_record_index(&self.seed, name);
+        retry_on_conflict((), |()| async move {
+            let (mut base, content) = Box::pin(self.read_base_and_content(name, mode)).await?;
+            let existing = base.index.records.get(&record_index).and_then(CachedRecord::as_content);
+            let mut needs_merge = false;
+            if let Some(digest) = existing.map(|existing| existing.digest) {
+                // The digest is not known yet. Only a creation is assumed to repeat the same content.
+                let content_digest = Some(digest).filter(|_| mode == PutMode::Create);
+                let authorize = |WriteBase { index, is_confirmed, .. }: &WriteBase| {
+                    let intent = Intent { record_index, content_digest };
+                    self.authorize_write(index, intent, mode, Some(kind), *is_confirmed)
+                };
+                match authorize(&base) {
+                    Err(VaultError::UnseenVersion) if baseline.is_some() => {
+                        base.accept_content(record_index, digest);
+                        authorize(&base)?;
+                        needs_merge = true;
+                    }
+                    result => result?,
+                }
+            }
+            let (record, retries) =
+                (base.index.records.get(&record_index), PackRetries::UntilTimeout);
+            let latest = match self
+                .read_root(record_index, record, base.is_confirmed, content, retries)
+                .await
+            {
+                Err(VaultError::Contention) => return Ok(Continue(())),
+                result => result?,
+            };
+            let has_baseline =
+                latest.tree.as_ref().zip(baseline).is_some_and(|(tree, baseline)| {
+                    tree.root.is_directory
+                        && baseline.has_keys(&TreeKeys::derive(&self.seed, tree.root.salt))
+                });
+            if needs_merge && !has_baseline {
+                return Err(VaultError::UnseenVersion);
+            }
+            Ok(Break(UploadBase { latest, needs_merge, write_base: Some(base) }))
+        })
+        .await
+    }
+
+    /// Like [`Self::read_write_base`]. If the cached version is a root, the same read returns the content.
+    async fn read_base_and_content(
+        &self,
+        name: &str,
+        mode: PutMode,
+    ) -> Result<(WriteBase, Option<Vec<u8>>), VaultError> {
+        let record_index = derive_record_index(&self.seed, name);
+        let cached = self.state.load_index()?.records.remove(&record_index);
+        if cached.as_ref().is_some_and(|record| record.is_chunked() && !record.is_fired()) {
+            let reader = self.isolate_downloads();
+            match reader.read_record(record_index, cached.as_ref(), ReadHint::None).await {
+                Ok(Some((record, content))) if !record.is_fired() => {
+                    check_name(record.as_content(), name)?;
+                    let index = self.cache_records(&[(record_index, record.clone())])?;
+                    if index
+                        .records
+                        .get(&record_index)
+                        .is_some_and(|it| it.version == record.version)
+                    {
+                        let base = WriteBase { index, is_confirmed: true, age: Stopwatch::start() };
+                        return Ok((base, Some(content)));
+                    }
+                }
+                Err(error @ VaultError::Client(_)) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok((self.read_write_base(name, mode, true).await?, None))
+    }
+
+    /// Lists the chunks of exactly the version `latest`, if that is chunked and confirmed. It downloads
+    /// the `content` unless the caller has it, and fails with [`VaultError::Contention`] if the record
+    /// has another version by now.
+    pub(super) async fn read_root(
+        &self,
+        record_index: u64,
+        latest: Option<&CachedRecord>,
+        is_confirmed: bool,
+        content: Option<Vec<u8>>,
+        retries: PackRetries,
+    ) -> Result<LatestVersion, VaultError> {
+        let mut result = LatestVersion::without_chunks(latest, is_confirmed);
+        let Some(record) = latest.filter(|record| is_confirmed && record.is_chunked()) else {
+            return Ok(result);
+        };
+        let content = match content {
+            Some(content) => content,
+            None => {
+                let read = self
+                    .isolate_downloads()
+                    .read_record(record_index, latest, ReadHint::None)
+                    .await?;
+                read.filter(|(read, _)| read.version == record.version)
+                    .ok_or(VaultError::Contention)?
+                    .1
+            }
+        };
+        match Root::from_content(&content)? {
+            None => {}
+            Some(Root::Stream(root)) => result.chunks = root.list_chunks().into(),
+            Some(Root::Tree(root)) => {
+                let read =
+                    Box::pin(self.read_tree(&root, None, Some(record_index), retries)).await?;
+                result.chunks = read.list_chunks(root.owner_secret.as_ref()).into();
+                if let TreeRead::Complete(manifest) = read {
+                    result.tree = Some(Arc::new(SavedTree { root, manifest }));
+                } else if self.has_later_version(record_index, record.version).await {
+                    return Err(VaultError::Contention);
+                }
+            }
+        }
+        Ok(result)
+    }
+}
