@@ -85,7 +85,7 @@ impl PeerView {
 
     /// Estimates for the class that a volunteer can expect.
     pub fn estimate_traffic(&self) -> TrafficEstimate {
-        TrafficEstimate::new(&self.directory)
+        TrafficEstimate::from_topology(&self.directory, &self.topology)
     }
 
     pub fn describe_padding(&self, link: AssignedLink) -> Option<PaddedLink> {

@@ -29,7 +29,11 @@ pub struct TrafficEstimate {
 impl TrafficEstimate {
     /// Estimates for the class that a joining volunteer can expect.
     pub fn new(directory: &Directory) -> Self {
-        let topology = Topology::new(directory);
+        Self::from_topology(directory, &Topology::new(directory))
+    }
+
+    /// The same, with the `topology` of `directory`.
+    pub(crate) fn from_topology(directory: &Directory, topology: &Topology) -> Self {
         let (shape, level_range) = (topology.shape(), directory.get_link_rate_range());
         Self { shape, class: shape.get_volunteer_class(), level_range }
     }

@@ -117,6 +117,11 @@ impl Subscriptions {
         if previous.get_public_hash() == directory.get_public_hash() {
             return;
         }
+        // Clients lose circuits until they learn of a failed relay.
+        let is_routable = |id| directory.get_peer(id).is_some_and(|relay| relay.is_routable());
+        if previous.iter_relays().any(|(id, it)| it.is_routable() && !is_routable(id)) {
+            self.next_push_at = Default::default();
+        }
         let outdated_epochs = self.changed_epoch..directory.epoch();
         self.changed_epoch = outdated_epochs.end;
         for (&link_id, subscriber) in &self.subscribers {

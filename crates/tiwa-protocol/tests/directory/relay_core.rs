@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rand::seq::SliceRandom;
 use tiwa_protocol::{
     directory::*,
     link::LinkPurpose,
@@ -243,6 +244,72 @@ fn findings_demote_no_plain_leaf_and_at_most_a_third_of_the_core() {
         }
         assert_eq!(log.directory.iter_peers().filter(|(_, peer)| peer.is_slow()).count(), 10);
     }
+}
+
+/// Returns the mean share of positions that a random tenth of the peers holds, at first and after
+/// `round_count` rounds of 10 s. In each, every other relay or standby that `is_accused` by its
+/// number of hostile neighbours and of all neighbours gets each finding that is valid.
+fn measure_hostile_share(
+    peer_count: usize,
+    round_count: usize,
+    is_accused: fn(usize, usize) -> bool,
+) -> [f64; 2] {
+    const DRAW_COUNT: u32 = 10;
+    let guard_count = peer_count / 8;
+    let designated_count = guard_count + compute_designated_target(peer_count - guard_count);
+    let mut log = Log::new(peer_count, designated_count as u32);
+    let (start, mut shares) = (log.directory.clone(), [0.0; 2]);
+    let mut classes = Vec::from_iter((0..peer_count as u32).map(|index| index % DRAW_COUNT));
+    classes.shuffle(&mut log.fixture.rng);
+    for draw_index in 0..DRAW_COUNT {
+        let is_hostile = |peer_id: &PeerId| classes[peer_id.0 as usize] == draw_index;
+        let compute_share = |log: &Log| {
+            let relays = log.directory.iter_relays().filter(|(_, relay)| relay.is_routable());
+            let relays = Vec::from_iter(relays.map(|(peer_id, _)| peer_id));
+            relays.iter().filter(|id| is_hostile(id)).count() as f64 / relays.len() as f64
+        };
+        log.directory = start.clone();
+        shares[0] += compute_share(&log) / f64::from(DRAW_COUNT);
+        for _ in 0..round_count {
+            for peer_id in [log.list_standbys(), log.list_relays()].concat() {
+                let topology = Topology::new(&log.directory);
+                let neighbors = Vec::from_iter(topology.iter_linked_relays(peer_id));
+                let hostile_count = neighbors.iter().filter(|id| is_hostile(id)).count();
+                if !is_hostile(&peer_id)
+                    && is_accused(hostile_count, neighbors.len())
+                    && let Some(create_finding) = [Finding::Slow, Finding::Stalled]
+                        .into_iter()
+                        .find(|create_finding| log.is_valid_finding(create_finding(peer_id)))
+                {
+                    log.apply_verdicts(create_finding, &[peer_id]);
+                }
+            }
+            log.directory.skip_log_time(9000);
+            log.directory = advance_epoch(&log.directory, &[]);
+        }
+        shares[1] += compute_share(&log) / f64::from(DRAW_COUNT);
+    }
+    println!(
+        "{peer_count} peers: the hostile share goes from {:.3} to {:.3}",
+        shares[0], shares[1]
+    );
+    shares
+}
+
+#[test]
+fn hostile_tenth_that_accuses_every_neighbour_gains_under_1_percent_of_the_positions() {
+    let [before, after] = measure_hostile_share(320, 6, |count, total| 2 * count > total);
+    assert!(after < before + 0.01);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_hostile_share_of_positions() {
+    for peer_count in [320, 4000] {
+        measure_hostile_share(peer_count, 6, |count, total| 2 * count > total);
+    }
+    // It can slow down any honest machine, for example by a flood.
+    measure_hostile_share(320, 12, |_, _| true);
 }
 
 #[test]

@@ -1,7 +1,10 @@
 //! Relays fail in a network that has leaves.
 
 use tiwa_crypto::secret::Secret;
-use tiwa_protocol::directory::{AUTHORITY_COUNT, Directory, PeerClass, PeerId};
+use tiwa_protocol::{
+    directory::{AUTHORITY_COUNT, Directory, EXIT_COUNT, PeerClass, PeerId},
+    overlay::Topology,
+};
 
 use crate::{
     cluster::{Cluster, run_scenario, sleep_s},
@@ -64,5 +67,26 @@ fn leaves_take_the_positions_of_dead_relays_and_a_dead_leaf_is_detected() {
         assert!(!dead_peers.iter().any(is_reachable));
         assert!(cluster.find_peers(|status| !status.is_connected).is_empty());
         read_on_new_devices(cluster, &owner.seed).await;
+    });
+}
+
+#[test]
+fn leaf_that_loses_all_its_exits_keeps_its_seat_and_gets_new_links() {
+    run_scenario(PEER_COUNT, 8, async |cluster| {
+        let directory = cluster.fetch_directory().await;
+        let leaf = PeerId(PEER_COUNT as u32 - 1);
+        let topology = Topology::new(&directory);
+        let exits = Vec::from_iter(topology.iter_linked_relays(leaf).map(|id| id.0 as usize));
+        assert!(exits.len() == EXIT_COUNT && directory.get_seat_count(leaf) > 0);
+        cluster.kill_peers(&exits).await;
+        for _ in 0..20 {
+            sleep_s(1).await;
+            let directory = cluster.fetch_directory().await;
+            assert!(directory.get_peer(leaf).unwrap().is_routable());
+            assert!(directory.get_seat_count(leaf) > 0 && !directory.has_link_outage(leaf));
+        }
+        let directory = cluster.fetch_directory().await;
+        assert_eq!(directory.iter_relays().filter(|(_, relay)| relay.is_routable()).count(), 13);
+        assert!(cluster.get_status(PEER_COUNT - 1).is_connected);
     });
 }
