@@ -26,8 +26,8 @@ const MAX_HEAVY_LOSS_DELAY: Duration = Duration::from_secs(40);
 const STABLE_DURATION: Duration = Duration::from_secs(60);
 /// How long a link stays open after the directory stops assigning it.
 const LINGER_DURATION: Duration = Duration::from_secs(60);
-/// The same if either end is slow or stalled. No client then uses it, and its frames add to the fault.
-const SLOW_LINGER_DURATION: Duration = Duration::from_secs(2);
+/// The same if either end is slow or stalled. No new circuit uses it, and its frames add to the fault.
+const SLOW_LINGER_DURATION: Duration = Duration::from_secs(4);
 
 /// Which connection serves which assignment.
 #[derive(Default)]

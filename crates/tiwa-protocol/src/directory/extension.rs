@@ -73,6 +73,8 @@ pub(super) enum TableId {
     RelayStalls,
     /// Keyed by the ID of a listed or former peer.
     Penalties,
+    /// Keyed by the ID of a listed peer.
+    UnseatedRelays,
 }
 
 /// One variant for each [`TableId`].
@@ -104,6 +106,7 @@ pub(super) enum ExtensionRow {
     RelayStandby { proven_ms: u64 },
     RelayStall { ended_ms: u64 },
     Penalty(Penalty),
+    UnseatedRelay { handoff_ms: u64 },
 }
 
 /// The changed tables.

@@ -32,6 +32,7 @@ mod recovery;
 mod recovery_vote;
 mod relay_demotion;
 mod relay_refusal;
+mod relay_seats;
 mod relay_selection;
 mod relay_standbys;
 mod relays;

@@ -16,6 +16,9 @@ const STALL_PERIOD_MS: u64 = 15_000;
 const PEERS_PER_SLOW_PEER: usize = 20;
 /// Limits the same for slow peers, and apart from them for stalled ones, in a large network.
 const POSITIONS_PER_DEMOTED_PEER: usize = 3;
+/// In this time, one relay for this many positions can become slow. Each replacement changes links.
+const RATE_PERIOD_MS: u64 = 10_000;
+const POSITIONS_PER_RECENT_DEMOTION: usize = 32;
 
 impl Directory {
     /// Returns the effect of [`super::Finding::Slow`]. A slow relay is still better than an unmeasured
@@ -68,7 +71,7 @@ impl Directory {
     }
 
     /// Whether `peer` is active, and excluded only for a few more seconds.
-    pub(super) fn is_stalled(&self, peer: &PeerInfo) -> bool {
+    pub(crate) fn is_stalled(&self, peer: &PeerInfo) -> bool {
         let is_brief = |until_ms| until_ms <= self.log_time_ms() + STALL_PERIOD_MS;
         peer.status == PeerStatus::Active && peer.slow_until_ms.is_some_and(is_brief)
     }
@@ -93,7 +96,28 @@ impl Directory {
 
     fn may_mark_slow(&self, peer_id: PeerId) -> bool {
         let slow_count = self.iter_slow_peers().filter(|peer| !self.is_stalled(peer)).count();
-        self.is_within_slow_limit(slow_count) && self.may_demote_peer(peer_id, slow_count)
+        let min_ms = self.log_time_ms() + SLOW_PERIOD_MS - RATE_PERIOD_MS;
+        let recent_count =
+            self.iter_slow_peers().filter(|it| it.slow_until_ms > Some(min_ms)).count();
+        let max_recent_count =
+            self.iter_positions().count().div_ceil(POSITIONS_PER_RECENT_DEMOTION);
+        self.is_within_slow_limit(slow_count)
+            && self.may_demote_peer(peer_id, slow_count)
+            && (recent_count < max_recent_count || self.is_standby_relay(peer_id))
+    }
+
+    /// Returns the slow and stalled peers for each position.
+    pub(crate) fn compute_demoted_share(&self) -> f64 {
+        self.iter_slow_peers().count() as f64 / self.iter_positions().count().max(1) as f64
+    }
+
+    /// Returns the log time at which the latest of the slow and stalled peers became so.
+    pub(super) fn get_latest_demotion_ms(&self) -> Option<u64> {
+        let times_ms = self.iter_slow_peers().filter_map(|peer| {
+            let is_brief = peer.slow_until_ms? <= self.log_time_ms() + STALL_PERIOD_MS;
+            peer.slow_until_ms?.checked_sub(if is_brief { STALL_PERIOD_MS } else { SLOW_PERIOD_MS })
+        });
+        times_ms.max()
     }
 
     /// Whether `peer_id` is in the core, which can spare one more than `demoted_count` peers.

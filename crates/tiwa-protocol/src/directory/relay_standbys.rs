@@ -1,7 +1,6 @@
 //! The leaves that are next in line for a relay's position.
 //!
-//! A standby's exits measure it as relays measure each other. Where relays hold no seats it holds none
-//! either, so that it takes a position without a handoff.
+//! A standby's exits measure it as relays measure each other.
 
 use super::{
     Directory, PeerId,

@@ -1,12 +1,10 @@
 //! Which storage peers are relays, and to which of them each leaf is linked.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 use super::{
     Directory, PeerId, PeerInfo, PeerStatus, Role,
-    core_graph::{COMPLETE_CORE_SIZE, Position, get_core_graph},
+    core_graph::{Position, get_core_graph},
     exit_assignment::assign_exits,
     extension::{ExtensionRow, TableId},
     relay_selection::select_relays,
@@ -90,18 +88,6 @@ impl Directory {
         exits.into_iter().flatten()
     }
 
-    /// Iterates over the peers to which placement gives no seat in a large core: its relays, its
-    /// standbys, and those that have lost either role as slow and may regain it.
-    pub(crate) fn iter_seatless_relays(&self) -> impl Iterator<Item = PeerId> {
-        let is_seatless = self.iter_positions().nth(COMPLETE_CORE_SIZE).is_some();
-        let peer_ids = is_seatless.then(|| {
-            let slow_peers = self.iter_unremoved_peers().filter(|(_, peer)| peer.is_slow());
-            let core = self.iter_positions().flatten().chain(self.iter_standby_relays());
-            BTreeSet::from_iter(core.chain(slow_peers.map(|(peer_id, _)| peer_id)))
-        });
-        peer_ids.into_iter().flatten()
-    }
-
     /// Returns the layout, or before there is one, the layout that the next epoch would select.
     pub(crate) fn get_core_layout(&self) -> CoreLayout {
         match self.iter_positions().next() {
@@ -133,9 +119,7 @@ impl Directory {
             }
         }
         self.store_standbys(&old.standbys, &new.standbys);
-        if new.relays != old.relays || new.standbys != old.standbys {
-            self.reset_peer_indexes();
-        }
+        self.update_seatless_relays();
     }
 
     /// Applies [`super::Genesis::designated_count`] to the genesis epoch.

@@ -28,6 +28,9 @@ const MAX_EXTRA_DELAY_MS: f64 = 100.0;
 /// and by this share of a tick, to which delays are rounded.
 const MIN_EXTRA_DEVIATION_MS: f64 = 10.0;
 const MIN_EXTRA_DEVIATION_TICKS: f64 = 0.6;
+/// Both margins grow by this multiple of the share of the core that is already demoted. Where many
+/// machines are slow, a replacement is little better.
+const MARGIN_GROWTH: f64 = 15.0;
 /// A neighbour is stalled after this long without a new acknowledgement, but not before
 /// [`STALL_TICK_COUNT`] ticks, or [`STALL_DEVIATION_COUNT`] of the median link's standard deviations.
 const STALL_TIMEOUT: Duration = Duration::from_millis(400);
@@ -66,6 +69,7 @@ pub struct NeighborReport {
 pub struct NeighborMonitor {
     neighbors: BTreeMap<PeerId, Neighbor>,
     tick: Duration,
+    demoted_share: f64,
     ticked_at: MonotonicTime,
     window_end: MonotonicTime,
     median_delay: Duration,
@@ -119,6 +123,9 @@ impl NeighborMonitor {
         let neighbors = own_id.into_iter().flat_map(|id| directory.list_monitored_peers(id));
         let tick = Duration::from_millis(directory.link_rate().tick_ms.into());
         self.set_neighbors(neighbors.map(|id| (id, !directory.is_standby_relay(id))), tick);
+        if !self.neighbors.is_empty() {
+            self.demoted_share = directory.compute_demoted_share();
+        }
     }
 
     /// Takes each neighbour, and whether it is a relay. A change of that replaces its link.
@@ -213,14 +220,17 @@ impl NeighborMonitor {
         });
         self.median_delay = Duration::from_secs_f64(median_ms / 1e3);
         self.median_deviation_ms = median_deviation_ms;
+        let margin_factor = 1.0 + MARGIN_GROWTH * self.demoted_share;
         let max_deviation_ms = median_deviation_ms
-            + (MIN_EXTRA_DEVIATION_TICKS * 1e3 * self.tick.as_secs_f64())
-                .max(MIN_EXTRA_DEVIATION_MS)
-                .max(median_deviation_ms);
+            + margin_factor
+                * (MIN_EXTRA_DEVIATION_TICKS * 1e3 * self.tick.as_secs_f64())
+                    .max(MIN_EXTRA_DEVIATION_MS)
+                    .max(median_deviation_ms);
         for neighbor in self.neighbors.values_mut() {
             let summary = std::mem::take(&mut neighbor.delays).summarize_samples();
             let is_late = summary.is_some_and(|[mean_ms, deviation_ms]| {
-                mean_ms > median_ms + MAX_EXTRA_DELAY_MS || deviation_ms > max_deviation_ms
+                mean_ms > median_ms + margin_factor * MAX_EXTRA_DELAY_MS
+                    || deviation_ms > max_deviation_ms
             });
             // The rest of a stall is one event, however long it lasts.
             let is_counted = is_late && !summaries.is_empty() && neighbor.silence < WINDOW;

@@ -26,7 +26,7 @@ use super::{
     topology::Topology,
 };
 use crate::{
-    directory::{Directory, PeerId, PeerInfo},
+    directory::{Directory, PeerId},
     placement::QUORUM,
     register::{
         ExpectedContent, OutgoingRequest, Request, RequestEvent, RequestTemplate, StoreRequest,
@@ -238,13 +238,14 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
     }
 
     /// Applies a change of the membership. Requests whose path it has made unusable fail at once.
+    /// A relay that is only slow keeps its links for long enough to complete them.
     pub fn handle_membership(&mut self, directory: &Directory, entry_relays: Vec<PeerId>) {
         self.entry_relays = entry_relays;
         let is_stale = |path: &[(PeerId, OnionPublicKey)]| {
             let mut relays =
                 path.iter().rev().skip(1).map(|&(peer_id, _)| directory.get_peer(peer_id));
             path.iter().any(|&(peer_id, key)| get_onion_key(directory, peer_id) != Some(key))
-                || !relays.all(|relay| relay.is_some_and(PeerInfo::is_routable))
+                || relays.any(|relay| relay.is_none_or(|relay| directory.is_stalled(relay)))
         };
         for (_, open) in self.circuits.extract_if(.., |_, open| is_stale(&open.path)) {
             self.awaited_count -= usize::from(open.is_awaited);

@@ -80,6 +80,13 @@ impl Log {
         peer_ids.filter(|&id| self.directory.get_peer_class(id) == Some(PeerClass::Leaf)).collect()
     }
 
+    fn count_seated_relays(&self) -> usize {
+        self.directory
+            .iter_relays()
+            .filter(|&(id, _)| self.directory.get_seat_count(id) > 0)
+            .count()
+    }
+
     fn count_designated_relays(&self) -> usize {
         self.directory.iter_relays().filter(|&(id, _)| self.directory.is_designated(id)).count()
     }
@@ -191,7 +198,7 @@ fn relay_that_stalls_again_within_10_minutes_leaves_the_core() {
 fn surplus_designated_machines_are_standbys_whose_use_moves_no_seat() {
     let mut log = Log::new(320, 40 + 41);
     assert_eq!(log.list_standbys().len(), 10);
-    log.apply_verdicts(Finding::Slow, &log.list_relays()[..6]);
+    log.apply_verdicts(Finding::Silent, &log.list_relays()[..6]);
     log.apply_entries(&[]);
     assert_eq!((log.count_designated_relays(), log.list_standbys().len()), (31, 4));
     assert!((0..32).all(|shard| log.directory.get_configuration(ShardId(shard)).id.number == 0));
@@ -211,22 +218,41 @@ fn standbys_replace_relays_during_a_mass_silence() {
 }
 
 #[test]
-fn slow_relay_stays_until_a_standby_has_passed_its_probation() {
+fn one_slow_relay_is_replaced_in_10_s_and_only_by_a_standby_that_has_passed_its_probation() {
     let mut log = Log::new(320, 40 + 35);
     let (relays, standbys) = (log.list_relays(), log.list_standbys());
-    let verdicts =
-        Vec::from_iter(relays[..5].iter().map(|&id| log.sign_verdict(Finding::Slow(id))));
-    assert_eq!(log.directory.apply_entries(&verdicts, 0).err(), Some(EntryError::Obsolete));
-    log.apply_verdicts(Finding::Slow, &relays[..4]);
-    assert_eq!(BTreeSet::from_iter(&log.list_relays()[..4]), BTreeSet::from_iter(&standbys));
-    assert!(!log.is_valid_finding(Finding::Slow(relays[4])));
-    let new_standbys = log.list_standbys();
-    log.apply_verdicts(Finding::Slow, &new_standbys[1..]);
-    (0..9).for_each(|_| log.apply_verdicts(Finding::Slow, &[]));
-    log.apply_verdicts(Finding::Slow, &relays[4..5]);
-    assert_eq!(log.list_relays()[4], new_standbys[0]);
-    log.apply_entries(&[]);
-    assert!(relays[..5].iter().all(|&relay| log.directory.get_seat_count(relay) == 0));
+    let run_epochs =
+        |log: &mut Log, count| (0..count).for_each(|_| log.apply_verdicts(Finding::Slow, &[]));
+    log.apply_verdicts(Finding::Slow, &relays[..1]);
+    assert!(standbys.contains(&log.list_relays()[0]));
+    run_epochs(&mut log, 8);
+    assert!(!log.is_valid_finding(Finding::Slow(relays[1])));
+    run_epochs(&mut log, 2);
+    assert!(log.is_valid_finding(Finding::Slow(relays[1])));
+    log.apply_verdicts(Finding::Silent, &log.list_standbys());
+    let standbys = log.list_standbys();
+    run_epochs(&mut log, 8);
+    assert!(!log.is_valid_finding(Finding::Slow(relays[1])));
+    run_epochs(&mut log, 2);
+    log.apply_verdicts(Finding::Slow, &relays[1..2]);
+    assert!(standbys.contains(&log.list_relays()[1]));
+}
+
+#[test]
+fn promoted_leaves_keep_their_seats_and_hand_them_off_one_at_a_time() {
+    let mut log = Log::new(320, 40 + 35);
+    for relays in log.list_relays()[..8].chunks(4) {
+        log.apply_verdicts(Finding::Silent, relays);
+        log.apply_entries(&[]);
+    }
+    assert!((0..32).all(|shard| log.directory.get_configuration(ShardId(shard)).id.number == 0));
+    let seated_count = log.count_seated_relays();
+    assert!(seated_count >= 2);
+    for expected_count in (0..seated_count).rev() {
+        log.directory.skip_log_time(280_000);
+        log.apply_entries(&[]);
+        assert_eq!(log.count_seated_relays(), expected_count);
+    }
 }
 
 #[test]
@@ -239,6 +265,7 @@ fn findings_demote_no_plain_leaf_and_at_most_a_third_of_the_core() {
                 log.apply_verdicts(create_finding, &[relay]);
             }
             if create_finding(relay) == Finding::Slow(relay) {
+                log.directory.skip_log_time(10_000);
                 log.apply_entries(&[]);
             }
         }
@@ -351,7 +378,11 @@ fn core_grows_with_its_supply_and_shrinks_only_well_below_it() {
     assert_eq!((log.list_relays().len(), log.count_designated_relays()), (13, 13));
     log.add_peers((4..8).chain(0..8).chain(0..3), true);
     assert_eq!((log.list_relays().len(), log.count_designated_relays()), (31, 31));
-    assert!(log.list_relays().iter().all(|&relay| log.directory.get_seat_count(relay) == 0));
+    for _ in 0..31 {
+        log.directory.skip_log_time(280_000);
+        log.apply_entries(&[]);
+    }
+    assert_eq!(log.count_seated_relays(), 0);
     log.assert_leaves_are_balanced();
     log.apply_statements(&log.list_relays()[..8], StatementKind::Leave);
     assert_eq!((log.list_relays().len(), log.count_designated_relays()), (31, 27));

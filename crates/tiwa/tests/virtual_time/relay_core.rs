@@ -74,10 +74,11 @@ fn leaves_take_the_positions_of_dead_relays_and_a_dead_leaf_is_detected() {
 fn leaf_that_loses_all_its_exits_keeps_its_seat_and_gets_new_links() {
     run_scenario(PEER_COUNT, 8, async |cluster| {
         let directory = cluster.fetch_directory().await;
-        let leaf = PeerId(PEER_COUNT as u32 - 1);
+        let mut peer_ids = (0..PEER_COUNT as u32).map(PeerId);
+        let leaf = peer_ids.rfind(|&peer_id| directory.get_seat_count(peer_id) > 0).unwrap();
         let topology = Topology::new(&directory);
         let exits = Vec::from_iter(topology.iter_linked_relays(leaf).map(|id| id.0 as usize));
-        assert!(exits.len() == EXIT_COUNT && directory.get_seat_count(leaf) > 0);
+        assert_eq!(exits.len(), EXIT_COUNT);
         cluster.kill_peers(&exits).await;
         for _ in 0..20 {
             sleep_s(1).await;
@@ -87,6 +88,6 @@ fn leaf_that_loses_all_its_exits_keeps_its_seat_and_gets_new_links() {
         }
         let directory = cluster.fetch_directory().await;
         assert_eq!(directory.iter_relays().filter(|(_, relay)| relay.is_routable()).count(), 13);
-        assert!(cluster.get_status(PEER_COUNT - 1).is_connected);
+        assert!(cluster.get_status(leaf.0 as usize).is_connected);
     });
 }
