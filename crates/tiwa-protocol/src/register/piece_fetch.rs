@@ -9,12 +9,10 @@ use super::{
 };
 use crate::placement::QUORUM;
 
-/// Returns how many pieces a read requests: the fewest for which those of any 8 members suffice, or of
-/// any 7 for one stripe.
+/// Returns how many pieces a read requests: the fewest for which those of any 7 members suffice.
 pub fn count_requested_pieces(stripe_count: u8) -> usize {
     let required_count = THRESHOLD * usize::from(stripe_count);
-    let member_count = if stripe_count > 1 { QUORUM + 1 } else { QUORUM };
-    required_count + (SHARE_COUNT - member_count) * required_count.div_ceil(member_count)
+    required_count + (SHARE_COUNT - QUORUM) * required_count.div_ceil(QUORUM)
 }
 
 /// What a read knows about the pieces that it needs.
@@ -58,13 +56,6 @@ impl PieceFetch<'_> {
             [count_requested_pieces(self.stripe_count), required_count].map(Quota::new);
         let mut received_counts = vec![0; self.stripe_count.into()];
         let mut candidates = Vec::new();
-        let counts_silent_members = self.stripe_count > 1
-            && self.target.is_some_and(|target| {
-                let received = self
-                    .iter_positions()
-                    .filter(|&(stripe, member)| target.has_piece(stripe, member));
-                received.count() < required_count * 2 / 3
-            });
         let version = self.target.map(|target| target.commit.proposal.version());
         for (stripe_index, member_index) in self.iter_positions() {
             let task = Task {
@@ -83,7 +74,7 @@ impl PieceFetch<'_> {
                 && tracker.get_status(&Task { version: None, ..task }) == TaskStatus::InFlight;
             let is_timely = is_received || status == TaskStatus::InFlight || is_query_useful;
             let is_overdue = !is_timely && status == TaskStatus::Overdue;
-            let quota_count = if holds_target.unwrap_or(counts_silent_members) { 2 } else { 1 };
+            let quota_count = if holds_target == Some(true) { 2 } else { 1 };
             for quota in &mut quotas[..quota_count] {
                 quota.timely_count += usize::from(is_timely);
                 quota.overdue_count += usize::from(is_overdue);
