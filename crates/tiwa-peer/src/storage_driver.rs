@@ -190,6 +190,10 @@ impl StorageDriver {
             self.host.set_backlogged(clock.now() >= self.inbox_empty_at + BACKLOG_THRESHOLD);
             self.handle_seal_demands(event.seal_demand);
             if event.is_tick {
+                // A later read or write reports a disk that is unavailable.
+                if let Err(error @ StoreError::Damaged(_)) = self.store.store.run_deferred_check() {
+                    return Err(PeerError::StoreDamaged(error));
+                }
                 self.handle_tick().await;
             }
             // The sender of a message may already act on an epoch that this peer has just received.

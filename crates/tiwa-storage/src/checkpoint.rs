@@ -5,7 +5,7 @@
 
 use std::{
     fs::File,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
 };
 
 use rusqlite::Connection;
@@ -15,6 +15,7 @@ use crate::{
     database::open_connection,
     directory::{DATABASE_FILE_NAME, LockedDirectory},
     error::{convert_database_error, convert_io_error},
+    index_check::IndexPrefetch,
     revocable::{Revocable, RevocationGuard},
 };
 
@@ -41,6 +42,7 @@ struct CheckpointState {
     connection: Connection,
     /// SQLite syncs the database only after the last frame, which would leave all writes to that sync.
     database_file: File,
+    prefetch: IndexPrefetch,
     failure: Failure,
 }
 
@@ -56,6 +58,7 @@ impl Checkpoints {
         let state = CheckpointState {
             connection: open_connection(directory)?,
             database_file: directory.open_file(DATABASE_FILE_NAME)?,
+            prefetch: IndexPrefetch::default(),
             failure: failure.clone(),
         };
         Ok(Self { state: RevocationGuard::new(state), failure })
@@ -63,6 +66,11 @@ impl Checkpoints {
 
     pub fn create_checkpointer(&self) -> Checkpointer {
         Checkpointer(self.state.create_handle())
+    }
+
+    /// Has the next steps read the index of the pieces. Returns a flag that the last one sets.
+    pub fn start_prefetch(&self) -> Result<Arc<AtomicBool>, StoreError> {
+        self.state.create_handle().use_value(|state| Ok(state.prefetch.start()))
     }
 
     /// Fails if the store must be opened again before any further commit or checkpoint.
@@ -98,6 +106,7 @@ impl Checkpointer {
     pub fn run_step(&self) -> Result<(), StoreError> {
         self.0.use_value(|state| {
             verify_no_failure(&state.failure)?;
+            state.prefetch.run_step(&state.connection);
             let is_due = run_checkpoint(&state.connection, "NOOP")
                 .is_ok_and(|wal| wal.frame_count - wal.moved_count >= MIN_STEP_FRAMES);
             // SQLite repeats the frames of a checkpoint that fails, as on a full disk.

@@ -6,6 +6,10 @@ use std::{
     mem,
     os::unix::fs::FileExt,
     path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -68,6 +72,8 @@ pub struct DiskStore {
     fill_level: FillLevel,
     /// Set by the first scan that finds damage, so that reads of a lost piece do not repeat it.
     piece_index_damage: Option<StoreError>,
+    /// Present until a deferred check of that index has run. True once its pages are cached.
+    is_index_check_due: Option<Arc<AtomicBool>>,
     /// Declared last, so that the lock is released after the database is closed.
     directory: LockedDirectory,
 }
@@ -140,6 +146,7 @@ impl DiskStore {
             max_bytes: u64::MAX,
             fill_level: FillLevel::Normal,
             piece_index_damage: None,
+            is_index_check_due: None,
             directory,
         })
     }
@@ -189,6 +196,29 @@ impl DiskStore {
         refill_reserve(&self.directory, BASE_RESERVE_BYTES, used_bytes);
         let available_bytes = measure_available_bytes(&self.directory);
         self.fill_level = FillLevel::from_usage(used_bytes, self.max_bytes, available_bytes);
+    }
+
+    /// Verifies the index of the pieces, once the [`Checkpointer`] of a large store has read it. A peer
+    /// calls this on a timer, and restarts after `Damaged`, so that the store is recovered.
+    pub fn run_deferred_check(&mut self) -> Result<(), StoreError> {
+        if self.is_index_check_due.take_if(|is_due| is_due.load(Ordering::Relaxed)).is_none() {
+            return Ok(());
+        }
+        self.mark_damage(self.list_pieces().1)
+    }
+
+    pub(crate) fn defer_index_check(&mut self) -> Result<(), StoreError> {
+        self.is_index_check_due = Some(self.checkpoints.start_prefetch()?);
+        Ok(())
+    }
+
+    /// Has the next start recover the store, if `result` shows damage.
+    fn mark_damage(&self, result: Result<(), StoreError>) -> Result<(), StoreError> {
+        if matches!(result, Err(StoreError::Damaged(_))) {
+            // If this fails, the next write to a damaged page repeats it.
+            let _ = File::create(self.directory.path().join(DAMAGE_MARKER_FILE_NAME));
+        }
+        result
     }
 
     /// Lists the known keys of synced pieces, with an error if the list may be incomplete.
@@ -498,11 +528,7 @@ impl RecordStore for DiskStore {
         }
         self.directory.verify_entries()?;
         let result = self.write_bounded_batches(batch);
-        if matches!(result, Err(StoreError::Damaged(_))) {
-            // If this fails, the next write to a damaged page repeats it.
-            let _ = File::create(self.directory.path().join(DAMAGE_MARKER_FILE_NAME));
-        }
-        result
+        self.mark_damage(result)
     }
 
     fn is_full(&self) -> bool {

@@ -13,6 +13,7 @@ mod directory;
 mod directory_log;
 mod disk_store;
 mod error;
+mod index_check;
 mod issuer_ledger;
 mod key_file;
 mod page_reader;

@@ -26,6 +26,7 @@ use crate::{
     },
     disk_store::decode_piece_key,
     error::convert_io_error,
+    index_check::MAX_RECORDS_CHECKED_AT_OPENING,
     page_reader::{PAGE_BYTES, PageReader},
     record_index::decode_record_key,
     row_selection::RowSelection,
@@ -103,8 +104,10 @@ pub(crate) fn is_recovery_pending(directory: &Path) -> Result<bool, StoreError> 
 
 fn open_intact_store(directory: &Path) -> Result<DiskStore, StoreError> {
     let mut store = DiskStore::open(directory)?;
-    store.list_records()?;
-    store.list_pieces().1?;
+    match store.list_records()?.len() > MAX_RECORDS_CHECKED_AT_OPENING {
+        true => store.defer_index_check()?,
+        false => store.list_pieces().1?,
+    }
     if directory.join(DAMAGE_MARKER_FILE_NAME).exists() {
         return Err(StoreError::Damaged("an earlier run found damage".to_owned()));
     }
