@@ -127,7 +127,7 @@ pub fn rank_peers<'a>(
 }
 
 /// The fields of a peer that placement reads.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Candidate {
     pub peer_id: PeerId,
     pub group: GroupId,

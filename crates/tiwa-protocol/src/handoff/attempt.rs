@@ -23,7 +23,8 @@ use crate::{
 };
 
 const RETRY_STEP: Duration = Duration::from_secs(1);
-/// Each multiple of this in a proposal's size bound adds one [`RETRY_STEP`] to its retry interval.
+const MAX_RETRY_STEP: Duration = Duration::from_millis(2500);
+/// Each multiple of this in a proposal's size bound adds one step to its retry interval.
 const BYTES_PER_RETRY_STEP: usize = 4 << 20;
 /// How long to wait for further seals that may confirm a record.
 const SEAL_GRACE_PERIOD: Duration = Duration::from_secs(2);
@@ -422,7 +423,9 @@ impl Attempt {
             signable_at: None,
             quorum_at: None,
             propose_timer: RetryTimer::default(),
-            propose_step: RETRY_STEP
+            // A proposal takes about as long as the dealings did, and a sync.
+            propose_step: (2 * context.now.duration_since(self.started_at))
+                .clamp(RETRY_STEP, MAX_RETRY_STEP)
                 * (1 + self.compute_size_bound() / BYTES_PER_RETRY_STEP) as u32,
             submit_timer: RetryTimer::default(),
             forwarding_timers: BTreeMap::new(),

@@ -18,6 +18,7 @@ use super::{Message, context::Context, forwarding::Forwarding, shard::Shard, tar
 use crate::{
     directory::{ActivationProposal, PeerId},
     placement::{ConfigurationId, QUORUM},
+    time::MonotonicTime,
 };
 
 /// Time without progress in which the coordinators of ranks 1 to 3 take over.
@@ -26,6 +27,8 @@ pub(super) const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_UNCONFIRMED_MEMBERS: usize = 1;
 /// This many coordinators include one that sent its proposal to every member.
 const HONEST_COORDINATOR_THRESHOLD: usize = SHARE_COUNT - QUORUM + 1;
+/// The epoch after a submission may already have been proposed.
+const ACTIVATION_EPOCH_COUNT: u64 = 2;
 const MAX_MANIFESTS_PER_MEMBER: usize = 64;
 
 #[derive(Default)]
@@ -34,7 +37,11 @@ pub(super) struct Confirmations {
     pub accepted: BTreeMap<PeerId, AcceptedProposal>,
     pub stored_manifests: StoredManifests,
     /// Each new member's latest signature, until a proposal has to wait.
-    pub unverified_signatures: BTreeMap<PeerId, Signature>,
+    unverified_signatures: BTreeMap<PeerId, Signature>,
+    /// The new members that have sent any signature.
+    signers: BTreeSet<PeerId>,
+    /// The epoch and the time at which those became a quorum.
+    quorum_seen: Option<(u64, MonotonicTime)>,
 }
 
 /// The hashes of the latest manifests whose shares each new member has confirmed.
@@ -49,6 +56,24 @@ pub(super) struct AcceptedProposal {
     /// The members that have signed while this one waited.
     pub signers: BTreeSet<PeerId>,
     pub is_answered: bool,
+}
+
+impl Confirmations {
+    pub fn record_signature(&mut self, context: &Context, member: PeerId, signature: Signature) {
+        self.unverified_signatures.insert(member, signature);
+        if self.signers.insert(member) && self.signers.len() == QUORUM {
+            self.quorum_seen = Some((context.directory.epoch(), context.now));
+        }
+    }
+
+    /// Whether a signed activation may be waiting for the directory. A takeover would then only
+    /// repeat the handoff, and do so for every shard while the directory is slow.
+    pub fn awaits_activation(&self, context: &Context) -> bool {
+        self.quorum_seen.is_some_and(|(epoch, seen_at)| {
+            context.directory.epoch() < epoch + ACTIVATION_EPOCH_COUNT
+                && context.now < seen_at + TAKEOVER_TIMEOUT
+        })
+    }
 }
 
 impl StoredManifests {
@@ -103,7 +128,7 @@ impl Shard {
     }
 
     pub fn send_signatures(&mut self, context: &mut Context) {
-        let Confirmations { accepted, stored_manifests, unverified_signatures } =
+        let Confirmations { accepted, stored_manifests, unverified_signatures, .. } =
             &mut self.confirmations;
         let may_forward = accepted.len() >= HONEST_COORDINATOR_THRESHOLD
             || context.now >= self.progressed_at + TAKEOVER_TIMEOUT;

@@ -203,6 +203,13 @@ impl Context<'_> {
         self.now < self.shared.directory_advanced_at + DIRECTORY_STALL_TIMEOUT
     }
 
+    /// Whether losses or missed ticks hold the link rate down. Handoffs then yield to clients.
+    pub fn is_network_congested(&self) -> bool {
+        let ceiling = self.directory.get_link_rate_ceiling();
+        ceiling != self.directory.get_link_rate_range()[1]
+            && ceiling.cells_per_s() <= self.directory.link_rate().cells_per_s()
+    }
+
     pub fn get_peer_status(&self, peer_id: PeerId) -> PeerStatus {
         get_peer_status(self.directory, peer_id)
     }

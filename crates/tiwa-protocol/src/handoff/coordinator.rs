@@ -20,9 +20,11 @@ use crate::{
 
 /// The coordinator of rank `r` acts after `r` times this long without progress.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
-/// The same at a backlogged peer, whose queue may hold the messages that show progress.
+/// The same at a backlogged peer or in a congested network, whose queues may hold the messages that
+/// show progress.
 const BACKLOGGED_TAKEOVER_DELAY: Duration = Duration::from_secs(12);
-const PREPARE_RETRY_STEP: Duration = Duration::from_millis(200);
+/// Longer than opening a connection and one round trip.
+const PREPARE_RETRY_STEP: Duration = Duration::from_millis(400);
 /// A new member that does not answer for this long is skipped, or its join fails.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(8);
 /// The same for a member with a penalty. It is below [`TAKEOVER_DELAY`].
@@ -67,9 +69,12 @@ impl Shard {
             (self.coordinator, self.progressed_at) = (None, now);
             return;
         }
+        if self.confirmations.awaits_activation(context) {
+            self.progressed_at = now;
+        }
         // A later rank may have taken over while this peer waited for a slot.
-        let step =
-            if context.shared.is_backlogged { BACKLOGGED_TAKEOVER_DELAY } else { TAKEOVER_DELAY };
+        let is_slow = context.shared.is_backlogged || context.is_network_congested();
+        let step = if is_slow { BACKLOGGED_TAKEOVER_DELAY } else { TAKEOVER_DELAY };
         let delay = step * rank.max(self.has_other_coordinator(context).into());
         let is_turn = now >= self.progressed_at + delay && context.is_directory_advancing();
         let coordinator = self.coordinator.take().filter(|coordinator| {

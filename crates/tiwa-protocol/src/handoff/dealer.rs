@@ -26,6 +26,7 @@ use crate::{
     time::MonotonicTime,
 };
 
+const MAX_SEAL_SYNC_DELAY: Duration = Duration::from_secs(2);
 const DEALING_INTERVAL_STEP: Duration = Duration::from_millis(250);
 /// A request that follows the reply this closely was queued behind the first, so nothing was lost.
 const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(500);
@@ -61,18 +62,39 @@ impl Shard {
     /// Ends the writes of the active configuration. A later process is another incarnation, so the seal
     /// holds even if the sync fails.
     pub fn seal_configuration(&mut self, context: &mut Context) -> StepResult {
-        if self.sealed_at.is_some() {
-            return Ok(());
+        self.stop_writing(context);
+        if self.write_seal(context) {
+            context.store.sync()?;
         }
-        self.sealed_at = Some(context.now);
-        context.shared.member.stop_writing(self.active.id.shard);
-        if let Some(member_index) =
-            self.active.find_member_index(context.peer_id).filter(|_| self.has_served)
-        {
+        Ok(())
+    }
+
+    /// Seals without a sync. If the process ends before [`Self::write_seal`], its store is as after a
+    /// crash just before the seal, which only makes a later seal weaker.
+    fn stop_writing(&mut self, context: &mut Context) {
+        if self.sealed_at.is_none() {
+            (self.sealed_at, self.has_unwritten_seal) = (Some(context.now), self.has_served);
+            context.shared.member.stop_writing(self.active.id.shard);
+        }
+    }
+
+    /// Returns whether the store lacked the seal. The caller then syncs.
+    pub fn write_seal(&mut self, context: &mut Context) -> bool {
+        let member_index = self.active.find_member_index(context.peer_id);
+        let member_index = member_index.filter(|_| std::mem::take(&mut self.has_unwritten_seal));
+        if let Some(member_index) = member_index {
             let tenure = Tenure { member_index, is_sealed_continuously: true };
             Row::Tenure.save(context.store, self.active.id, &tenure);
         }
-        Ok(context.store.sync()?)
+        member_index.is_some()
+    }
+
+    /// Syncs a seal that no proposal's sync has included.
+    pub fn sync_overdue_seal(&mut self, context: &mut Context) -> StepResult {
+        match self.sealed_at.is_some_and(|at| context.now >= at + MAX_SEAL_SYNC_DELAY) {
+            true => self.seal_configuration(context),
+            false => Ok(()),
+        }
     }
 
     pub fn handle_seal(
@@ -99,7 +121,7 @@ impl Shard {
             sources.retain(|&number| self.retirement.may_be_unresolved(number));
             if self.active.find_member_index(context.peer_id).is_some() {
                 self.load_base(context)?;
-                self.seal_configuration(context)?;
+                self.stop_writing(context);
                 let newcomers = admitted.iter().map(|&index| target.get_seat(index).peer_id);
                 self.joins.record_seal(&newcomers.collect(), now);
                 sources.push(self.active.id.number);
@@ -149,8 +171,13 @@ impl Shard {
         offers: &BTreeMap<MemberIndex, Offer>,
     ) -> Option<Contribution> {
         let source = self.get_configuration_id(number);
-        let tenure: Option<Tenure> = Row::Tenure.load(context.store, source).ok().flatten();
+        let mut tenure: Option<Tenure> = Row::Tenure.load(context.store, source).ok().flatten();
         let seat = self.active.find_member_index(context.peer_id);
+        if let Some(member_index) =
+            seat.filter(|_| source == self.active.id && self.has_unwritten_seal)
+        {
+            tenure = Some(Tenure { member_index, is_sealed_continuously: true });
+        }
         let dealer = load_member_index(context.store, source)
             .or(seat.filter(|_| source == self.active.id))?;
         let scan = RecordScan::load(context.store, source);

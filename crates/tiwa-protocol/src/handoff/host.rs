@@ -179,6 +179,10 @@ impl ShardHost {
         self.releases.link_outages.observe_members(&directory, configurations, now);
         self.releases.handle_directory(&mut self.shared.member, &directory, peer_id, now);
         self.shared.member.set_directory(directory.clone());
+        let has_same_placement = self.membership.as_ref().is_some_and(|(earlier, ..)| {
+            earlier.get_peers_hash() == directory.get_peers_hash()
+                && earlier.get_candidates() == directory.get_candidates()
+        });
         self.membership = Some((directory, peer_id, incarnation));
         self.run_step(store, now, rng, |shards, context| {
             let mut tracked: BTreeMap<_, BTreeSet<_>> = context
@@ -216,7 +220,7 @@ impl ShardHost {
                 if was_silent && context.is_active(peer_id) {
                     shard.audit.handle_resume(context);
                 }
-                let result = shard.handle_directory(context);
+                let result = shard.handle_directory(context, has_same_placement);
                 context.record_error(result);
             }
             advance_shards(shards, context);
@@ -389,8 +393,7 @@ fn dispatch_envelope(
     }
 }
 
-/// Runs each shard's timers. Sealed shards, and then those with the fewest complete members, are first
-/// to take repair bandwidth and slots. Among equals, takeovers come last.
+/// Runs each shard's timers.
 fn advance_shards(shards: &mut Shards, context: &mut Context) {
     shards.retain(|_, shard| {
         !shard.held.is_empty()
@@ -398,7 +401,26 @@ fn advance_shards(shards: &mut Shards, context: &mut Context) {
             || context.directory.is_abandoned(shard.active.id)
             || shard.active.find_member_index(context.peer_id).is_some()
     });
-    let coordinators = shards.values().filter_map(|shard| shard.coordinator.as_ref());
+    let mut busy_shards = Vec::new();
+    for shard in shards.values_mut() {
+        if let Some(hints) = context.shared.member.take_repair_hints(shard.active.id.shard) {
+            shard.handle_repair_hints(context, hints);
+        }
+        if shard.is_quiet() {
+            let result = shard.advance_audit(context);
+            context.record_error(result);
+        }
+        if !shard.is_quiet() {
+            busy_shards.push(shard);
+        }
+    }
+    advance_busy_shards(busy_shards, context);
+}
+
+/// Sealed shards, and then those with the fewest complete members, are first to take repair bandwidth
+/// and slots. Among equals, takeovers come last.
+fn advance_busy_shards(mut shards: Vec<&mut Shard>, context: &mut Context) {
+    let coordinators = shards.iter().filter_map(|shard| shard.coordinator.as_ref());
     let running_count =
         coordinators.clone().filter(|coordinator| coordinator.is_running(context.now)).count();
     context.shared.free_coordinator_slots =
@@ -406,28 +428,26 @@ fn advance_shards(shards: &mut Shards, context: &mut Context) {
     let sealing_count =
         coordinators.filter(|coordinator| coordinator.occupies_seal_slot(context.now)).count();
     context.shared.free_seal_slots = MAX_CONCURRENT_SEALS.saturating_sub(sealing_count);
-    let copies = shards.values().flat_map(|shard| &shard.copy);
+    let copies = shards.iter().flat_map(|shard| &shard.copy);
     let copying_count = copies.filter(|copy| copy.occupies_slot(context.now)).count();
-    context.shared.free_copy_slots = MAX_CONCURRENT_COPIES.saturating_sub(copying_count);
-    let resharing_counts = shards.values().map(|shard| shard.count_resharing_versions(context.now));
+    let max_copy_count = if context.is_network_congested() { 1 } else { MAX_CONCURRENT_COPIES };
+    context.shared.free_copy_slots = max_copy_count.saturating_sub(copying_count);
+    let resharing_counts = shards.iter().map(|shard| shard.count_resharing_versions(context.now));
     context.shared.is_resharing_saturated =
         resharing_counts.sum::<usize>() >= MAX_RESHARING_VERSIONS;
-    let is_due = |shard: &&Shard| shard.due_since.is_some() || !shard.placement.joins.is_empty();
-    context.shared.due_shard_count = shards.values().filter(is_due).count();
-    let requested_bytes = shards.values().map(|it| it.repair.count_requested_bytes(context.now));
+    let is_due =
+        |shard: &&&mut Shard| shard.due_since.is_some() || !shard.placement.joins.is_empty();
+    context.shared.due_shard_count = shards.iter().filter(is_due).count();
+    let requested_bytes = shards.iter().map(|it| it.repair.count_requested_bytes(context.now));
     context.shared.repair_budget.set_requested_bytes(requested_bytes.sum());
-    schedule_handoffs(shards.values_mut(), context);
-    let mut ordered: Vec<_> = shards.values_mut().collect();
-    ordered.sort_by_cached_key(|shard| {
+    schedule_handoffs(shards.iter_mut().map(|shard| &mut **shard), context);
+    shards.sort_by_cached_key(|shard| {
         let rank = shard.due_since.and_then(|_| shard.find_coordinator_rank(context));
         let complete_count = shard.repair.count_complete_members(shard.live_member_count);
         (!shard.repair.is_urgent() && shard.sealed_at.is_none(), complete_count, rank)
     });
     context.shared.missing_seals.clear();
-    for shard in ordered {
-        if let Some(hints) = context.shared.member.take_repair_hints(shard.active.id.shard) {
-            shard.handle_repair_hints(context, hints);
-        }
+    for shard in shards {
         let result = shard.handle_timeout(context);
         context.record_error(result);
         // The timers may have installed a configuration, and queued its missing fragments.

@@ -13,20 +13,47 @@ use super::{context::Context, shard::Shard};
 use crate::{placement::QUORUM, time::MonotonicTime};
 
 /// In the whole network. One epoch has room for about 200 activations.
-const REPAIRS_PER_S: u32 = 150;
+const REPAIR_RATE: Rate = Rate { max_per_s: 150.0, min_per_s: 40.0, peers_per_handoff: 8.0 };
 /// Lower, because these handoffs concentrate on the few peers that join, restart or leave.
-const REBALANCES_PER_S: u32 = 50;
+const REBALANCE_RATE: Rate = Rate { max_per_s: 50.0, min_per_s: 8.0, peers_per_handoff: 80.0 };
+/// Up to this many storage peers keep connections to each other, which makes a handoff cheap.
+const MAX_CONNECTED_PEERS: usize = 64;
+/// In a congested network, the handoffs that repair nothing start this many times slower.
+const CONGESTION_FACTOR: f64 = 4.0;
+/// For each peer, whatever the network's size. Under overload most shards miss a write, and their
+/// handoffs would add to that overload.
+const SINGLE_GAP_INTERVAL: Duration = Duration::from_secs(10);
 /// The handoffs of this period start at once. It covers the repairs after one departure.
 const BURST_DURATION: Duration = Duration::from_secs(2);
 /// Faulty members can inflate the backlog by requesting handoffs.
 const MAX_DELAY: Duration = Duration::from_secs(300);
 
-/// Lower values start first. Each variant has the number of members that can serve.
+/// The handoffs that may start each second. It follows the peers that share their cost.
+struct Rate {
+    max_per_s: f64,
+    min_per_s: f64,
+    peers_per_handoff: f64,
+}
+
+impl Rate {
+    /// Returns the seconds that the network needs for what one due shard of one peer stands for.
+    fn compute_interval_s(&self, peer_count: usize) -> f64 {
+        let rate_per_s = match peer_count {
+            ..=MAX_CONNECTED_PEERS => self.max_per_s,
+            _ => (peer_count as f64 / self.peers_per_handoff).clamp(self.min_per_s, self.max_per_s),
+        };
+        peer_count as f64 / SHARE_COUNT as f64 / rate_per_s
+    }
+}
+
+/// Lower values start first. A field is the number of members that can serve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Priority {
     Repair(usize),
     /// Every share is reachable, and the shard keeps its quorum if one more member fails.
     Rebalance(usize),
+    /// All members serve, and only one has missed a write.
+    SingleGap,
 }
 
 /// The position of a due shard in the network's backlog.
@@ -42,21 +69,32 @@ pub(super) struct QueuePosition {
 
 /// The number of one peer's due shards, by priority.
 #[derive(Default)]
-struct Backlog(BTreeMap<Priority, u32>);
+struct Backlog {
+    counts: BTreeMap<Priority, u32>,
+    is_congested: bool,
+}
 
 impl Backlog {
     /// `self` must count the shard that has `priority` and `fraction`.
     fn compute_delay(&self, priority: Priority, fraction: f64, peer_count: usize) -> Duration {
-        let durations_s = self.0.range(..=priority).map(|(&other, &shard_count)| {
+        let durations_s = self.counts.range(..=priority).map(|(&other, &shard_count)| {
             let earlier_count = match other == priority {
                 true => fraction * f64::from(shard_count - 1),
                 false => f64::from(shard_count),
             };
-            let rate_per_s = match other {
-                Priority::Repair(_) => REPAIRS_PER_S,
-                Priority::Rebalance(_) => REBALANCES_PER_S,
-            };
-            earlier_count * peer_count as f64 / SHARE_COUNT as f64 / f64::from(rate_per_s)
+            let factor = if self.is_congested { CONGESTION_FACTOR } else { 1.0 };
+            earlier_count
+                * match other {
+                    // Such a shard serves no client, so its handoff competes with none.
+                    Priority::Repair(..QUORUM) => {
+                        peer_count as f64 / SHARE_COUNT as f64 / REPAIR_RATE.max_per_s
+                    }
+                    Priority::Repair(_) => REPAIR_RATE.compute_interval_s(peer_count),
+                    Priority::Rebalance(_) => {
+                        factor * REBALANCE_RATE.compute_interval_s(peer_count)
+                    }
+                    Priority::SingleGap => factor * SINGLE_GAP_INTERVAL.as_secs_f64(),
+                }
         });
         Duration::from_secs_f64(durations_s.sum()).saturating_sub(BURST_DURATION).min(MAX_DELAY)
     }
@@ -69,9 +107,10 @@ pub(super) fn schedule_handoffs<'a>(
 ) {
     let positions: Vec<_> =
         shards.filter_map(|shard| shard.update_queue_position(context)).collect();
-    let mut backlog = Backlog::default();
+    let mut backlog =
+        Backlog { is_congested: context.is_network_congested(), ..Backlog::default() };
     for position in &positions {
-        *backlog.0.entry(position.priority).or_default() += 1;
+        *backlog.counts.entry(position.priority).or_default() += 1;
     }
     let peer_count = context.directory.get_candidates().len();
     for position in positions {
@@ -98,8 +137,14 @@ impl Shard {
             let peer = context.directory.get_peer(seat.peer_id);
             peer.is_some_and(|peer| peer.is_reachable() && peer.incarnation == seat.incarnation)
         });
+        // A member's own request reaches it too.
+        let other_count = self.requesters.iter().filter(|&&id| id != context.peer_id).count();
+        let gap_count = other_count + usize::from(self.has_gap);
         let priority = match serving_seats.count() {
-            count if count > QUORUM && self.live_member_count == SHARE_COUNT && !self.has_gap => {
+            SHARE_COUNT if gap_count == 1 && self.target.seats == self.active.seats => {
+                Priority::SingleGap
+            }
+            count if count > QUORUM && self.live_member_count == SHARE_COUNT && gap_count == 0 => {
                 Priority::Rebalance(count)
             }
             count => Priority::Repair(count),
@@ -121,25 +166,47 @@ impl Shard {
 mod tests {
     use super::{Priority::*, *};
 
+    fn build_backlog<const N: usize>(counts: [(Priority, u32); N]) -> Backlog {
+        Backlog { counts: counts.into(), is_congested: false }
+    }
+
     #[test]
     fn backlog_is_spread_at_the_network_rate_with_repairs_first() {
         // At 2,700 peers, each other shard of this peer stands for 300.
-        let backlog = Backlog([(Repair(7), 1), (Repair(8), 11), (Rebalance(9), 3)].into());
+        let backlog = build_backlog([(Repair(7), 1), (Repair(8), 11), (Rebalance(9), 3)]);
         let compute_delay_s =
             |priority, fraction| backlog.compute_delay(priority, fraction, 2700).as_secs();
         assert_eq!(compute_delay_s(Repair(7), 1.0), 0);
         let delays_s = [0.0, 0.5, 1.0].map(|fraction| compute_delay_s(Repair(8), fraction));
         assert_eq!(delays_s, [0, 10, 20]);
-        assert_eq!([0.0, 1.0].map(|fraction| compute_delay_s(Rebalance(9), fraction)), [22, 34]);
+        assert_eq!([0.0, 1.0].map(|fraction| compute_delay_s(Rebalance(9), fraction)), [22, 39]);
         assert_eq!(backlog.compute_delay(Rebalance(9), 1.0, 27_000), MAX_DELAY);
+        let delays_s = [1, 11].map(|count| {
+            build_backlog([(SingleGap, count)]).compute_delay(SingleGap, 1.0, 16).as_secs()
+        });
+        assert_eq!(delays_s, [0, 98]);
+    }
+
+    #[test]
+    fn smaller_or_congested_network_rebalances_slower_but_congestion_delays_no_repair() {
+        // The seats of one peer in 360 are due at each peer 168 * 9 / 360 times.
+        for (priority, is_congested, expected_s) in [
+            (Rebalance(9), false, 18),
+            (Rebalance(9), true, 78),
+            (Repair(8), false, 1),
+            (Repair(8), true, 1),
+        ] {
+            let backlog = Backlog { counts: [(priority, 5)].into(), is_congested };
+            assert_eq!(backlog.compute_delay(priority, 1.0, 360).as_secs(), expected_s);
+        }
     }
 
     /// A release must fire within 10 minutes, of which the grace period takes 2.
     #[test]
     fn restart_of_4000_peers_is_paced_within_8_minutes() {
         let (peer_count, shard_count, limit) = (4000, 65_536, Duration::from_secs(480));
-        let backlog = Backlog([(Repair(0), shard_count * SHARE_COUNT as u32 / peer_count)].into());
+        let backlog = build_backlog([(Repair(0), shard_count * SHARE_COUNT as u32 / peer_count)]);
         assert!(backlog.compute_delay(Repair(0), 1.0, peer_count as usize) < limit);
-        assert!(Duration::from_secs((shard_count / REPAIRS_PER_S).into()) < limit);
+        assert!(Duration::from_secs_f64(f64::from(shard_count) / REPAIR_RATE.max_per_s) < limit);
     }
 }

@@ -27,6 +27,8 @@ use crate::{
 };
 
 const STATUS_RETRY_STEP: Duration = Duration::from_millis(500);
+/// Only one in this many rounds of requests includes the members that have reported completeness.
+const FULL_ROUND_INTERVAL: u32 = 8;
 /// After this long 5 equal reports are enough, complete or not, so that 4 liars cannot prevent
 /// erasure. One is honest, and the active manifest lists any other shares only as fallbacks.
 const UNANIMITY_TIMEOUT: Duration = Duration::from_secs(600);
@@ -43,8 +45,6 @@ pub(super) struct Retirement {
     /// The held earlier configurations, by number.
     superseded: BTreeMap<u64, SupersededConfiguration>,
     fragment_reports: FragmentReports,
-    /// The configuration whose erasure waits only for the end of its reads.
-    deferred_number: Option<u64>,
     timer: RetryTimer,
 }
 
@@ -86,6 +86,13 @@ impl Retirement {
 
     pub fn iter_retained_fragments(&self) -> impl Iterator<Item = (FragmentId, PieceCommitment)> {
         self.superseded.values().flat_map(|superseded| superseded.retained_fragments.clone())
+    }
+
+    /// Whether the erasure waits for another member than `member`, which has reported completeness.
+    fn awaits_other_member(&self, member: PeerId) -> bool {
+        let mut superseded = self.superseded.values();
+        superseded.clone().any(|it| it.reports.values().any(|&(_, is_complete)| !is_complete))
+            && superseded.all(|it| matches!(it.reports.get(&member), Some((_, true))))
     }
 
     pub fn may_be_unresolved(&self, number: u64) -> bool {
@@ -156,12 +163,8 @@ impl Shard {
                 retained_fragments: FragmentSet::new(),
             });
         }
-        if let Some(number) = self.retirement.deferred_number
-            && !context.shared.member.is_readable(self.get_configuration_id(number))
-        {
-            (self.retirement.deferred_number, self.retirement.timer) = Default::default();
-        }
-        if !self.retirement.superseded.is_empty()
+        let mut numbers = self.retirement.superseded.keys();
+        if numbers.any(|&number| !self.is_erasure_deferred(context, number))
             && context.now >= self.created_at + STATUS_RETRY_STEP
             && self.retirement.timer.start_attempt(STATUS_RETRY_STEP, context.now)
         {
@@ -170,11 +173,20 @@ impl Shard {
                 load_member_index(context.store, self.get_configuration_id(number)).is_some()
             });
             let request = Message::GetStatus { sealable };
-            for seat in self.active.seats {
-                context.send_message(seat.peer_id, self.active.id, request.clone());
+            let asks_all = self.retirement.timer.attempt_count.is_multiple_of(FULL_ROUND_INTERVAL);
+            for Seat { peer_id, .. } in self.active.seats {
+                if asks_all || !self.retirement.awaits_other_member(peer_id) {
+                    context.send_message(peer_id, self.active.id, request.clone());
+                }
             }
         }
         Ok(())
+    }
+
+    /// Whether reads still need configuration `number`. A peer that has left answers none once it may exit.
+    fn is_erasure_deferred(&self, context: &Context, number: u64) -> bool {
+        context.is_active(context.peer_id)
+            && context.shared.member.is_readable(self.get_configuration_id(number))
     }
 
     pub fn send_status(
@@ -235,11 +247,7 @@ impl Shard {
             }
         }
         for (number, hash) in confirmed {
-            // A peer that is leaving answers no further read once it may exit.
-            if context.is_active(context.peer_id)
-                && context.shared.member.is_readable(self.get_configuration_id(number))
-            {
-                self.retirement.deferred_number = Some(number);
+            if self.is_erasure_deferred(context, number) {
                 continue;
             }
             let superseded = &self.retirement.superseded[&number];

@@ -38,6 +38,13 @@ pub(super) struct SealDemands {
     next_statement_at: MonotonicTime,
 }
 
+impl SealDemands {
+    /// Whether no seal is missed, by this member or another.
+    pub fn is_idle(&self) -> bool {
+        self.overdue_members.is_empty() && self.statements.is_empty()
+    }
+}
+
 fn compute_cost_bytes(contribution: &Contribution) -> usize {
     (contribution.commits.len() + contribution.evidence.len() + 1) * RECORD_READ_COST_BYTES
 }

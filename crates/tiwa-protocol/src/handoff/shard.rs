@@ -29,6 +29,7 @@ use super::{
     repair::{FragmentDestination, HeldFragments, PeerStates, Repair, VersionStatus},
     restart_history::RestartHistory,
     retirement::Retirement,
+    salvage::SALVAGE_NUMBER,
     seal_demand::SealDemands,
     signer::SignerState,
     skip::{Accusations, Probe},
@@ -94,10 +95,11 @@ pub(super) struct Shard {
     /// Whether a vote or a feed needs the handoff, so that a release waits for it.
     pub has_stalled_release: bool,
     pub is_handoff_requested: bool,
-    requesters: BTreeSet<PeerId>,
+    pub requesters: BTreeSet<PeerId>,
     pub due_since: Option<MonotonicTime>,
     pub queue_position: Option<QueuePosition>,
     pub sealed_at: Option<MonotonicTime>,
+    pub has_unwritten_seal: bool,
     /// When the handoff last advanced. Coordinators take over at fixed delays after it.
     pub progressed_at: MonotonicTime,
     seen_steps: BTreeSet<(PeerId, Step)>,
@@ -148,6 +150,7 @@ impl Shard {
             due_since: None,
             queue_position: None,
             sealed_at: None,
+            has_unwritten_seal: false,
             progressed_at: context.now,
             seen_steps: BTreeSet::new(),
             request_timer: RetryTimer::default(),
@@ -170,9 +173,14 @@ impl Shard {
         state
     }
 
-    pub fn handle_directory(&mut self, context: &mut Context) -> StepResult {
+    /// Unless `has_same_placement`, the peers that placement reads have changed since the last call.
+    pub fn handle_directory(
+        &mut self,
+        context: &mut Context,
+        has_same_placement: bool,
+    ) -> StepResult {
         let shard = self.active.id.shard;
-        let is_superseded = context.directory.get_configuration(shard).id != self.active.id;
+        let is_superseded = !context.directory.is_active_configuration(self.active.id);
         let seal_duration = self.sealed_at.map(|sealed_at| context.now.duration_since(sealed_at));
         let must_seal =
             self.has_served && (is_superseded || context.find_seat(&self.active).is_none());
@@ -205,14 +213,32 @@ impl Shard {
                 self.carry_copied_fragments(context, previous.target.id)?;
             }
         } else {
-            self.placement = Placement::compute(context.directory, shard, &[]);
+            if !has_same_placement {
+                self.placement = Placement::compute(context.directory, shard, &[]);
+            }
             self.handle_placement(context);
         }
-        seal_result
+        seal_result.and(self.handle_loss(context))
+    }
+
+    /// Whether the shard only serves, so that no timer but that of its audit can be due.
+    pub fn is_quiet(&self) -> bool {
+        let has_cause = self.has_gap || self.is_handoff_requested || self.sealed_at.is_some();
+        let has_handoff = self.due_since.is_some() || self.base.is_some() || !self.joins.is_empty();
+        self.has_served
+            && !(has_cause || has_handoff || self.signer.is_candidate)
+            && self.target.seats == self.active.seats
+            && self.held.first() == Some(&self.active.id.number)
+            && self.held.last() != Some(&SALVAGE_NUMBER)
+            && self.probes.is_empty()
+            && self.seal_demands.is_idle()
+            && self.repair.iter_missing_fragments().next().is_none()
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) -> StepResult {
         self.handle_loss(context)?;
+        self.end_unused_candidacy(context);
+        self.sync_overdue_seal(context)?;
         self.advance_salvage(context);
         self.advance_joins(context);
         self.advance_copy(context);
@@ -257,7 +283,7 @@ impl Shard {
             && is_new_member
         {
             self.clear_non_signer(context, from, signature);
-            self.confirmations.unverified_signatures.insert(from, *signature);
+            self.confirmations.record_signature(context, from, *signature);
             self.send_signatures(context);
         }
         self.record_objection(context, from, &message);

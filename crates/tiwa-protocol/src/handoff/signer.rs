@@ -30,9 +30,12 @@ use crate::{
     directory::{ActivationProposal, DrainReason, PeerId},
     placement::Configuration,
     register::Commit,
+    time::MonotonicTime,
 };
 
 const INVENTORY_RETRY_STEP: Duration = Duration::from_millis(400);
+/// Every attempt that has this peer's offer has ended this long after the request.
+const CANDIDACY_TIMEOUT: Duration = Duration::from_secs(120);
 const PROPOSAL_INTERVAL_STEP: Duration = Duration::from_millis(250);
 /// Proposals of one coordinator that are not rate-limited. Excluding a faulty dealer takes 2.
 const PROPOSAL_BURST_COUNT: u32 = 2 * MAX_FAULTY_MEMBERS as u32 + 1;
@@ -49,6 +52,8 @@ pub(super) struct SignerState {
     ephemeral_secret: Secret,
     /// Whether a target committee has seated this peer.
     pub is_candidate: bool,
+    /// When a coordinator last requested its offer.
+    prepared_at: MonotonicTime,
     /// Selects the latest such committee.
     pub selection: Selection,
     /// The coordinators that wait for this peer's offer.
@@ -67,6 +72,7 @@ impl SignerState {
         Self {
             ephemeral_secret: Secret::generate(&mut context.rng),
             is_candidate: false,
+            prepared_at: context.now,
             selection: Selection::default(),
             waiting_coordinators: BTreeSet::new(),
             offer: None,
@@ -148,6 +154,22 @@ impl Shard {
         Ok(())
     }
 
+    /// Frees the manifest after a handoff has lost its cause, as when a silent member resumes.
+    pub fn end_unused_candidacy(&mut self, context: &Context) {
+        let is_member = self.active.find_member_index(context.peer_id).is_some();
+        let is_needed = match is_member {
+            true => !self.has_served || self.due_since.is_some() || self.sealed_at.is_some(),
+            false => self.placement.find_member_index(context.peer_id).is_some(),
+        };
+        if !is_needed
+            && context.now >= self.signer.prepared_at + CANDIDACY_TIMEOUT
+            && self.confirmations.accepted.is_empty()
+            && !context.directory.is_abandoned(self.active.id)
+        {
+            (self.signer.is_candidate, self.base) = (false, None);
+        }
+    }
+
     pub fn handle_prepare(
         &mut self,
         context: &mut Context,
@@ -159,6 +181,7 @@ impl Shard {
         ignore_unless(self.can_take_seat(context))?;
         ignore_unless(has_copy || !target.admitted.contains(&member_index))?;
         (self.signer.is_candidate, self.signer.selection) = (true, target.selection.clone());
+        self.signer.prepared_at = context.now;
         self.send_non_signers(context, coordinator);
         if self.verify_skipped_peers(context, &target.selection.skipped).is_err() {
             // After an error, a newcomer would discard the shard and its probes.
@@ -356,6 +379,7 @@ impl Shard {
         Row::Manifest(manifest_hash).save(context.store, target.id, &plan.manifest);
         Row::Shares(manifest_hash).save(context.store, target.id, &Some(shares));
         self.held.insert(target.id.number);
+        self.write_seal(context);
         context.store.sync()?;
         let mut sources = Vec::from_iter(base.iter_sources().cloned());
         for seat in sources.iter_mut().flat_map(|source| &mut source.seats) {

@@ -33,6 +33,13 @@ const DIRECTORY_STALL_TIMEOUT: Duration = DETECTION_DELAY;
 /// A longer backward step of the network time invalidates the scheduled ends of grace periods.
 const MAX_BACKWARD_STEP_MS: u64 = 30_000;
 
+#[derive(Clone, Copy)]
+struct CommitteeState {
+    has_linked_quorum: bool,
+    has_active_quorum: bool,
+    joint_restart_ms: Option<u64>,
+}
+
 #[derive(Default)]
 pub(crate) struct ReleaseHost {
     /// `None` after a store error, which may have lost writes that the seat's memory depends on.
@@ -50,6 +57,8 @@ pub(crate) struct ReleaseHost {
     /// The latest epoch, and when it arrived.
     latest_epoch: Option<(u64, MonotonicTime)>,
     has_live_guard: bool,
+    /// Caches what the latest directory says about each seat's committee.
+    committee_states: BTreeMap<ConfigurationId, CommitteeState>,
     /// The time of the groups' latest abandonment of a shard, or 0.
     abandonment_ms: u64,
     /// The network time at the latest tick.
@@ -67,6 +76,7 @@ impl ReleaseHost {
     ) {
         member.observe_network_time(directory.time_ms(), now);
         self.has_live_guard = has_live_guard(directory);
+        self.committee_states.clear();
         let abandonment_times =
             directory.iter_abandoned_configurations().map(|(_, time_ms)| time_ms);
         self.abandonment_ms = abandonment_times.max().unwrap_or(0);
@@ -213,9 +223,13 @@ impl ReleaseHost {
                 seat.position.broadcast_message(context.outbox, ReleaseMessage::GuardQuery);
             }
             let configuration = &seat.position.configuration;
-            let has_linked_quorum = has_live_quorum(directory, configuration, true);
-            let has_quorum = has_linked_quorum
-                || (!lacks_links && has_live_quorum(directory, configuration, false));
+            let CommitteeState { has_linked_quorum, has_active_quorum, joint_restart_ms } =
+                *self.committee_states.entry(*id).or_insert_with(|| CommitteeState {
+                    has_linked_quorum: has_live_quorum(directory, configuration, true),
+                    has_active_quorum: has_live_quorum(directory, configuration, false),
+                    joint_restart_ms: find_joint_restart_ms(directory, configuration),
+                });
+            let has_quorum = has_linked_quorum || (!lacks_links && has_active_quorum);
             // A handoff resolves split votes. It only delays a round that waits for an overload or
             // a partition to end.
             if is_backlogged || !has_quorum || !is_advancing {
@@ -231,7 +245,7 @@ impl ReleaseHost {
             if let Some(history) = histories.remove(&id.shard) {
                 outages.service_history = history;
             }
-            if let Some(end_ms) = find_joint_restart_ms(directory, &seat.position.configuration) {
+            if let Some(end_ms) = joint_restart_ms {
                 outages.record_outage_end(end_ms);
             }
             if let Some(delay) = self.link_outages.get_delay(id.shard, now) {
