@@ -12,12 +12,6 @@ const FIRST_SLOT_PERCENTILE: usize = 99;
 /// It is at most [`MAX_TAIL_EXTENSION`] above this one, or one busy member would delay every reply.
 const BASE_PERCENTILE: usize = 97;
 const MAX_TAIL_EXTENSION: Duration = Duration::from_millis(40);
-/// It also exceeds this percentile only by a multiple of that one's distance from the median. A relay of
-/// a small core is on a tenth of all circuits, so one slow relay would otherwise delay every reply.
-const BULK_PERCENTILE: usize = 80;
-/// Reaches the 99.8th percentile of a normal distribution, so unequal link delays stay hidden.
-const BULK_SPREAD_FACTOR: f64 = 2.5;
-const MIN_BULK_EXTENSION: Duration = Duration::from_millis(60);
 /// Added to the first slot. An entry relay has only 4 paths to a leaf, so a reply that misses the slot
 /// because of visible frame times names its member. See `journal/relay-core-privacy.md`.
 const FIRST_SLOT_MARGIN: Duration = Duration::from_millis(25);
@@ -99,7 +93,8 @@ impl ReplySchedule {
         }
         let mut interval = first_slot / SLOT_INTERVAL_DIVISOR;
         if shape.has_early_reply {
-            first_slot += first_slot / EARLY_REPLY_EXTENSION_DIVISOR;
+            first_slot =
+                MAX_FIRST_SLOT.min(first_slot + first_slot / EARLY_REPLY_EXTENSION_DIVISOR);
         } else if shape.reply_cell_count > MAX_SHORT_REPLY_CELLS {
             interval = interval.min(LONG_SLOT_INTERVAL);
         }
@@ -136,16 +131,12 @@ impl RoundTrips {
         if self.samples.len().is_multiple_of(SAMPLES_PER_UPDATE) {
             self.samples.drain(..self.samples.len().saturating_sub(MAX_SAMPLE_COUNT));
             let mut samples = Vec::from(self.samples.clone());
-            let mut find_percentile =
-                |percentile| *samples.select_nth_unstable(self.samples.len() * percentile / 100).1;
-            let [tail, base, bulk, median] =
-                [FIRST_SLOT_PERCENTILE, BASE_PERCENTILE, BULK_PERCENTILE, 50]
-                    .map(&mut find_percentile);
-            let bulk_extension =
-                (bulk - median).mul_f64(BULK_SPREAD_FACTOR).max(MIN_BULK_EXTENSION);
-            let first_slot = tail.min(base + MAX_TAIL_EXTENSION).min(bulk + bulk_extension);
-            self.first_slot = (first_slot + FIRST_SLOT_MARGIN).min(MAX_FIRST_SLOT);
-            self.early_slot = find_percentile(EARLY_SLOT_PERCENTILE);
+            let percentiles = [FIRST_SLOT_PERCENTILE, BASE_PERCENTILE, EARLY_SLOT_PERCENTILE];
+            let [tail, base, early] = percentiles.map(|percentile| {
+                *samples.select_nth_unstable(self.samples.len() * percentile / 100).1
+            });
+            let first_slot = tail.min(base + MAX_TAIL_EXTENSION) + FIRST_SLOT_MARGIN;
+            (self.first_slot, self.early_slot) = (first_slot.min(MAX_FIRST_SLOT), early);
         }
     }
 }
@@ -193,20 +184,15 @@ mod tests {
     }
 
     #[test]
-    fn slow_relay_raises_the_first_slot_little_but_unequal_delays_are_covered() {
-        let compute_first_slot_ms = |get_round_trip_ms: fn(u64) -> u64| {
-            let mut schedule = ReplySchedule::default();
-            let mut schedule_ms = |round_trip_ms| {
-                let round_trip = Duration::from_millis(round_trip_ms);
-                schedule
-                    .schedule_reply(round_trip, build_shape((0, 0)), LinkRate::default())
-                    .as_millis()
-            };
-            (0..2000).for_each(|index| _ = schedule_ms(get_round_trip_ms(index % 100)));
-            schedule_ms(0)
-        };
-        assert_eq!(compute_first_slot_ms(|rank| if rank < 85 { 400 } else { 1400 }), 485);
-        assert!(compute_first_slot_ms(|rank| 300 + 4 * rank) >= 300 + 4 * 99);
+    fn slow_relay_raises_the_first_slot_and_not_the_early_one() {
+        let (mut schedule, link_rate) = (ReplySchedule::default(), LinkRate::default());
+        let shape = CircuitShape { has_early_reply: true, ..build_shape((0, 0)) };
+        for index in 0..2000 {
+            let round_trip = Duration::from_millis(if index % 12 == 0 { 1400 } else { 400 });
+            schedule.schedule_reply(round_trip, shape, link_rate);
+        }
+        assert_eq!(schedule.get_early_delay(shape, link_rate), Some(Duration::from_millis(400)));
+        assert_eq!(schedule.schedule_reply(Duration::ZERO, shape, link_rate), MAX_FIRST_SLOT);
     }
 
     #[test]

@@ -53,12 +53,12 @@ struct Observer<'a> {
     trace: &'a Trace,
     links: PaddedLinks,
     is_control: bool,
-    /// In whole bins. Entry relays have their own slots.
+    /// In whole bins. Entry relays have their own slots, but a difference of under a bin would only add noise.
     median_round_trips_us: HashMap<SlotKey, i64>,
 }
 
-/// An entry relay, a length class, and whether a circuit has an early reply.
-type SlotKey = (usize, usize, bool);
+/// An entry relay, and a result of [`get_class`].
+type SlotKey = (usize, usize);
 
 /// The state of a depth-first search of all paths from one entry relay.
 struct PathSearch<'a> {
@@ -111,7 +111,12 @@ fn get_class(circuit: &Circuit) -> usize {
 }
 
 fn get_slot_key(circuit: &Circuit) -> SlotKey {
-    (circuit.hops[0].peer, circuit.get_length_class(), circuit.early_us.is_some())
+    (circuit.hops[0].peer, get_class(circuit))
+}
+
+fn compute_median(mut samples: Vec<i64>) -> i64 {
+    let middle = samples.len() / 2;
+    *samples.select_nth_unstable(middle).1
 }
 
 /// Returns the bin of the time from `start_us` until `time_us`.
@@ -163,15 +168,20 @@ impl Observer<'_> {
     }
 
     fn compute_median_round_trips(&self) -> HashMap<SlotKey, i64> {
-        let mut samples = HashMap::<_, Vec<_>>::new();
+        let (mut own_samples, mut class_samples) =
+            (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
         let circuits = self.trace.operations.iter().flat_map(iter_scored_circuits);
         for circuit in circuits.chain(&self.trace.cover_circuits) {
-            let bin_count = circuit.get_round_trip_us() / BIN_US;
-            samples.entry(get_slot_key(circuit)).or_default().push(bin_count * BIN_US);
+            let (key, round_trip_us) = (get_slot_key(circuit), circuit.get_round_trip_us());
+            own_samples.entry(key).or_default().push(round_trip_us);
+            class_samples.entry(key.1).or_default().push(round_trip_us);
         }
-        let medians = samples.into_iter().map(|(key, mut samples)| {
-            let middle = samples.len() / 2;
-            (key, *samples.select_nth_unstable(middle).1)
+        let class_medians: HashMap<_, _> =
+            class_samples.into_iter().map(|(class, it)| (class, compute_median(it))).collect();
+        let medians = own_samples.into_iter().map(|(key, samples)| {
+            let (own_us, class_us) = (compute_median(samples), class_medians[&key.1]);
+            let median_us = if (own_us - class_us).abs() <= BIN_US { class_us } else { own_us };
+            (key, median_us / BIN_US * BIN_US)
         });
         medians.collect()
     }
