@@ -9,7 +9,7 @@ use tiwa_crypto::{
 use tiwa_protocol::{
     placement::Configuration,
     register::{Operation, ReadOperation},
-    release::{CheckInOperation, SavedCheckIn, StatusOperation},
+    release::{CheckInKey, CheckInOperation, SavedCheckIn, StatusOperation},
     time::NetworkClock,
 };
 use tokio::time::sleep;
@@ -110,21 +110,23 @@ impl Client {
         keys: &RecordKeys,
         interval_ms: u64,
     ) -> Result<CompletedCheckIn, ClientError> {
-        self.check_in_at(keys, interval_ms, 0).await
+        self.check_in_at(keys.clone().into(), interval_ms, 0).await
     }
 
-    /// Like [`Self::check_in`], at a network time of at least `min_time_ms`.
-    pub(crate) async fn check_in_at(
+    /// Like [`Self::check_in`], with any key, and at a network time of at least `min_time_ms`. A
+    /// delegate signs no time beyond its latest one.
+    pub async fn check_in_at(
         &self,
-        keys: &RecordKeys,
+        key: CheckInKey,
         interval_ms: u64,
         min_time_ms: u64,
     ) -> Result<CompletedCheckIn, ClientError> {
-        let mut driver = self.start_driver(keys.record_id()).await?;
+        let record_id = key.record_id();
+        let mut driver = self.start_driver(record_id).await?;
         let (network, now) = (self.network(), self.clock.now());
         let mut operation = CheckInOperation::new(
-            keys.clone(),
-            network.get_configuration(&keys.record_id()),
+            key,
+            network.get_configuration(&record_id),
             interval_ms,
             NetworkClock::new(network.estimate_time_ms().max(min_time_ms), now),
             now,

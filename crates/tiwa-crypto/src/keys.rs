@@ -58,6 +58,10 @@ fn derive_secrets(seed: &Secret, network_id: &Digest, record_index: u64) -> (Sec
     (record_secret.derive_secret("tiwa/1/owner-key", &()), record_secret)
 }
 
+fn derive_read_seed(record_secret: &Secret) -> Secret {
+    record_secret.derive_secret("tiwa/1/read-key", &())
+}
+
 impl RecordKeys {
     /// Derives the keys of record number `record_index` of the owner of `seed` on one network.
     pub fn derive(seed: &Secret, network_id: &Digest, record_index: u64) -> Self {
@@ -77,7 +81,7 @@ impl RecordKeys {
         Self {
             record_id: RecordId::from_owner_key(&owner_key.verifying_key()),
             owner_key,
-            read_key: SigningKey::from_secret(&record_secret.derive_secret("tiwa/1/read-key", &())),
+            read_key: SigningKey::from_secret(&derive_read_seed(&record_secret)),
             record_secret,
         }
     }
@@ -87,6 +91,18 @@ impl RecordKeys {
     pub fn for_reader(record_id: RecordId, record_secret: Secret) -> Self {
         let unused_seed = record_secret.derive_secret("tiwa/1/unused-owner-key", &());
         Self { record_id, ..Self::for_writer(&unused_seed, record_secret) }
+    }
+
+    /// Builds keys that read only a record's header and release status, from [`Self::derive_read_seed`].
+    pub fn for_header_reader(record_id: RecordId, read_seed: &Secret) -> Self {
+        let unused_secret = read_seed.derive_secret("tiwa/1/unused-record-secret", &());
+        let read_key = SigningKey::from_secret(read_seed);
+        Self { read_key, ..Self::for_reader(record_id, unused_secret) }
+    }
+
+    /// Derives the seed of `read_key`, which decrypts nothing.
+    pub fn derive_read_seed(&self) -> Secret {
+        derive_read_seed(&self.record_secret)
     }
 
     /// Returns the record's ID.

@@ -226,7 +226,7 @@ impl Vault {
         min_time_ms: u64,
     ) -> Result<(), VaultError> {
         let keys = self.derive_keys(visit.record_index);
-        let result = self.client.check_in_at(&keys, interval_ms, min_time_ms).await;
+        let result = self.client.check_in_at(keys.into(), interval_ms, min_time_ms).await;
         if let Err(ClientError::Operation { error: OperationError::Fired(version), .. }) = result {
             visit.version = visit.version.or(Some(version));
         }

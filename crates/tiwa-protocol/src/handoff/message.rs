@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// Largest encoded [`Envelope`]. The `message_size` module checks it against the worst case.
-pub const MAX_PEER_MESSAGE_BYTES: usize = 72 << 20;
+pub const MAX_PEER_MESSAGE_BYTES: usize = 76 << 20;
 
 const OFFER_DOMAIN: &str = "tiwa/1/handoff-offer";
 

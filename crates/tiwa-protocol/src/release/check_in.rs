@@ -1,35 +1,34 @@
-//! An owner's check-in, and the client's side of saving it.
+//! A check-in, which the record's owner key signs, or a key to which that has delegated.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use rand::{CryptoRng, RngExt};
-use serde::{Deserialize, Serialize};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{Error, SeqAccess, Visitor},
+};
 use tiwa_crypto::{
     keys::{RecordId, RecordKeys},
     signature::{InvalidSignature, Signature, SigningKey, VerifyingKey},
-    vss::{MemberIndex, THRESHOLD},
+    vss::MemberIndex,
 };
 
-use super::time_tally::TimeTally;
-use crate::{
-    placement::{Configuration, ConfigurationId, QUORUM},
-    register::{
-        FaultKind, MemberFault, Operation, OperationError, OutgoingRequest, ReplyBody, Request,
-        RequestEvent, RequestId, RequestTemplate, RequestTracker, Task, TaskKind, Uncertainty,
-    },
-    time::{MonotonicTime, NetworkClock},
-};
+use crate::placement::{Configuration, ConfigurationId};
 
 const CHECK_IN_DOMAIN: &str = "tiwa/1/check-in";
+const DELEGATION_DOMAIN: &str = "tiwa/1/check-in-delegation";
+const DELEGATED_DOMAIN: &str = "tiwa/1/delegated-check-in";
 const RECEIPT_DOMAIN: &str = "tiwa/1/check-in-receipt";
 /// Most difference between a member's time and a check-in's time without its extension.
 const MAX_CLOCK_ERROR_MS: u64 = 15_000;
 /// The random extension is up to 1% of the interval, and at most this.
 const MAX_EXTENSION_MS: u64 = 600_000;
-const MAX_ATTEMPT_COUNT: u8 = 8;
+/// Replaces the time in the encoding of a delegated check-in, whose further fields follow. Any other
+/// check-in therefore keeps its stored form and its receipts.
+const DELEGATED_TAG: u64 = 0xd7a3_91c4_5be8_026f;
 
 /// The owner's statement that it was active at a time. It names no version, so it postpones any.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CheckIn {
     /// Hashes to the record ID.
     pub owner_key: VerifyingKey,
@@ -37,35 +36,24 @@ pub struct CheckIn {
     /// check-ins of one owner.
     pub time_ms: u64,
     signature: Signature,
+    delegation: Option<Delegation>,
 }
 
-/// A check-in that 7 members have synced to disk.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SavedCheckIn {
-    /// The check-in.
-    pub check_in: CheckIn,
-    /// Each verifies with [`CheckIn::verify_receipt`] in the operation's configuration.
-    pub receipts: BTreeMap<MemberIndex, Signature>,
+/// The owner key's permission for another key to check in, and to do nothing else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delegation {
+    key: VerifyingKey,
+    /// The latest time that `key` may sign. With the policy's interval, it gives the final deadline.
+    pub max_time_ms: u64,
+    signature: Signature,
 }
 
-/// The state machine of one check-in. It fails with [`OperationError::Fired`] after firing, and
-/// with [`OperationError::Unconfirmed`] while a missing member may hold the release's certificate.
-///
-/// Members refuse a wrong time and report their own, with which the operation signs again.
-pub struct CheckInOperation {
-    owner_key: SigningKey,
-    clock: NetworkClock,
-    extension_ms: u64,
-    tracker: RequestTracker,
-    attempt: SavedCheckIn,
-    attempt_index: u8,
-    /// The members that have answered this attempt, with or without a receipt.
-    answered_members: BTreeSet<MemberIndex>,
-    /// Those of them that stored the check-in without a receipt, since the record is unconfirmed.
-    unconfirmed_members: BTreeMap<MemberIndex, Uncertainty>,
-    times: TimeTally,
-    result: Option<Result<SavedCheckIn, OperationError>>,
-    is_ended: bool,
+/// Signs the check-ins of one record.
+#[derive(Clone, Debug)]
+pub struct CheckInKey {
+    signing_key: SigningKey,
+    /// The record's owner key and its permission, unless `signing_key` is the owner key.
+    delegation: Option<(VerifyingKey, Delegation)>,
 }
 
 /// Draws the random time that keeps a stored deadline from dating the owner's request.
@@ -81,12 +69,24 @@ impl CheckIn {
     /// Signs a check-in at `time_ms`.
     pub fn sign(owner_key: &SigningKey, time_ms: u64) -> Self {
         let signature = owner_key.sign_value(CHECK_IN_DOMAIN, &time_ms);
-        Self { owner_key: owner_key.verifying_key(), time_ms, signature }
+        Self { owner_key: owner_key.verifying_key(), time_ms, signature, delegation: None }
     }
 
-    /// Checks the owner's signature.
+    /// Checks the owner's signature, or that of a delegate and its permission.
     pub fn verify(&self) -> Result<(), InvalidSignature> {
-        self.owner_key.verify_value(CHECK_IN_DOMAIN, &self.time_ms, &self.signature)
+        let Some(Delegation { key, max_time_ms, signature }) = self.delegation else {
+            return self.owner_key.verify_value(CHECK_IN_DOMAIN, &self.time_ms, &self.signature);
+        };
+        if self.time_ms > max_time_ms {
+            return Err(InvalidSignature);
+        }
+        self.owner_key.verify_value(DELEGATION_DOMAIN, &(key, max_time_ms), &signature)?;
+        key.verify_value(DELEGATED_DOMAIN, &(self.owner_key, self.time_ms), &self.signature)
+    }
+
+    /// The latest time that a delegated check-in's key may sign.
+    pub fn get_max_time_ms(&self) -> Option<u64> {
+        self.delegation.map(|delegation| delegation.max_time_ms)
     }
 
     /// The record that this is a check-in for.
@@ -111,167 +111,140 @@ impl CheckIn {
     }
 
     pub(crate) fn is_current(&self, extension_ms: u64, network_time_ms: u64) -> bool {
+        let max_time_ms = self.get_max_time_ms().unwrap_or(u64::MAX);
         extension_ms <= MAX_EXTENSION_MS
-            && self.time_ms.abs_diff(network_time_ms + extension_ms) <= MAX_CLOCK_ERROR_MS
+            && self.time_ms.abs_diff(max_time_ms.min(network_time_ms + extension_ms))
+                <= MAX_CLOCK_ERROR_MS
     }
 }
 
-impl CheckInOperation {
-    /// Starts a check-in. `interval_ms` only scales the extension. `clock` is an estimate: if it
-    /// is over 15 s wrong, the check-in takes a second round trip.
-    pub fn new(
-        keys: RecordKeys,
-        configuration: Configuration,
-        interval_ms: u64,
-        clock: NetworkClock,
-        now: MonotonicTime,
-        rng: &mut impl CryptoRng,
+impl Delegation {
+    /// Lets `key` sign check-ins up to `max_time_ms`.
+    pub fn sign(owner_key: &SigningKey, key: VerifyingKey, max_time_ms: u64) -> Self {
+        let signature = owner_key.sign_value(DELEGATION_DOMAIN, &(key, max_time_ms));
+        Self { key, max_time_ms, signature }
+    }
+}
+
+impl CheckInKey {
+    /// Returns the key that `delegation` of `owner_key` names.
+    pub fn for_delegate(
+        signing_key: SigningKey,
+        owner_key: VerifyingKey,
+        delegation: Delegation,
     ) -> Self {
-        let extension_ms = draw_extension_ms(interval_ms, rng);
-        let time_ms = clock.get_time_ms(now).saturating_add(extension_ms);
-        let check_in = CheckIn::sign(&keys.owner_key, time_ms);
-        Self {
-            tracker: RequestTracker::new(keys.record_id(), configuration, now),
-            owner_key: keys.owner_key,
-            clock,
-            extension_ms,
-            attempt: SavedCheckIn { check_in, receipts: BTreeMap::new() },
-            attempt_index: 0,
-            answered_members: BTreeSet::new(),
-            unconfirmed_members: BTreeMap::new(),
-            times: TimeTally::default(),
-            result: None,
-            is_ended: false,
-        }
+        Self { signing_key, delegation: Some((owner_key, delegation)) }
     }
 
-    fn restart_attempt(&mut self, now: MonotonicTime) {
-        let time_ms = self.clock.get_time_ms(now).saturating_add(self.extension_ms);
-        self.attempt.check_in = CheckIn::sign(&self.owner_key, time_ms);
-        self.attempt.receipts.clear();
-        self.answered_members.clear();
-        self.unconfirmed_members.clear();
-        self.times = TimeTally::default();
+    /// The record that it checks in for.
+    pub fn record_id(&self) -> RecordId {
+        let owner_key = self.delegation.map(|(owner_key, _)| owner_key);
+        RecordId::from_owner_key(&owner_key.unwrap_or_else(|| self.signing_key.verifying_key()))
     }
 
-    fn handle_reply(
-        &mut self,
-        member_index: MemberIndex,
-        body: ReplyBody,
-        now: MonotonicTime,
-    ) -> Result<(), FaultKind> {
-        let (time_ms, receipt) = match body {
-            ReplyBody::CheckedIn { time_ms, receipt } => (time_ms, receipt),
-            ReplyBody::Fired { .. } => return Ok(()),
-            ReplyBody::CarriedState { record, .. } => {
-                self.answered_members.insert(member_index);
-                self.unconfirmed_members
-                    .insert(member_index, record.uncertainty.unwrap_or_default());
-                return Ok(());
-            }
-            _ => return Err(FaultKind::MalformedReply),
+    /// Signs a check-in at `time_ms`, or at the delegation's latest time if that is earlier.
+    pub fn sign_check_in(&self, time_ms: u64) -> CheckIn {
+        let Some((owner_key, delegation)) = self.delegation else {
+            return CheckIn::sign(&self.signing_key, time_ms);
         };
-        if let Some(receipt) = receipt {
-            let check_in = self.attempt.check_in;
-            check_in
-                .verify_receipt(&self.tracker.configuration, member_index, &receipt)
-                .map_err(|_| FaultKind::InvalidReceipt)?;
-            self.attempt.receipts.insert(member_index, receipt);
-        }
-        self.answered_members.insert(member_index);
-        self.times.add_reading(member_index, time_ms, now);
-        Ok(())
+        let time_ms = time_ms.min(delegation.max_time_ms);
+        let signature = self.signing_key.sign_value(DELEGATED_DOMAIN, &(owner_key, time_ms));
+        CheckIn { owner_key, time_ms, signature, delegation: Some(delegation) }
     }
+}
 
-    /// Signs again once the remaining members would refuse the time too, or 3 have refused it.
-    fn restart_if_outdated(&mut self, now: MonotonicTime) {
-        let Some(time_ms) = self.times.find_agreed_time_ms(now) else { return };
-        let refusal_count = self.answered_members.len() - self.attempt.receipts.len();
-        let is_outdated = refusal_count > MemberIndex::ALL.len() - QUORUM
-            || (refusal_count > 0 && !self.attempt.check_in.is_current(self.extension_ms, time_ms));
-        if is_outdated && self.attempt_index + 1 < MAX_ATTEMPT_COUNT {
-            self.attempt_index += 1;
-            self.clock = NetworkClock::new(time_ms, now);
-            self.restart_attempt(now);
+impl From<RecordKeys> for CheckInKey {
+    fn from(keys: RecordKeys) -> Self {
+        Self { signing_key: keys.owner_key, delegation: None }
+    }
+}
+
+impl Serialize for CheckIn {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { owner_key, time_ms, signature, delegation } = self;
+        match (delegation, *time_ms == DELEGATED_TAG) {
+            (None, false) => (owner_key, time_ms, signature).serialize(serializer),
+            _ => (owner_key, DELEGATED_TAG, signature, (time_ms, delegation)).serialize(serializer),
         }
     }
 }
 
-impl Operation for CheckInOperation {
-    type Output = SavedCheckIn;
+impl<'de> Deserialize<'de> for CheckIn {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(4, CheckInVisitor)
+    }
+}
 
-    fn handle_event(
-        &mut self,
-        request_id: RequestId,
-        event: RequestEvent,
-        now: MonotonicTime,
-        _rng: &mut impl CryptoRng,
-    ) {
-        if let Some((task, body)) = self.tracker.handle_event(request_id, event, now)
-            && task.kind == TaskKind::CheckIn(self.attempt_index)
-        {
-            let result = self.handle_reply(task.member_index, body, now);
-            self.tracker.record_fault(task.member_index, result);
-        }
+struct CheckInVisitor;
+
+impl<'de> Visitor<'de> for CheckInVisitor {
+    type Value = CheckIn;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a check-in")
     }
 
-    fn handle_configuration(
-        &mut self,
-        configuration: Configuration,
-        now: MonotonicTime,
-        _rng: &mut impl CryptoRng,
-    ) {
-        if self.attempt.receipts.len() < QUORUM && self.tracker.restart_in(configuration, now) {
-            self.restart_attempt(now);
-        }
-    }
-
-    fn configuration(&self) -> &Configuration {
-        &self.tracker.configuration
-    }
-
-    fn poll_requests(&mut self, now: MonotonicTime) -> Vec<OutgoingRequest> {
-        if self.is_ended {
-            return Vec::new();
-        }
-        self.tracker.set_time(now);
-        self.result = match self.tracker.find_error() {
-            _ if self.attempt.receipts.len() >= QUORUM => Some(Ok(self.attempt.clone())),
-            _ if self.unconfirmed_members.len() >= THRESHOLD
-                && self.answered_members.len() >= QUORUM =>
-            {
-                let kinds = self.unconfirmed_members.values().copied();
-                let kind = kinds.filter(|&kind| kind == Uncertainty::Permanent).nth(THRESHOLD - 1);
-                Some(Err(OperationError::Unconfirmed(None, kind.unwrap_or_default())))
-            }
-            Some(OperationError::Refused) => Some(Err(OperationError::CheckInUnsaved)),
-            error => error.map(Err),
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<CheckIn, A::Error> {
+        let build_error = || A::Error::custom("the check-in lacks a field");
+        let owner_key = fields.next_element()?.ok_or_else(build_error)?;
+        let time_ms = fields.next_element()?.ok_or_else(build_error)?;
+        let signature = fields.next_element()?.ok_or_else(build_error)?;
+        let (time_ms, delegation) = match time_ms {
+            DELEGATED_TAG => match fields.next_element()?.ok_or_else(build_error)? {
+                fields @ ((DELEGATED_TAG, _) | (_, Some(_))) => fields,
+                _ => return Err(A::Error::custom("the check-in's encoding is not canonical")),
+            },
+            _ => (time_ms, None),
         };
-        self.is_ended = self.result.is_some();
-        if self.is_ended {
-            return Vec::new();
+        Ok(CheckIn { owner_key, time_ms, signature, delegation })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiwa_crypto::{
+        encoding::{decode, encode},
+        secret::Secret,
+    };
+
+    use super::*;
+
+    fn derive_key(byte: u8) -> SigningKey {
+        SigningKey::from_secret(&Secret::from_bytes([byte; 32]))
+    }
+
+    fn delegate_until(max_time_ms: u64) -> CheckInKey {
+        let delegation =
+            Delegation::sign(&derive_key(1), derive_key(2).verifying_key(), max_time_ms);
+        CheckInKey::for_delegate(derive_key(2), derive_key(1).verifying_key(), delegation)
+    }
+
+    #[test]
+    fn owners_check_in_keeps_its_encoding_and_every_check_in_round_trips() {
+        let own = CheckIn::sign(&derive_key(1), 7);
+        assert_eq!(encode(&own), encode(&(own.owner_key, 7_u64, own.signature)));
+        let tagged = CheckIn::sign(&derive_key(1), DELEGATED_TAG);
+        for check_in in [own, tagged, delegate_until(9).sign_check_in(7)] {
+            assert_eq!(decode(&encode(&(check_in, 5_u8))).ok(), Some((check_in, 5_u8)));
+            assert!(check_in.verify().is_ok());
         }
-        self.restart_if_outdated(now);
-        let (check_in, extension_ms) = (self.attempt.check_in, self.extension_ms);
-        for member_index in MemberIndex::ALL {
-            let kind = TaskKind::CheckIn(self.attempt_index);
-            let task = Task { member_index, kind, version: None, stripe_index: None };
-            self.tracker.send_if_ready(task, || {
-                RequestTemplate::Complete(Box::new(Request::CheckIn { check_in, extension_ms }))
-            });
+        let longer_form = (own.owner_key, DELEGATED_TAG, own.signature, 7_u64, None::<Delegation>);
+        assert!(decode::<CheckIn>(&encode(&longer_form)).is_err());
+    }
+
+    #[test]
+    fn delegate_cannot_exceed_its_latest_time_or_sign_for_another_record() {
+        let (valid, delegation) =
+            (delegate_until(20).sign_check_in(20), delegate_until(9).delegation.unwrap().1);
+        let extended = Delegation { max_time_ms: 20, ..delegation };
+        let self_signed = Delegation::sign(&derive_key(2), delegation.key, 20);
+        for delegation in [Some(delegation), Some(extended), Some(self_signed), None] {
+            assert!(CheckIn { delegation, ..valid }.verify().is_err());
         }
-        self.tracker.take_requests()
-    }
-
-    fn poll_result(&mut self) -> Option<Result<SavedCheckIn, OperationError>> {
-        self.result.take()
-    }
-
-    fn poll_timeout(&self) -> Option<MonotonicTime> {
-        (!self.is_ended).then(|| self.tracker.get_next_timeout())
-    }
-
-    fn faults(&self) -> &BTreeSet<MemberFault> {
-        &self.tracker.faults
+        let (_, delegation) = delegate_until(20).delegation.unwrap();
+        let other =
+            CheckInKey::for_delegate(derive_key(2), derive_key(3).verifying_key(), delegation);
+        assert!(other.sign_check_in(20).verify().is_err());
+        assert_eq!(delegate_until(9).sign_check_in(20).time_ms, 9);
     }
 }

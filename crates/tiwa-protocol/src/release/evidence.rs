@@ -14,7 +14,7 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Ballot, Certificate, CertifiedVersion, CheckIn,
+    Ballot, Certificate, CertifiedVersion, CheckIn, Policy,
     feed::{
         FeedEntry, FeedId, FeedSet, MAX_ACCEPTED_ENTRIES, MAX_ENTRY_BYTES, MAX_FEED_ENTRIES,
         MAX_NEW_ENTRIES,
@@ -25,8 +25,8 @@ use crate::{
     register::{MAX_RECORDS_PER_SHARD, RecordState, RecordStore, StoreError, Version},
 };
 
-/// A check-in, a certificate and a `Delivered`, each with its hash.
-const MAX_RECORD_EVIDENCE_BYTES: usize = 823;
+/// A delegated check-in, a certificate and a `Delivered`, each with its hash.
+const MAX_RECORD_EVIDENCE_BYTES: usize = 940;
 /// Most bytes of evidence in one seal, with their hashes. A shard that a merge has left above its
 /// cap still has under 3 times as many records with content.
 pub(crate) const MAX_SEALED_BYTES: usize =
@@ -35,7 +35,7 @@ pub(crate) const MAX_SEALED_BYTES: usize =
 pub(crate) const MAX_SEALED_EVIDENCE: usize = 3 * 3 * MAX_RECORDS_PER_SHARD + MAX_NEW_ENTRIES;
 /// Most bytes of a [`ReleaseManifest`].
 pub(crate) const MAX_CARRIED_BYTES: usize =
-    SHARE_COUNT * MAX_RECORDS_PER_SHARD * 293 + MAX_FEED_ENTRIES * MAX_ENTRY_BYTES;
+    SHARE_COUNT * MAX_RECORDS_PER_SHARD * 410 + MAX_FEED_ENTRIES * MAX_ENTRY_BYTES;
 
 /// The release part of a member's durable state for one record.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -112,6 +112,16 @@ pub(crate) enum CertificateEffect {
 impl ReleaseState {
     pub fn get_check_in_ms(&self) -> Option<u64> {
         self.check_in.map(|check_in| check_in.time_ms)
+    }
+
+    /// Returns the check-in time for a ballot at `time_ms`. After the final deadline it is the same for
+    /// every delegated check-in, or a delegate and one member could keep the ballots apart with ever
+    /// later ones.
+    pub(super) fn get_ballot_check_in_ms(&self, policy: &Policy, time_ms: u64) -> Option<u64> {
+        let check_in = self.check_in?;
+        let max_time_ms = check_in.get_max_time_ms();
+        let is_final = max_time_ms.is_some() && policy.compute_deadline_ms(max_time_ms) <= time_ms;
+        Some(if is_final { u64::MAX } else { check_in.time_ms })
     }
 
     /// Keeps `check_in`, which the caller has verified, if it is the highest.

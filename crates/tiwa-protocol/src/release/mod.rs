@@ -6,6 +6,7 @@
 
 mod certificate;
 mod check_in;
+mod check_in_operation;
 mod context;
 mod delivery;
 mod evidence;
@@ -26,7 +27,8 @@ mod time_tally;
 
 pub(crate) use certificate::CertifiedVersion;
 pub use certificate::{Ballot, Certificate};
-pub use check_in::{CheckIn, CheckInOperation, SavedCheckIn, draw_extension_ms};
+pub use check_in::{CheckIn, CheckInKey, Delegation, draw_extension_ms};
+pub use check_in_operation::{CheckInOperation, SavedCheckIn};
 pub use evidence::Evidence;
 pub(crate) use evidence::{
     CertificateEffect, EvidenceTable, MAX_CARRIED_BYTES, MAX_SEALED_BYTES, MAX_SEALED_EVIDENCE,

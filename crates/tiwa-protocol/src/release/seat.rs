@@ -215,7 +215,12 @@ impl ReleaseSeat {
             configuration: key.configuration,
             record_id,
             version: commit.proposal.version(),
-            check_in_ms: state.release.get_check_in_ms(),
+            check_in_ms: commit
+                .proposal
+                .policy()
+                .map_or(state.release.get_check_in_ms(), |policy| {
+                    state.release.get_ballot_check_in_ms(policy, context.time_ms)
+                }),
             header_hash: Some(commit.proposal.header.compute_hash()),
         });
         context.member.stop_earlier_reads(&key);
