@@ -20,6 +20,7 @@ use super::{
     ReleaseInfo, ReleaseReport, Vault, VaultError,
     deadlines::CheckInSchedule,
     index::{Index, Intent, derive_record_index},
+    lock_list::CachedLock,
     outage::{OUTAGE_TIMEOUT, Outage},
     release_index::ReleaseEntries,
     release_visit::{Target, Visit},
@@ -116,6 +117,11 @@ impl<'a> Pass<'a> {
         Self::new(cache, false, Duration::ZERO, &|_| {})
     }
 
+    /// It does not retry.
+    pub fn for_single_check_in() -> Self {
+        Self::new(Index::default(), true, Duration::ZERO, &|_| {})
+    }
+
     pub async fn acquire_read_permit(&self, client: &Client) -> ReadPermit {
         let permit = self.read_permits.clone().acquire_owned().await;
         let (mut holder, link_activity) = (JoinSet::new(), client.link_activity.clone());
@@ -128,7 +134,7 @@ impl<'a> Pass<'a> {
     }
 
     /// Pauses the chunk transfers of a check-in's device until the result is dropped.
-    fn start_activity(&self) -> watch::Receiver<()> {
+    pub fn start_activity(&self) -> watch::Receiver<()> {
         self.activity_started.notify_one();
         self.activities.subscribe()
     }
@@ -253,13 +259,27 @@ impl Vault {
                 let _ = sender.send(Target { interval_ms, ..Target::new(name, release_count) });
             }
         };
+        let cached_locks = &self.load_cached_locks();
+        let known_count = known_targets.len();
+        let visit_known_locks = self.visit_cached_locks(
+            pass,
+            cached_locks.values().cloned().collect(),
+            (spread, known_count),
+        );
         let discover = async move {
-            let _activity = pass.start_activity();
+            let activity = pass.start_activity();
             let discovery = self.discover_releases(pass, &add_targets).await;
+            drop((activity, add_targets));
             if discovery.error.is_some() {
                 schedule.cancel_delays();
             }
-            discovery
+            let found = discovery.locks.iter().filter(|&(record_id, entry)| {
+                cached_locks.get(record_id).is_none_or(|cached| {
+                    cached.entry.compute_final_deadline_ms() < entry.compute_final_deadline_ms()
+                })
+            });
+            let found = found.map(|(_, entry)| CachedLock::new(entry.clone())).collect();
+            (self.visit_cached_locks(pass, found, (Duration::ZERO, known_count)).await, discovery)
         };
         let visits = stream::iter(known_targets)
             .chain(stream::poll_fn(move |context| found_targets.poll_recv(context)))
@@ -272,9 +292,9 @@ impl Vault {
             })
             .buffer_unordered(usize::MAX)
             .collect::<Vec<Visit>>();
-        let (mut visits, mut discovery) = tokio::select! {
+        let (mut visits, mut lock_visits, (found_locks, mut discovery)) = tokio::select! {
             biased;
-            results = async { tokio::join!(visits, discover) } => results,
+            results = async { tokio::join!(visits, Box::pin(visit_known_locks), Box::pin(discover)) } => results,
             never = self.verify_schedule(schedule, entries_read), if pass.is_check_in && schedule.has_delay() => match never {},
         };
         let _activity = pass.start_activity();
@@ -282,10 +302,15 @@ impl Vault {
             self.resolve_release_intent(pass, visit, discovery.index.as_ref());
         }
         let versions: Vec<_> = visits.iter().map(Visit::to_version).collect();
-        let (report, index_result) = tokio::join!(
+        let listed_locks = discovery.index.as_ref().map(|index| index.locks.clone());
+        let (mut report, index_result) = tokio::join!(
             self.build_report(&pass.cache, visits),
             self.reconcile_release_index(&mut discovery, &versions)
         );
+        lock_visits.extend(found_locks);
+        let index_result =
+            index_result.and(Box::pin(self.reconcile_locks(listed_locks, &lock_visits)).await);
+        report.add_locks(self.report_locks(lock_visits));
         ReleaseReport {
             has_lost_entries: discovery.has_lost_entries(),
             discovery_error: discovery.error,

@@ -28,8 +28,11 @@ pub struct ApproachingDeadline {
     pub deadline_ms: u64,
     /// By this device's estimate of the network's clock. It is 0 after the deadline.
     pub remaining_ms: u64,
-    interval_ms: u64,
-    version: Version,
+    /// Whether it is the final deadline of a locked release, which no check-in postpones.
+    pub is_final: bool,
+    pub(super) interval_ms: u64,
+    /// `None` for a locked release.
+    pub(super) version: Option<Version>,
 }
 
 /// Draws the delay of one of `release_count` check-ins, so that they do not reach their committees
@@ -132,7 +135,7 @@ impl CheckInSchedule {
     pub fn apply_entries(&self, entries: &ReleaseEntries) {
         let is_shortened = |due: &ApproachingDeadline| {
             entries.get(&due.name).is_some_and(|entry| {
-                entry.interval_ms < due.interval_ms && entry.base_version >= due.version
+                entry.interval_ms < due.interval_ms && Some(entry.base_version) >= due.version
             })
         };
         let needs_revision = self.state.borrow().deadlines.iter().any(is_shortened);
@@ -163,6 +166,7 @@ impl Vault {
     /// without using the network.
     pub fn list_approaching_deadlines(&self) -> Result<Vec<ApproachingDeadline>, VaultError> {
         let mut deadlines = self.list_cached_deadlines(&self.state.load_releases([])?);
+        deadlines.extend(self.list_cached_lock_deadlines());
         deadlines.retain(|due| due.remaining_ms <= WARNING_PERIOD_MS.max(due.interval_ms / 4));
         deadlines.sort_by_key(|deadline| deadline.deadline_ms);
         Ok(deadlines)
@@ -183,7 +187,8 @@ impl Vault {
                 deadline_ms,
                 remaining_ms: deadline_ms.saturating_sub(time_ms),
                 interval_ms: policy.interval_ms,
-                version: record.version,
+                is_final: false,
+                version: Some(record.version),
             })
         });
         deadlines.collect()
@@ -220,7 +225,8 @@ mod tests {
             deadline_ms: index * 100_000,
             remaining_ms: index * 100_000,
             interval_ms: u64::MAX - index,
-            version: Version::start_generation(0),
+            is_final: false,
+            version: Some(Version::start_generation(0)),
         };
         let deadlines: Vec<_> = (0..40).rev().map(build_deadline).collect();
         let rng = &mut ChaCha8Rng::seed_from_u64(1);

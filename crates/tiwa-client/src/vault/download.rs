@@ -55,7 +55,10 @@ pub enum Body {
 }
 
 impl Content {
-    fn new(plaintext: Plaintext, own_record: Option<CachedRecord>) -> Result<Self, VaultError> {
+    pub(super) fn new(
+        plaintext: Plaintext,
+        own_record: Option<CachedRecord>,
+    ) -> Result<Self, VaultError> {
         let structured = StructuredContent::from_bytes(&plaintext.content)?;
         let is_rehearsal = matches!(structured, Some(StructuredContent::RehearsalV1));
         let (name, body) = match structured.and_then(StructuredContent::into_root) {

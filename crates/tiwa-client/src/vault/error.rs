@@ -11,6 +11,7 @@ use tiwa_protocol::directory::GenesisError;
 use super::{
     Hazard,
     listing::{MAX_ENTRY_COUNT, MAX_PATH_BYTES, MAX_PATH_DEPTH},
+    lock_list::MAX_LOCK_COUNT,
     release_index::MAX_RELEASE_COUNT,
     state::MIN_PASSPHRASE_CHARACTERS,
 };
@@ -56,6 +57,28 @@ pub enum VaultError {
     /// may still take effect, so the check-in is stored. Setting or cancelling the release ends this.
     #[error("the record has no release, because setting it was interrupted or is still running")]
     UnfinishedRelease,
+    /// Setting a locked release was interrupted, or is in progress on another device.
+    #[error(
+        "the locked release is NOT set yet; setting it was interrupted, or is still in progress"
+    )]
+    UnfinishedLock,
+    /// The name has a locked release, and no other.
+    #[error("the release is locked, so only its release code cancels it")]
+    Locked,
+    /// The code has a valid checksum, and a quorum confirmed that its record has no release.
+    #[error("no locked release has this release code; it is mistyped, or was already cancelled")]
+    UnknownReleaseCode,
+    /// The code's locked release has another name.
+    #[error("this release code belongs to the locked release of another name; nothing was changed")]
+    ReleaseCodeOfOtherName,
+    /// The final deadline is before the current deadline, or before the current final one.
+    #[error(
+        "the final deadline must not be before the next deadline, and can only move later; nothing was changed"
+    )]
+    FinalDeadlineTooEarly,
+    /// The owner has the most locked releases.
+    #[error("an owner can have at most {MAX_LOCK_COUNT} locked releases, fired ones included")]
+    TooManyLocks,
     /// Like [`Self::Unconfirmed`], but no missing member can return. Every kind of write works.
     #[error("{}", if *.has_surviving_version {
         "the network has lost data, so the record's surviving version may be out of date"
@@ -270,6 +293,7 @@ impl VaultError {
             | Self::Rollback
             | Self::Unconfirmed
             | Self::UnfinishedRelease
+            | Self::UnfinishedLock
             | Self::Lost { .. }
             | Self::NoSurvivingVersion
             | Self::UnconfirmedCatalog => true,

@@ -39,6 +39,9 @@ mod index_lock;
 mod ledger_file;
 #[doc(hidden)]
 pub mod listing;
+mod lock_list;
+mod lock_visit;
+mod locked_release;
 mod loss_history;
 mod names;
 mod optimistic_write;
@@ -49,6 +52,7 @@ mod pack_upload;
 pub mod partial_file;
 mod phrase;
 mod release;
+mod release_code;
 mod release_discovery;
 mod release_firings;
 mod release_index;
@@ -100,13 +104,15 @@ pub use file_name::{REHEARSAL_FILE_NAME, RENAME_LIST_FILE_NAME, Rename};
 pub use inbox::{IdentityFileError, Inbox, parse_identities};
 use index::{CachedRecord, ContentSummary, Index, derive_record_index};
 pub use listing::DirectoryEntry;
+pub use locked_release::LockedPlan;
 pub use outage::is_transient;
 pub use phrase::{
     PhraseError, RECOVERY_WORD_COUNT, format_recovery_phrase, parse_recovery_phrase,
     split_recovery_words,
 };
+pub use release_code::{RELEASE_CODE_WORD_COUNT, ReleaseCode, ReleaseCodeError};
 pub use release_plan::{Deadline, ReleaseChange, ReleasePlan};
-pub use release_report::{ReleaseInfo, ReleaseReport, ReleaseState};
+pub use release_report::{ReleaseInfo, ReleaseLock, ReleaseReport, ReleaseState};
 pub use seen_releases::{ExternalChange, ReleaseTerms};
 use serde::{Deserialize, Serialize};
 pub use source::{PathFilter, stream_reader, verify_second_pass};
@@ -284,6 +290,7 @@ impl Vault {
             index_file::CHANGES_FILE_NAME,
             state::INDEX_FILE_NAME,
             deadlines::CHECK_IN_FILE_NAME,
+            lock_list::LOCKS_FILE_NAME,
             seen_releases::SEEN_RELEASES_FILE_NAME,
         ] {
             state.copy_into_memory(&self.state, file_name);

@@ -25,7 +25,11 @@ pub enum PhraseError {
 
 /// Encodes `seed` as 24 lowercase words, separated by spaces.
 pub fn format_recovery_phrase(seed: &Secret) -> Zeroizing<String> {
-    let mnemonic = Mnemonic::from_entropy(seed.expose_bytes()).expect("BIP-39 accepts 32 bytes");
+    format_words(seed.expose_bytes())
+}
+
+pub(super) fn format_words(entropy: &[u8]) -> Zeroizing<String> {
+    let mnemonic = Mnemonic::from_entropy(entropy).expect("BIP-39 accepts 16 or 32 bytes");
     Zeroizing::new(mnemonic.words().collect::<Vec<_>>().join(" "))
 }
 
@@ -46,9 +50,18 @@ fn expand_word(prefix: &str) -> &str {
 /// Decodes a recovery phrase in any letter case, with any separators between the words. A word may
 /// be abbreviated to 4 or more letters.
 pub fn parse_recovery_phrase(text: &str) -> Result<Secret, PhraseError> {
+    let entropy = parse_words(text, RECOVERY_WORD_COUNT)?;
+    Ok(Secret::from_bytes(*entropy.first_chunk().expect("the array has 33 bytes")))
+}
+
+/// Returns an array that starts with the entropy of `word_count` words.
+pub(super) fn parse_words(
+    text: &str,
+    word_count: usize,
+) -> Result<Zeroizing<[u8; 33]>, PhraseError> {
     let text = Zeroizing::new(text.to_ascii_lowercase());
     let words: Vec<_> = split_recovery_words(&text).map(expand_word).collect();
-    if words.len() != RECOVERY_WORD_COUNT {
+    if words.len() != word_count {
         return Err(PhraseError::WordCount(words.len()));
     }
     let phrase = Zeroizing::new(words.join(" "));
@@ -57,8 +70,7 @@ pub fn parse_recovery_phrase(text: &str) -> Result<Secret, PhraseError> {
             bip39::Error::UnknownWord(word_index) => PhraseError::UnknownWord(word_index + 1),
             _ => PhraseError::Checksum,
         })?;
-    let entropy = Zeroizing::new(mnemonic.to_entropy_array().0);
-    Ok(Secret::from_bytes(*entropy.first_chunk().expect("the array has 33 bytes")))
+    Ok(Zeroizing::new(mnemonic.to_entropy_array().0))
 }
 
 #[cfg(test)]

@@ -50,7 +50,7 @@ impl Vault {
     pub async fn set_release(&self, mut plan: ReleasePlan) -> Result<RecordInfo, VaultError> {
         let record_index = derive_record_index(&self.seed, &plan.plaintext.name);
         if !plan.age.is_within(MAX_PLAN_AGE) {
-            self.check_deadline(record_index, plan.deadline_ms).await?;
+            self.check_deadline(&self.derive_keys(record_index), plan.deadline_ms).await?;
         }
         if plan.needs_index_entry {
             let (base_version, interval_ms) = (plan.record.version, plan.interval_ms());
@@ -58,7 +58,7 @@ impl Vault {
                 (ReleaseEntry { base_version, interval_ms }, Stopwatch::start());
             self.add_release_entry(&plan.record.name, entry).await?;
             if !stopwatch.is_within(MAX_ENTRY_DELAY) {
-                self.check_deadline(record_index, plan.deadline_ms).await?;
+                self.check_deadline(&self.derive_keys(record_index), plan.deadline_ms).await?;
             }
         }
         if let Some(root) = &plan.root {
@@ -153,8 +153,12 @@ impl Vault {
         Ok(draft)
     }
 
-    async fn check_deadline(&self, record_index: u64, deadline_ms: u64) -> Result<(), VaultError> {
-        let is_passed = self.query_status(record_index).await?.time_ms >= deadline_ms;
+    pub(super) async fn check_deadline(
+        &self,
+        keys: &RecordKeys,
+        deadline_ms: u64,
+    ) -> Result<(), VaultError> {
+        let is_passed = self.query_status_by_keys(keys).await?.time_ms >= deadline_ms;
         if is_passed { Err(VaultError::DeadlinePassed) } else { Ok(()) }
     }
 
@@ -162,7 +166,14 @@ impl Vault {
         &self,
         record_index: u64,
     ) -> Result<ReleaseStatus, VaultError> {
-        let result = self.client.get_release_status(&self.derive_keys(record_index)).await;
+        self.query_status_by_keys(&self.derive_keys(record_index)).await
+    }
+
+    pub(super) async fn query_status_by_keys(
+        &self,
+        keys: &RecordKeys,
+    ) -> Result<ReleaseStatus, VaultError> {
+        let result = self.client.get_release_status(keys).await;
         let status = self.collect_faults(result, |status| &status.faults)?;
         self.store_clock_offset(status.time_ms);
         Ok(status)

@@ -5,7 +5,8 @@ use std::time::Duration;
 use super::{
     Vault, VaultError,
     check_in::{CheckInProgress, Pass},
-    release_index::ReleaseIndex,
+    lock_list::{LockEntries, merge_lock},
+    release_index::{IndexCopy, ReleaseIndex},
     release_scan::{FoundCallback, ReleaseScan},
     release_visit::VisitedVersion,
 };
@@ -21,6 +22,8 @@ pub struct Discovery {
     pub error: Option<VaultError>,
     /// The latest index that was read.
     pub index: Option<ReleaseIndex>,
+    /// The locked releases in the index, and in its backup if the index may lack some.
+    pub locks: LockEntries,
     /// Why a scan has replaced the index.
     index_error: Option<VaultError>,
     index_failure_count: usize,
@@ -30,6 +33,10 @@ pub struct Discovery {
 }
 
 impl Discovery {
+    fn add_locks(&mut self, index: &ReleaseIndex) {
+        index.locks.values().for_each(|entry| merge_lock(&mut self.locks, entry));
+    }
+
     pub fn has_lost_entries(&self) -> bool {
         self.scan.as_ref().is_some_and(|scan| scan.has_lost_entries)
     }
@@ -54,7 +61,9 @@ impl Vault {
     /// releases that other devices set. [`Self::refresh_record`] tells whether each has a release.
     pub async fn list_indexed_names(&self) -> Result<Vec<String>, VaultError> {
         let stored = self.read_release_index().await?;
-        let names = stored.index.entries.into_keys().collect();
+        let ReleaseIndex { entries, locks, .. } = stored.index;
+        self.cache_lock_entries(locks.values())?;
+        let names = entries.into_keys().chain(locks.into_values().map(|lock| lock.name)).collect();
         if stored.is_confirmed { Ok(names) } else { Err(VaultError::Unconfirmed) }
     }
 
@@ -83,6 +92,7 @@ impl Vault {
             Ok(stored) => {
                 (discovery.index_error, discovery.index_failure_count) = (None, 0);
                 on_found(stored.index.entries.clone());
+                discovery.add_locks(&stored.index);
                 if discovery.index.insert(stored.index).is_complete {
                     (discovery.scan, discovery.scan_generation) = (None, None);
                     return Ok(());
@@ -101,8 +111,17 @@ impl Vault {
             discovery.scan_generation = discovery.index.as_ref().map(|index| index.generation);
             pass.report_progress(CheckInProgress::Scanning);
         }
+        let read_backup = async {
+            let is_needed = discovery.scan_generation != Some(0);
+            if is_needed { Some(self.read_index_copy(IndexCopy::LockBackup).await) } else { None }
+        };
         let scan = discovery.scan.get_or_insert_default();
-        self.continue_scan(scan, on_found).await?;
+        let (backup, result) = tokio::join!(read_backup, self.continue_scan(scan, on_found));
+        if let Some(backup) = backup.transpose()? {
+            discovery.add_locks(&backup.index);
+        }
+        result?;
+        let scan = discovery.scan.get_or_insert_default();
         // An index of generation 0 has lost no entry, so it lists the release of a lost last name.
         if discovery.scan_generation != Some(0) {
             scan.has_lost_entries |= self.is_catalog_end_lost(&self.state.load_index()?).await?;
@@ -128,6 +147,10 @@ impl Vault {
             let visited = visits.iter().filter_map(|it| Some((&it.name, it.entry.as_ref()?)));
             for (name, entry) in scanned.iter().chain(visited) {
                 index.merge_entry(name, *entry);
+            }
+            // It counts as complete only with the locked releases of its backup.
+            if scanned_generation.is_some_and(|generation| generation != 0) {
+                discovery.locks.values().for_each(|entry| merge_lock(&mut index.locks, entry));
             }
             self.remove_cancelled_entries(index, visits);
             index.is_complete |= scanned_generation == Some(index.generation);

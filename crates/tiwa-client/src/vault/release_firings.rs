@@ -55,7 +55,7 @@ impl Vault {
                 fired.into_iter().for_each(|record| record.record_firing(Firing::Acknowledged));
             }
         };
-        self.update_index(update).and(result).map(drop)
+        self.update_index(update).and(result).and(self.acknowledge_lock_firings(names))
     }
 
     /// Marks no firing in the `report` of a check-in as new if its acknowledgement cannot be stored,

@@ -15,7 +15,9 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::encoding::{decode, encode};
 
-use super::{Vault, VaultError, index::CachedRecord, retry::retry_on_conflict};
+use super::{
+    Vault, VaultError, index::CachedRecord, lock_list::LockEntries, retry::retry_on_conflict,
+};
 use crate::{OperationError, Plaintext, ReadHint, ReadValue, RecordKeys, Version};
 
 /// Most releases of one owner, fired ones included. With the longest names they fill 1.2 MB.
@@ -24,6 +26,7 @@ pub const MAX_RELEASE_COUNT: usize = 4096;
 #[derive(Serialize, Deserialize)]
 enum EncodedIndex {
     V1(ReleaseIndex),
+    V2(ReleaseIndex, LockEntries),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -34,6 +37,16 @@ pub struct ReleaseIndex {
     pub is_complete: bool,
     /// Changes whenever entries may have been lost. A scan counts only within one generation.
     pub generation: u64,
+    #[serde(skip)]
+    pub locks: LockEntries,
+}
+
+/// A record in the format of the index.
+#[derive(Clone, Copy)]
+pub enum IndexCopy {
+    Primary = 0,
+    /// It has only the locked releases.
+    LockBackup = 1,
 }
 
 pub type ReleaseEntries = BTreeMap<String, ReleaseEntry>;
@@ -110,16 +123,27 @@ impl Vault {
         &self,
         update: impl Fn(&mut ReleaseIndex) -> Result<bool, VaultError>,
     ) -> Result<(), VaultError> {
-        let (keys, update) = (&self.derive_release_index_keys(), &update);
+        self.update_index_copy(IndexCopy::Primary, update).await
+    }
+
+    pub(super) async fn update_index_copy(
+        &self,
+        copy: IndexCopy,
+        update: impl Fn(&mut ReleaseIndex) -> Result<bool, VaultError>,
+    ) -> Result<(), VaultError> {
+        let (keys, update) = (&self.derive_release_index_keys(copy), &update);
         retry_on_conflict(None, |conflicting_version: Option<Version>| async move {
             let StoredIndex { mut index, version, is_confirmed } =
-                self.read_release_index().await?;
+                self.read_index_copy(copy).await?;
             if !update(&mut index)? {
                 return Ok(Break(()));
             }
             // If the index is still unconfirmed after a conflict, that version is unreadable.
             let base_version = version.max(conflicting_version.filter(|_| !is_confirmed));
-            let content = encode(&EncodedIndex::V1(index));
+            let content = encode(&match std::mem::take(&mut index.locks) {
+                locks if locks.is_empty() => EncodedIndex::V1(index),
+                locks => EncodedIndex::V2(index, locks),
+            });
             let content = Some((Plaintext { name: String::new(), content }, None));
             match self.save_version(keys, content, base_version).await {
                 Err(error) if error.may_be_contention() => {
@@ -131,9 +155,13 @@ impl Vault {
         .await
     }
 
-    /// An unconfirmed index gives its surviving entries, as an incomplete index of a new generation.
     pub(super) async fn read_release_index(&self) -> Result<StoredIndex, VaultError> {
-        let keys = self.derive_release_index_keys();
+        self.read_index_copy(IndexCopy::Primary).await
+    }
+
+    /// An unconfirmed index gives its surviving entries, as an incomplete index of a new generation.
+    pub(super) async fn read_index_copy(&self, copy: IndexCopy) -> Result<StoredIndex, VaultError> {
+        let keys = self.derive_release_index_keys(copy);
         let result = self.client.read(&keys, ReadHint::None).await;
         let result = self.collect_faults(result, |read| &read.faults).map_err(VaultError::from);
         let is_confirmed = !result.as_ref().is_err_and(|error| {
@@ -144,11 +172,15 @@ impl Vault {
         } else {
             self.collect_faults(self.client.read_unconfirmed(&keys).await, |read| &read.faults)?
         };
-        let EncodedIndex::V1(mut index) = match read.value {
+        let encoded = match read.value {
             ReadValue::Found(plaintext) => {
                 decode(&plaintext.content).map_err(|_| VaultError::UnexpectedRecord)?
             }
             _ => EncodedIndex::V1(ReleaseIndex::default()),
+        };
+        let mut index = match encoded {
+            EncodedIndex::V1(index) => index,
+            EncodedIndex::V2(index, locks) => ReleaseIndex { locks, ..index },
         };
         if !is_confirmed {
             (index.is_complete, index.generation) = (false, rand::random());
@@ -156,9 +188,9 @@ impl Vault {
         Ok(StoredIndex { index, version: read.version, is_confirmed })
     }
 
-    fn derive_release_index_keys(&self) -> RecordKeys {
+    fn derive_release_index_keys(&self, copy: IndexCopy) -> RecordKeys {
         let seed = self.seed.derive_secret("tiwa/1/release-index", &());
-        RecordKeys::derive(&seed, &self.network().directory().network_id(), 0)
+        RecordKeys::derive(&seed, &self.network().directory().network_id(), copy as u64)
     }
 }
 
@@ -198,7 +230,8 @@ mod tests {
     #[test]
     fn version_1_encoding_is_stable() {
         let entries = [("a".to_owned(), build_entry(2))].into();
-        let index = ReleaseIndex { entries, is_complete: true, generation: 5 };
+        let index =
+            ReleaseIndex { entries, is_complete: true, generation: 5, ..Default::default() };
         assert_eq!(encode(&EncodedIndex::V1(index)), [0, 1, 1, b'a', 2, 3, 4, 1, 5]);
     }
 
@@ -209,7 +242,8 @@ mod tests {
         let entries = (0..MAX_RELEASE_COUNT)
             .map(|number| (format!("{number:0MAX_NAME_BYTES$}"), entry))
             .collect();
-        let index = ReleaseIndex { entries, is_complete: true, generation: u64::MAX };
+        let index =
+            ReleaseIndex { entries, is_complete: true, generation: u64::MAX, ..Default::default() };
         assert!(encode(&EncodedIndex::V1(index)).len() < MAX_CONTENT_BYTES);
     }
 }

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{Plaintext, Recipient, ReleaseDraft, ReleaseNote, stopwatch::Stopwatch};
 
-const MAX_INTERVAL_MS: u64 = 3653 * 24 * 3_600_000;
+pub(super) const MAX_INTERVAL_MS: u64 = 3653 * 24 * 3_600_000;
 
 /// The terms to set. Each `None` keeps that term of the record's current release.
 #[derive(Clone, Default)]

@@ -28,6 +28,8 @@ pub struct ReleaseReport {
     pub has_lost_entries: bool,
     /// Why the release index was not brought up to date. This report is not affected.
     pub index_error: Option<VaultError>,
+    /// The names of the locked releases that this device knew, and that their codes have since cancelled.
+    pub cancelled_locks: Vec<String>,
     /// The visited records of which a quorum confirmed that they have no release.
     pub(super) cancelled_indexes: BTreeSet<u64>,
     /// The version that each visit found, by record index.
@@ -40,11 +42,22 @@ pub struct ReleaseReport {
 pub struct ReleaseInfo {
     /// The record's name.
     pub name: String,
-    /// The policy and the recipients, or `None` if the record was unreadable.
+    /// The policy and the recipients, or `None` if the record was unreadable or the release is locked.
     pub terms: Option<(Policy, ReleaseNote)>,
+    /// Present if the release is locked. A name can have several, and one ordinary release.
+    pub lock: Option<ReleaseLock>,
     /// An error means that a check-in is not known to be saved, or that the release may be unable
     /// to fire.
     pub state: Result<ReleaseState, VaultError>,
+}
+
+/// What a device knows of a locked release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReleaseLock {
+    /// The Unix time beyond which no check-in postpones it.
+    pub final_deadline_ms: u64,
+    /// The time from a check-in to the next deadline.
+    pub interval_ms: u64,
 }
 
 /// What a committee confirmed of a release.
@@ -76,10 +89,20 @@ impl ReleaseReport {
             discovery_error: None,
             has_lost_entries,
             index_error: None,
+            cancelled_locks: Vec::new(),
             cancelled_indexes: BTreeSet::new(),
             visited_versions: BTreeMap::new(),
             has_unstored_firings: false,
         }
+    }
+
+    pub(super) fn add_locks(
+        &mut self,
+        (releases, cancelled_names): (Vec<ReleaseInfo>, Vec<String>),
+    ) {
+        self.releases.extend(releases);
+        self.releases.sort_by(|left, right| left.name.cmp(&right.name));
+        self.cancelled_locks = cancelled_names;
     }
 
     /// Whether `index` shows that this device has saved the record since its visit.
@@ -126,10 +149,11 @@ impl Vault {
             Some(ReleaseInfo {
                 name,
                 terms: Some((release.policy, release.note)),
+                lock: None,
                 state: Ok(state),
             })
         });
-        Ok(ReleaseReport::new(releases.collect(), &index))
+        Ok(ReleaseReport::new(releases.chain(self.describe_cached_locks()).collect(), &index))
     }
 
     /// Brings one record up to date in the cache, and lists its release, if any. It first waits up to
@@ -140,7 +164,11 @@ impl Vault {
         let name = normalize_name(name)?;
         let record_index = derive_record_index(&self.seed, &name);
         let pass = Pass::for_listing(self.state.load_releases([record_index])?);
-        let mut visit = self.visit_until_answered(&pass, Target::new(name, 2)).await;
+        let locks = self.load_cached_locks().into_values().filter(|lock| lock.entry.name == name);
+        let (lock_visits, mut visit) = tokio::join!(
+            self.visit_cached_locks(&pass, locks.collect(), (Duration::ZERO, 1)),
+            self.visit_until_answered(&pass, Target::new(name.clone(), 2))
+        );
         self.resolve_release_intent(&pass, &mut visit, None);
         if visit.version > pass.cache.records.get(&record_index).map(|record| record.version) {
             // A failed download must not hide the deadline that was read.
@@ -152,6 +180,7 @@ impl Vault {
             || index.intents.contains(&Intent::for_release(record_index));
         let discovery_error = visit.state.take_if(|_| !may_have_release).and_then(Result::err);
         let mut report = self.build_report(&index, vec![visit]).await;
+        report.add_locks(self.report_locks(lock_visits));
         // A failed read does not show that a release is cancelled.
         report.cancelled_indexes.retain(|_| discovery_error.is_none());
         Ok(ReleaseReport { discovery_error, ..report })
@@ -233,5 +262,5 @@ fn describe_visit(
         state => state,
     };
     let terms = release.map(|release| (release.policy, release.note.clone()));
-    Some(ReleaseInfo { name: visit.name, terms, state })
+    Some(ReleaseInfo { name: visit.name, terms, lock: None, state })
 }

@@ -63,7 +63,8 @@ pub struct VisitedVersion {
 impl Visit {
     fn report_saved_check_in(&self, pass: &Pass<'_>) {
         if let (Some(Ok(state)), Some(_)) = (&self.state, self.saved_at) {
-            let release = ReleaseInfo { name: self.name.clone(), terms: None, state: Ok(*state) };
+            let release =
+                ReleaseInfo { name: self.name.clone(), terms: None, lock: None, state: Ok(*state) };
             pass.report_progress(CheckInProgress::Saved(Box::new(release)));
         }
     }

@@ -135,7 +135,8 @@ impl Vault {
         let listed: ListedReleases =
             self.state.load_cache(LISTED_RELEASES_FILE_NAME).unwrap_or_default();
         let index = self.state.load_releases(seen.keys().copied())?;
-        let reported = BTreeMap::from_iter(report.releases.iter().map(|it| (&it.name, it)));
+        let ordinary = report.releases.iter().filter(|release| release.lock.is_none());
+        let reported = BTreeMap::from_iter(ordinary.map(|it| (&it.name, it)));
         let seen = seen.into_iter().filter(|&(key, _)| !report.is_outdated(&index, key));
         let changes = seen.filter_map(|(record_index, mut seen)| {
             if seen.terms.is_empty() {

@@ -45,6 +45,7 @@ const STATE_FILE_STEMS: &[&str] = &[
     "fired-versions",
     "firings",
     "listed-releases",
+    "locked-releases",
     "loss-history",
     "manifest-nodes",
     "index",

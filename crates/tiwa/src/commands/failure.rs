@@ -76,6 +76,21 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             "set it again with `tiwa release set NAME --to RECIPIENT --after DURATION`, or end the \
              attempt with `tiwa release cancel NAME`",
         ),
+        Some(VaultError::UnfinishedLock) => (
+            EXIT_RETRYABLE,
+            "not_set",
+            "end the attempt with `tiwa release cancel NAME --code`, and set the release again",
+        ),
+        Some(VaultError::Locked) => (
+            EXIT_ERROR,
+            "locked",
+            "run `tiwa release cancel NAME --code`, and type the release code",
+        ),
+        Some(VaultError::UnknownReleaseCode | VaultError::ReleaseCodeOfOtherName) => (
+            EXIT_ERROR,
+            "wrong_code",
+            "check each word; `tiwa release list` shows the locked releases",
+        ),
         Some(error) if is_release_suspended(error) => (
             EXIT_RETRYABLE,
             "lost",
@@ -166,9 +181,11 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             "fired",
             "assume that the recipients have the content; `tiwa release list` shows who they are",
         ),
-        Some(VaultError::DeadlinePassed | VaultError::DeadlineTooFar) => {
-            (EXIT_USAGE, "usage", "check the date, the time zone and the unit")
-        }
+        Some(
+            VaultError::DeadlinePassed
+            | VaultError::DeadlineTooFar
+            | VaultError::FinalDeadlineTooEarly,
+        ) => (EXIT_USAGE, "usage", "check the date, the time zone and the unit"),
         Some(VaultError::InvalidRecipientCount(_)) => {
             (EXIT_USAGE, "usage", "for more recipients, release a copy under another name")
         }

@@ -9,7 +9,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tiwa_client::{
     Secret,
-    vault::{RECOVERY_WORD_COUNT, parse_recovery_phrase, split_recovery_words},
+    vault::{
+        RECOVERY_WORD_COUNT, RELEASE_CODE_WORD_COUNT, ReleaseCode, parse_recovery_phrase,
+        split_recovery_words,
+    },
 };
 use zeroize::Zeroizing;
 
@@ -69,20 +72,30 @@ fn read_passphrase_file(path: &Path) -> Result<Zeroizing<String>> {
     Ok(Zeroizing::new(passphrase.to_owned()))
 }
 
-/// Reads a recovery phrase from standard input. On a terminal it stops at the line with the last
-/// word, or at an empty line.
+/// Reads a recovery phrase from standard input.
 pub fn read_recovery_phrase() -> Result<Secret> {
+    Ok(parse_recovery_phrase(&read_words("recovery phrase", RECOVERY_WORD_COUNT)?)?)
+}
+
+/// Reads a release code from standard input.
+pub fn read_release_code() -> Result<ReleaseCode> {
+    Ok(ReleaseCode::parse(&read_words("release code", RELEASE_CODE_WORD_COUNT)?)?)
+}
+
+/// On a terminal it stops at the line with the last word, or at an empty line.
+fn read_words(subject: &str, word_count: usize) -> Result<Zeroizing<String>> {
     let is_terminal = stdin().is_terminal();
     if is_terminal {
-        print_progress(&format!("Type the {RECOVERY_WORD_COUNT} words of the recovery phrase:"));
+        print_progress(&format!("Type the {word_count} words of the {subject}:"));
     }
     let mut text = Zeroizing::new(String::with_capacity(MAX_TEXT_BYTES));
     let mut reader = stdin().lock().take(MAX_TEXT_BYTES as u64);
     loop {
-        let line_bytes = reader.read_line(&mut text).context("cannot read the recovery phrase")?;
-        let is_complete = split_recovery_words(&text).count() >= RECOVERY_WORD_COUNT;
+        let line_bytes =
+            reader.read_line(&mut text).with_context(|| format!("cannot read the {subject}"))?;
+        let is_complete = split_recovery_words(&text).count() >= word_count;
         if line_bytes == 0 || is_terminal && (is_complete || line_bytes == 1) {
-            return Ok(parse_recovery_phrase(&text)?);
+            return Ok(text);
         }
     }
 }
@@ -99,12 +112,21 @@ pub fn read_invitation(argument: String) -> Result<Zeroizing<String>> {
 
 /// Asks `question` if standard input is a terminal, and fails unless the answer is yes.
 pub fn ask_confirmation(question: &str) -> Result<()> {
-    if stdin().is_terminal() {
-        print_progress(&format!("{question} [y/N]"));
-        let mut answer = String::new();
-        stdin().lock().take(MAX_TEXT_BYTES as u64).read_line(&mut answer)?;
-        let is_confirmed = matches!(answer.trim().to_lowercase().as_str(), "y" | "yes");
-        ensure!(is_confirmed, "cancelled; nothing was changed");
+    ask_question(&format!("{question} [y/N]"))?.map_or(Ok(()), |answer| require_yes(&answer))
+}
+
+/// Returns the answer in lowercase, or `None` unless standard input is a terminal.
+pub fn ask_question(question: &str) -> Result<Option<String>> {
+    if !stdin().is_terminal() {
+        return Ok(None);
     }
+    print_progress(question);
+    let mut answer = String::new();
+    stdin().lock().take(MAX_TEXT_BYTES as u64).read_line(&mut answer)?;
+    Ok(Some(answer.trim().to_lowercase()))
+}
+
+pub fn require_yes(answer: &str) -> Result<()> {
+    ensure!(matches!(answer, "y" | "yes"), "cancelled; nothing was changed");
     Ok(())
 }

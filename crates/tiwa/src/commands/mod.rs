@@ -21,6 +21,7 @@ mod progress;
 pub mod put;
 pub mod records;
 pub mod release;
+pub mod release_lock;
 mod release_terms;
 pub mod session;
 pub mod tokens;

@@ -127,16 +127,20 @@ pub fn print_outcome(result: Result<Report>, session: &Session) -> ExitCode {
 
 fn warn_of_deadlines(session: &Session, report: &mut Report) {
     let mut rows = Vec::new();
-    for ApproachingDeadline { name, deadline_ms, remaining_ms, .. } in
+    for ApproachingDeadline { name, deadline_ms, remaining_ms, is_final, .. } in
         session.list_deadline_warnings()
     {
         let status = match remaining_ms {
             0 => "was due".to_owned(),
             _ => format!("fires in {},", format_duration(remaining_ms)),
         };
+        let remedy = match is_final {
+            true => "it is locked, and only its release code stops it",
+            false => "`tiwa check-in` postpones it",
+        };
         print_progress(&format!(
             "warning: as far as this device knows, the release of {name:?} {status} on {}; \
-             `tiwa check-in` postpones it",
+             {remedy}",
             format_time(deadline_ms)
         ));
         rows.push(json!({ "name": name, "deadline_unix_ms": deadline_ms }));

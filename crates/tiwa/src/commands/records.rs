@@ -260,6 +260,10 @@ pub async fn remove_record(arguments: RemoveArguments, session: &mut Session) ->
     let result = vault.remove(&name).await.map_err(explain_trailing_slash(&name));
     result.with_context(|| format!("cannot remove {name:?}"))?;
     print_progress(&format!("Removed {subject}."));
+    let releases = vault.list_cached_releases().map_or(Vec::new(), |report| report.releases);
+    if releases.iter().any(|it| it.lock.is_some() && it.name.chars().eq(name.nfc())) {
+        print_progress("warning: its locked release has its own copy, which is NOT removed");
+    }
     delete_unused_chunks(vault).await;
     Ok(Report::from_json(json!({ "name": name, "removed": true })))
 }

@@ -4,16 +4,18 @@ use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tiwa_client::{
     Recipient, ReleaseNote, Vault,
-    vault::{ExternalChange, ReleaseInfo, ReleaseReport, ReleaseState, VaultError},
+    vault::{ExternalChange, ReleaseInfo, ReleaseLock, ReleaseReport, ReleaseState, VaultError},
 };
 
 use super::{
     contacts::resolve_recipients,
     deadline::{format_duration, format_time, format_utc},
     failure::UsageError,
+    input::read_release_code,
     output::{PartialReport, Report, escape_controls, print_progress},
     profile::Profile,
     records::explain_trailing_slash,
+    release_lock::{ExtendArguments, add_final_deadline, cancel_locked_release, extend_release},
     release_terms::{SetArguments, set_release},
     session::Session,
 };
@@ -30,7 +32,12 @@ pub enum ReleaseCommand {
     Cancel {
         /// The record's name
         name: String,
+        /// Cancel a locked release, with its release code from standard input
+        #[arg(long)]
+        code: bool,
     },
+    /// Move the final deadline of a locked release later, with its release code
+    Extend(ExtendArguments),
 }
 
 #[derive(clap::Args)]
@@ -56,8 +63,13 @@ pub async fn run_command(command: ReleaseCommand, session: &mut Session) -> Resu
             report_releases(vault.list_releases().await?, vault, false, session)
                 .into_result(session)
         }
-        ReleaseCommand::Cancel { name } => {
-            let had_release = cancel_release(session.open_vault()?, &name).await?;
+        ReleaseCommand::Extend(arguments) => extend_release(arguments, session).await,
+        ReleaseCommand::Cancel { name, code } => {
+            let vault = session.open_vault()?;
+            let had_release = match code {
+                true => cancel_locked_release(vault, &name, &read_release_code()?).await?,
+                false => cancel_release(vault, &name).await?,
+            };
             print_progress(&if had_release {
                 format!("Cancelled the release of {name:?}. The record is kept.")
             } else {
@@ -68,8 +80,24 @@ pub async fn run_command(command: ReleaseCommand, session: &mut Session) -> Resu
     }
 }
 
-/// Returns whether `name` had a release.
+/// Returns whether `name` had a release. It fails if a locked one remains.
 pub async fn cancel_release(vault: &Vault, name: &str) -> Result<bool> {
+    let (result, is_locked) = tokio::join!(
+        Box::pin(cancel_ordinary_release(vault, name)),
+        Box::pin(vault.has_locked_release(name))
+    );
+    let is_absent =
+        |error: &anyhow::Error| matches!(error.downcast_ref(), Some(VaultError::NotFound));
+    if is_locked.unwrap_or(false) && result.as_ref().err().is_none_or(is_absent) {
+        let ordinary =
+            if matches!(result, Ok(true)) { "its other release is cancelled, but " } else { "" };
+        let context = format!("{ordinary}the locked release of {name:?} is NOT cancelled");
+        return Err(anyhow::Error::from(VaultError::Locked).context(context));
+    }
+    result
+}
+
+pub async fn cancel_ordinary_release(vault: &Vault, name: &str) -> Result<bool> {
     vault.cancel_release(name).await.map_err(|error| {
         let outcome = if error.is_retryable() { "may NOT be" } else { "is NOT" };
         explain_trailing_slash(name)(error)
@@ -118,6 +146,11 @@ pub fn report_releases(
             )
         });
     }
+    for name in &report.cancelled_locks {
+        print_progress(&format!(
+            "warning: the locked release of {name:?} was cancelled with its code"
+        ));
+    }
     let shown_terms = (!is_check_in).then(|| report.list_terms());
     let fired_names = if is_check_in { report.list_reportable_firings() } else { Vec::new() };
     let text = describe_listing(&report, &Profile::load(&vault).unwrap_or_default());
@@ -141,6 +174,9 @@ fn describe_listing(report: &ReleaseReport, profile: &Profile) -> String {
     let mut text = String::new();
     for release in &report.releases {
         text += &describe_release(release, false).0;
+        if let Some(lock) = release.lock {
+            text += &format!("  interval {}\n", format_duration(lock.interval_ms));
+        }
         let Some((policy, note)) = &release.terms else { continue };
         let sender = if note.is_anonymous { "anonymous" } else { "signed by you" };
         text += &format!("  {sender}; interval {}\n", format_duration(policy.interval_ms));
@@ -237,7 +273,7 @@ fn find_failure(
 
 pub fn describe_release(release: &ReleaseInfo, is_check_in: bool) -> (String, Value) {
     let mut json = json!({ "name": release.name });
-    let (state, detail) = match release.state {
+    let (state, mut detail) = match release.state {
         Ok(ReleaseState::Pending { deadline_ms, remaining_ms }) => {
             json["deadline"] = json!(format_utc(deadline_ms));
             json["deadline_unix_ms"] = json!(deadline_ms);
@@ -265,6 +301,17 @@ pub fn describe_release(release: &ReleaseInfo, is_check_in: bool) -> (String, Va
         }
     };
     json["state"] = json!(state);
+    if let Some(ReleaseLock { final_deadline_ms, interval_ms }) = release.lock {
+        (json["locked"], json["interval_ms"]) = (json!(true), json!(interval_ms));
+        add_final_deadline(&mut json, final_deadline_ms);
+        detail += &match json["deadline_unix_ms"].as_u64() {
+            Some(time_ms) if time_ms >= final_deadline_ms => {
+                "; locked, and this is its FINAL deadline, which no check-in postpones".to_owned()
+            }
+            _ if state == "fired" => "; locked".to_owned(),
+            _ => format!("; locked, with the final deadline {}", format_time(final_deadline_ms)),
+        };
+    }
     let (name, label) =
         (escape_controls(&release.name, &[]), state.replace("not_saved", "NOT SAVED"));
     let text = format!("{name}: {label}; {}\n", escape_controls(&detail, &[]));
@@ -293,7 +340,8 @@ mod tests {
             (vec![fired(true), Err(VaultError::Fired), Err(VaultError::Contention)], None, 4),
             (vec![SAVED], Some(VaultError::UnconfirmedCatalog), 4),
         ] {
-            let build_info = |state| ReleaseInfo { name: String::new(), terms: None, state };
+            let build_info =
+                |state| ReleaseInfo { name: String::new(), terms: None, lock: None, state };
             let error =
                 find_failure(states.into_iter().map(build_info).collect(), discovery_error, true);
             assert_eq!(error.map_or(0, |error| classify_error(&error).exit_code), expected);

@@ -3,19 +3,25 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use serde_json::json;
-use tiwa_client::vault::{Deadline, ReleaseChange, ReleasePlan, VaultError};
+use serde_json::{Value, json};
+use tiwa_client::{
+    Vault,
+    vault::{Deadline, ReleaseChange, ReleasePlan, VaultError},
+};
 
 use super::{
     contacts::resolve_recipients,
     deadline::{format_duration, format_time, format_utc, parse_duration, parse_time},
     device::confirm_phrase,
-    input::ask_confirmation,
+    input::{ask_question, require_yes},
     output::{Report, print_progress},
     profile::Profile,
     progress::create_progress_display,
     records::explain_trailing_slash,
     release::{list_addresses, warn_of_outdated_index},
+    release_lock::{
+        LOCK_CHOICE, ask_final_deadline, confirm_release_code, describe_lock, set_locked_release,
+    },
     session::Session,
 };
 
@@ -39,10 +45,17 @@ pub struct SetArguments {
     /// Sign a release that was anonymous
     #[arg(long, group = "terms", conflicts_with = "anonymous")]
     signed: bool,
+    /// Release a copy that only a new release code can cancel, even from this device
+    #[arg(long, group = "terms", requires = "final_deadline")]
+    lock: bool,
+    /// The time beyond which no check-in postpones the locked release
+    #[arg(long, value_name = "TIME", requires = "lock", value_parser = parse_time)]
+    final_deadline: Option<u64>,
 }
 
 pub async fn set_release(arguments: SetArguments, session: &mut Session) -> Result<Report> {
-    let SetArguments { name, recipients, after, at, anonymous, signed } = arguments;
+    let SetArguments { name, recipients, after, at, anonymous, signed, mut final_deadline, .. } =
+        arguments;
     let deadline = after.map(Deadline::After).or(at.map(Deadline::At));
     let is_confirmed = session.is_confirmed;
     let describe_error = || format!("cannot set the release of {name:?}");
@@ -69,26 +82,48 @@ pub async fn set_release(arguments: SetArguments, session: &mut Session) -> Resu
     let sender =
         if anonymous { "unverified".to_owned() } else { vault.get_fingerprint().to_string() };
     print_progress(&describe_plan(&plan, &sender, &Profile::load(vault).unwrap_or_default()));
-    if !is_confirmed {
-        ask_confirmation("Set this release?")?;
+    if !is_confirmed && final_deadline.is_none() {
+        let question = format!("{LOCK_CHOICE}\nSet this release? [y/N, or lock]");
+        match ask_question(&question)?.as_deref() {
+            None => {}
+            Some("l" | "lock") => final_deadline = Some(ask_final_deadline()?),
+            Some(answer) => require_yes(answer)?,
+        }
     }
-    let json = json!({
+    let Some(final_deadline_ms) = final_deadline else {
+        let json = convert_plan(&plan);
+        let result = vault.set_release(plan).await;
+        if result.as_ref().is_err_and(VaultError::is_retryable) {
+            print_progress(
+                "warning: the release may be set although this command failed; \
+                 repeat it, or run `tiwa release cancel NAME` until that succeeds",
+            );
+        }
+        result.with_context(describe_error)?;
+        return Ok(finish_release(vault, json).await);
+    };
+    let plan = plan.lock(final_deadline_ms).with_context(describe_error)?;
+    confirm_release_code(&plan, is_confirmed)?;
+    set_locked_release(vault, &plan).await?;
+    print_progress("Close this terminal, and delete the command from your shell's history.");
+    let mut json = convert_plan(&plan.terms);
+    describe_lock(&plan, &mut json);
+    Ok(finish_release(vault, json).await)
+}
+
+fn convert_plan(plan: &ReleasePlan) -> Value {
+    json!({
         "name": plan.record.name,
         "size_bytes": plan.record.size_bytes,
         "recipients": list_addresses(&plan.note().recipients),
-        "anonymous": anonymous,
+        "anonymous": plan.note().is_anonymous,
         "deadline": format_utc(plan.deadline_ms),
         "deadline_unix_ms": plan.deadline_ms,
         "interval_ms": plan.interval_ms(),
-    });
-    let result = vault.set_release(plan).await;
-    if result.as_ref().is_err_and(VaultError::is_retryable) {
-        print_progress(
-            "warning: the release may be set although this command failed; \
-             repeat it, or run `tiwa release cancel NAME` until that succeeds",
-        );
-    }
-    result.with_context(describe_error)?;
+    })
+}
+
+async fn finish_release(vault: &Vault, json: Value) -> Report {
     print_progress("The release is set. Run `tiwa check-in` before the deadline to postpone it.");
     let on_scan = || {
         print_progress(
@@ -98,7 +133,7 @@ pub async fn set_release(arguments: SetArguments, session: &mut Session) -> Resu
     if let Err(error) = vault.build_release_index(on_scan).await {
         warn_of_outdated_index(&error);
     }
-    Ok(Report::from_json(json))
+    Report::from_json(json)
 }
 
 fn describe_plan(plan: &ReleasePlan, sender: &str, profile: &Profile) -> String {

@@ -29,6 +29,7 @@ const ASSETS: &[(&str, &str)] = embed_files![
     "index.html",
     "instructions.js",
     "layout.css",
+    "locked-releases.js",
     "main.js",
     "notifications.js",
     "phrase.js",

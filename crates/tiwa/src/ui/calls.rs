@@ -1,11 +1,11 @@
 //! The page's calls on an unlocked vault, apart from transfers.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tiwa_client::{
     Vault,
-    vault::{Deadline, ReleaseChange, SignedGenesis, parse_recovery_phrase},
+    vault::{ReleaseCode, SignedGenesis, parse_recovery_phrase},
 };
 
 use super::{
@@ -13,17 +13,19 @@ use super::{
     consent::{ReleaseWarning, attach_consent, request_missing_consent},
     desktop::open_with_default_application,
     inbox::mark_read,
+    release_plans::{PlanRequest, plan_release, set_release},
     releases::{describe_cached_releases, dismiss_change, publish_report, remove_change},
     transfers::{ContentSource, read_text},
     unlocked::UnlockedVault,
 };
 use crate::commands::{
     contacts::{Contact, resolve_recipients},
-    deadline::{parse_duration, parse_time},
+    deadline::parse_time,
     failure::UsageError,
     profile::{Profile, SecretText},
     records::describe_record,
-    release::{cancel_release, list_addresses},
+    release::cancel_ordinary_release,
+    release_lock::cancel_locked_release,
     tokens::redeem_invitation,
 };
 
@@ -48,7 +50,9 @@ pub enum VaultCall {
     DismissChange { name: String },
     AcknowledgeFiring { name: String },
     PlanRelease(PlanRequest),
-    SetRelease { plan_id: u32 },
+    SetRelease { plan_id: u32, release_code: Option<SecretText> },
+    CancelLockedRelease { name: String, code: SecretText },
+    ExtendLockedRelease { name: String, code: SecretText, final_deadline: String },
     CancelRelease(RecordRequest),
     RehearseRelease { recipients: Vec<String>, anonymous: bool },
     MarkRead { id: String },
@@ -78,25 +82,6 @@ pub struct RecordRequest {
     is_release_shown: bool,
     #[serde(default)]
     accepted_warnings: Vec<String>,
-}
-
-/// An absent term stays as it is.
-#[derive(Deserialize)]
-pub struct PlanRequest {
-    name: String,
-    recipients: Option<Vec<String>>,
-    deadline: Option<DeadlineText>,
-    anonymous: Option<bool>,
-    #[serde(default)]
-    accepted_warnings: Vec<String>,
-}
-
-/// As for `--after` and `--at`.
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum DeadlineText {
-    After(String),
-    At(String),
 }
 
 #[derive(Deserialize)]
@@ -166,9 +151,18 @@ async fn dispatch_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Valu
         VaultCall::DismissChange { name } => dismiss_change(unlocked, &name),
         VaultCall::AcknowledgeFiring { name } => vault.acknowledge_firing(&name)?,
         VaultCall::PlanRelease(request) => return plan_release(unlocked, request).await,
-        VaultCall::SetRelease { plan_id } => set_release(unlocked, plan_id).await?,
+        VaultCall::SetRelease { plan_id, release_code } => {
+            set_release(unlocked, plan_id, release_code).await?
+        }
+        VaultCall::CancelLockedRelease { name, code } => {
+            cancel_locked_release(vault, &name, &ReleaseCode::parse(&code.0)?).await?;
+        }
+        VaultCall::ExtendLockedRelease { name, code, final_deadline } => {
+            let time_ms = parse_time(&final_deadline).map_err(UsageError)?;
+            vault.extend_locked_release(&name, &ReleaseCode::parse(&code.0)?, time_ms).await?;
+        }
         VaultCall::CancelRelease(RecordRequest { name, accepted_warnings, .. }) => {
-            cancel_release(&attach_consent(vault, accepted_warnings), &name).await?;
+            cancel_ordinary_release(&attach_consent(vault, accepted_warnings), &name).await?;
             dismiss_change(unlocked, &name);
         }
         VaultCall::RehearseRelease { recipients, anonymous } => {
@@ -222,47 +216,6 @@ async fn list_records(vault: &Vault, listing: Listing) -> Result<Value> {
             })
             .collect(),
     })
-}
-
-async fn plan_release(unlocked: &UnlockedVault, request: PlanRequest) -> Result<Value> {
-    let vault = &attach_consent(&unlocked.vault, request.accepted_warnings);
-    ensure!(vault.is_phrase_confirmed()?, "confirm the recovery phrase before setting a release");
-    let recipients =
-        request.recipients.map(|texts| resolve_recipients(vault, &texts)).transpose()?;
-    let deadline = request.deadline.as_ref().map(|deadline| match deadline {
-        DeadlineText::After(text) => parse_duration(text).map(Deadline::After),
-        DeadlineText::At(text) => parse_time(text).map(Deadline::At),
-    });
-    let deadline = deadline.transpose().map_err(UsageError)?;
-    let change = ReleaseChange { recipients, deadline, is_anonymous: request.anonymous };
-    let plan = vault.plan_release_change(&request.name, change, &|_| {}).await?;
-    let plan_id: u32 = rand::random();
-    let json = json!({
-        "plan_id": plan_id,
-        "record": describe_record(&plan.record),
-        "recipients": list_addresses(&plan.note().recipients),
-        "replaced_recipients": list_addresses(&plan.replaced_recipients),
-        "anonymous": plan.note().is_anonymous,
-        "deadline_unix_ms": plan.deadline_ms,
-        "interval_ms": plan.interval_ms(),
-    });
-    unlocked.lock_operations().release_plan = Some((plan_id, plan));
-    Ok(json)
-}
-
-/// Sets exactly the plan that the user has reviewed.
-async fn set_release(unlocked: &UnlockedVault, plan_id: u32) -> Result<()> {
-    let stored = unlocked.lock_operations().release_plan.take_if(|(id, _)| *id == plan_id);
-    let (_, plan) = stored.context("this review is out of date; go back and review again")?;
-    match unlocked.vault.set_release(plan).await {
-        Err(error) if error.is_retryable() => Err(error)
-            .context("the release may or may not be set; go back and set it again, or cancel it"),
-        result => {
-            result?;
-            unlocked.index_request.notify_one();
-            Ok(())
-        }
-    }
 }
 
 fn save_contact(vault: &Vault, request: ContactRequest) -> Result<()> {

@@ -10,6 +10,7 @@ mod device;
 mod inbox;
 mod listener;
 mod presence;
+mod release_plans;
 mod releases;
 mod routes;
 mod transfers;

@@ -26,7 +26,7 @@ pub fn describe_cached_releases(vault: &Vault) -> Result<Value> {
 pub fn publish_report(unlocked: &UnlockedVault, report: ReleaseReport, is_check_in: bool) -> Value {
     let changes = list_external_changes(&unlocked.vault, &report);
     unlocked.vault.mark_releases_listed(&report);
-    let uncancelled = report.releases.iter().filter(|release| release.state.is_ok());
+    let uncancelled = report.releases.iter().filter(|it| it.state.is_ok() && it.lock.is_none());
     for release in uncancelled.filter(|release| is_shown_as_cancelled(unlocked, &release.name)) {
         remove_change(unlocked, &release.name);
     }
@@ -40,7 +40,11 @@ pub fn publish_report(unlocked: &UnlockedVault, report: ReleaseReport, is_check_
     for row in json["releases"].as_array_mut().into_iter().flatten() {
         if row["state"] == "fired" || row.get("remaining_ms").is_some() {
             row["is_confirmed"] = json!(true);
-        } else if let Some(release) = cached.iter().find(|release| row["name"] == release.name) {
+        } else if let Some(release) = cached.iter().find(|release| {
+            row["name"] == release.name
+                && row["final_deadline_unix_ms"].as_u64()
+                    == release.lock.map(|lock| lock.final_deadline_ms)
+        }) {
             let latest = std::mem::replace(row, describe_release(release, false).1);
             for (key, value) in latest.as_object().into_iter().flatten() {
                 row[key] = value.clone();

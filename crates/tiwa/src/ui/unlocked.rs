@@ -10,10 +10,7 @@ use std::{
 use anyhow::Result;
 use futures_util::future::AbortHandle;
 use serde_json::{Value, json};
-use tiwa_client::{
-    Recipient, Vault,
-    vault::{ReleasePlan, is_transient},
-};
+use tiwa_client::{Recipient, Vault, vault::is_transient};
 use tokio::{
     sync::{Notify, watch},
     time::timeout_at,
@@ -43,7 +40,7 @@ pub struct UnlockedVault {
 #[derive(Default)]
 pub struct Operations {
     /// The latest plan and its ID.
-    pub release_plan: Option<(u32, ReleasePlan)>,
+    pub release_plan: Option<(u32, super::release_plans::ReviewedPlan)>,
     /// By transfer ID.
     pub transfers: BTreeMap<String, AbortHandle>,
 }

@@ -97,3 +97,32 @@ defineStep("a record that a download finds deleted loses its row and its release
   await desktop.clickButtons("Releases");
   await desktop.findButton(`Change: ${NAME}`).waitFor({ state: "detached", timeout: 10_000 });
 });
+
+defineStep("a locked release needs a copy of its code, and only that cancels it", async () => {
+  runCommand(desktopHome, ["tokens", "add", getVariable("TIWA_TEST_SPARE_INVITATION")]);
+  await desktop.clickButtons("Records");
+  await desktop.dropPaths(writeInput("will.txt", "text"));
+  await desktop.clickButtons("Set release: will.txt");
+  await desktop.page.getByLabel("Lock the release").check();
+  await desktop.page.getByLabel("Addresses that are not in your contacts").fill(address);
+  const finalDeadline = new Date(Date.now() + 30 * 86_400_000).toISOString().slice(0, 16);
+  await desktop.fillFields({ "Final deadline": finalDeadline });
+  await desktop.clickButtons("Review", "Show the release code");
+  await desktop.findButton("I have written it down").waitFor();
+  const words = await desktop.page.locator("ol.phrase li").allTextContents();
+  await desktop.clickButtons("I have written it down");
+  await desktop.fillFields({ "Release code": words.slice(1).join(" ") });
+  await desktop.clickButtons("Set the locked release");
+  await desktop.waitForText("has 11 words");
+  assert.deepEqual(runCommand(laptopHome, ["release", "list"]).releases, []);
+  await desktop.fillFields({ "Release code": words.join(" ") });
+  await desktop.clickButtons("Set the locked release", "Releases");
+  await desktop.waitForText("Final deadline, which no check-in postpones");
+  assert.equal(runCommand(laptopHome, ["check-in"]).releases[0].locked, true);
+
+  await desktop.clickButtons("Cancel release: will.txt");
+  await desktop.fillFields({ "Release code": words.join(" ") });
+  await desktop.clickButtons("Cancel the release");
+  await desktop.findButton("Cancel release: will.txt").waitFor({ state: "detached" });
+  assert.deepEqual(runCommand(laptopHome, ["release", "list"]).releases, []);
+});

@@ -44,6 +44,10 @@ fn run_test_file(network: &TestNetwork, prepared_device: &Device, name: &str) ->
             "TIWA_TEST_SMALL_INVITATION",
             &*network.cluster.create_invitation(SMALL_QUOTA).to_code(),
         )
+        .env(
+            "TIWA_TEST_SPARE_INVITATION",
+            &*network.cluster.create_invitation(SMALL_QUOTA).to_code(),
+        )
         .env("TIWA_TEST_PREPARED_HOME", prepared_device.get_path("home"))
         .env("TIWA_TEST_OUTAGE_PERMIT", prepared_device.get_path("outage-permit"))
         .status();

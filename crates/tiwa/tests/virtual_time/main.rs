@@ -27,6 +27,7 @@ mod interruption;
 mod known_issues;
 mod link_status;
 mod load;
+mod locked_releases;
 mod lost_catalog_end;
 mod lost_shards;
 mod moved_peers;

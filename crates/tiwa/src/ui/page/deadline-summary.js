@@ -51,6 +51,10 @@ function summarizePending(list, isApproaching) {
       ? `Next deadline: ${time}.`
       : `Last known deadline: ${time}. ${note}`;
     if (remainingMs <= 0) return { severity: "danger", headline: "A deadline has passed", detail };
+    if (next.deadline_unix_ms === next.final_deadline_unix_ms) {
+      const headline = `A locked release fires in ${formatDuration(remainingMs)}`;
+      return { severity: "warning", headline, detail: `${detail} No check-in postpones it.` };
+    }
     const headline = `Check in within ${formatDuration(remainingMs)}`;
     return { severity: isUnreadable || isApproaching ? "warning" : "success", headline, detail };
   }

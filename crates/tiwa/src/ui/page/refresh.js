@@ -39,7 +39,9 @@ function showRecords(items) {
   for (const name of new Set([...oldStates.keys(), ...newStates.keys()])) {
     const state = newStates.get(name);
     if (state === oldStates.get(name)) continue;
-    const listed = releases.value.items.find((release) => release.name === name);
+    const listed = releases.value.items.find(
+      (release) => release.name === name && !release.final_deadline_unix_ms,
+    );
     const listedState = listed && (listed.state === "fired" ? "fired" : "pending");
     if (state !== listedState) showCachedReleases(name);
   }
@@ -164,6 +166,15 @@ async function refreshGradually() {
     await sleep(Math.random() * Math.min(GRADUAL_REFRESH_MS, Math.max(0, remainingMs) / 100));
     await refreshRecord(name);
   });
+  // A locked release can outlive its record.
+  const unlisted = releases.value.items.filter(({ name }) =>
+    records.value.items.every((record) => record.name !== name),
+  );
+  refreshes.push(
+    ...unlisted
+      .filter((release) => release.final_deadline_unix_ms)
+      .map(({ name }) => refreshRecord(name)),
+  );
   // Without the catalog, only a full listing finds another device's releases or reports the failure.
   if (records.value.failure && requestId === latestRequestIds.releases) refreshReleases();
   await Promise.all(refreshes);

@@ -12,6 +12,7 @@ import {
   formatRecipients,
   formatTime,
 } from "./format.js";
+import { confirmReleaseCode, createLockFields } from "./locked-releases.js";
 import { confirmPhrase } from "./phrase.js";
 import { createRecipientFields } from "./recipients.js";
 import { refreshAfterChange } from "./refresh.js";
@@ -60,9 +61,14 @@ function createDeadlineFields(currentIntervalMs) {
 }
 
 /** @param {ReleasePlan} plan */
-function reviewPlan(plan) {
+async function reviewPlan(plan) {
   const removed = plan.replaced_recipients.filter((address) => !plan.recipients.includes(address));
-  return showDialog({
+  const { release_code: code, final_deadline_unix_ms: finalDeadlineMs } = plan;
+  const submitPlan = (/** @type {string | undefined} */ release_code = undefined) =>
+    callVault("set_release", { plan_id: plan.plan_id, release_code }).finally(() =>
+      refreshAfterChange(plan.record.name),
+    );
+  const isAccepted = await showDialog({
     title: "Review the release",
     content: [
       createDefinitions({
@@ -72,16 +78,15 @@ function reviewPlan(plan) {
         Sender: plan.anonymous ? "Anonymous" : "Signed with your fingerprint",
         "First deadline": formatTime(plan.deadline_unix_ms),
         "Check in every": formatDuration(plan.interval_ms),
+        "Final deadline": finalDeadlineMs ? formatTime(finalDeadlineMs) : "",
       }),
       createNotice("warning", "After a missed deadline, the release cannot be undone."),
     ],
-    submitLabel: "Set the release",
+    submitLabel: code ? "Show the release code" : "Set the release",
     cancelLabel: "Back",
-    onSubmit: () =>
-      callVault("set_release", { plan_id: plan.plan_id }).finally(() =>
-        refreshAfterChange(plan.record.name),
-      ),
+    onSubmit: () => code ?? submitPlan(),
   });
+  return isAccepted && code ? confirmReleaseCode(code, submitPlan) : isAccepted;
 }
 
 /**
@@ -93,7 +98,7 @@ function reviewPlan(plan) {
 async function readCurrentRelease(name, method) {
   /** @type {ReleaseReport} */
   const report = await callVault(method, { name });
-  const release = report.releases?.at(0);
+  const release = report.releases?.find((item) => !item.final_deadline_unix_ms);
   const isUnreadable = ["unavailable", "unconfirmed"].includes(report.failure?.kind ?? "");
   if (release ? !(release.is_confirmed && release.recipients) : isUnreadable) {
     throw new ApiError({ kind: "unavailable", message: "the current terms could not be read" });
@@ -116,6 +121,7 @@ export async function editRelease(name) {
   const recipients = createRecipientFields(current?.recipients ?? []);
   const deadline = createDeadlineFields(current?.interval_ms);
   const anonymous = createElement("input", { type: "checkbox", checked: current?.anonymous });
+  const lock = createLockFields();
   const initialAddresses = current?.recipients?.toSorted().join();
   /** @type {ReleasePlan | undefined} */
   let plan;
@@ -126,6 +132,7 @@ export async function editRelease(name) {
       recipients.element,
       deadline.element,
       createChoice("Send anonymously, so that recipients cannot verify the sender", anonymous),
+      lock.element,
     ],
     submitLabel: "Review",
     async onSubmit() {
@@ -135,6 +142,7 @@ export async function editRelease(name) {
         name: recordSelect.value,
         recipients: addresses.toSorted().join() === initialAddresses ? null : addresses,
         deadline: deadline.getDeadline(),
+        final_deadline: lock.getFinalDeadline(),
         anonymous: anonymous.checked === Boolean(current?.anonymous) ? null : anonymous.checked,
       };
       plan = await runWithConsent(change.name, (accepted_warnings) =>

@@ -23,6 +23,7 @@ import {
   formatRecipients,
   formatTime,
 } from "./format.js";
+import { cancelLockedRelease, extendLockedRelease } from "./locked-releases.js";
 import { refreshAfterChange, refreshReleases } from "./refresh.js";
 import { editRelease, rehearseCurrentRelease } from "./release-dialogs.js";
 import { profile, releases } from "./store.js";
@@ -59,19 +60,29 @@ function createStateBadge({ name, state }) {
 function createReleaseRow(release, countdown) {
   const { name, recipients, anonymous = false, deadline_unix_ms, interval_ms } = release;
   const recipientText = recipients && formatRecipients(recipients, profile.value);
+  const finalDeadlineMs = release.final_deadline_unix_ms;
+  const [changeRelease, cancel] = finalDeadlineMs
+    ? [extendLockedRelease, cancelLockedRelease]
+    : [editRelease, cancelRelease];
   const buttons = [
     recipients && createButton("Rehearse", () => rehearseCurrentRelease(name)),
-    createButton("Change", () => editRelease(name)),
-    createButton("Cancel release", () => cancelRelease(name), "destructive"),
+    createButton(finalDeadlineMs ? "Move the final deadline" : "Change", () => changeRelease(name)),
+    createButton("Cancel release", () => cancel(name), "destructive"),
   ];
   return createRow({
     icon: "clock",
     title: formatName(name),
-    badges: [createStateBadge(release), anonymous && createBadge("neutral", "Anonymous")],
+    badges: [
+      createStateBadge(release),
+      anonymous && createBadge("neutral", "Anonymous"),
+      finalDeadlineMs !== undefined && createBadge("neutral", "Locked"),
+    ],
     details: [
       countdown,
       recipientText && createHint(`To ${recipientText}`),
       deadline_unix_ms !== undefined && createHint(`Deadline: ${formatTime(deadline_unix_ms)}`),
+      finalDeadlineMs !== undefined &&
+        createHint(`Final deadline, which no check-in postpones: ${formatTime(finalDeadlineMs)}`),
       release.state === "fired"
         ? createHint("The recipients can collect it. This cannot be undone.")
         : interval_ms !== undefined &&

@@ -34,6 +34,7 @@
  * @property {number} [interval_ms]
  * @property {number} [deadline_unix_ms]
  * @property {number} [remaining_ms]
+ * @property {number} [final_deadline_unix_ms] Present if the release is locked.
  * @property {boolean} [newly_fired] Whether the owner has not acknowledged the firing.
  * @property {boolean} [is_confirmed] Whether the deadline is from the network, not from the cache.
  * @property {string} [error]
@@ -61,6 +62,8 @@
 /**
  * @typedef {object} ReleasePlan
  * @property {number} plan_id
+ * @property {string} [release_code] Present if the release is locked, like the final deadline.
+ * @property {number} [final_deadline_unix_ms]
  * @property {StoredRecord} record
  * @property {string[]} recipients
  * @property {string[]} replaced_recipients

@@ -10,6 +10,7 @@ mod full_disk;
 mod input;
 mod large_directory;
 mod local_state;
+mod locked_releases;
 pub mod lost_chunks;
 mod membership;
 mod records;
