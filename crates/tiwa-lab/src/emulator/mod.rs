@@ -49,7 +49,8 @@ const CLIENT_ADDRESS_INDEXES: Range<u32> = 1 << 14..1 << 16;
 /// Below the ephemeral range, so that no connection takes the port of a stopped peer.
 const LISTEN_PORTS: Range<u16> = 9000..10_000;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
-/// Replaces the round trip by which QUIC leads a client's TCP handshake, while delays are suspended.
+/// While delays are suspended, a client's TCP handshake takes this plus two round trips. QUIC, whose
+/// delay remains, then wins as it would otherwise.
 const SUSPENDED_HANDSHAKE_DELAY: Duration = Duration::from_millis(60);
 /// A prime, so that the probe does not keep one phase of the peers' ticks.
 const LAG_PROBE_INTERVAL: Duration = Duration::from_millis(47);
@@ -153,7 +154,7 @@ impl Emulator {
         self.network.lock_peers()[&self.get_peer_ip(peer_index)].sent_bytes.load(Ordering::Relaxed)
     }
 
-    /// While `is_suspended`, TCP connections and clients' datagrams have no delay, loss or rate limit.
+    /// While `is_suspended`, bytes that are sent by TCP have no delay, loss or rate limit.
     pub fn suspend_delay(&self, is_suspended: bool) {
         self.network.is_delay_suspended.store(is_suspended, Ordering::Relaxed);
     }
@@ -229,7 +230,9 @@ impl Network {
                     && network.tap.get().is_none()
                     && network.is_delay_suspended.load(Ordering::Relaxed)
                 {
-                    sleep(SUSPENDED_HANDSHAKE_DELAY).await;
+                    let round_trip =
+                        Duration::from_secs_f64(network.conditions.round_trip_ms / 1000.0);
+                    sleep(SUSPENDED_HANDSHAKE_DELAY + 2 * round_trip).await;
                 }
                 let bits_per_s = source_peer.is_none().then_some(CLIENT_BITS_PER_S);
                 let source_ip = match source_peer {

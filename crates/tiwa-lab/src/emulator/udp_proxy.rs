@@ -24,7 +24,6 @@ use super::{
     proxy::Host,
     tap::Recorder,
 };
-use crate::workload::NetworkConditions;
 
 const MAX_BATCH_BYTES: usize = 64 << 10;
 const RECEIVE_BATCH_COUNT: usize = 16;
@@ -199,14 +198,6 @@ impl Network {
             return None;
         }
         let is_client_link = sender.peer_index.is_none() || receiver.peer_index.is_none();
-        if is_client_link && self.is_delay_suspended.load(Ordering::Relaxed) {
-            queue.set_conditions(NetworkConditions {
-                round_trip_ms: 0.0,
-                jitter_ms: 0.0,
-                loss_percent: 0.0,
-            });
-            return Some(queue.push_batch(batch, None, now));
-        }
         let slow_bits_per_s =
             Some(sender.slow_bits_per_s.load(Ordering::Relaxed)).filter(|&it| it > 0);
         let bits_per_s = slow_bits_per_s.or(is_client_link.then_some(CLIENT_BITS_PER_S));

@@ -22,9 +22,10 @@ use quinn_proto::{
 const MAX_WINDOW_BYTES: u64 = 1 << 20;
 /// quinn paces 1.25 windows a round trip. At 100 ms that is 50 Mbit/s, or 14 ms for a typical read.
 const INITIAL_CLIENT_WINDOW_BYTES: u64 = 512 << 10;
-/// A client's link that has not been congested for [`MINIMUM_PERIOD`] has at least this window, since
-/// it sends too little to regain it from acknowledgements.
-const RESTART_CLIENT_WINDOW_BYTES: u64 = 128 << 10;
+/// Only loss shrinks a client link's window below this, since a busy CPU also looks like a queue. The
+/// link regains it [`RESTART_DELAY`] later, because it may send too little to grow by acknowledgements.
+const RESTART_WINDOW_BYTES: u64 = 128 << 10;
+const RESTART_DELAY: Duration = Duration::from_secs(3);
 /// A queue this long counts as congestion on a client's link, whose router may buffer seconds.
 const MAX_CLIENT_QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// quinn paces no window above `u32::MAX`.
@@ -40,15 +41,16 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(50);
 const MINIMUM_PERIOD: Duration = Duration::from_secs(10);
 /// Without a queue, the window grows by one part in this many each round trip.
 const GROWTH_DIVISOR: u64 = 4;
-/// Losses are frequent once they exceed one byte in this many by [`MAX_EXCESS_LOSS_BYTES`].
+/// Losses are frequent once they exceed one byte in this many by [`MAX_EXCESS_LOSS_PACKETS`].
 const BYTES_PER_TOLERATED_LOSS: u64 = 10;
-const MAX_EXCESS_LOSS_BYTES: u64 = 10 * PACKET_BYTES;
+const MAX_EXCESS_LOSS_PACKETS: u64 = 10;
 
 #[derive(Clone)]
 pub struct LossTolerantController {
     is_client_link: bool,
     window_bytes: u64,
-    min_window_bytes: u64,
+    /// The path's MTU, and at least [`PACKET_BYTES`].
+    packet_bytes: u64,
     in_flight_bytes: u64,
     has_queue: bool,
     /// Of the current period and the previous one.
@@ -63,7 +65,7 @@ impl LossTolerantController {
         Self {
             is_client_link: false,
             window_bytes: MAX_WINDOW_BYTES,
-            min_window_bytes: MIN_WINDOW_PACKETS * PACKET_BYTES,
+            packet_bytes: PACKET_BYTES,
             in_flight_bytes: 0,
             has_queue: false,
             min_round_trips: [Duration::MAX; 2],
@@ -89,7 +91,7 @@ impl LossTolerantController {
         self.excess_loss_bytes =
             self.excess_loss_bytes.saturating_sub(byte_count / BYTES_PER_TOLERATED_LOSS);
         let increase = match self.has_queue || self.has_frequent_loss() {
-            true => byte_count * PACKET_BYTES / self.window_bytes,
+            true => byte_count * self.packet_bytes / self.window_bytes,
             false => byte_count / GROWTH_DIVISOR,
         };
         self.window_bytes = (self.window_bytes + increase).min(MAX_WINDOW_BYTES);
@@ -99,13 +101,17 @@ impl LossTolerantController {
     fn decrease_window(&mut self, lost_bytes: u64, sent_at: Instant, now: Instant) {
         if self.decreased_at < Some(sent_at) {
             let used_bytes = self.window_bytes.min(self.in_flight_bytes + lost_bytes);
-            self.window_bytes = (used_bytes * DECREASE_PERCENT / 100).max(self.min_window_bytes);
+            let min_bytes = match lost_bytes {
+                0 if self.is_client_link => RESTART_WINDOW_BYTES.min(self.window_bytes),
+                _ => MIN_WINDOW_PACKETS * self.packet_bytes,
+            };
+            self.window_bytes = (used_bytes * DECREASE_PERCENT / 100).max(min_bytes);
             self.decreased_at = Some(now);
         }
     }
 
     fn has_frequent_loss(&self) -> bool {
-        self.excess_loss_bytes > MAX_EXCESS_LOSS_BYTES
+        self.excess_loss_bytes > MAX_EXCESS_LOSS_PACKETS * self.packet_bytes
     }
 }
 
@@ -129,9 +135,9 @@ impl Controller for LossTolerantController {
     }
 
     fn on_sent(&mut self, now: Instant, _: u64, _: u64) {
-        if self.is_client_link && self.decreased_at.is_some_and(|time| now >= time + MINIMUM_PERIOD)
+        if self.is_client_link && self.decreased_at.is_some_and(|time| now >= time + RESTART_DELAY)
         {
-            self.window_bytes = self.window_bytes.max(RESTART_CLIENT_WINDOW_BYTES);
+            self.window_bytes = self.window_bytes.max(RESTART_WINDOW_BYTES);
         }
     }
 
@@ -146,8 +152,8 @@ impl Controller for LossTolerantController {
         is_persistent: bool,
         lost_bytes: u64,
     ) {
-        self.excess_loss_bytes =
-            (self.excess_loss_bytes + lost_bytes).min(2 * MAX_EXCESS_LOSS_BYTES);
+        self.excess_loss_bytes = (self.excess_loss_bytes + lost_bytes)
+            .min(2 * MAX_EXCESS_LOSS_PACKETS * self.packet_bytes);
         // An event without loss is a router's explicit notification.
         let is_congested = self.has_frequent_loss() || is_persistent || lost_bytes == 0;
         if is_congested {
@@ -156,8 +162,8 @@ impl Controller for LossTolerantController {
     }
 
     fn on_mtu_update(&mut self, mtu_bytes: u16) {
-        self.min_window_bytes = MIN_WINDOW_PACKETS * PACKET_BYTES.max(mtu_bytes.into());
-        self.window_bytes = self.window_bytes.max(self.min_window_bytes);
+        self.packet_bytes = PACKET_BYTES.max(mtu_bytes.into());
+        self.window_bytes = self.window_bytes.max(MIN_WINDOW_PACKETS * self.packet_bytes);
     }
 
     fn window(&self) -> u64 {
@@ -238,6 +244,27 @@ mod tests {
                 controller.metrics().congestion_window
             );
         }
+    }
+
+    #[test]
+    fn two_lost_jumbo_packets_are_not_frequent_loss() {
+        let start = Instant::now();
+        let mut controller = Arc::new(LossTolerantController::new()).build(start, 8952);
+        controller.on_congestion_event(start, start, false, 2 * 8952);
+        assert_eq!(controller.metrics().congestion_window, MAX_WINDOW_BYTES);
+    }
+
+    #[test]
+    fn client_window_keeps_a_typical_read_through_delay_and_regains_it_after_loss() {
+        let (mut controller, start) = (LossTolerantController::for_client_link(), Instant::now());
+        controller.decrease_window(0, start, start);
+        assert_eq!(controller.window(), RESTART_WINDOW_BYTES);
+        let later = start + Duration::from_secs(1);
+        controller.on_congestion_event(later, later, false, 20_000);
+        controller.on_sent(later, 1, 0);
+        assert_eq!(controller.window(), 14_000);
+        controller.on_sent(later + RESTART_DELAY, 1, 1);
+        assert_eq!(controller.window(), RESTART_WINDOW_BYTES);
     }
 
     #[test]
