@@ -22,7 +22,7 @@ use tiwa::{
         },
         output::{Report, print_outcome},
         put::{self, PutArguments},
-        records::{self, GetArguments, ListArguments, RemoveArguments},
+        records::{self, GetArguments, ListArguments, MoveArguments, RemoveArguments},
         release::{self, ReleaseCommand},
         session::Session,
         tokens::{self, TokensArguments},
@@ -92,12 +92,14 @@ enum ClientCommand {
     Phrase(PhraseCommand),
     /// Erase this device's keys and state; records and releases stay on the network
     Wipe,
-    /// Save a file or a directory of up to 8 GiB as a record
+    /// Save files or directories of up to 8 GiB, each as a record
     Put(PutArguments),
     /// Read the latest version of a record, or one path of a directory
     Get(GetArguments),
     /// List the records, or the entries of a directory
     Ls(ListArguments),
+    /// Rename a record, and keep its release
+    Mv(MoveArguments),
     /// Remove a record
     Rm(RemoveArguments),
     /// Set, list or cancel releases, which fire unless you check in
@@ -135,6 +137,7 @@ async fn run_client_command(command: ClientCommand, session: &mut Session) -> Re
         ClientCommand::Put(arguments) => put::put_records(arguments, session).await,
         ClientCommand::Get(arguments) => records::get_record(arguments, session).await,
         ClientCommand::Ls(arguments) => records::list_records(arguments, session).await,
+        ClientCommand::Mv(arguments) => records::move_record(arguments, session).await,
         ClientCommand::Rm(arguments) => records::remove_record(arguments, session).await,
         ClientCommand::Release(command) => release::run_command(command, session).await,
         ClientCommand::CheckIn(arguments) => check_in::check_in(arguments, session).await,

@@ -1,12 +1,13 @@
 //! Adds entries to the catalog's last page, and erases them from any page.
 
 use std::{
+    collections::BTreeSet,
     fs::{File, TryLockError},
     ops::ControlFlow::{self, Break, Continue},
     time::Duration,
 };
 
-use futures_util::future::{OptionFuture, join};
+use futures_util::future::{OptionFuture, join, try_join_all};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -50,6 +51,37 @@ impl Vault {
     ) -> Result<(), VaultError> {
         let entries = [CatalogEntry::new(name, base_version)];
         self.update_verified_catalog(|| self.save_catalog_entries(&entries, gate)).await
+    }
+
+    /// Like [`Self::add_catalog_entry`], for many names in few writes.
+    pub(super) async fn add_catalog_entries(
+        &self,
+        entries: &[CatalogEntry],
+    ) -> Result<(), VaultError> {
+        let gate = &CommitGate::new_open();
+        self.update_verified_catalog(|| self.save_catalog_entries(entries, gate)).await
+    }
+
+    /// Saves [`CatalogEntry::has_content`] for those of `names` whose records this device has created.
+    /// A full page may otherwise never be written again.
+    pub(super) async fn mark_created_entries(
+        &self,
+        names: &BTreeSet<&str>,
+    ) -> Result<(), VaultError> {
+        let (_lock_file, gate) =
+            (self.lock_catalog(REMOVAL_LOCK_TIMEOUT).await, &CommitGate::new_open());
+        let index = &self.state.load_index()?;
+        let entries = index
+            .iter_entries()
+            .filter(|(_, it)| !it.has_content && names.contains(it.name.as_str()));
+        let mut record_indexes = BTreeSet::from_iter(entries.map(|(record_index, _)| record_index));
+        record_indexes.retain(|record_index| record_index + 1 != index.find_catalog_end());
+        let writes = record_indexes.into_iter().map(|record_index| {
+            let page = CatalogPage { is_sealed: true, ..index.records[&record_index].to_page() };
+            self.write_page(index, record_index, page, None, gate)
+        });
+        try_join_all(writes).await?;
+        self.update_last_page(PageUpdate { edit: &|_| {}, needs_room: false, gate }).await
     }
 
     /// Saves an entry for the deletion of `version`. If the removal is then interrupted, no device

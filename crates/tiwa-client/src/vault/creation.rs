@@ -35,9 +35,15 @@ impl Vault {
         plaintext: Plaintext,
         base_version: Option<Version>,
         replaced_version: Option<Version>,
+        is_seen: bool,
     ) -> Result<CachedRecord, VaultError> {
-        let creation =
-            self.create_after_check(plaintext, base_version, replaced_version, ready(Ok(true)));
+        let creation = self.create_after_check(
+            plaintext,
+            base_version,
+            replaced_version,
+            is_seen,
+            ready(Ok(true)),
+        );
         Ok(creation.await?.expect("the check is complete before anything is staged"))
     }
 
@@ -47,6 +53,7 @@ impl Vault {
         plaintext: Plaintext,
         base_version: Option<Version>,
         replaced_version: Option<Version>,
+        is_seen: bool,
         check: impl Future<Output = Result<bool, VaultError>>,
     ) -> Result<Option<CachedRecord>, VaultError> {
         let name = plaintext.name.clone();
@@ -72,7 +79,7 @@ impl Vault {
                 record_index,
                 Some((plaintext.clone(), None)),
                 replaced_version,
-                true,
+                is_seen,
                 WriteOptions::default(),
                 record_gate.wait_until_open(),
             );
@@ -83,6 +90,8 @@ impl Vault {
         if !has_entry {
             return Ok(None);
         }
-        self.write_record(record_index, Some(plaintext), replaced_version).await.map(Some)
+        self.write_version(record_index, Some((plaintext, None)), replaced_version, is_seen)
+            .await
+            .map(Some)
     }
 }

@@ -23,6 +23,8 @@ use crate::{Plaintext, ReadHint, Version};
 
 /// A transfer that has not advanced for this long is abandoned.
 const TRANSFER_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
+/// About what the deletion of one chunk moves.
+const DELETION_BYTES: u64 = 64 << 10;
 
 /// Exclusive access to a ledger. Its file exists only while it lists a chunk.
 pub struct LedgerFile<'a> {
@@ -152,11 +154,24 @@ impl Vault {
                 result => result?,
             };
             // A ledger from a backup may list chunks that the record has since come to hold.
-            let index = self.refresh_records(vec![record_index]).await?;
-            let latest = index.records.get(&record_index);
-            let latest =
-                self.read_root(record_index, latest, true, None, PackRetries::Never).await?;
+            let cached = self.state.load_index()?.records.remove(&record_index);
+            let reader = self.isolate_downloads();
+            // A cached root is probably the latest version, whose content is needed.
+            let hint = match &cached {
+                Some(record) if !record.is_chunked() => ReadHint::KnownVersion(record.version),
+                _ => ReadHint::None,
+            };
+            let (record, content) =
+                reader.read_record(record_index, cached.as_ref(), hint).await?.unzip();
+            self.cache_records(record.clone().map(|record| (record_index, record)).as_slice())?;
+            let latest = self
+                .read_root(record_index, record.as_ref(), true, content, PackRetries::Never)
+                .await?;
             file.ledger.forget_chunks(latest.chunks.keys());
+            let (moved, _) = self.read_moved_chunks(record_index).await?;
+            let moved_ids =
+                Vec::from_iter(file.ledger.chunks.keys().copied().filter(|it| moved.has_chunk(it)));
+            file.ledger.forget_chunks(&moved_ids);
             // After a failure, such as a lack of tokens, the upload expires again 14 days later.
             if is_expired
                 && file.ledger.has_unpublished_upload()
@@ -246,7 +261,9 @@ impl Vault {
         // An unavailable chunk must not stop every call at the same point.
         unused.shuffle(&mut rand::rng());
         let total_bytes = unused.len() as u64 * CHUNK_BYTES as u64;
-        let mut transfer = Transfer::new(self, Some(total_bytes), on_progress).without_retries();
+        let mut transfer = Transfer::new(self, Some(total_bytes), on_progress)
+            .without_retries()
+            .share_connection_if_small(self, unused.len() as u64 * DELETION_BYTES);
         loop {
             while transfer.has_capacity()
                 && let Some((record_id, secret)) = unused.pop()

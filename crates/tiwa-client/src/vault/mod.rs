@@ -4,6 +4,7 @@
 //! lists the names for a device that does not know them, and the release index lists the releases.
 //! The local index is only a cache.
 
+mod batch;
 // The hidden modules are public for the fuzzer only.
 #[doc(hidden)]
 pub mod catalog;
@@ -43,6 +44,7 @@ mod lock_list;
 mod lock_visit;
 mod locked_release;
 mod loss_history;
+mod moved_chunks;
 mod names;
 mod optimistic_write;
 mod outage;
@@ -61,6 +63,7 @@ mod release_report;
 mod release_scan;
 mod release_visit;
 mod remote;
+mod rename;
 mod restoration;
 mod retry;
 #[doc(hidden)]
@@ -91,6 +94,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
+pub use batch::ResultCallback;
 pub use check_in::{CheckInOptions, CheckInProgress};
 use consent::ConsentHandler;
 pub use consent::Hazard;

@@ -58,7 +58,7 @@ impl Vault {
         let confirm_cache = Box::pin(confirm_cache);
         let result = match self.build_content(write, cached)? {
             Some((plaintext, _)) if cached.and_then(CachedRecord::as_content).is_none() => {
-                Box::pin(self.create_after_check(plaintext, version, version, confirm_cache))
+                Box::pin(self.create_after_check(plaintext, version, version, true, confirm_cache))
                     .await
                     .transpose()
             }

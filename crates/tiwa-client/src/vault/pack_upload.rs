@@ -16,7 +16,9 @@ use super::{
 const ATTEMPTS_PER_RUN: u64 = 1024;
 
 pub struct PackUpload<'a, 'b> {
+    vault: &'a Vault,
     transfer: Transfer<'a, RecordId>,
+    has_sent_chunk: bool,
     /// It lists a chunk before that is sent.
     ledger_file: Option<&'a mut LedgerFile<'b>>,
     /// The [`NewChunk::progress_bytes`] of the chunks in flight.
@@ -25,14 +27,14 @@ pub struct PackUpload<'a, 'b> {
 
 impl<'a, 'b> PackUpload<'a, 'b> {
     pub fn new(
-        vault: &Vault,
+        vault: &'a Vault,
         ledger_file: Option<&'a mut LedgerFile<'b>>,
         total_bytes: Option<u64>,
         on_progress: ProgressCallback<'a>,
     ) -> Self {
         let mut transfer = Transfer::new(vault, total_bytes, on_progress);
         transfer.add_completed_bytes(0);
-        Self { transfer, ledger_file, progress_bytes: HashMap::new() }
+        Self { vault, transfer, has_sent_chunk: false, ledger_file, progress_bytes: HashMap::new() }
     }
 
     /// Queues the new chunks of `writer`, and waits while the transfer's window is full.
@@ -49,6 +51,7 @@ impl<'a, 'b> PackUpload<'a, 'b> {
                 self.transfer.add_completed_bytes(progress_bytes);
                 continue;
             };
+            self.has_sent_chunk = true;
             let attempt_count = run_count * ATTEMPTS_PER_RUN;
             self.transfer.add_job(record_id, ChunkJob::Write { secret, content, attempt_count });
             self.progress_bytes.insert(record_id, progress_bytes);
@@ -61,6 +64,10 @@ impl<'a, 'b> PackUpload<'a, 'b> {
 
     /// Returns once every chunk of `writer` is saved.
     pub async fn finish_chunks(mut self, writer: &mut TreeWriter) -> Result<(), VaultError> {
+        if !self.has_sent_chunk {
+            self.transfer =
+                self.transfer.share_connection_if_small(self.vault, writer.count_new_bytes());
+        }
         self.send_chunks(writer).await?;
         while self.wait_for_chunk().await? {}
         self.transfer.close().await;

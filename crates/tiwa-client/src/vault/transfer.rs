@@ -37,6 +37,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PAUSE: Duration = Duration::from_secs(180);
 /// About 3 s of downloads at 384 kbit/s.
 const MAX_SHARED_BYTES: u64 = 128 << 10;
+/// About what the check of one chunk moves.
+const CHECK_BYTES: u64 = 24 << 10;
 /// Most chunks in flight: about 3 s of uploads at 50 Mbit/s.
 const MAX_WINDOW: usize = 20;
 /// The window grows after a faster chunk and shrinks after a slower one. That keeps the queue on a
@@ -92,6 +94,8 @@ pub type SharedPause = Mutex<Option<(Option<SystemTime>, Instant)>>;
 pub struct Transfer<'a, Key> {
     /// Has its own guard connection, so that other operations never queue behind chunks.
     vault: Vault,
+    /// Whether it has the caller's connection instead.
+    is_shared: bool,
     on_progress: ProgressCallback<'a>,
     progress: Progress,
     /// Every unfinished job, with its failure count.
@@ -109,6 +113,7 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
     pub fn new(vault: &Vault, total_bytes: Option<u64>, on_progress: ProgressCallback<'a>) -> Self {
         Self {
             vault: vault.fork_connection(),
+            is_shared: false,
             on_progress,
             progress: Progress { completed_bytes: 0, total_bytes, state: TransferState::Running },
             jobs: BTreeMap::new(),
@@ -132,7 +137,9 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
     /// operations by little. That saves the round trips of a new connection.
     pub fn share_connection_if_small(self, vault: &Vault, total_bytes: u64) -> Self {
         match total_bytes {
-            ..=MAX_SHARED_BYTES => Self { vault: vault.clone(), window: MAX_WINDOW, ..self },
+            ..=MAX_SHARED_BYTES => {
+                Self { vault: vault.clone(), is_shared: true, window: MAX_WINDOW, ..self }
+            }
             _ => self,
         }
     }
@@ -183,7 +190,9 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
 
     /// Waits for saved chunks to reach their remaining members.
     pub async fn close(self) {
-        self.vault.client.close().await;
+        if !self.is_shared {
+            self.vault.client.close().await;
+        }
     }
 
     fn handle_failure(&mut self, key: Key, error: VaultError) -> Result<(), VaultError> {
@@ -230,7 +239,7 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
         self.running = JoinSet::new();
         self.waiting_keys =
             self.jobs.iter().map(|(&key, &(failure_count, _))| (failure_count, key)).collect();
-        self.vault = self.vault.fork_connection();
+        (self.vault, self.is_shared) = (self.vault.fork_connection(), false);
     }
 
     fn set_state(&mut self, state: TransferState) {
@@ -281,7 +290,8 @@ impl Vault {
     ) -> Result<BTreeSet<RecordId>, VaultError> {
         let mut missing_ids: BTreeSet<_> = chunks.iter().map(RecordKeys::record_id).collect();
         let total_bytes = chunks.len() as u64 * CHUNK_BYTES as u64;
-        let mut transfer = Transfer::new(self, Some(total_bytes), on_progress);
+        let mut transfer = Transfer::new(self, Some(total_bytes), on_progress)
+            .share_connection_if_small(self, chunks.len() as u64 * CHECK_BYTES);
         loop {
             while transfer.has_capacity()
                 && let Some(keys) = chunks.pop()

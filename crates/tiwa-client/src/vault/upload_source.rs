@@ -142,7 +142,7 @@ impl<'a> UploadSource<'a> {
             false => self.files.is_none().then_some(self.read_bytes),
         };
         file_bytes.is_some_and(|bytes| bytes <= MAX_INLINE_FILE_BYTES as u64 / 2)
-            && self.entries.iter().map(estimate_bytes).sum::<usize>() <= MAX_INLINE_NODE_BYTES / 2
+            && self.entries.iter().map(estimate_bytes).sum::<usize>() <= MAX_INLINE_NODE_BYTES / 4
     }
 
     /// Returns the length of the files, without those that have holes or hard links.

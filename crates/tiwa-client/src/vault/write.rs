@@ -49,7 +49,8 @@ pub struct NewRoot {
 pub enum Change<'a> {
     Inline(&'a [u8]),
     Chunked(&'a NewRoot),
-    Deletion,
+    /// With a version, it deletes only that one, even if this device has not read it.
+    Deletion(Option<Version>),
 }
 
 /// The arguments of one call that changes a named record.
@@ -92,7 +93,7 @@ impl<'a> Change<'a> {
             Self::Chunked(NewRoot { root, .. }) => {
                 (root.get_size_bytes() == 0, root.is_directory())
             }
-            Self::Deletion => return None,
+            Self::Deletion(_) => return None,
         };
         Some(ContentKind { is_empty, is_directory })
     }
@@ -101,7 +102,7 @@ impl<'a> Change<'a> {
         let content_digest = match self {
             Self::Inline(content) => Some(hash_content(content)),
             Self::Chunked(root) => Some(root.root.get_digest()),
-            Self::Deletion => None,
+            Self::Deletion(_) => None,
         };
         Intent { record_index, content_digest }
     }
@@ -110,7 +111,7 @@ impl<'a> Change<'a> {
         let content = match self {
             Self::Inline(content) => content.to_vec(),
             Self::Chunked(root) => root.root.to_content(has_release),
-            Self::Deletion => return None,
+            Self::Deletion(_) => return None,
         };
         Some(Plaintext { name: name.to_owned(), content })
     }
@@ -125,16 +126,31 @@ impl Vault {
     /// Deletes the content of `name`, provided that this device has read or written it, and then
     /// erases the name from the catalog. It also discards an interrupted upload of `name`.
     pub async fn remove(&self, name: &str) -> Result<(), VaultError> {
+        self.remove_version(name, None).await
+    }
+
+    /// Like [`Self::remove`]. See [`Change::Deletion`].
+    pub(super) async fn remove_version(
+        &self,
+        name: &str,
+        version: Option<Version>,
+    ) -> Result<(), VaultError> {
         let name = normalize_name(name)?;
         let record_index = derive_record_index(&self.seed, &name);
         if !self.state.load_ledger(record_index)?.chunks.is_empty() {
             // The intent permits the deletion of a name that has no content yet.
-            let intent = Change::Deletion.to_intent(record_index);
+            let intent = Change::Deletion(version).to_intent(record_index);
             self.update_index(|index| index.add_intent(intent))?;
         }
         let mut ledger_file = None;
         let result = self
-            .apply_change(&name, Change::Deletion, PutMode::Overwrite, None, &mut ledger_file)
+            .apply_change(
+                &name,
+                Change::Deletion(version),
+                PutMode::Overwrite,
+                None,
+                &mut ledger_file,
+            )
             .await;
         match (result, ledger_file) {
             // Only a record that has no version needs a token, so the upload has saved no root.
@@ -183,14 +199,14 @@ impl Vault {
         let record_id = self.derive_keys(intent.record_index).record_id();
         let _activity = self.client.active_records.open_record(record_id);
         let mut first_base = first_base.filter(|base| base.age.is_within(MAX_BASE_AGE));
-        if self.may_write_optimistically(write, index) {
+        if first_base.is_none() && self.may_write_optimistically(write, index) {
             match Box::pin(self.write_optimistically(write, index)).await? {
                 Break(record) => return Ok(record),
                 Continue(base) => first_base = base,
             }
         }
         let prefetch = self.prefetch_token(name, index);
-        let needs_prefetch = first_base.is_none() && !matches!(change, Change::Deletion);
+        let needs_prefetch = first_base.is_none() && !matches!(change, Change::Deletion(_));
         // The change may be allowed over the conflicting version too.
         let state = (ledger_file, first_base, None);
         let attempts =
@@ -226,6 +242,14 @@ impl Vault {
         if let Some(digest) = change.as_root().and_then(|root| root.merged_digest) {
             base.accept_content(record_index, digest);
         }
+        if let Change::Deletion(Some(version)) = change
+            && let Some(record) = base.index.records.get_mut(&record_index)
+        {
+            if record.version != version && record.as_content().is_some() {
+                return Err(VaultError::UnseenVersion);
+            }
+            record.mark_seen();
+        }
         let latest = base.index.records.get(&record_index);
         self.authorize_write(&base.index, intent, mode, change.to_kind(), is_confirmed)?;
         if ledger_file.is_none() && self.involves_chunks(record_index, latest)? {
@@ -245,7 +269,7 @@ impl Vault {
         // An upload over an unconfirmed record has no marker as its base.
         let mut keeps_marker = !is_confirmed && ledger_file.is_some();
         // Without the marker, other devices would take a remaining entry as proof of a rollback.
-        if let Some(latest) = latest.filter(|_| matches!(change, Change::Deletion)) {
+        if let Some(latest) = latest.filter(|_| matches!(change, Change::Deletion(_))) {
             keeps_marker |=
                 !is_confirmed || !self.announce_removal(name, latest, &base.index).await?;
         }
@@ -254,7 +278,7 @@ impl Vault {
         let replaced_version = base_version.max(conflicting_version.filter(|_| !is_confirmed));
         let result = match self.build_content(write, latest.filter(|_| is_confirmed))? {
             Some((plaintext, None)) if latest.and_then(CachedRecord::as_content).is_none() => {
-                self.create_record(plaintext, base_version, replaced_version).await
+                self.create_record(plaintext, base_version, replaced_version, is_seen).await
             }
             None if keeps_marker => {
                 self.write_permanent_marker(record_index, replaced_version).await

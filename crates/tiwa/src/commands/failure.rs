@@ -237,7 +237,7 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
         Some(VaultError::AlreadyExists) => (
             EXIT_ERROR,
             "already_exists",
-            "pass --overwrite to replace it, or --name to save under another name",
+            "use another name, or replace it with `tiwa put --overwrite`",
         ),
         Some(VaultError::UnseenVersion) => (
             EXIT_ERROR,

@@ -1,6 +1,7 @@
 //! `tiwa put`.
 
 use std::{
+    collections::{BTreeMap, HashMap},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -10,13 +11,14 @@ use globset::{GlobBuilder, GlobSetBuilder};
 use serde_json::{Value, json};
 use tiwa_client::{
     Vault,
-    vault::{PathFilter, PutMode, PutOptions, RecordInfo, stream_reader},
+    vault::{PathFilter, PutMode, PutOptions, RecordInfo, VaultError, stream_reader},
 };
+use unicode_normalization::UnicodeNormalization;
 
 use super::{
     failure::UsageError,
     input::is_standard_stream,
-    output::{Report, print_progress},
+    output::{PartialReport, Report, print_progress},
     progress::create_progress_display,
     records::{delete_unused_chunks, describe_record},
     session::Session,
@@ -24,8 +26,9 @@ use super::{
 
 #[derive(clap::Args)]
 pub struct PutArguments {
-    /// The file or directory to save, or - for standard input
-    file: PathBuf,
+    /// The files and directories to save, each as one record, or - for standard input
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
     /// The record's name, of 1 to 255 bytes [default: the file name]
     #[arg(long)]
     name: Option<String>,
@@ -67,10 +70,7 @@ impl Exclusions {
 }
 
 pub async fn put_records(arguments: PutArguments, session: &mut Session) -> Result<Report> {
-    let name = &match arguments.name {
-        Some(name) => name,
-        None => get_default_name(&arguments.file)?,
-    };
+    let paths = assign_names(arguments.files, arguments.name)?;
     let options = PutOptions {
         mode: if arguments.overwrite { PutMode::Overwrite } else { PutMode::Create },
         is_excluded: arguments.exclusions.build_filter()?,
@@ -78,10 +78,72 @@ pub async fn put_records(arguments: PutArguments, session: &mut Session) -> Resu
     };
     let vault = session.open_vault()?;
     let cached_records = vault.list_cached()?;
-    let record = put_path(vault, name, &arguments.file, &options).await?;
-    let json = report_record(&record, &cached_records);
+    let PartialReport { report, error } = match &paths[..] {
+        [(name, path)] => {
+            let record = put_path(vault, name, path, &options).await?;
+            PartialReport {
+                report: Report::from_json(report_record(&record, &cached_records)),
+                error: None,
+            }
+        }
+        paths => put_paths(vault, paths, &options, &cached_records).await,
+    };
     delete_unused_chunks(vault).await;
-    Ok(Report::from_json(json))
+    PartialReport { report, error }.into_result(session)
+}
+
+/// Pairs each of `files` with the name of its record.
+fn assign_names(files: Vec<PathBuf>, name: Option<String>) -> Result<Vec<(String, PathBuf)>> {
+    if files.len() > 1 && (name.is_some() || files.iter().any(|path| is_standard_stream(path))) {
+        let message =
+            "--name and standard input need a single FILE; each of several gets its file name";
+        return Err(UsageError(message.to_owned()).into());
+    }
+    let mut paths_by_name = HashMap::<String, PathBuf>::new();
+    let assign_name = |path: PathBuf| {
+        let name = name.clone().map_or_else(|| get_default_name(&path), Ok)?;
+        match paths_by_name.insert(name.nfc().collect(), path.clone()) {
+            None => Ok((name, path)),
+            Some(other) => Err(UsageError(format!(
+                "{other:?} and {path:?} would both be named {name:?}; save one with --name"
+            ))
+            .into()),
+        }
+    };
+    files.into_iter().map(assign_name).collect()
+}
+
+/// One path's failure stops no other. The error is that of the first such path.
+async fn put_paths(
+    vault: &Vault,
+    paths: &[(String, PathBuf)],
+    options: &PutOptions,
+    cached_records: &[RecordInfo],
+) -> PartialReport {
+    let (mut records, mut errors) = (BTreeMap::new(), BTreeMap::new());
+    let mut add_result = |index: usize, result: Result<RecordInfo, VaultError>| match result
+        .with_context(|| format!("cannot save {:?}", paths[index].0))
+    {
+        Ok(record) => drop(records.insert(index, report_record(&record, cached_records))),
+        Err(error) => {
+            print_progress(&format!("{error:#}"));
+            errors.insert(index, error);
+        }
+    };
+    let result = vault
+        .put_paths(paths, options, &create_progress_display("Uploading"), &mut add_result)
+        .await;
+    let is_unsaved = |(index, _): &(usize, _)| !records.contains_key(index);
+    let unsaved_names =
+        Vec::from_iter(paths.iter().enumerate().filter(is_unsaved).map(|(_, (name, _))| name));
+    let error = result.err().map(anyhow::Error::from).or(errors.into_values().next());
+    let summary = format!("{} of {} records are NOT saved", unsaved_names.len(), paths.len());
+    let json =
+        json!({ "records": Vec::from_iter(records.into_values()), "unsaved_names": unsaved_names });
+    PartialReport {
+        report: Report::from_json(json),
+        error: error.map(|error| error.context(summary)),
+    }
 }
 
 async fn put_path(

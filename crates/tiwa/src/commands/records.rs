@@ -1,4 +1,4 @@
-//! `tiwa get`, `ls` and `rm`.
+//! `tiwa get`, `ls`, `mv` and `rm`.
 
 use std::path::PathBuf;
 
@@ -65,6 +65,14 @@ pub struct ListArguments {
 pub struct RemoveArguments {
     /// The record's name
     name: String,
+}
+
+#[derive(clap::Args)]
+pub struct MoveArguments {
+    /// The record's name
+    name: String,
+    /// A name that no record has
+    new_name: String,
 }
 
 pub async fn get_record(arguments: GetArguments, session: &mut Session) -> Result<Report> {
@@ -246,6 +254,18 @@ fn warn_of_unconfirmed(records: Vec<(RecordInfo, bool)>) -> Vec<RecordInfo> {
         ));
     }
     records.into_iter().map(|(record, _)| record).collect()
+}
+
+pub async fn move_record(arguments: MoveArguments, session: &mut Session) -> Result<Report> {
+    let MoveArguments { name, new_name } = arguments;
+    let vault = session.open_vault()?;
+    let result = vault.rename(&name, &new_name).await.map_err(explain_trailing_slash(&name));
+    let record = result.with_context(|| format!("cannot rename {name:?} to {new_name:?}"))?;
+    let release =
+        if record.has_release { " Its release keeps its recipients and its deadline." } else { "" };
+    print_progress(&format!("Renamed {name:?} to {new_name:?}.{release}"));
+    delete_unused_chunks(vault).await;
+    Ok(Report::from_json(describe_record(&record)))
 }
 
 pub async fn remove_record(arguments: RemoveArguments, session: &mut Session) -> Result<Report> {

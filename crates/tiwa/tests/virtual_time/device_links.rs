@@ -224,7 +224,7 @@ fn deletion_of_chunks_does_not_wait_for_the_end_of_an_outage() {
         let address = SocketAddr::from(([198, 19, 2, 1], 1));
         let (_, vault) = cluster.create_stored_device(Secret::from_bytes([1; 32]));
         let vault = vault.with_dialer(Arc::new(cluster.network.create_dialer(address.ip())));
-        save_directory(&vault, &crate::interruption::generate_bytes(1, CHUNK_BYTES), &|_| {})
+        save_directory(&vault, &crate::interruption::generate_bytes(1, 2 * CHUNK_BYTES), &|_| {})
             .await
             .unwrap();
         vault.remove("story").await.unwrap();

@@ -50,8 +50,9 @@ fn edits_and_renames_write_no_unchanged_data() {
         let ((owner, vault), directory) = (cluster.create_owner(), &create_case(cluster));
         let inspector = Inspector::new(&vault, &owner.seed);
         let device = MeteredDevice::new(cluster, vault);
-        let (vault, save) =
-            (&device.vault, || save_copy(&device.vault, directory).map(Result::unwrap));
+        let vault = &device.vault;
+        let save =
+            || vault.put_path(NAME, directory, PutMode::Overwrite, &|_| {}).map(Result::unwrap);
         device.measure_cost("first save", save()).await;
         let first_ids = list_chunk_ids(&inspector.read_manifest(NAME).await);
 
@@ -66,6 +67,9 @@ fn edits_and_renames_write_no_unchanged_data() {
         video.splice(700_000..700_000, *b"inserted");
         write_file(directory, "archive.mp4", &video);
         assert!(device.measure_cost("insertion", save()).await.byte_count < 1_000_000);
+        device
+            .measure_cost("deletion", vault.delete_unused_chunks(&|_| {}).map(Result::unwrap))
+            .await;
         assert!(download_files(vault).await == read_files(directory));
 
         let blank = MeteredDevice::new(cluster, cluster.add_device(&owner));

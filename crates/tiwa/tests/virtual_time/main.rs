@@ -4,6 +4,7 @@
 //! covered. `scripts/run-seeded-test` seeds the random numbers that the code under test draws.
 
 mod address_exposure;
+mod batches;
 mod branch_choice;
 mod catalog_pages;
 mod client_links;
@@ -47,6 +48,7 @@ mod release_model;
 mod release_outages;
 mod release_timing;
 mod removed_names;
+mod renames;
 mod restore;
 mod returning_devices;
 mod rollback;

@@ -18,7 +18,7 @@ use crate::{
 pub const NODE_COPY_COUNT: usize = 2;
 /// Bounds the nodes of one version. 8 GiB in blobs of the least size need 46 MiB.
 pub const MAX_MANIFEST_BYTES: u64 = 128 << 20;
-/// A branch has at least 2 children, and a leaf at least 2 KiB.
+/// A branch has at least 2 children, and a leaf at least 1.5 KiB.
 pub const MAX_HEIGHT: u8 = 17;
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -27,15 +27,15 @@ use crate::{
 const MAX_SMALL_FILE_BYTES: u64 = 24 << 10;
 const SMALL_PACK_BYTES: usize = 96 << 10;
 /// Further packs of small files have the full size, which bounds the extra tokens of one save.
-const MAX_SMALL_PACK_COUNT: usize = 64;
+const MAX_SMALL_PACK_COUNT: usize = 192;
 const NODE_PACK_BYTES: usize = 32 << 10;
 /// The root holds at most this much of the files, and this much of each level of the tree.
 pub const MAX_INLINE_FILE_BYTES: usize = 32 << 10;
-pub const MAX_INLINE_NODE_BYTES: usize = 16 << 10;
+pub const MAX_INLINE_NODE_BYTES: usize = NODE_PACK_BYTES;
 /// A node ends at a boundary after this size, which exceeds that of any [`Item::Child`].
-const MIN_NODE_BYTES: usize = 2 << 10;
-const MEAN_BOUNDARY_DISTANCE_BYTES: u64 = 2 << 10;
-const MAX_NODE_BYTES: usize = 8 << 10;
+const MIN_NODE_BYTES: usize = 1536;
+const MEAN_BOUNDARY_DISTANCE_BYTES: u64 = 1 << 10;
+const MAX_NODE_BYTES: usize = 5 << 10;
 
 /// One copy of a full pack, which the caller saves before the root.
 pub struct NewChunk {
@@ -202,6 +202,10 @@ impl TreeWriter {
         Ok(!merged.saved.is_empty() || !merged.outdated.is_empty())
     }
 
+    pub fn count_new_bytes(&self) -> u64 {
+        self.new_chunks.iter().map(|chunk| chunk.content.len() as u64).sum()
+    }
+
     pub fn take_new_chunks(&mut self) -> Vec<NewChunk> {
         std::mem::take(&mut self.new_chunks)
     }
@@ -238,7 +242,9 @@ impl TreeWriter {
                 children.push(RankedItem { item, entry_index, rank });
             }
             // A node holds the digests of its children's packs, so it cannot share a pack with them.
-            self.close_pack(PackKind::Nodes, MAX_INLINE_NODE_BYTES);
+            // A first version leaves half of the room for edits.
+            let divisor = if self.base_pack_count == 0 { 2 } else { 1 };
+            self.close_pack(PackKind::Nodes, MAX_INLINE_NODE_BYTES / divisor);
             self.pack_counts.remove(&PackKind::Nodes);
             (level, height) = (self.cut_nodes(children), height + 1);
         }

@@ -57,4 +57,19 @@ fn devices_list_read_merge_and_update_one_directory() {
     fs::write(laptop.get_path("case/notes/a.txt"), "notes/a.txt").unwrap();
     laptop.build_command("get case -o case --update").expect_exit(0);
     assert!(read_tree(&desktop.get_path("case")) == read_tree(&laptop.get_path("case")));
+
+    laptop.build_command("put case/photo case/notes --name x").expect_error(2, "single FILE");
+    laptop
+        .build_command("put case/photo case/../case/photo")
+        .expect_error(2, "would both be named");
+    let result =
+        laptop.build_command("put absent case/photo case/notes case/notes/a.txt").expect_json(1);
+    assert_eq!(result["unsaved_names"], json!(["absent"]));
+    laptop.build_command("mv case photo").expect_error(1, "already exists");
+    laptop.build_command("mv case story").expect_exit(0);
+    assert_eq!(
+        desktop.build_command("ls").expect_exit(0).stdout,
+        b"a.txt\ncase/photo\nnotes\nphoto\nstory\n"
+    );
+    assert!(desktop.get_content("story/photo") == generate_content(100_000));
 }

@@ -1,0 +1,213 @@
+//! Saves many paths, each as a record of its own.
+//!
+//! A new name needs a saved catalog entry before its record. The small files of a batch therefore get
+//! their entries together, and are then written concurrently.
+
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use tokio::time::Instant;
+
+use super::{
+    ProgressCallback, PutOptions, RecordInfo, Vault, VaultError,
+    catalog_page::CatalogEntry,
+    creation::MAX_OVERLAPPED_BYTES,
+    index::{CachedRecord, derive_record_index, normalize_name},
+    upload_source::UploadSource,
+    write::{Change, WriteBase},
+};
+use crate::{Version, stopwatch::Stopwatch};
+
+/// Most small files that are prepared together, and are in memory.
+const MAX_GROUP_SIZE: usize = 256;
+const FIRST_WINDOW: usize = 4;
+/// Below the client's limit on concurrent operations, which catalog pages need too.
+const MAX_WINDOW: usize = 56;
+/// The window shrinks after a slower call, which keeps the queue of a slow link short.
+const TARGET_LATENCY: Duration = Duration::from_secs(3);
+
+/// Gets the index of one of the paths, and the result of its save.
+pub type ResultCallback<'a> = &'a mut (dyn FnMut(usize, Result<RecordInfo, VaultError>) + Send);
+
+/// Runs calls concurrently, in a window that follows the link's speed.
+struct CallWindow(usize);
+
+impl CallWindow {
+    /// Passes each output to `on_output`, and starts no further call once that has returned false.
+    async fn run_calls<Call: Future>(
+        &mut self,
+        mut calls: impl Iterator<Item = Call>,
+        mut on_output: impl FnMut(Call::Output) -> bool,
+    ) {
+        let (mut running, mut is_continued) = (FuturesUnordered::new(), true);
+        loop {
+            while is_continued
+                && running.len() < self.0
+                && let Some(call) = calls.next()
+            {
+                let started_at = Instant::now();
+                running.push(async move { (call.await, started_at.elapsed()) });
+            }
+            let Some((output, latency)) = running.next().await else { return };
+            let change = if latency < TARGET_LATENCY { 2 } else { -1 };
+            self.0 = self.0.saturating_add_signed(change).clamp(1, MAX_WINDOW);
+            is_continued &= on_output(output);
+        }
+    }
+}
+
+/// Whether the other paths would fail in the same way.
+fn is_general_failure(result: &Result<RecordInfo, VaultError>) -> bool {
+    matches!(result, Err(error @ VaultError::Client(_)) if error.as_operation_error().is_none())
+}
+
+impl Vault {
+    /// Saves each of `paths` under its name, as [`Self::put_path_with`] does, and passes each result to
+    /// `on_result`. The names must differ. It stops early, without a result for the remaining paths, if
+    /// the guard is unreachable or the tokens are spent.
+    ///
+    /// Members that hold several of the records can relate them by their times.
+    pub async fn put_paths(
+        &self,
+        paths: &[(String, PathBuf)],
+        options: &PutOptions,
+        on_progress: ProgressCallback<'_>,
+        on_result: ResultCallback<'_>,
+    ) -> Result<(), VaultError> {
+        let is_small = |&index: &usize| {
+            paths[index]
+                .1
+                .metadata()
+                .is_ok_and(|it| it.is_file() && it.len() <= MAX_OVERLAPPED_BYTES as u64)
+        };
+        let (small, mut others): (Vec<_>, Vec<_>) = (0..paths.len()).partition(is_small);
+        let mut window = CallWindow(FIRST_WINDOW);
+        for group in small.chunks(MAX_GROUP_SIZE) {
+            let mut files = Vec::new();
+            for &index in group {
+                match Box::pin(read_small_file(&paths[index], options)).await {
+                    Ok(Some((name, content))) => files.push((index, name, content)),
+                    Ok(None) => others.push(index),
+                    Err(error) => on_result(index, Err(error)),
+                }
+            }
+            if !Box::pin(self.put_group(&files, options, &mut window, on_result)).await? {
+                return Ok(());
+            }
+        }
+        for index in others {
+            let result = Box::pin(self.put_path_with(
+                &paths[index].0,
+                &paths[index].1,
+                options,
+                on_progress,
+            ))
+            .await;
+            let is_last = is_general_failure(&result);
+            on_result(index, result);
+            if is_last {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Saves each content under its name. Returns false after a general failure.
+    async fn put_group(
+        &self,
+        files: &[(usize, String, Vec<u8>)],
+        options: &PutOptions,
+        window: &mut CallWindow,
+        on_result: ResultCallback<'_>,
+    ) -> Result<bool, VaultError> {
+        let age = Stopwatch::start();
+        let names = Vec::from_iter(files.iter().map(|(_, name, _)| name.as_str()));
+        let new_names = self.add_new_names(&names, window).await?;
+        let index = &self.state.load_index()?;
+        let new_names = &new_names;
+        let calls = files.iter().map(|(path_index, name, content)| {
+            Box::pin(async move {
+                let base = (new_names.contains(name.as_str())).then(|| WriteBase {
+                    index: index.clone(),
+                    is_confirmed: true,
+                    age,
+                });
+                let result = self
+                    .apply_change(name, Change::Inline(content), options.mode, base, &mut None)
+                    .await;
+                (
+                    *path_index,
+                    result.map(|record| record.to_info().expect("the saved version has content")),
+                )
+            })
+        });
+        let mut is_continued = true;
+        let report_result = |(path_index, result)| {
+            is_continued &= !is_general_failure(&result);
+            on_result(path_index, result);
+            is_continued
+        };
+        window.run_calls(calls, report_result).await;
+        if is_continued && !new_names.is_empty() {
+            // After a failure, other devices only read these records when they list the names.
+            let _ = Box::pin(self.mark_created_entries(new_names)).await;
+        }
+        Ok(is_continued)
+    }
+
+    /// Saves a catalog entry for each of `names` that a quorum confirms to have no content, and returns
+    /// those names.
+    async fn add_new_names<'a>(
+        &self,
+        names: &[&'a str],
+        window: &mut CallWindow,
+    ) -> Result<BTreeSet<&'a str>, VaultError> {
+        // The generations must be those of the latest directory.
+        self.client.connect().await?;
+        let index = &self.state.load_index()?;
+        let mut candidates =
+            Vec::from_iter(names.iter().map(|&it| (it, derive_record_index(&self.seed, it))));
+        candidates
+            .retain(|(_, key)| index.records.get(key).and_then(CachedRecord::as_content).is_none());
+        let reader = &self.queue_downloads();
+        let calls = candidates.into_iter().map(|(name, record_index)| {
+            Box::pin(async move {
+                let absence =
+                    Version::start_generation(self.get_generation(&self.derive_keys(record_index)));
+                (name, absence, reader.read_latest_version(index, record_index).await)
+            })
+        });
+        let (mut new_names, mut entries, mut records) = (BTreeSet::new(), Vec::new(), Vec::new());
+        let add_read = |(name, absence, result): (_, _, Result<Option<(u64, CachedRecord)>, _>)| {
+            // The save of that name reads it again, and reports the error.
+            let Ok(latest) = result else { return !matches!(result, Err(VaultError::Client(_))) };
+            if latest.as_ref().is_none_or(|(_, record)| record.as_content().is_none()) {
+                let base_version = latest.as_ref().map_or(absence, |(_, record)| record.version);
+                entries.push(CatalogEntry::new(name, Some(base_version)));
+                new_names.insert(name);
+            }
+            records.extend(latest);
+            true
+        };
+        window.run_calls(calls, add_read).await;
+        self.cache_records(&records)?;
+        if !entries.is_empty() {
+            // An entry whose record cannot be created would stay in the catalog.
+            let absent_count =
+                entries.iter().filter(|it| it.base_version.is_some_and(|it| it.sequence() == 0));
+            self.check_token_balance(absent_count.count() as u64)?;
+            Box::pin(self.add_catalog_entries(&entries)).await?;
+        }
+        Ok(new_names)
+    }
+}
+
+/// Returns the normalized name and the content, or `None` if the file needs a root.
+async fn read_small_file(
+    (name, path): &(String, PathBuf),
+    options: &PutOptions,
+) -> Result<Option<(String, Vec<u8>)>, VaultError> {
+    let name = normalize_name(name)?;
+    let mut source = UploadSource::open_path(path, options.is_excluded.clone()).await?;
+    Ok(source.read_inline_content().await?.map(|content| (name, content.to_vec())))
+}
