@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 pub use target::Placement;
+pub(crate) use target::list_changed_candidates;
 use tiwa_crypto::{
     hash::{Digest, hash_value},
     keys::RecordId,

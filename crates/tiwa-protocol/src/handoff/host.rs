@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     directory::{Activation, Directory, PeerId, PeerStatus},
-    placement::{ConfigurationId, Placement, ShardId},
+    placement::{ConfigurationId, Placement, ShardId, list_changed_candidates},
     register::{IncomingRequest, Member, ReadServer, RecordStore, Reply, StoreError},
     release::ReleaseHost,
     time::MonotonicTime,
@@ -179,10 +179,8 @@ impl ShardHost {
         self.releases.link_outages.observe_members(&directory, configurations, now);
         self.releases.handle_directory(&mut self.shared.member, &directory, peer_id, now);
         self.shared.member.set_directory(directory.clone());
-        let has_same_placement = self.membership.as_ref().is_some_and(|(earlier, ..)| {
-            earlier.get_peers_hash() == directory.get_peers_hash()
-                && earlier.get_candidates() == directory.get_candidates()
-        });
+        let changed_candidates = (self.membership.as_ref())
+            .map_or(Vec::new(), |(earlier, ..)| list_changed_candidates(earlier, &directory));
         self.membership = Some((directory, peer_id, incarnation));
         self.run_step(store, now, rng, |shards, context| {
             let mut tracked: BTreeMap<_, BTreeSet<_>> = context
@@ -220,7 +218,7 @@ impl ShardHost {
                 if was_silent && context.is_active(peer_id) {
                     shard.audit.handle_resume(context);
                 }
-                let result = shard.handle_directory(context, has_same_placement);
+                let result = shard.handle_directory(context, &changed_candidates);
                 context.record_error(result);
             }
             advance_shards(shards, context);

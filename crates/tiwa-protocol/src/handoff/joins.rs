@@ -26,6 +26,8 @@ const FIRST_BACKOFF: Duration = Duration::from_secs(20);
 const MAX_DOUBLING_COUNT: u32 = 5;
 /// A failure is forgotten this long after its backoff, if the newcomer has no join.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(600);
+/// A copy that ends this soon shares the next handoff.
+const SHORT_COPY_DURATION: Duration = Duration::from_secs(2);
 /// A leaving member waits this long for its successor's copy. Its seat then counts as vacant.
 const LEAVING_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -88,6 +90,14 @@ impl Joins {
         self.by_newcomer
             .values()
             .any(|join| matches!(join.phase, Phase::Failed { was_sealed: true, .. }))
+    }
+
+    /// Whether a copy has just started, so that a handoff without urgency should wait for it.
+    pub fn has_new_copy(&self, now: MonotonicTime) -> bool {
+        let mut phases = self.by_newcomer.values().map(|join| join.phase);
+        phases.any(
+            |it| matches!(it, Phase::Copying { since, .. } if now < since + SHORT_COPY_DURATION),
+        )
     }
 
     pub fn handle_placement(&mut self, placement: &Placement, now: MonotonicTime) {
@@ -258,7 +268,12 @@ mod tests {
         let id = ConfigurationId { shard: ShardId(0), number: 1 };
         let seats = std::array::from_fn(|index| build_seat(PeerId(index as u32)));
         let joins = MemberIndex::ALL.into_iter().zip(NEWCOMERS.map(build_seat)).collect();
-        Placement { base: Configuration { id, seats }, joins, leaving: BTreeSet::new() }
+        Placement {
+            base: Configuration { id, seats },
+            joins,
+            leaving: BTreeSet::new(),
+            is_settled: false,
+        }
     }
 
     fn complete_copies(joins: &mut Joins, incarnation: u32) {

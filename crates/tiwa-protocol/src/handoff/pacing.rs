@@ -120,12 +120,15 @@ pub(super) fn schedule_handoffs<'a>(
 }
 
 impl Shard {
-    /// Whether the handoff has not started, and waits for those of other shards.
+    /// Whether the handoff has not started, and waits for those of other shards or for a short copy.
     pub fn is_queued(&self, now: MonotonicTime) -> bool {
         self.sealed_at.is_none()
             && !self.has_stalled_release
             && self.coordinator.is_none()
-            && self.queue_position.is_some_and(|position| now < position.start_at)
+            && self.queue_position.is_some_and(|position| {
+                let has_all_members = position.priority >= Priority::Rebalance(SHARE_COUNT);
+                now < position.start_at || (has_all_members && self.joins.has_new_copy(now))
+            })
     }
 
     fn update_queue_position(&mut self, context: &Context) -> Option<&mut QueuePosition> {

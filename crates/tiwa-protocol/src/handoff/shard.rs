@@ -37,7 +37,7 @@ use super::{
 };
 use crate::{
     directory::PeerId,
-    placement::{Configuration, ConfigurationId, Placement, QUORUM, Seat, ShardId},
+    placement::{Candidate, Configuration, ConfigurationId, Placement, QUORUM, Seat, ShardId},
     register::{MAX_RECORDS_PER_SHARD, RecordKey, RecordState},
     time::MonotonicTime,
 };
@@ -173,12 +173,8 @@ impl Shard {
         state
     }
 
-    /// Unless `has_same_placement`, the peers that placement reads have changed since the last call.
-    pub fn handle_directory(
-        &mut self,
-        context: &mut Context,
-        has_same_placement: bool,
-    ) -> StepResult {
+    /// `changed` lists the candidates that differ from those of the last call.
+    pub fn handle_directory(&mut self, context: &mut Context, changed: &[Candidate]) -> StepResult {
         let shard = self.active.id.shard;
         let is_superseded = !context.directory.is_active_configuration(self.active.id);
         let seal_duration = self.sealed_at.map(|sealed_at| context.now.duration_since(sealed_at));
@@ -213,7 +209,7 @@ impl Shard {
                 self.carry_copied_fragments(context, previous.target.id)?;
             }
         } else {
-            if !has_same_placement {
+            if !self.placement.is_current(context.directory, changed) {
                 self.placement = Placement::compute(context.directory, shard, &[]);
             }
             self.handle_placement(context);

@@ -26,6 +26,8 @@ pub struct Placement {
     pub joins: BTreeMap<MemberIndex, Seat>,
     /// The live members that must give up their seats, such as those that depart.
     pub leaving: BTreeSet<PeerId>,
+    /// Whether it has no join, and `base` has the seats of the active configuration.
+    pub is_settled: bool,
 }
 
 impl Placement {
@@ -82,7 +84,8 @@ impl Placement {
         let joins = pairs.into_iter().filter_map(|(displaced, newcomer)| {
             Some((base.find_member_index(displaced)?, build_seat(directory, newcomer)))
         });
-        Self { joins: joins.collect(), base, leaving }
+        let joins = BTreeMap::from_iter(joins);
+        Self { is_settled: joins.is_empty() && base.seats == active.seats, joins, base, leaving }
     }
 
     /// As [`Self::compute`], if one activation may skip all of `skipped`: leaving members, and 2 others.
@@ -95,6 +98,27 @@ impl Placement {
             .then(|| Self::compute(directory, shard, skipped))?;
         let leaving_count = placement.leaving.iter().filter(|id| skipped.contains(id)).count();
         (skipped.len() <= MAX_SKIPPED_PEERS + leaving_count).then_some(placement)
+    }
+
+    /// Whether this placement of a configuration that is still active is certainly that of `directory`.
+    /// `changed` comes from [`list_changed_candidates`]. It costs 9 lookups instead of a ranking.
+    pub(crate) fn is_current(&self, directory: &Directory, changed: &[Candidate]) -> bool {
+        let (candidates, key) =
+            (directory.get_candidates(), derive_committee_key(self.base.id.shard));
+        let mut max_score = 0;
+        let are_members_eligible = self.base.seats.iter().all(|seat| {
+            let index = candidates.binary_search_by_key(&seat.peer_id, |it| it.peer_id);
+            index.map(|index| candidates[index]).is_ok_and(|member| {
+                max_score = max_score.max(compute_score(key, member.seed));
+                !member.has_link_outage
+                    && member.shed_level.is_none()
+                    && directory.get_listed_peer(seat.peer_id).incarnation.max(1)
+                        == seat.incarnation
+            })
+        });
+        self.is_settled
+            && are_members_eligible
+            && changed.iter().all(|peer| compute_score(key, peer.seed) > max_score)
     }
 
     /// Returns the target with the joins of the newcomers for which `is_admitted` is true.
@@ -121,6 +145,21 @@ impl Placement {
         let admitted = self.joins.iter().filter(|&(&index, seat)| target.get_seat(index) == seat);
         admitted.map(|(&index, _)| index).collect()
     }
+}
+
+/// Lists the candidates that only one of the directories has, or that differ between them.
+pub(crate) fn list_changed_candidates(earlier: &Directory, later: &Directory) -> Vec<Candidate> {
+    let (mut earlier, mut later) = (earlier.get_candidates(), later.get_candidates());
+    let mut changed = Vec::new();
+    while let (Some(old), Some(new)) = (earlier.first(), later.first()) {
+        if old == new {
+            (earlier, later) = (&earlier[1..], &later[1..]);
+        } else {
+            let lower = if old.peer_id <= new.peer_id { &mut earlier } else { &mut later };
+            changed.extend(lower.split_off_first());
+        }
+    }
+    [&changed, earlier, later].concat()
 }
 
 /// In a mass silence or a small network, a silent member stays while the other 8 are active.
@@ -235,4 +274,63 @@ fn pair_newcomers(
     });
     pairs.extend(displaced.iter().zip(newcomers).map(|(old, new)| (old.peer_id, new.peer_id)));
     pairs
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use tiwa_crypto::onion::OnionPublicKey;
+
+    use super::*;
+    use crate::directory::{
+        Entry, LinkRate, PeerKeys, Statement, StatementKind, generate_local_network,
+    };
+
+    #[test]
+    fn shortcut_equals_a_ranking_and_any_joins_keep_the_group_limit_under_random_statements() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        let addresses =
+            Vec::from_iter((1..=60).map(|port| SocketAddr::from(([127, 0, 0, 1], port))));
+        let network = generate_local_network(&addresses, LinkRate::default(), rng);
+        let (mut directory, mut counts) = (network.genesis.verify().unwrap(), [0; 2]);
+        let sign_statement = |directory: &Directory, index: usize, kind| {
+            let key = PeerKeys::from_seed(&network.peer_seeds[index]).identity_key;
+            Entry::Statement(Statement::sign(directory, kind, &key))
+        };
+        let (onion_key, address) = (OnionPublicKey([9; 32]), addresses[0]);
+        let announcement = StatementKind::Announce { onion_key, address, credential: None };
+        let entries =
+            Vec::from_iter((0..60).map(|it| sign_statement(&directory, it, announcement)));
+        directory = directory.apply_entries(&entries, 1).unwrap();
+        for step in 0..40 {
+            let kinds = [
+                announcement,
+                StatementKind::Leave,
+                StatementKind::ShedSeats,
+                StatementKind::SetStoreFull(true),
+                StatementKind::SetLinkOutage(true),
+            ];
+            let entry =
+                sign_statement(&directory, rng.random_range(0..60), kinds[step % kinds.len()]);
+            let Ok(next) = directory.apply_entries(&[entry], 2) else { continue };
+            let changed = list_changed_candidates(&directory, &next);
+            for shard in (0..next.shard_count()).map(ShardId) {
+                let [old, new] = [&directory, &next].map(|it| Placement::compute(it, shard, &[]));
+                assert!(old == new || !old.is_current(&next, &changed), "step {step}, {shard:?}");
+                counts[0] += usize::from(old.is_current(&next, &changed));
+                counts[1] += usize::from(new.joins.len() > 1);
+                for seat in new.joins.values() {
+                    let seats = new.build_target(|id| id == seat.peer_id).seats;
+                    let groups = seats.map(|it| next.get_listed_peer(it.peer_id).group);
+                    let count_seats = |group| groups.iter().filter(|&it| it == group).count();
+                    assert!(groups.iter().all(|it| count_seats(it) <= MAX_SEATS_PER_GROUP));
+                }
+            }
+            directory = next;
+        }
+        assert!(counts.iter().all(|&count| count > 20), "{counts:?}");
+    }
 }
