@@ -30,6 +30,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(135);
 const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Above the 3 channels to each peer of a network of 64.
 const MAX_IDLE_ROUTES: usize = 200;
+/// With more listed peers, few handoffs or audits could use an open connection again, so it does not
+/// stay for [`IDLE_TIMEOUT`]. Its heartbeats would cost more packets than a handshake.
+const MAX_PEERS_FOR_IDLE_ROUTES: usize = 600;
 /// After a failed attempt, messages wait this long for the next one.
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// Most messages of one channel that wait for their thread. Links then stop reading.
@@ -193,7 +196,7 @@ impl DirectLinks {
     async fn run_connection(
         &self,
         connection: Connection,
-        key @ (remote_key, _): RouteKey,
+        key @ (remote_key, channel): RouteKey,
         options: LinkOptions,
         is_outgoing: bool,
     ) {
@@ -228,8 +231,15 @@ impl DirectLinks {
         };
         let wait_until_idle = async {
             let mut idle_duration = Duration::ZERO;
+            let has_many_peers = || {
+                let view = self.context.view.borrow();
+                view.directory.iter_peers().nth(MAX_PEERS_FOR_IDLE_ROUTES).is_some()
+            };
+            let is_short_lived = channel != DirectChannel::Directory && has_many_peers();
             while idle_duration.is_zero()
-                || (idle_duration < IDLE_TIMEOUT && self.lock_routes().len() <= MAX_IDLE_ROUTES)
+                || (!is_short_lived
+                    && idle_duration < IDLE_TIMEOUT
+                    && self.lock_routes().len() <= MAX_IDLE_ROUTES)
             {
                 open.was_used.store(false, Ordering::Relaxed);
                 sleep(SHORT_IDLE_TIMEOUT).await;
