@@ -50,6 +50,9 @@ const TIMER_INTERVAL: Duration = Duration::from_millis(100);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(250);
 /// The peer is backlogged once its handoff inbox has not been empty for this long.
 const BACKLOG_THRESHOLD: Duration = Duration::from_secs(1);
+/// The storage thread then gets a third of another thread's share of a busy core. A late frame or
+/// read delays many clients, and a late handoff none.
+const NICE_INCREMENT: i32 = 5;
 /// After 10 minutes, 7 members' confirmations are enough to erase a configuration.
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(660);
 /// A new guard waits this long for its store to be empty. Rows that an unconfirmed shard needs can
@@ -178,6 +181,10 @@ impl StorageDriver {
 
     async fn run_iterations(mut self) -> Result<(), PeerError> {
         let clock = self.context.clock;
+        // On Linux this affects only the calling thread, whose other threads have started.
+        if cfg!(target_os = "linux") && self.context.embedded_start_ms.is_none() {
+            let _ = rustix::process::nice(NICE_INCREMENT);
+        }
         loop {
             let event = self.wait_for_event().await;
             self.context.status.record_progress(DiskThread::Storage);
