@@ -2,5 +2,60 @@
 
 ## Problem
 
-One link carried 2.35 bytes for each useful byte. Every message was rounded up to cells of 1,180 bytes, so a read request of 116 bytes and an acknowledgement
-of 8 took one each, and every backward cell had four tags.
+One link carried 2.35 bytes for each useful byte, and a circuit crosses nearly 5 links. Every message was rounded up to cells of 1,180 bytes, so a read request of 116 bytes and an
+acknowledgement of 8 took one each, and every backward cell had four tags.
+
+## Where the bytes go
+
+Computed for `reference.json`: a mean record of 104 kB, 3 reads a write and 20.3 circuits an operation. The link is the middle one, with its packet headers and without QUIC's.
+
+| Bytes for each useful byte | Whole cells | Packed | What could remove it |
+|---|---|---|---|
+| Content, padded to its size class | 1.186 | 1.186 | More classes: another stored format, and a finer leak |
+| A write's 4 parity pieces | 0.237 | 0.237 | Nothing, at 5 of 9 |
+| A read's surplus pieces | 0.283 | 0.283 | [A longer tail](surplus-pieces.md) |
+| Merkle proof, commit and share with each piece | 0.099 | 0.099 | 0.03, below |
+| Rounding of messages with a piece | 0.109 | 0.083 | Showing tokens, releases and handoffs |
+| Their layers and link headers | 0.157 | 0.053 | |
+| Messages without a piece | 0.271 | 0.124 | Showing their kinds |
+| **Sum** | **2.343** | **2.065** | |
+
+The first three rows, 1.71, are the limit of any format. Packing removed 44% of the rest. The whole network's 18 to 20 bytes are 3 padded links at 30 to 45% use, and 1.7 unpadded ones, so
+dummies are now half of all bytes, and the format's overhead is a twelfth.
+
+## Measured
+
+`reference.json` for 60 s on 64 peers, with 3,000 records, 1,200 users and no churn. One run each, on a machine with a load average of 60, so only the byte counts are reliable.
+
+| | `b3826db` | `b92c7b7` |
+|---|---|---|
+| A relay's used bytes on padded links (MB/s) | 5.48 | 4.82 (−12%, as computed) |
+| A leaf's (kB/s) | 309 | 278 |
+| A guard sends (Mbit/s) | 28.8 | 26.0 |
+| The level (cells a second) | 200, then 300 | 200 |
+| All bytes for each useful byte | 20.0 | 18.7 |
+| Read p50 / p99 (ms) | 659 / 1,313 | 645 / 1,244 |
+| Save p50 / p99 (ms) | 1,467 / 4,085 | 1,434 / 3,530 |
+
+The total falls only when the level does, and its steps are 20 to 30% apart. Guards still count demand in whole cells, which overstates it by about a tenth.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| The unit of a link | Whole small cells in a packet leave gaps, and multiply headers. A byte stream makes one loss delay every circuit | Chunks of any length, each with the distance to its circuit's previous one. A loss delays only the circuits in that packet |
+| Layers of a request | One HPKE layer over the whole request is simplest, but each relay must wait for all 14 cells: a computed 20 ms at peak and 120 ms on idle links | Segments of 2,048 bytes, each with its tags |
+| Layers of a reply | A stream cipher without tags saves 51 bytes, but a later relay could undo an earlier one's mark, unseen | Counter mode, and one tag a hop over the ciphertext |
+| The control length | The plan was 450 bytes (2.071). A carried header with a release has up to 640, and a commit with attestations 840, so 450 would show both. One length that hides them gives 2.149 | 864 and 656, and 160 for the request of a piece, whose reply shows its kind anyway (2.065) |
+| Lengths of pieces | Exact lengths show a version's counter, a token, a release and a handoff since the write | One length for each group of size classes that had one cell count, fitted to the longest header |
+| The commit and the share only twice a member | 2.036, and 14 ms less for 2 MiB at 50 Mbit/s. But only 2 of a member's 20 replies would count towards the quorum, pieces would wait unverified for them, and a write between two replies would leave pieces without a commit. A member would have to hold pieces before it can authorize them | Not built, for 1.4% |
+
+Three leaks appeared in the design, and are closed:
+
+- **A control message no longer fits the HPKE layers.** A guard could have corrupted its segment, and its member would have received the record ID without one. A relay therefore forwards nothing before the first segment.
+- **Chunk boundaries would pass through an honest relay,** and carry about 10 bits from an exit to an entry. It forwards multiples of 1,024 bytes.
+- **A member could answer before the padding had arrived,** which would show the real length. It waits.
+
+## What became visible
+
+A relay can tell the request of a piece from other short requests before the reply. If the reply is short, it learns that the member had no such piece. A guard knew both from the declared size.
