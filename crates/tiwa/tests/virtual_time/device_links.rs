@@ -45,11 +45,17 @@ struct ThrottledDialer {
     dialer: VirtualDialer,
     /// Each open stream has a reference.
     downlink: Arc<Mutex<()>>,
+    bytes_per_second: u32,
 }
 
 impl ThrottledDialer {
     fn create(cluster: &Cluster) -> Arc<Self> {
-        Arc::new(Self { dialer: cluster.create_user_dialer(), downlink: Arc::default() })
+        Self::with_rate(cluster, DOWNLINK_BYTES_PER_SECOND)
+    }
+
+    fn with_rate(cluster: &Cluster, bytes_per_second: u32) -> Arc<Self> {
+        let (dialer, downlink) = (cluster.create_user_dialer(), Arc::default());
+        Arc::new(Self { dialer, downlink, bytes_per_second })
     }
 
     fn count_open_streams(&self) -> usize {
@@ -63,10 +69,11 @@ impl Dialer for ThrottledDialer {
             let (mut from_peer, mut to_peer) = split(self.dialer.open_stream(address).await?);
             let ((stream, inner), downlink) = (duplex(BUFFER_BYTES), self.downlink.clone());
             let (mut from_device, mut to_device) = split(inner);
+            let bytes_per_second = self.bytes_per_second;
             let copy_downlink = async move {
                 let mut buffer = [0; BUFFER_BYTES];
                 while let length @ 1.. = from_peer.read(&mut buffer).await? {
-                    let duration = Duration::from_secs(length as u64) / DOWNLINK_BYTES_PER_SECOND;
+                    let duration = Duration::from_secs(length as u64) / bytes_per_second;
                     let transmission = downlink.lock().await;
                     sleep(duration).await;
                     drop(transmission);
@@ -260,7 +267,9 @@ fn open_vault_uses_updated_bootstrap_peers() {
 #[test]
 fn check_ins_that_queue_on_a_slow_link_keep_their_guard() {
     run_scenario(12, 1, async |cluster| {
-        let ((owner, vault), dialer) = (cluster.create_owner(), ThrottledDialer::create(cluster));
+        let (owner, vault) = cluster.create_owner();
+        // The 576 replies of 724 bytes take 14 s.
+        let dialer = ThrottledDialer::with_rate(cluster, 29_400);
         let network = Arc::new(vault.network().with_dialer(dialer.clone()));
         let network_id = network.directory().network_id();
         let client = &tiwa_client::Client::new(network, &owner.seed);
