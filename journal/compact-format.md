@@ -59,3 +59,43 @@ Three leaks appeared in the design, and are closed:
 ## What became visible
 
 A relay can tell the request of a piece from other short requests before the reply. If the reply is short, it learns that the member had no such piece. A guard knew both from the declared size.
+
+`tiwa-lab adversary` on 32 real peers, for 70 s of the same workload, once for each build. The later build also has early replies and standbys. Each figure is top-1 in percent after 1 and, resampled, after 100 operations, with the latter's 95% interval.
+Chance is 0.2%.
+
+| Score | `b3826db` | `7c3110c` |
+|---|---|---|
+| 1, observer: timing and volume | 0.3 / 0.3 (0 to 1.4) | 0.1 / 0.1 (0 to 0.5) |
+| 1, observer: round trips | 0.1 / 0.3 (0 to 1.5) | 0.3 / 0.1 (0 to 0.6). Its control failed, at 48% against 86%, so this proves nothing |
+| 2, guard | 0.2 / 0 (0 to 0.2) | 0.2 / 0.2 (0 to 0.9) |
+| 2, entry relay; other relays and the member | 0.7; 0.2 | 0.7; 0.2 |
+| 3, the guard and 3 members | 84 / 100 | 81 / 100 |
+| 3, a tenth of the peers | 5.3 / 5.8 (3.4 to 8.2) | 4.1 / 4.6 (2.6 to 6.0) |
+| 4, the user's link and one member | 86 / 100 | 85 / 100 |
+
+The analyses compare lengths in whole cells, so they do not use the short request.
+
+## CPU time
+
+`perf record` of the 64 peers, in the timed part. The machine's speed varied with its other load, so the unit is the time of X25519, whose count of calls is fixed by the workload.
+
+| Share of the peers' CPU time at `b92c7b7` (%) | By thread | | By library |
+|---|---|---|---|
+| Relays' link threads | 41 | The kernel | 24 |
+| Leaves' and guards' link threads | 27 | QUIC, with its AES-GCM | 18 |
+| Storage, of which about half polls idle seats | 18 | Allocation; B-trees; copies | 8; 4; 3 |
+| The guard's task | 6 | X25519; the other cryptography of layers | 5.4; 4.7 |
+| Reads | 5 | The overlay's own code | 5 |
+| Direct links | 3 | Signatures and shares | 3 |
+
+Peers used 47 to 50 ms an operation on this busy machine. The cryptography that the protocol needs is 14% of that, or 7 ms, so no change of the format can reach 25 ms. Most of the rest is paid for each packet and tick, dummies
+included. A client used 10 ms, of which X25519 was 30%: 8 multiplications a circuit, since no ephemeral key is reused.
+
+| Change | Link threads | All of the peers |
+|---|---|---|
+| `b92c7b7` | 12.3 | 18.5 |
+| A link reuses its cells' buffers, keeps its packets in a ring and not a B-tree, and packs without a copy; a member verifies a share once a version | 11.8 | 17.7 |
+| Also mimalloc, without huge pages | 11.6 | 17.3 |
+
+The first column is the gain of the buffers alone. mimalloc took the largest peer from 52 to 65 MiB, for 2%, and is still not used. The decoder of `reed-solomon-simd` spends a fixed 1.7% of a client's time on a transform of 65,536
+points; replacing it would depend on that crate's internals.
