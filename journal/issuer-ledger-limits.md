@@ -16,3 +16,5 @@ and keys do not expire.
 Replicated ledgers and expiring voucher keys would fix them. Both change the protocol, and neither was tried.
 
 **Tests.** The expected failures `exhausted_invitation_yields_nothing_at_a_new_issuer` and `ledger_forgets_void_vouchers`.
+
+**Later.** The ledgers [are now bounded](voucher-series.md).

@@ -8,7 +8,7 @@ use std::{
 
 use tiwa_crypto::encoding::decode;
 use tiwa_protocol::{
-    directory::{Directory, PeerId},
+    directory::{Directory, IssuerInfo, PeerId},
     register::{OutgoingRequest, Request, RequestEvent, RequestId},
     token::{IssuerRefusal, IssuerReply, PendingRequest, UnblindedBatch},
 };
@@ -24,8 +24,8 @@ const RETRY_DELAY_STEP: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A single failure may be that of a relay. An overload is no failure of the issuer.
 const MIN_SILENT_FAILURE_COUNT: usize = 2;
-/// Trying another issuer costs a voucher, so the directory first gets its 7 s to replace this one.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Trying another issuer costs a voucher, so a slow one gets this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// With an epoch of this age the client does not wait for that. An idle directory has one every 3 s.
 const STALLED_EPOCH_AGE_MS: u64 = 4_000;
 /// How long a client avoids a silent issuer.
@@ -36,6 +36,8 @@ pub(crate) enum IssuerAnswer {
     Batch(Option<UnblindedBatch>),
     /// This issuer gave no valid answer, although the directory still assigns the request to it.
     Silence(PeerId),
+    /// The directory assigns the request to another issuer, or to none.
+    Reassigned,
 }
 
 /// The issuers that a client and its clones have found silent, and until when each counts as such.
@@ -59,33 +61,34 @@ impl SilentIssuers {
 }
 
 impl Client {
-    /// Sends what `build_request` returns for the latest directory to the peer that it names. The
-    /// caller applies a timeout.
+    /// Sends what `build_request` returns to the issuer that `find_issuer` names in the latest
+    /// directory. The caller applies a timeout.
     pub(crate) async fn call_issuer(
         &self,
-        build_request: impl Fn(&Directory) -> Option<(PeerId, PendingRequest)>,
+        find_issuer: impl Fn(&Directory) -> Option<(PeerId, &IssuerInfo)>,
+        build_request: impl Fn(&IssuerInfo) -> Option<PendingRequest>,
     ) -> Result<IssuerAnswer, TokenError> {
         if self.network().directory().issuers().is_empty() {
             return Err(TokenError::NoIssuer);
         }
-        loop {
-            if let Some(answer) = self.repeat_request(&build_request).await {
-                return Ok(answer);
-            }
-            // This asks the guard for a later directory.
-            let _ = self.connect().await;
-            sleep(RETRY_DELAY_STEP).await;
+        if let Some(answer) = self.repeat_request(find_issuer, build_request).await {
+            return Ok(answer);
         }
+        // This asks the guard for a later directory.
+        let _ = self.connect().await;
+        sleep(RETRY_DELAY_STEP).await;
+        Ok(IssuerAnswer::Reassigned)
     }
 
     /// Returns `None` once the directory assigns the request to another issuer, or to none.
     async fn repeat_request(
         &self,
-        build_request: impl Fn(&Directory) -> Option<(PeerId, PendingRequest)>,
+        find_issuer: impl Fn(&Directory) -> Option<(PeerId, &IssuerInfo)>,
+        build_request: impl Fn(&IssuerInfo) -> Option<PendingRequest>,
     ) -> Option<IssuerAnswer> {
         let (started_at, first_network) = (Instant::now(), self.network());
-        let (peer_id, pending) = build_request(first_network.directory())?;
-        let mut epoch = first_network.directory().epoch();
+        let (peer_id, issuer) = find_issuer(first_network.directory())?;
+        let pending = build_request(issuer)?;
         let (event_sender, mut events) = mpsc::unbounded_channel();
         let (mut latest_id, mut retry_delay) = (RequestId::default(), Duration::ZERO);
         let mut failure_count = 0;
@@ -112,12 +115,7 @@ impl Client {
                 }
             }
             let network = self.network();
-            if network.directory().epoch() != epoch {
-                epoch = network.directory().epoch();
-                build_request(network.directory()).filter(|(next_id, next)| {
-                    *next_id == peer_id && next.request.issuer_id == pending.request.issuer_id
-                })?;
-            }
+            find_issuer(network.directory()).filter(|&latest| latest == (peer_id, issuer))?;
             let epoch_age_ms = network.estimate_time_ms() - network.directory().time_ms();
             if failure_count >= MIN_SILENT_FAILURE_COUNT
                 && (started_at.elapsed() >= SILENCE_TIMEOUT || epoch_age_ms >= STALLED_EPOCH_AGE_MS)

@@ -10,17 +10,17 @@ use std::{
 use futures_util::future::try_join_all;
 use tiwa_crypto::keys::RecordId;
 use tiwa_protocol::{
-    directory::Directory,
+    directory::{Directory, IssuerInfo, PeerId},
     token::{MAX_BATCH_SIZE, MalformedInvitation, StorageToken, UnblindedBatch, Withdrawal},
 };
 use tokio::time::timeout;
 
 use crate::{Client, Invitation, Secret, TokenBalance, Wallet, issuer_call::IssuerAnswer};
 
-/// Covers the 7 s in which the directory notices that an issuer has stopped.
+/// Covers the waits for 3 silent issuers.
 const ISSUER_TIMEOUT: Duration = Duration::from_secs(20);
-/// One for each link of an issuer that is a leaf.
-const MAX_CONCURRENT_WITHDRAWALS: usize = 4;
+/// A device's whole refill, which is 260 kB each way.
+const MAX_CONCURRENT_WITHDRAWALS: usize = 18;
 /// Most vouchers that one write offers, so that a faulty issuer cannot empty the wallet at once.
 const MAX_VOUCHERS_PER_WRITE: usize = 4;
 
@@ -149,14 +149,10 @@ impl Client {
         &self,
         withdrawal: &Withdrawal,
     ) -> Result<Option<UnblindedBatch>, TokenError> {
-        // Few users would hold vouchers under another issuer's key, so it would identify them.
-        let build_request = |latest: &Directory| {
-            let (peer_id, issuer) = latest.find_active_issuer()?;
-            let issuer = latest.issuers().first().filter(|&first| first == issuer)?;
-            Some((peer_id, withdrawal.build_request(issuer)?))
-        };
         loop {
-            if let IssuerAnswer::Batch(batch) = self.call_issuer(build_request).await? {
+            let answer =
+                self.call_issuer(find_first_issuer, |issuer| withdrawal.build_request(issuer));
+            if let IssuerAnswer::Batch(batch) = answer.await? {
                 return Ok(batch);
             }
         }
@@ -174,7 +170,8 @@ impl Client {
     }
 
     /// Returns the token of `record_id`, or `None` if the network needs none.
-    pub(crate) async fn fetch_token(
+    #[doc(hidden)]
+    pub async fn fetch_token(
         &self,
         record_id: RecordId,
     ) -> Result<Option<StorageToken>, TokenError> {
@@ -214,11 +211,12 @@ impl Client {
                 return Err(TokenError::Exhausted(wallet.get_balance(directory).unclaimed_count));
             };
             drop(wallet);
-            let build_request = |latest: &Directory| {
-                let (peer_id, issuer) = voucher.find_issuer(latest)?;
-                Some((peer_id, voucher.build_request(issuer, latest.network_id(), &record_id)?))
-            };
-            match self.call_issuer(build_request).await? {
+            let answer = self.call_issuer(
+                |latest| voucher.find_issuer(latest),
+                |issuer| voucher.build_request(issuer, directory.network_id(), &record_id),
+            );
+            match answer.await? {
+                IssuerAnswer::Reassigned => {}
                 IssuerAnswer::Silence(peer_id) => self.silent_issuers.insert_peer(peer_id),
                 IssuerAnswer::Batch(batch) => {
                     if let Some(signature) = batch.and_then(|mut batch| batch.signatures.pop()) {
@@ -231,4 +229,10 @@ impl Client {
         }
         Err(TokenError::VouchersSpent)
     }
+}
+
+/// Few users would hold vouchers under another issuer's key, so it would identify them.
+fn find_first_issuer(directory: &Directory) -> Option<(PeerId, &IssuerInfo)> {
+    let issuer = directory.issuers().first()?;
+    Some((directory.find_signing_peer(issuer)?, issuer))
 }

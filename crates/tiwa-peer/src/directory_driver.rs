@@ -48,6 +48,7 @@ pub enum DirectoryCommand {
     /// The seals that the shard host lacks, and the time of that observation.
     SetMissingSeals(Vec<(PeerId, ConfigurationId)>, MonotonicTime),
     SetIssuerFailed(bool),
+    SetFullGeneration(u32),
     SetLinkOutage(bool),
     SetStoreFull(bool),
     SetDiskOverloaded(bool),
@@ -306,6 +307,7 @@ fn handle_command(
             node.set_missing_seals(&seals, observed_at)
         }
         DirectoryCommand::ExpireOnionKey(key) => keyring.expire_key(key),
+        DirectoryCommand::SetFullGeneration(number) => node.set_full_generation(number, now),
         DirectoryCommand::SetIssuerFailed(is_failed) => node.set_issuer_failed(is_failed, now),
         DirectoryCommand::SetLinkOutage(has_outage) => node.set_link_outage(has_outage, now),
         DirectoryCommand::SetRelayRefusal(is_refusing) => node.set_relay_refusal(is_refusing, now),

@@ -6,10 +6,13 @@ use std::{fs, sync::Arc, thread::available_parallelism, time::Duration};
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{
-    directory::IssuerInfo,
+    directory::{Directory, IssuerInfo},
     overlay::CircuitHandle,
     register::{Request, StoreError},
-    token::{Grant, IssuerFault, IssuerKeys, IssuerLedger, IssuerRefusal, IssuerRequest},
+    token::{
+        Grant, IssuerFault, IssuerKeys, IssuerLedger, IssuerRefusal, IssuerRequest,
+        list_void_scopes,
+    },
 };
 use tiwa_storage::DiskLedger;
 use tokio::{
@@ -145,14 +148,26 @@ impl IssuerDriver {
             let failure = listing.and_then(|listing| self.open_files(listing).err());
             self.publish_failure(failure).await;
         }
-        if let Some((_, ledger)) = &mut self.files {
-            let result = view.directory.iter_retired_issuers().try_for_each(|issuer_id| {
-                ledger.delete_counters(issuer_id, MAX_DELETIONS_PER_CHECK).map(drop)
-            });
-            if let Err(error) = result {
-                self.close_failed_ledger(error).await;
+        match self.prune_ledger(&view.directory) {
+            Ok(false) => {}
+            Ok(true) => {
+                let generation = view.directory.get_voucher_generation();
+                let command = DirectoryCommand::SetFullGeneration(generation);
+                // This fails only while the process is ending.
+                let _ = self.context.directory_commands.send(command).await;
             }
+            Err(error) => self.close_failed_ledger(error).await,
         }
+    }
+
+    /// Deletes void counters, and returns whether the ledger is full for the current generation.
+    fn prune_ledger(&mut self, directory: &Directory) -> Result<bool, StoreError> {
+        let Some((keys, ledger)) = &mut self.files else { return Ok(false) };
+        let mut remaining_count = MAX_DELETIONS_PER_CHECK;
+        for scope in list_void_scopes(directory) {
+            remaining_count -= ledger.delete_counters(scope, remaining_count)?;
+        }
+        keys.is_generation_full(ledger, directory)
     }
 
     fn open_files(&mut self, listing: &IssuerInfo) -> Result<(), Failure> {

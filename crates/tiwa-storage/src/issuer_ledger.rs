@@ -45,9 +45,9 @@ impl DiskLedger {
     }
 }
 
-/// Shortens `issuer_id`, which every row holds.
-fn compute_issuer_column(issuer_id: Digest) -> i64 {
-    issuer_id.to_u64().cast_signed()
+/// Shortens `scope`, which every row holds.
+fn compute_scope_column(scope: Digest) -> i64 {
+    scope.to_u64().cast_signed()
 }
 
 impl IssuerLedger for DiskLedger {
@@ -56,7 +56,7 @@ impl IssuerLedger for DiskLedger {
             (SELECT value FROM issuer_counters WHERE issuer = ?1 AND key = ?2),
             (SELECT value FROM counters WHERE key = ?2),
             0)";
-        let parameters = (compute_issuer_column(key.issuer_id), key.hash.0);
+        let parameters = (compute_scope_column(key.scope), key.hash.0);
         Ok(query_value(&self.connection, sql, parameters)?.unwrap_or(0))
     }
 
@@ -65,21 +65,17 @@ impl IssuerLedger for DiskLedger {
             let transaction = connection.transaction()?;
             for (key, value) in counters {
                 (transaction.prepare_cached("REPLACE INTO issuer_counters VALUES (?, ?, ?)")?)
-                    .execute((compute_issuer_column(key.issuer_id), key.hash.0, value))?;
+                    .execute((compute_scope_column(key.scope), key.hash.0, value))?;
             }
             transaction.commit()
         };
         write_all(&mut self.connection).map_err(convert_database_error)
     }
 
-    fn delete_counters(
-        &mut self,
-        issuer_id: Digest,
-        max_count: usize,
-    ) -> Result<usize, StoreError> {
+    fn delete_counters(&mut self, scope: Digest, max_count: usize) -> Result<usize, StoreError> {
         let sql = "DELETE FROM issuer_counters WHERE issuer = ?1
             AND key IN (SELECT key FROM issuer_counters WHERE issuer = ?1 LIMIT ?2)";
-        (self.connection.execute(sql, (compute_issuer_column(issuer_id), max_count as i64)))
+        (self.connection.execute(sql, (compute_scope_column(scope), max_count as i64)))
             .map_err(convert_database_error)
     }
 }
@@ -89,7 +85,7 @@ mod tests {
     use super::*;
 
     fn build_key(issuer_byte: u8, hash_byte: u8) -> CounterKey {
-        CounterKey { issuer_id: Digest([issuer_byte; 32]), hash: Digest([hash_byte; 32]) }
+        CounterKey { scope: Digest([issuer_byte; 32]), hash: Digest([hash_byte; 32]) }
     }
 
     #[test]
@@ -111,7 +107,7 @@ mod tests {
         let mut ledger = DiskLedger::open(directory.path()).unwrap();
         ledger.connection.execute("INSERT INTO counters VALUES (?, 7)", [keys[3].hash.0]).unwrap();
         ledger.set_counters(&keys[..3].iter().map(|&key| (key, 1)).collect()).unwrap();
-        let counts = [(); 3].map(|()| ledger.delete_counters(keys[0].issuer_id, 1).unwrap());
+        let counts = [(); 3].map(|()| ledger.delete_counters(keys[0].scope, 1).unwrap());
         assert_eq!(counts, [1, 1, 0]);
         assert_eq!(keys.map(|key| ledger.get_counter(&key).unwrap()), [0, 0, 1, 7]);
     }

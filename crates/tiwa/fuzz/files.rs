@@ -25,7 +25,7 @@ pub fn build_cases() -> Vec<Case> {
     cases.extend(build_file_cases(log.path(), &["log.sqlite"], append_record));
     let update_counter = |path: &Path| {
         let mut ledger = DiskLedger::open(path).ok()?;
-        let key = CounterKey { issuer_id: Digest::default(), hash: Digest::default() };
+        let key = CounterKey { scope: Digest::default(), hash: Digest::default() };
         ledger.get_counter(&key).ok()?;
         ledger.set_counters(&[(key, 1)].into()).ok()
     };

@@ -86,6 +86,8 @@ pub enum StatementKind {
     SetRelayRefusal(bool),
     /// The peer cannot keep up with its seats, and gives up half of them for the time of a penalty.
     ShedSeats,
+    /// States that this issuer's ledger is full for the generation of vouchers with this number.
+    EndVoucherGeneration(u32),
 }
 
 /// A peer's signed statement.

@@ -75,6 +75,8 @@ pub(super) enum TableId {
     Penalties,
     /// Keyed by the ID of a listed peer.
     UnseatedRelays,
+    /// Has at most the key 0.
+    VoucherGeneration,
 }
 
 /// One variant for each [`TableId`].
@@ -107,6 +109,7 @@ pub(super) enum ExtensionRow {
     RelayStall { ended_ms: u64 },
     Penalty(Penalty),
     UnseatedRelay { handoff_ms: u64 },
+    VoucherGeneration { number: u32, started_ms: u64 },
 }
 
 /// The changed tables.

@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
     blind_rsa::BlindVerifyingKey,
     hash::{Digest, hash_value},
-    secret::Secret,
     signature::VerifyingKey,
 };
 
@@ -12,10 +11,11 @@ use super::{
     Directory, PeerId, Role,
     extension::{ExtensionRow, TableId},
 };
-use crate::placement::compute_score;
 
 /// Most issuers of a network.
 pub const MAX_ISSUER_COUNT: usize = 16;
+/// The least duration of a generation after the first, so a faulty issuer voids no newer voucher.
+const MIN_GENERATION_MS: u64 = 30 * 24 * 3_600_000;
 
 /// An issuer's public keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,12 +33,6 @@ impl IssuerInfo {
     /// Computes the hash by which requests and vouchers name this issuer.
     pub fn compute_id(&self) -> Digest {
         hash_value("tiwa/1/issuer", self)
-    }
-
-    /// Of the issuers that can sign, the one with the lowest rank exchanges the voucher `serial`.
-    pub fn compute_rank(&self, serial: &Secret) -> u64 {
-        let voucher_key = hash_value("tiwa/1/voucher-rank", serial).to_u64();
-        compute_score(voucher_key, hash_value("tiwa/1/issuer-rank", &self.identity_key).to_u64())
     }
 }
 
@@ -59,21 +53,43 @@ impl Directory {
         (peer.role == Role::Storage && peer.is_reachable()).then_some(peer_id)
     }
 
-    /// Iterates over the reachable issuers that have not failed, in order of priority.
-    fn iter_signing_issuers(&self) -> impl Iterator<Item = (PeerId, &IssuerInfo)> {
-        (self.issuers().iter())
-            .filter_map(|issuer| Some((self.find_issuer_peer(issuer)?, issuer)))
-            .filter(|&(peer_id, _)| !self.is_issuer_failed(peer_id))
+    /// Returns the peer of `issuer`, if it is reachable and has not failed.
+    pub fn find_signing_peer(&self, issuer: &IssuerInfo) -> Option<PeerId> {
+        self.find_issuer_peer(issuer).filter(|&peer_id| !self.is_issuer_failed(peer_id))
     }
 
     /// Returns the first issuer that can sign, which is the only one that signs vouchers.
     pub fn find_active_issuer(&self) -> Option<(PeerId, &IssuerInfo)> {
-        self.iter_signing_issuers().next()
+        self.issuers().iter().find_map(|issuer| Some((self.find_signing_peer(issuer)?, issuer)))
     }
 
-    /// Returns the only issuer that exchanges the voucher `serial`.
-    pub fn find_exchanging_issuer(&self, serial: &Secret) -> Option<(PeerId, &IssuerInfo)> {
-        self.iter_signing_issuers().min_by_key(|(_, issuer)| issuer.compute_rank(serial))
+    /// Vouchers are valid in the generation of their withdrawal and in the next.
+    pub fn get_voucher_generation(&self) -> u32 {
+        self.get_generation_row().0
+    }
+
+    /// Returns the generation's number, and the earliest log time at which it can end.
+    fn get_generation_row(&self) -> (u32, u64) {
+        match self.extensions.get_row(TableId::VoucherGeneration, 0) {
+            Some(&ExtensionRow::VoucherGeneration { number, started_ms }) => {
+                (number, started_ms + MIN_GENERATION_MS)
+            }
+            _ => (0, 0),
+        }
+    }
+
+    pub(super) fn may_end_generation(&self, identity_key: &VerifyingKey, number: u32) -> bool {
+        let (current, min_end_ms) = self.get_generation_row();
+        self.has_rules_v5()
+            && self.is_issuer(identity_key)
+            && number == current
+            && self.log_time_ms() >= min_end_ms
+    }
+
+    pub(super) fn end_generation(&mut self) {
+        let (number, started_ms) = (self.get_voucher_generation() + 1, self.log_time_ms());
+        let row = ExtensionRow::VoucherGeneration { number, started_ms };
+        self.insert_extension_row(TableId::VoucherGeneration, 0, row);
     }
 
     /// Iterates over the IDs of the issuers that the groups have omitted. None is listed again.

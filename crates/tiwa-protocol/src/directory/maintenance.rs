@@ -103,6 +103,10 @@ impl Directory {
                 self.set_peer(peer_id, peer);
                 self.set_issuer_failed(peer_id, is_failed);
             }
+            Change::VoucherGeneration(peer_id, peer) => {
+                self.set_peer(peer_id, peer);
+                self.end_generation();
+            }
             Change::IssuerPromotion(peer_id, peer) => {
                 self.promote_issuer(peer.identity_key);
                 self.set_peer(peer_id, peer);

@@ -88,6 +88,7 @@ pub(super) enum Change {
     Peer(PeerId, PeerInfo),
     IssuerFailed(PeerId, PeerInfo, bool),
     IssuerPromotion(PeerId, PeerInfo),
+    VoucherGeneration(PeerId, PeerInfo),
     Rules(PeerId, PeerInfo, u32),
     Shard(ShardId, ShardRow, ActivationRecord),
     Parameters(Parameters),
@@ -251,6 +252,10 @@ impl Directory {
             }
             StatementKind::StartRulesV3 => return self.validate_rules(peer_id, peer, 3),
             StatementKind::StartRulesV4 => return self.validate_rules(peer_id, peer, 4),
+            StatementKind::EndVoucherGeneration(number) => {
+                require(self.may_end_generation(&identity_key, number), EntryError::Obsolete)?;
+                return Ok(Change::VoucherGeneration(peer_id, peer));
+            }
             StatementKind::PromoteIssuer => {
                 require(self.is_active_standby(peer_id), EntryError::Obsolete)?;
                 return Ok(Change::IssuerPromotion(peer_id, peer));

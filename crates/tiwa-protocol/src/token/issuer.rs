@@ -4,7 +4,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
     blind_rsa::{BlindSigningKey, BlindedValue},
-    hash::hash_value,
+    hash::{Digest, hash_value},
     signature::VerifyingKey,
 };
 
@@ -12,11 +12,15 @@ use super::{
     IssuedBatch, IssuerRefusal, IssuerReply, IssuerRequest, MAX_BATCH_SIZE, Payment,
     ledger::{CounterKey, IssuerLedger, LedgerTransaction},
     message::VOUCHER_DOMAIN,
+    series::{SeriesTable, VoucherValue, compute_scope},
 };
 use crate::{
     directory::{Directory, IssuerInfo},
     register::StoreError,
 };
+
+/// A ledger that has written this many rows in one generation, about 2.5 GB, asks for the next.
+pub const MAX_ROWS_PER_GENERATION: u32 = 50_000_000;
 
 /// Why a peer that the groups have named as an issuer cannot sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -35,8 +39,7 @@ pub enum IssuerFault {
 
 /// An issuer's private keys.
 ///
-/// With a single key, a voucher could be exchanged for another voucher any number of times, and a
-/// standby, which has its own ledger, would then accept each of them.
+/// With a single key, a voucher could be exchanged for another voucher any number of times.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IssuerKeys {
     voucher_key: BlindSigningKey,
@@ -68,10 +71,14 @@ impl IssuerKeys {
         directory: &Directory,
         requests: Vec<IssuerRequest>,
     ) -> Result<Vec<Result<Grant, IssuerRefusal>>, StoreError> {
-        let mut transaction = LedgerTransaction::new(ledger);
+        let Some(listing) = self.find_listing(directory) else {
+            return Ok(requests.iter().map(|_| Err(IssuerRefusal::Unavailable)).collect());
+        };
+        let (mut transaction, table) =
+            (LedgerTransaction::new(ledger), SeriesTable::new(directory));
         let mut results = Vec::with_capacity(requests.len());
         for request in requests {
-            results.push(match self.verify_request(directory, &request) {
+            results.push(match self.verify_request(directory, &table, listing, &request) {
                 Ok((key, account, quota)) => {
                     let mut messages = request.blinded_messages;
                     let (granted_count, remaining_count) =
@@ -82,30 +89,62 @@ impl IssuerKeys {
                 Err(refusal) => Err(refusal),
             });
         }
+        transaction.count_rows(listing.compute_row_count_key(directory))?;
         transaction.commit()?;
         Ok(results)
+    }
+
+    /// Whether `ledger` has written [`MAX_ROWS_PER_GENERATION`] rows in the current generation.
+    pub fn is_generation_full(
+        &self,
+        ledger: &mut impl IssuerLedger,
+        directory: &Directory,
+    ) -> Result<bool, StoreError> {
+        let Some(listing) = self.find_listing(directory) else { return Ok(false) };
+        Ok(ledger.get_counter(&listing.compute_row_count_key(directory))?
+            >= MAX_ROWS_PER_GENERATION)
+    }
+
+    fn find_listing<'a>(&self, directory: &'a Directory) -> Option<&'a IssuerInfo> {
+        directory.issuers().iter().find(|issuer| **issuer == self.to_info(issuer.identity_key))
     }
 
     /// Returns the key that signs `request`, and the account and the quota of its payment.
     fn verify_request(
         &self,
         directory: &Directory,
+        table: &SeriesTable,
+        listing: &IssuerInfo,
         request: &IssuerRequest,
     ) -> Result<(&BlindSigningKey, CounterKey, u32), IssuerRefusal> {
-        let (key, responsible_issuer) = match &request.payment {
-            Payment::Invitation(_) => (&self.voucher_key, directory.find_active_issuer()),
-            Payment::Voucher { serial, .. } => {
-                (&self.token_key, directory.find_exchanging_issuer(serial))
-            }
-        };
-        let is_responsible = responsible_issuer.is_some_and(|(_, issuer)| {
-            *issuer == self.to_info(issuer.identity_key) && issuer.compute_id() == request.issuer_id
-        });
-        if !is_responsible {
+        if request.issuer_id != listing.compute_id() {
             return Err(IssuerRefusal::Unavailable);
         }
-        let (account, quota) =
-            verify_payment(request, directory).ok_or(IssuerRefusal::InvalidPayment)?;
+        let (key, account, quota) = match &request.payment {
+            Payment::Invitation(invitation) => {
+                if directory.find_active_issuer().is_none_or(|(_, active)| active != listing) {
+                    return Err(IssuerRefusal::Unavailable);
+                }
+                invitation.verify(directory).map_err(|_| IssuerRefusal::InvalidPayment)?;
+                // Each generation grants the quota again, so that refills replace expired vouchers.
+                let generation = directory.get_voucher_generation();
+                let hash = compute_scope(invitation.compute_id(), generation);
+                let scope = compute_scope(request.issuer_id, generation);
+                (&self.voucher_key, CounterKey { scope, hash }, invitation.quota)
+            }
+            &Payment::Voucher { ref serial, series_id, ref signature } => {
+                let series = table.get_series(series_id).ok_or(IssuerRefusal::InvalidPayment)?;
+                if series.exchanger != listing {
+                    return Err(IssuerRefusal::Unavailable);
+                }
+                let signer_id = series.signer.compute_id();
+                let value = VoucherValue::new(serial, series_id, signer_id);
+                (series.signer.voucher_key.verify_value(VOUCHER_DOMAIN, &value, signature))
+                    .map_err(|_| IssuerRefusal::InvalidPayment)?;
+                let scope = compute_scope(signer_id, series.generation);
+                (&self.token_key, CounterKey { scope, hash: hash_value(VOUCHER_DOMAIN, &value) }, 1)
+            }
+        };
         let (messages, modulus) = (&request.blinded_messages, key.verifying_key().0);
         if messages.len() > MAX_BATCH_SIZE || messages.iter().any(|message| message.0 >= modulus) {
             return Err(IssuerRefusal::Malformed);
@@ -133,21 +172,10 @@ impl Grant {
     }
 }
 
-/// Returns the account and the quota of the payment of `request`, if it is valid.
-fn verify_payment(request: &IssuerRequest, directory: &Directory) -> Option<(CounterKey, u32)> {
-    match &request.payment {
-        Payment::Invitation(invitation) => {
-            invitation.verify(directory).ok()?;
-            let account =
-                CounterKey { issuer_id: request.issuer_id, hash: invitation.compute_id() };
-            Some((account, invitation.quota))
-        }
-        Payment::Voucher { serial, signature } => {
-            let signer = directory.issuers().iter().find(|issuer| {
-                issuer.voucher_key.verify_value(VOUCHER_DOMAIN, serial, signature).is_ok()
-            })?;
-            let hash = hash_value(VOUCHER_DOMAIN, serial);
-            Some((CounterKey { issuer_id: signer.compute_id(), hash }, 1))
-        }
+impl IssuerInfo {
+    /// Names the counter of the rows that this issuer has written in the current generation.
+    pub fn compute_row_count_key(&self, directory: &Directory) -> CounterKey {
+        let scope = compute_scope(self.compute_id(), directory.get_voucher_generation());
+        CounterKey { scope, hash: Digest::default() }
     }
 }

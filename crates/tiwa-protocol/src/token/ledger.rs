@@ -15,8 +15,8 @@ const MAX_REPEAT_COUNT: u32 = 64;
 /// Names one counter of a ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CounterKey {
-    /// The issuer that signed the counted vouchers. The counter is void once that issuer is retired.
-    pub issuer_id: Digest,
+    /// Names the signer and the generation of the counted vouchers. See [`super::list_void_scopes`].
+    pub scope: Digest,
     /// Of an invitation, a voucher or a request.
     pub hash: Digest,
 }
@@ -29,9 +29,8 @@ pub trait IssuerLedger {
     /// Sets all of `counters` durably, or none.
     fn set_counters(&mut self, counters: &BTreeMap<CounterKey, u32>) -> Result<(), StoreError>;
 
-    /// Deletes at most `max_count` counters of `issuer_id`, and returns their number.
-    fn delete_counters(&mut self, issuer_id: Digest, max_count: usize)
-    -> Result<usize, StoreError>;
+    /// Deletes at most `max_count` counters of `scope`, and returns their number.
+    fn delete_counters(&mut self, scope: Digest, max_count: usize) -> Result<usize, StoreError>;
 }
 
 /// A ledger for tests and simulators.
@@ -45,12 +44,8 @@ impl IssuerLedger for BTreeMap<CounterKey, u32> {
         Ok(())
     }
 
-    fn delete_counters(
-        &mut self,
-        issuer_id: Digest,
-        max_count: usize,
-    ) -> Result<usize, StoreError> {
-        Ok(self.extract_if(.., |key, _| key.issuer_id == issuer_id).take(max_count).count())
+    fn delete_counters(&mut self, scope: Digest, max_count: usize) -> Result<usize, StoreError> {
+        Ok(self.extract_if(.., |key, _| key.scope == scope).take(max_count).count())
     }
 }
 
@@ -91,6 +86,15 @@ impl<'a, L: IssuerLedger> LedgerTransaction<'a, L> {
             self.changes.extend([(account, quota - remaining_count), (grant, granted_count)]);
         }
         Ok((granted_count, remaining_count))
+    }
+
+    /// Adds the rows that this transaction writes to the counter `key`.
+    pub fn count_rows(&mut self, key: CounterKey) -> Result<(), StoreError> {
+        if !self.changes.is_empty() {
+            let row_count = self.get_counter(&key)?.saturating_add(self.changes.len() as u32);
+            self.changes.insert(key, row_count);
+        }
+        Ok(())
     }
 
     pub fn commit(self) -> Result<(), StoreError> {

@@ -39,7 +39,9 @@ pub enum Payment {
     Voucher {
         /// Random, and hidden from the issuer until now.
         serial: Secret,
-        /// By a listed issuer's voucher key, over `serial`.
+        /// Names the voucher's signer, its generation and the only issuer that exchanges it.
+        series_id: Digest,
+        /// By the signer's voucher key, over `serial` and `series_id`.
         signature: Box<RsaSignature>,
     },
 }

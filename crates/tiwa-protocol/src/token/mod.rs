@@ -7,12 +7,14 @@ mod invitation;
 mod issuer;
 mod ledger;
 mod message;
+mod series;
 mod wallet;
 
 pub use invitation::{Invitation, MalformedInvitation};
-pub use issuer::{Grant, IssuerFault, IssuerKeys};
+pub use issuer::{Grant, IssuerFault, IssuerKeys, MAX_ROWS_PER_GENERATION};
 pub use ledger::{CounterKey, IssuerLedger};
 pub use message::{
     IssuedBatch, IssuerRefusal, IssuerReply, IssuerRequest, MAX_BATCH_SIZE, Payment, StorageToken,
 };
+pub use series::list_void_scopes;
 pub use wallet::{PendingRequest, TokenBalance, UnblindedBatch, Voucher, Wallet, Withdrawal};

@@ -2,7 +2,7 @@
 //!
 //! Every request derives from stored state alone, so a retry after a crash is identical and free.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
@@ -17,6 +17,7 @@ use zeroize::Zeroizing;
 use super::{
     Invitation, IssuedBatch, IssuerRequest, MAX_BATCH_SIZE, Payment,
     message::{TOKEN_DOMAIN, VOUCHER_DOMAIN},
+    series::{SeriesTable, VoucherValue, compute_series_id},
 };
 use crate::directory::{Directory, IssuerInfo, PeerId};
 
@@ -46,7 +47,7 @@ struct Account {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Voucher {
     account_index: usize,
-    issuer_id: Digest,
+    series_id: Digest,
     /// Derives the serial and the blinding factors.
     seed: Secret,
     signature: RsaSignature,
@@ -56,8 +57,9 @@ pub struct Voucher {
 pub struct Withdrawal {
     account_index: usize,
     account: Account,
-    /// Sorted by identity key, so that a promotion does not change the request.
-    issuers: Vec<IssuerInfo>,
+    /// Sorted, so that a promotion does not change the request.
+    exchanger_ids: Vec<Digest>,
+    generation: u32,
 }
 
 /// A request to the issuer, and the secrets that unblind its reply.
@@ -113,9 +115,12 @@ impl Wallet {
         }
     }
 
-    /// Counts the vouchers of issuers that `directory` no longer lists as unclaimed.
+    /// Counts the vouchers that a refill replaces as unclaimed.
     pub fn get_balance(&self, directory: &Directory) -> TokenBalance {
-        let available_count = self.list_valid_indexes(directory).len();
+        let table = SeriesTable::new(directory);
+        let counts = self.count_vouchers().into_iter();
+        let available_count =
+            counts.filter(|&(id, _)| !table.is_replaceable(id)).map(|it| it.1).sum();
         let unclaimed_counts = self.accounts.iter().map(|account| account.unclaimed_count);
         TokenBalance {
             is_required: directory.requires_tokens(),
@@ -125,11 +130,11 @@ impl Wallet {
         }
     }
 
-    /// Credits the vouchers of issuers that `directory` no longer lists to their invitations.
+    /// Credits the vouchers that have expired, or have lost an issuer, to their invitations.
     pub fn refund_void_vouchers(&mut self, directory: &Directory) {
-        let issuer_ids = list_issuer_ids(directory);
-        for voucher in self.vouchers.extract_if(.., |other| !issuer_ids.contains(&other.issuer_id))
-        {
+        let (table, mut void_counts) = (SeriesTable::new(directory), self.count_vouchers());
+        void_counts.retain(|&series_id, _| table.is_replaceable(series_id));
+        for voucher in self.vouchers.extract_if(.., |it| void_counts.contains_key(&it.series_id)) {
             self.accounts[voucher.account_index].unclaimed_count += 1;
         }
     }
@@ -137,9 +142,13 @@ impl Wallet {
     /// Returns `None` if every invitation is used up.
     pub fn plan_withdrawal(&self, directory: &Directory) -> Option<Withdrawal> {
         let account_index = self.accounts.iter().position(|account| account.unclaimed_count > 0)?;
-        let mut issuers = directory.issuers().to_vec();
-        issuers.sort_by_key(|issuer| issuer.identity_key);
-        Some(Withdrawal { account_index, account: self.accounts[account_index].clone(), issuers })
+        let signing =
+            directory.issuers().iter().filter(|it| directory.find_signing_peer(it).is_some());
+        let mut exchanger_ids = Vec::from_iter(signing.map(IssuerInfo::compute_id));
+        exchanger_ids.sort_unstable();
+        let (account, generation) =
+            (self.accounts[account_index].clone(), directory.get_voucher_generation());
+        Some(Withdrawal { account_index, account, exchanger_ids, generation })
     }
 
     /// Stores the vouchers of `withdrawal`, unless a concurrent call has done so.
@@ -157,10 +166,11 @@ impl Wallet {
             withdrawal.account.unclaimed_count.saturating_sub(batch.signatures.len() as u32);
         account.unclaimed_count =
             account.unclaimed_count.min(local_count).min(batch.remaining_count);
-        let signed_seeds = withdrawal.iter_seeds().zip(batch.signatures.iter().cloned());
-        self.vouchers.extend(signed_seeds.map(|(seed, signature)| Voucher {
+        let seeds = withdrawal.iter_seeds(batch.issuer_id);
+        let signed_seeds = seeds.zip(batch.signatures.iter().cloned());
+        self.vouchers.extend(signed_seeds.map(|((seed, series_id), signature)| Voucher {
             account_index,
-            issuer_id: batch.issuer_id,
+            series_id,
             seed,
             signature,
         }));
@@ -175,23 +185,29 @@ impl Wallet {
         record_id: RecordId,
         silent_issuers: &[PeerId],
     ) {
-        let issuer_ids = list_issuer_ids(directory);
+        let table = SeriesTable::new(directory);
         (self.reservations)
-            .retain(|(id, voucher)| *id != record_id || issuer_ids.contains(&voucher.issuer_id));
-        let is_preferred = |voucher: &Voucher| !voucher.needs_issuer(directory, silent_issuers);
+            .retain(|(id, it)| *id != record_id || table.get_series(it.series_id).is_some());
         let reserved = self.find_reservation(directory, &record_id, silent_issuers);
-        if reserved.is_some_and(is_preferred) {
+        if reserved.is_some_and(|it| is_exchangeable(&table, it.series_id, silent_issuers)) {
             return;
         }
-        let mut indexes = self.list_valid_indexes(directory);
+        let rank_series = |(series_id, count)| {
+            let is_waiting = !is_exchangeable(&table, series_id, silent_issuers);
+            let is_excluded = is_waiting && (reserved.is_some() || table.is_replaceable(series_id));
+            // An issuer's last voucher is kept for when the others fail.
+            let rank = (is_waiting, count == 1, table.get_series(series_id)?.generation);
+            (!is_excluded).then_some((series_id, rank))
+        };
+        let ranks = BTreeMap::from_iter(self.count_vouchers().into_iter().filter_map(rank_series));
+        let Some(best_rank) = ranks.values().min() else { return };
         // A wallet that was restored from a backup then does not try all its spent vouchers first.
         let draw = hash_value("tiwa/1/voucher-choice", &record_id).to_u64() as usize;
-        let first_position = draw.checked_rem(indexes.len()).unwrap_or(0);
-        indexes.rotate_left(first_position);
-        let preferred_index = indexes.iter().find(|&&index| is_preferred(&self.vouchers[index]));
-        if let Some(&index) = preferred_index.or(indexes.first().filter(|_| reserved.is_none())) {
-            self.reservations.push_back((record_id, self.vouchers.swap_remove(index)));
-        }
+        let is_best =
+            |&index: &usize| ranks.get(&self.vouchers[index].series_id) == Some(best_rank);
+        let indexes = Vec::from_iter((0..self.vouchers.len()).filter(is_best));
+        let voucher = self.vouchers.swap_remove(indexes[draw % indexes.len()]);
+        self.reservations.push_back((record_id, voucher));
         self.reservations.drain(..self.reservations.len().saturating_sub(MAX_RESERVATIONS));
     }
 
@@ -204,8 +220,9 @@ impl Wallet {
         silent_issuers: &[PeerId],
     ) -> Option<&Voucher> {
         let reservations = self.reservations.iter().rev().filter(|(id, _)| id == record_id);
+        let table = SeriesTable::new(directory);
         (reservations.map(|(_, voucher)| voucher))
-            .min_by_key(|voucher| voucher.needs_issuer(directory, silent_issuers))
+            .min_by_key(|voucher| !is_exchangeable(&table, voucher.series_id, silent_issuers))
     }
 
     /// Drops the reserved `voucher`, after its issuer has rejected it.
@@ -213,15 +230,16 @@ impl Wallet {
         self.reservations.retain(|(_, other)| other.signature != voucher.signature);
     }
 
-    fn list_valid_indexes(&self, directory: &Directory) -> Vec<usize> {
-        let issuer_ids = list_issuer_ids(directory);
-        let is_valid = |&index: &usize| issuer_ids.contains(&self.vouchers[index].issuer_id);
-        (0..self.vouchers.len()).filter(is_valid).collect()
+    /// Counts the unreserved vouchers of each series.
+    fn count_vouchers(&self) -> BTreeMap<Digest, usize> {
+        let mut counts = BTreeMap::new();
+        self.vouchers.iter().for_each(|it| *counts.entry(it.series_id).or_default() += 1);
+        counts
     }
 }
 
-fn list_issuer_ids(directory: &Directory) -> Vec<Digest> {
-    directory.issuers().iter().map(IssuerInfo::compute_id).collect()
+fn is_exchangeable(table: &SeriesTable, series_id: Digest, silent_issuers: &[PeerId]) -> bool {
+    table.find_exchanger(series_id).is_some_and(|(peer_id, _)| !silent_issuers.contains(&peer_id))
 }
 
 fn derive_serial(voucher_seed: &Secret) -> Secret {
@@ -238,47 +256,39 @@ impl Withdrawal {
             unclaimed_count: remaining_count.filter(|&count| count > 0)?,
             ..self.account.clone()
         };
-        Some(Self { account, account_index: self.account_index, issuers: self.issuers.clone() })
+        Some(Self { account, exchanger_ids: self.exchanger_ids.clone(), ..*self })
     }
 
     /// Returns `None` if the key of `issuer` is malformed.
     pub fn build_request(&self, issuer: &IssuerInfo) -> Option<PendingRequest> {
-        let blindings = self.iter_seeds().map(|seed| {
-            issuer.voucher_key.blind_value(VOUCHER_DOMAIN, &derive_serial(&seed), &seed)
+        let signer_id = issuer.compute_id();
+        let blindings = self.iter_seeds(signer_id).map(|(seed, series_id)| {
+            let serial = derive_serial(&seed);
+            let value = VoucherValue::new(&serial, series_id, signer_id);
+            issuer.voucher_key.blind_value(VOUCHER_DOMAIN, &value, &seed)
         });
         let payment = Payment::Invitation(self.account.invitation.clone());
         Some(PendingRequest::new(issuer, payment, blindings.collect::<Option<_>>()?))
     }
 
-    /// Spreads the vouchers evenly over the issuers, so that even a few outlast one's failure.
-    fn iter_seeds(&self) -> impl Iterator<Item = Secret> {
+    /// Returns each voucher's seed and series. They are spread evenly over the issuers, so that even
+    /// a few outlast one's failure.
+    fn iter_seeds(&self, signer_id: Digest) -> impl Iterator<Item = (Secret, Digest)> {
         let Account { seed, withdrawal_count, unclaimed_count, .. } = &self.account;
         let offset = hash_value("tiwa/1/voucher-offset", &(seed, withdrawal_count)).to_u64() as u32;
-        let mut issuers = self.issuers.iter().cycle();
-        issuers.nth((offset as usize).checked_rem(self.issuers.len()).unwrap_or(0));
-        (0..*unclaimed_count).take(MAX_BATCH_SIZE).zip(issuers).map(move |(index, issuer)| {
-            let mut seed = seed.derive_secret("tiwa/1/voucher-seed", &(withdrawal_count, index));
-            while self.find_first_ranked_issuer(&seed) != Some(issuer) {
-                seed = seed.derive_secret("tiwa/1/voucher-seed", &());
-            }
-            seed
+        let offset = (offset as usize).checked_rem(self.exchanger_ids.len()).unwrap_or(0);
+        let exchanger_ids = self.exchanger_ids.iter().cycle().skip(offset);
+        (0..*unclaimed_count).take(MAX_BATCH_SIZE).zip(exchanger_ids).map(move |(index, &id)| {
+            let seed = seed.derive_secret("tiwa/1/voucher-seed", &(withdrawal_count, index));
+            (seed, compute_series_id(signer_id, id, self.generation))
         })
-    }
-
-    fn find_first_ranked_issuer(&self, voucher_seed: &Secret) -> Option<&IssuerInfo> {
-        let serial = derive_serial(voucher_seed);
-        self.issuers.iter().min_by_key(|issuer| issuer.compute_rank(&serial))
     }
 }
 
 impl Voucher {
-    /// Returns the issuer that exchanges this voucher.
+    /// Returns the only issuer that exchanges this voucher, if it can sign now.
     pub fn find_issuer<'a>(&self, directory: &'a Directory) -> Option<(PeerId, &'a IssuerInfo)> {
-        directory.find_exchanging_issuer(&derive_serial(&self.seed))
-    }
-
-    fn needs_issuer(&self, directory: &Directory, peer_ids: &[PeerId]) -> bool {
-        self.find_issuer(directory).is_some_and(|(peer_id, _)| peer_ids.contains(&peer_id))
+        SeriesTable::new(directory).find_exchanger(self.series_id)
     }
 
     /// Asks for the token of `record_id`. Returns `None` if the key of `issuer` is malformed.
@@ -291,7 +301,8 @@ impl Voucher {
         let blinding =
             issuer.token_key.blind_value(TOKEN_DOMAIN, &(network_id, record_id), &self.seed)?;
         let (serial, signature) = (derive_serial(&self.seed), Box::new(self.signature.clone()));
-        Some(PendingRequest::new(issuer, Payment::Voucher { serial, signature }, vec![blinding]))
+        let payment = Payment::Voucher { serial, series_id: self.series_id, signature };
+        Some(PendingRequest::new(issuer, payment, vec![blinding]))
     }
 }
 

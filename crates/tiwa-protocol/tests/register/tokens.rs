@@ -74,6 +74,16 @@ impl Issuers {
             self.directory.apply_entries(&[Entry::GroupDecision(decision)], 1).unwrap();
     }
 
+    fn apply_statement(&mut self, index: usize, kind: StatementKind) -> Result<(), EntryError> {
+        let seed = &self.network.peer_seeds[ISSUER_PEER_INDEXES[index]];
+        let statement =
+            Statement::sign(&self.directory, kind, &PeerKeys::from_seed(seed).identity_key);
+        let entry = Entry::Statement(statement);
+        self.directory.validate_entry(&entry)?;
+        self.directory = self.directory.apply_entries(&[entry], self.directory.time_ms()).unwrap();
+        Ok(())
+    }
+
     fn sign_invitation(&self, quota: u32, signer_index: usize) -> Invitation {
         let key = SigningKey::from_secret(&self.network.group_seeds[signer_index]);
         Invitation::sign(self.directory.network_id(), GroupId(0), quota, 7, &key)
@@ -94,11 +104,11 @@ impl Issuers {
         self.send_requests(index, vec![request.clone()]).remove(0)
     }
 
-    /// Like a peer, it first deletes the counters of retired issuers.
+    /// Like a peer, it first deletes the counters of void vouchers.
     fn send_requests(&mut self, index: usize, requests: Vec<IssuerRequest>) -> Vec<IssuerReply> {
         let ledger = &mut self.ledgers[index];
-        for issuer_id in self.directory.iter_retired_issuers() {
-            ledger.delete_counters(issuer_id, usize::MAX).unwrap();
+        for scope in list_void_scopes(&self.directory) {
+            ledger.delete_counters(scope, usize::MAX).unwrap();
         }
         let results = KEYS[index].charge_requests(ledger, &self.directory, requests).unwrap();
         results.into_iter().map(|result| result.and_then(Grant::sign_messages)).collect()
@@ -296,6 +306,7 @@ fn replacement_of_a_group_key_voids_its_invitations_but_no_voucher() {
 #[test]
 fn ledger_forgets_void_vouchers_and_their_issuer_cannot_return() {
     let mut issuers = Issuers::new();
+    issuers.name_issuers(&[0, 1]);
     let mut wallet = issuers.create_wallet(8);
     issuers.withdraw_batch(&mut wallet);
     issuers.name_issuers(&[1, 0]);
@@ -305,7 +316,7 @@ fn ledger_forgets_void_vouchers_and_their_issuer_cannot_return() {
     assert!(!issuers.ledgers[1].is_empty());
     issuers.name_issuers(&[1]);
     issuers.issue_token(build_record_id(8), 1);
-    assert_eq!(issuers.ledgers[1].len(), 4, "one withdrawal and one exchange take 2 rows each");
+    assert_eq!(issuers.ledgers[1].len(), 5, "2 rows for each request, and their count");
 
     let change = ParameterChange::SetIssuers([1, 0].map(|index| issuers.get_info(index)).into());
     let result = issuers.directory.validate_parameter_change(&change);
@@ -393,4 +404,107 @@ fn concurrent_withdrawals_yield_the_quota_once_in_either_order() {
             quota - shared_count
         );
     }
+}
+
+#[test]
+fn no_failure_or_change_of_the_issuers_lets_a_voucher_be_spent_twice() {
+    let mut issuers = Issuers::new();
+    issuers.name_issuers(&[0, 1]);
+    let mut wallet = issuers.create_wallet(4);
+    issuers.withdraw_batch(&mut wallet);
+    let spend_voucher = |record_id| {
+        let request = issuers.build_exchange(&mut wallet, record_id).unwrap().request;
+        issuers.exchange_voucher(&mut wallet, record_id).unwrap();
+        IssuerRequest { blinded_messages: vec![BlindedValue([1; 256])], ..request }
+    };
+    let requests = [1, 2, 3, 4].map(build_record_id).map(spend_voucher);
+    let get_series = |request: &IssuerRequest| match request.payment {
+        Payment::Voucher { series_id, .. } => series_id,
+        Payment::Invitation(_) => unreachable!(),
+    };
+    let changes: [fn(&mut Issuers); 4] = [
+        |it| it.apply_statement(0, StatementKind::SetIssuerFailed(true)).unwrap(),
+        |it| it.apply_statement(1, StatementKind::PromoteIssuer).unwrap(),
+        |it| it.apply_statement(0, StatementKind::SetIssuerFailed(false)).unwrap(),
+        |it| it.name_issuers(&[0]),
+    ];
+    for change_issuers in changes {
+        change_issuers(&mut issuers);
+        for (index, request) in (0..2).flat_map(|index| requests.iter().map(move |it| (index, it)))
+        {
+            for claimed_id in requests.iter().map(get_series) {
+                let mut request = request.clone();
+                request.issuer_id = issuers.get_info(index).compute_id();
+                if let Payment::Voucher { series_id, .. } = &mut request.payment {
+                    *series_id = claimed_id;
+                }
+                let reply = issuers.send_request(index, &request);
+                assert_eq!(reply.map_or(0, |batch| batch.blinded_signatures.len()), 0);
+            }
+        }
+    }
+}
+
+#[test]
+fn wallet_keeps_the_last_voucher_of_each_issuer_for_last() {
+    let mut issuers = Issuers::new();
+    issuers.name_issuers(&[0, 1]);
+    let mut full_wallet = issuers.create_wallet(6);
+    issuers.withdraw_batch(&mut full_wallet);
+    for first_byte in (0..60).step_by(6) {
+        let mut wallet = full_wallet.clone();
+        let indexes = Vec::from_iter((first_byte..first_byte + 6).map(|byte| {
+            let pending = issuers.build_exchange(&mut wallet, build_record_id(byte)).unwrap();
+            issuers.get_addressed_index(&pending.request)
+        }));
+        assert_ne!(indexes[4], indexes[5]);
+    }
+}
+
+#[test]
+fn refill_replaces_the_vouchers_of_a_failed_first_issuer_once_it_has_a_successor() {
+    let mut issuers = Issuers::new();
+    let mut wallet = issuers.create_wallet(3);
+    issuers.withdraw_batch(&mut wallet);
+    issuers.name_issuers(&[0, 1]);
+    issuers.apply_statement(0, StatementKind::SetIssuerFailed(true)).unwrap();
+    assert_eq!(wallet.get_balance(&issuers.directory).available_count, 3);
+    issuers.apply_statement(1, StatementKind::PromoteIssuer).unwrap();
+    assert_eq!(wallet.get_balance(&issuers.directory).unclaimed_count, 3);
+    assert_eq!(issuers.withdraw_batch(&mut wallet), (3, 0));
+    assert!(issuers.exchange_voucher(&mut wallet, build_record_id(1)).is_some());
+}
+
+#[test]
+fn ledger_holds_two_generations_and_a_refill_replaces_expired_vouchers() {
+    const MONTH_MS: u64 = 30 * 24 * 3_600_000;
+    let mut issuers = Issuers::new();
+    let mut wallet = issuers.create_wallet(9);
+    issuers.withdraw_batch(&mut wallet);
+    let first_request = issuers.build_exchange(&mut wallet, build_record_id(9)).unwrap().request;
+    issuers.send_request(0, &first_request).unwrap();
+    let mut row_counts = Vec::new();
+    for generation in 0..5 {
+        issuers.issue_token(build_record_id(generation as u8), 1);
+        row_counts.push(issuers.ledgers[0].len());
+        let available_count = wallet.get_balance(&issuers.directory).available_count;
+        assert_eq!(available_count, if generation < 2 { 8 } else { 0 });
+        let key = issuers.get_info(0).compute_row_count_key(&issuers.directory);
+        for (row_count, is_full) in
+            [(MAX_ROWS_PER_GENERATION - 1, false), (MAX_ROWS_PER_GENERATION, true)]
+        {
+            issuers.ledgers[0].insert(key, row_count);
+            let actual = KEYS[0].is_generation_full(&mut issuers.ledgers[0], &issuers.directory);
+            assert_eq!(actual, Ok(is_full));
+        }
+        let end = StatementKind::EndVoucherGeneration(generation);
+        assert!(generation == 0 || issuers.apply_statement(0, end).is_err());
+        issuers.directory.skip_log_time(MONTH_MS);
+        assert!(issuers.apply_statement(1, end).is_err(), "the peer is not a listed issuer");
+        issuers.apply_statement(0, end).unwrap();
+        assert!(issuers.apply_statement(0, end).is_err());
+    }
+    assert_eq!(row_counts, [9, 14, 10, 10, 10]);
+    assert_eq!(issuers.send_request(0, &first_request), Err(IssuerRefusal::InvalidPayment));
+    assert_eq!(issuers.withdraw_batch(&mut wallet), (8, 0));
 }

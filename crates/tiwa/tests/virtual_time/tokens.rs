@@ -224,3 +224,31 @@ fn stopped_issuer_delays_one_save_by_under_10_s_while_the_directory_is_stalled()
         assert!((1..=2).contains(&lost_count), "{lost_count} vouchers were lost");
     });
 }
+
+#[test]
+fn refill_of_1000_tokens_fits_the_thin_links_of_an_issuer() {
+    run_scenario(12, 1, async |cluster| {
+        set_issuers(cluster, 2).await;
+        let ((_, vault), started_at) = (cluster.create_owner(), Instant::now());
+        add_tokens(cluster, &vault, 1000).await;
+        println!("the refill took {:?} of virtual time", started_at.elapsed());
+    });
+}
+
+#[test]
+fn stopped_issuer_delays_no_save_by_10_s() {
+    run_scenario(13, 1, async |cluster| {
+        set_issuers(cluster, 2).await;
+        let (_, vault) = cluster.create_owner();
+        add_tokens(cluster, &vault, 32).await;
+        save_text(&vault, "first", "content").await;
+        cluster.kill_peers(&cluster.list_peers_with_role(Role::Storage)[..1]).await;
+        for index in 0..8 {
+            let started_at = Instant::now();
+            save_text(&vault, &format!("record-{index}"), "content").await;
+            let elapsed = started_at.elapsed();
+            println!("record {index} took {elapsed:?} of virtual time");
+            assert!(elapsed.as_secs() < 10);
+        }
+    });
+}

@@ -212,6 +212,13 @@ impl DirectoryNode {
         self.submitter.update_statement(&mut self.context);
     }
 
+    /// States that this issuer's ledger is full for the `generation` of vouchers, which then ends.
+    pub fn set_full_generation(&mut self, generation: u32, now: MonotonicTime) {
+        self.context.now = now;
+        self.submitter.full_generation = Some(generation);
+        self.submitter.update_statement(&mut self.context);
+    }
+
     /// States whether all of the peer's overlay links are closed, so that placement replaces it.
     pub fn set_link_outage(&mut self, has_outage: bool, now: MonotonicTime) {
         self.context.now = now;

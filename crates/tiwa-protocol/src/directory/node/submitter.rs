@@ -66,6 +66,8 @@ pub(super) struct Submitter {
     pub has_link_outage: Option<bool>,
     /// `None` until the driver has checked the issuer's files.
     pub is_issuer_failed: Option<bool>,
+    /// The generation of vouchers for which the issuer's ledger is full.
+    pub full_generation: Option<u32>,
     /// The log time since which this peer has signed in place of the first issuer.
     active_standby_since_ms: Option<u64>,
     pub membership: Membership,
@@ -89,6 +91,7 @@ impl Submitter {
             is_disk_overloaded: false,
             has_link_outage: None,
             is_issuer_failed: None,
+            full_generation: None,
             active_standby_since_ms: None,
             membership: Membership::Announcing,
             was_announced: false,
@@ -225,6 +228,10 @@ impl Submitter {
                 Some(StatementKind::RotateOnionKey(onion_key))
             } else if is_promotion_due {
                 Some(StatementKind::PromoteIssuer)
+            } else if let Some(number) = self.full_generation
+                && context.next_epoch.may_end_generation(&peer.identity_key, number)
+            {
+                Some(StatementKind::EndVoucherGeneration(number))
             } else if let Some(has_outage) = changed_link_state {
                 Some(StatementKind::SetLinkOutage(has_outage))
             } else if let Some(is_refusing) = self.refuses_to_relay
