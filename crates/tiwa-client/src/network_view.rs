@@ -3,6 +3,7 @@
 use std::{
     net::SocketAddr,
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 
 use tiwa_crypto::keys::RecordId;
@@ -49,6 +50,9 @@ pub struct NetworkView {
     lost_period: Option<LogOutage>,
     /// That epoch, until the log has recorded the rollback.
     pub(crate) rollback_proof: Option<RollbackProof>,
+    /// For tests: pushed updates take this much longer, as from a guard that delays them.
+    #[doc(hidden)]
+    pub update_delay: Duration,
 }
 
 /// An event in which the network may have lost saved versions. Times are Unix times.
@@ -97,6 +101,7 @@ impl NetworkView {
             is_checkpoint_unreadable: false,
             lost_period: None,
             rollback_proof: None,
+            update_delay: Duration::ZERO,
         }
     }
 

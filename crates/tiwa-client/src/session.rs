@@ -289,7 +289,7 @@ impl Session {
                 originator.handle_event(circuit_id, event, self.clock.now(), &mut rand::rng());
             }
             AccessMessage::DirectoryOutdated => connection.view.handle_outdated_notice(),
-            AccessMessage::ViewPart(part) => connection.view.handle_part(&part)?,
+            AccessMessage::ViewPart(part) => connection.view.handle_part(part),
             AccessMessage::Acknowledgement => {}
             _ => return None,
         }

@@ -3,7 +3,7 @@
 //! An operation that started with an old view would restart only if its own shard had changed, and
 //! its link would show that.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, future::BoxFuture};
 use tiwa_protocol::{
@@ -33,6 +33,8 @@ pub struct ViewTracker<Start> {
     link_delay: Duration,
     clock: Clock,
     pacer: UpdatePacer,
+    /// Each part with its arrival time, until [`NetworkView::update_delay`] has passed.
+    arrived_parts: VecDeque<(Instant, Vec<u8>)>,
     unverified: ViewDownload,
     /// When the first part of the latest update arrived.
     received_at: Instant,
@@ -72,6 +74,7 @@ impl<Start> ViewTracker<Start> {
             link_delay,
             clock,
             pacer: UpdatePacer::new(network.directory().log_time_ms(), started_at),
+            arrived_parts: VecDeque::new(),
             unverified: ViewDownload::default(),
             received_at: Instant::now(),
             completed_at: clock.now(),
@@ -120,8 +123,13 @@ impl<Start> ViewTracker<Start> {
         self.is_update_due = true;
     }
 
-    /// Keeps a part for [`Self::verify_updates`]. Returns `None` if the guard misbehaves.
-    pub fn handle_part(&mut self, part: &[u8]) -> Option<()> {
+    /// Keeps a part for [`Self::verify_updates`], which must follow.
+    pub fn handle_part(&mut self, part: Vec<u8>) {
+        self.arrived_parts.push_back((Instant::now(), part));
+    }
+
+    /// Returns `None` if the guard misbehaves.
+    fn add_part(&mut self, part: &[u8]) -> Option<()> {
         if self.unverified.is_complete() || self.unverified.byte_count() == 0 {
             self.received_at = Instant::now();
         }
@@ -137,6 +145,10 @@ impl<Start> ViewTracker<Start> {
         finder: &GuardFinder,
         is_running: impl FnOnce() -> bool,
     ) -> Option<()> {
+        let delay = finder.get_network().update_delay;
+        while let Some((_, part)) = self.arrived_parts.pop_front_if(|it| it.0.elapsed() >= delay) {
+            self.add_part(&part)?;
+        }
         if self.unverified.is_complete()
             && (self.has_starts()
                 || self.unverified.byte_count() > MAX_UNVERIFIED_BYTES
