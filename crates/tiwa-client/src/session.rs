@@ -1,6 +1,6 @@
 //! The task that keeps a client's guard connection and carries its circuits.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use tiwa_crypto::{
     encoding::{decode, encode},
@@ -9,7 +9,7 @@ use tiwa_crypto::{
 };
 use tiwa_protocol::{
     directory::PeerId,
-    overlay::{AccessMessage, Originator, select_entry_relays},
+    overlay::{AccessEvent, AccessMessage, CircuitId, Originator, select_entry_relays},
     register::{OutgoingRequest, RequestEvent, RequestId},
     time::MonotonicTime,
 };
@@ -84,6 +84,8 @@ struct Connection {
     /// The operations that have sent requests, and may still run.
     operations: Vec<EventSender>,
     observer: Option<LinkObserver>,
+    /// Until the guard ends them, which is after `originator` does if their early replies suffice.
+    observed_circuits: BTreeMap<CircuitId, RecordId>,
     opened_at: MonotonicTime,
     silence_timeout: Duration,
     /// Whether a [`Command::ReplaceGuard`] has ended the connection.
@@ -98,14 +100,23 @@ impl Client {
 }
 
 impl Connection {
-    fn notify_observer(&self, message: &AccessMessage) {
-        if let Some(observer) = &self.observer
-            && let AccessMessage::Request { circuit_id, .. }
-            | AccessMessage::Event { circuit_id, .. } = message
-            && let Some(&Some((_, _, Some(record_id)))) = self.originator.get_token(*circuit_id)
-        {
-            observer(record_id, message);
-        }
+    fn notify_observer(&mut self, message: &AccessMessage) {
+        let Some(observer) = &self.observer else { return };
+        let record_id = match message {
+            AccessMessage::Request { circuit_id, .. } => {
+                let token = self.originator.get_token(*circuit_id).and_then(Option::as_ref);
+                let record_id = token.and_then(|&(_, _, record_id)| record_id);
+                self.observed_circuits.extend(record_id.map(|id| (*circuit_id, id)));
+                record_id
+            }
+            AccessMessage::Event {
+                circuit_id,
+                event: AccessEvent::Overdue | AccessEvent::EarlyReply(_),
+            } => self.observed_circuits.get(circuit_id).copied(),
+            AccessMessage::Event { circuit_id, .. } => self.observed_circuits.remove(circuit_id),
+            _ => None,
+        };
+        record_id.into_iter().for_each(|record_id| observer(record_id, message));
     }
 }
 
@@ -143,6 +154,7 @@ impl Session {
                         proxy,
                         operations: Vec::new(),
                         observer: None,
+                        observed_circuits: BTreeMap::new(),
                         opened_at: self.clock.now(),
                         is_guard_replaced: false,
                     };
@@ -290,7 +302,7 @@ impl Session {
             }
             AccessMessage::DirectoryOutdated => connection.view.handle_outdated_notice(),
             AccessMessage::ViewPart(part) => connection.view.handle_part(part),
-            AccessMessage::Acknowledgement => {}
+            AccessMessage::Acknowledgement => connection.view.handle_acknowledgement(),
             _ => return None,
         }
         Some(())

@@ -45,6 +45,11 @@ impl ViewAge {
             || self.stall_assumed_at.is_some_and(|time| now < time + STALL_PERIOD)
     }
 
+    /// Returns about when the epoch became too old, or its arrival if it already was.
+    pub fn compute_expiry(self) -> Instant {
+        self.received_at + Duration::from_millis((MAX_AGE_MS - self.lag_ms).max(0) as u64)
+    }
+
     pub fn received_at(self) -> Instant {
         self.received_at
     }

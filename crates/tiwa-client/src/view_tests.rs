@@ -235,7 +235,7 @@ async fn client_asks_a_standby_once_before_it_assumes_a_stall() {
     let (client, guards) = network.connect_client().await;
     network.lock_state().is_stalled = true;
     sleep(Duration::from_secs(10)).await;
-    assert!(measure_wait(&client).await < Duration::from_secs(3));
+    assert!(measure_wait(&client).await < 4 * ROUND_TRIP);
     sleep(Duration::from_secs(30)).await;
     assert_eq!(measure_wait(&client).await, Duration::ZERO);
     let expected = [(guards[0], LinkPurpose::Client), (guards[1], LinkPurpose::Bootstrap)];

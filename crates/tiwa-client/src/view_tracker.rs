@@ -46,6 +46,8 @@ pub struct ViewTracker<Start> {
     /// When the oldest of `starts` was queued.
     waiting_since: Instant,
     long_message_at: Instant,
+    /// Whether the guard has acknowledged a renewal since `waiting_since`. Its update precedes that.
+    is_acknowledged: bool,
     standby_query: Option<BoxFuture<'static, Option<Arc<NetworkView>>>>,
 }
 
@@ -82,6 +84,7 @@ impl<Start> ViewTracker<Start> {
             starts: Vec::new(),
             waiting_since: Instant::now(),
             long_message_at: Instant::now(),
+            is_acknowledged: false,
             standby_query: None,
         }
     }
@@ -89,7 +92,7 @@ impl<Start> ViewTracker<Start> {
     /// The caller renews the subscription.
     pub fn queue_start(&mut self, start: Start) {
         if self.starts.is_empty() {
-            self.waiting_since = Instant::now();
+            (self.waiting_since, self.is_acknowledged) = (Instant::now(), false);
         }
         self.starts.push(start);
     }
@@ -117,6 +120,10 @@ impl<Start> ViewTracker<Start> {
         if byte_count > LONG_MESSAGE_BYTES {
             self.long_message_at = Instant::now();
         }
+    }
+
+    pub fn handle_acknowledgement(&mut self) {
+        self.is_acknowledged = true;
     }
 
     pub fn handle_outdated_notice(&mut self) {
@@ -174,8 +181,12 @@ impl<Start> ViewTracker<Start> {
             return std::future::pending().await;
         }
         if self.standby_query.is_none() {
-            let deadline =
-                self.waiting_since.max(self.long_message_at) + UPDATE_TIMEOUT + self.link_delay;
+            // If the guard has no later epoch, the time since the view became old counts as waited.
+            let started_at = match self.is_acknowledged && !self.is_update_due {
+                true => finder.get_network().age.compute_expiry().min(self.waiting_since),
+                false => self.waiting_since,
+            };
+            let deadline = started_at.max(self.long_message_at) + UPDATE_TIMEOUT + self.link_delay;
             sleep_until(deadline.min(self.waiting_since + MAX_UPDATE_TIMEOUT)).await;
             self.is_update_due = false;
             if finder.get_network().age.is_current(Instant::now()) {

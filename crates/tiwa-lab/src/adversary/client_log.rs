@@ -7,7 +7,7 @@ use std::{
 
 use tiwa_client::Client;
 use tiwa_crypto::keys::RecordId;
-use tiwa_protocol::overlay::{AccessEvent, AccessMessage, CELL_BYTES};
+use tiwa_protocol::overlay::{AccessEvent, AccessMessage};
 
 use super::{get_unix_time_us, trace::ClientCircuit};
 
@@ -34,11 +34,6 @@ impl ClientLog {
             AccessMessage::Event { circuit_id, event: AccessEvent::Reply(onion) } => {
                 let circuit = circuits.entry((record_id, circuit_id.0));
                 circuit.and_modify(|circuit| circuit.reply_cell_count = onion.count_cells());
-            }
-            // The client no longer shows the reply that follows one of these.
-            AccessMessage::Event { circuit_id, event: AccessEvent::EarlyReply(bytes) } => {
-                let circuit = circuits.entry((record_id, circuit_id.0));
-                circuit.and_modify(|it| it.reply_cell_count = (bytes.len() / CELL_BYTES).max(1));
             }
             _ => {}
         }

@@ -153,13 +153,14 @@ impl Subscriptions {
                 self.answer_request(link_id, request, directory, now, outbox)
             }
             AccessMessage::RenewSubscription => {
-                outbox.push((link_id, encode(&AccessMessage::Acknowledgement)));
                 if subscriber.active_until.replace(now + ACTIVE_PERIOD).is_none()
                     && let Some(base) = subscriber.advance_base(directory.compute_view_base())
                 {
                     let messages = encode_update(directory, &base.into());
                     outbox.extend(messages.into_iter().map(|message| (link_id, message)));
                 }
+                // It follows the update, so a client that has got none need not wait for one.
+                outbox.push((link_id, encode(&AccessMessage::Acknowledgement)));
             }
             AccessMessage::Rollback(proof) if !subscriber.has_sent_proof => {
                 (subscriber.has_sent_proof, self.rollback_proof) = (true, Some(proof));

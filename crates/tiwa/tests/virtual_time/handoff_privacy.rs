@@ -170,15 +170,17 @@ impl Results {
     fn score_phases(&self, is_used: impl Fn(Phase) -> bool) -> f64 {
         let phases = self.observations.keys().filter(|&&it| it != Phase::Stable && is_used(it));
         let phases = Vec::from_iter(phases.map(|&it| (it, self.compute_probability(it))));
-        // The likelihoods come from the same reads as the trials, which favours the guard.
-        let compute_share = |phase, observation| {
-            let list = &self.observations[&phase];
-            (list.iter().filter(|&&it| it == observation).count() as f64 + 1e-9) / list.len() as f64
+        // The guard learns from the even reads, and the trials draw odd ones.
+        let compute_share = |phase, observation, prior_share: f64| {
+            let list = self.observations[&phase].iter().step_by(2);
+            let match_count = list.clone().filter(|&&it| it == observation).count();
+            (match_count as f64 + prior_share) / (list.count() + 1) as f64
         };
         let mut ratios = BTreeMap::<_, Vec<f64>>::new();
         for &observation in self.observations.values().flatten() {
-            let stable = compute_share(Phase::Stable, observation);
-            let compute_ratio = |&(phase, _): &_| (compute_share(phase, observation) / stable).ln();
+            let stable = compute_share(Phase::Stable, observation, 0.1);
+            let compute_ratio =
+                |&(phase, _): &_| (compute_share(phase, observation, stable) / stable).ln();
             ratios.entry(observation).or_insert_with(|| phases.iter().map(compute_ratio).collect());
         }
         let rng = &mut ChaCha8Rng::seed_from_u64(1);
@@ -194,7 +196,8 @@ impl Results {
             for _ in 0..READS_PER_TRIAL {
                 let true_index = draw_phase(rng);
                 let phase = true_index.map_or(Phase::Stable, |index| phases[index].0);
-                let ratios = &ratios[self.observations[&phase].choose(rng).unwrap()];
+                let list = &self.observations[&phase];
+                let ratios = &ratios[&list[2 * rng.random_range(0..list.len() / 2) + 1]];
                 for (shard, score) in scores.iter_mut().enumerate() {
                     let index = if shard == 0 { true_index } else { draw_phase(rng) };
                     *score += index.map_or(0.0, |index| ratios[index]);
@@ -296,10 +299,10 @@ fn measure_handoff_score() {
         for (results, label) in results.await.iter().zip(["no delay", "delayed updates"]) {
             println!("{label}: {:?} departures and joins", results.event_counts);
             results.print_tallies();
-            let is_join = |phase| matches!(phase, Phase::Join(_));
-            println!("top-1 by joins: {:.1}%", results.score_phases(is_join));
             let is_listed = |phase| phase != Phase::UnlistedMember;
             println!("top-1 by all but unlisted members: {:.1}%", results.score_phases(is_listed));
+            let is_activation = |phase| matches!(phase, Phase::Join(_) | Phase::Departure(_));
+            println!("top-1 by activations: {:.1}%", results.score_phases(is_activation));
             println!("top-1 by all phases: {:.1}%", results.score_phases(|_| true));
         }
     });
