@@ -1,12 +1,15 @@
 //! Entries and reports in a network whose peers send only to their contacts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::{AtomicUsize, Ordering},
+};
 
 use tiwa_protocol::directory::{
     PeerStatus::{Active, Silent},
     *,
 };
-use tiwa_protocol::overlay::Topology;
+use tiwa_protocol::{overlay::Topology, placement::ShardId};
 
 use crate::{failure_detection::assert_status_histories, network::Network};
 
@@ -30,6 +33,46 @@ fn cut_off_fifth_is_detected_and_resumes_through_two_authorities_a_peer() {
     network.hosts.iter_mut().for_each(|host| host.partition = 0);
     network.wait_until(10_000, Network::is_healthy);
     assert_status_histories(&network, &minority, &[Active, Silent, Active]);
+}
+
+#[test]
+fn missing_seals_and_a_stalled_log_cause_few_messages() {
+    let mut network = Network::start_peers(PEER_COUNT, 1);
+    // Counts the reports and the fetches of 20 s in which every member lacks another's seal.
+    static COUNTS: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
+    network.message_filter = |_, message| {
+        match message {
+            Message::Report(_) => COUNTS[0].fetch_add(1, Ordering::Relaxed),
+            Message::Fetch { .. } => COUNTS[1].fetch_add(1, Ordering::Relaxed),
+            _ => 0,
+        };
+        !matches!(message, Message::Report(_))
+    };
+    let configuration = network.get_latest_epoch().get_configuration(ShardId(0));
+    let count_messages = |network: &mut Network| {
+        for _ in 0..20 {
+            for seat in &configuration.seats[1..] {
+                let seals = [(configuration.seats[0].peer_id, configuration.id)];
+                let index = seat.peer_id.0 as usize;
+                if network.hosts[index].node.is_some() {
+                    network.call_node(index, |node, now| node.set_missing_seals(&seals, now));
+                }
+            }
+            network.run_for_ms(1_000);
+        }
+        COUNTS.each_ref().map(|count| count.swap(0, Ordering::Relaxed))
+    };
+    let [report_count, _] = count_messages(&mut network);
+    println!("{report_count} reports");
+    assert!((1..=8 * AUTHORITY_COUNT * 6).contains(&report_count), "{report_count} reports");
+
+    (0..5).for_each(|index| network.kill_host(index));
+    count_messages(&mut network);
+    let [report_count, fetch_count] = count_messages(&mut network);
+    println!("{report_count} reports and {fetch_count} fetches in a stall");
+    assert!(report_count == 0 && fetch_count <= 2 * PEER_COUNT, "{report_count}, {fetch_count}");
+    (0..5).for_each(|index| network.start_host(index));
+    network.wait_until(15_000, Network::is_healthy);
 }
 
 #[test]

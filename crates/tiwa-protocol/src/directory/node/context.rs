@@ -1,6 +1,6 @@
 //! The state and the output queue that all parts of a node share.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use tiwa_crypto::{
     hash::{Digest, hash_value},
@@ -53,6 +53,7 @@ pub(super) struct Context {
     pub next_epoch: Directory,
     pub signature_cache: SignatureCache,
     pub now: MonotonicTime,
+    pub epoch_installed_at: MonotonicTime,
     /// A reading of the wall clock in Unix milliseconds, and when it was taken.
     pub wall_clock: (u64, MonotonicTime),
     /// The lower bound of the true time that an earlier process stored, or 0.
@@ -64,7 +65,14 @@ pub(super) struct Context {
     pub random_seed: Digest,
 }
 
+/// An idle network makes 3 epochs in this time.
+const LOG_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
 impl Context {
+    pub fn is_log_stalled(&self) -> bool {
+        self.now > self.epoch_installed_at + LOG_STALL_TIMEOUT
+    }
+
     pub fn has_stopped_voting(&self) -> bool {
         self.min_recovery_count > self.directory.count_recoveries()
     }

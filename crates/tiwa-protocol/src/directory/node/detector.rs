@@ -1,9 +1,6 @@
 //! An authority's side of failure detection: it counts reports, probes, and attests.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Message,
@@ -20,7 +17,6 @@ use crate::{
 
 pub(super) const MAX_FINDINGS_PER_REPORT: usize = 192;
 
-pub(super) const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// More than the 2 groups that may collude.
 pub(super) const MIN_REPORTING_GROUPS: usize = 3;
 /// The authorities demand a seal that this many members of one committee lack.
@@ -130,7 +126,8 @@ impl FailureDetector {
         }
         let is_reported = |reports: &Reports, reporter, finding: &Finding| {
             reports.get(&reporter).is_some_and(|(received_at, findings)| {
-                context.now <= *received_at + REPORT_LIFETIME && findings.contains(finding)
+                context.now <= *received_at + context.get_report_lifetime()
+                    && findings.contains(finding)
             })
         };
         let stall_count = self.stall_counts.entry(sender).or_default();
@@ -260,7 +257,9 @@ impl FailureDetector {
 
     fn update_investigations(&mut self, context: &mut Context) {
         let directory = &context.directory.clone();
-        self.reports.retain(|_, (received_at, _)| context.now <= *received_at + REPORT_LIFETIME);
+        self.reports.retain(|_, (received_at, _)| {
+            context.now <= *received_at + context.get_report_lifetime()
+        });
         let mut suspicions = BTreeMap::<Finding, BTreeSet<PeerId>>::new();
         for (&reporter, (_, findings)) in &self.reports {
             for &finding in findings {

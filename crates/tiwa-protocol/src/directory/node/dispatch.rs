@@ -23,6 +23,8 @@ pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) const EPOCH_TIMEOUT: Duration = Duration::from_secs(4);
 /// Each request after that opens a connection, and all peers make them when the log stalls.
 const EPOCH_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
+/// In a large network the interval grows to this. The flood brings the epoch that ends a stall.
+const MAX_EPOCH_REQUEST_INTERVAL: Duration = Duration::from_secs(20);
 /// Covers the bytes that a sender sends and those that it fetches.
 const SENDER_LIMIT: RateLimit = RateLimit { bytes_per_s: 1 << 20, burst: Duration::from_secs(16) };
 const MIN_MESSAGE_COST_BYTES: usize = 512;
@@ -135,7 +137,12 @@ impl DirectoryNode {
         self.record_running_time();
         self.forked_peers.retain(|&peer_id, _| self.context.directory.get_peer(peer_id).is_some());
         if !self.submitter.was_announced() || now >= self.next_epoch_request_at {
-            self.next_epoch_request_at = now + EPOCH_REQUEST_INTERVAL;
+            let backoff = match self.context.is_relaying_required() {
+                true => now.duration_since(self.context.epoch_installed_at) / 2,
+                false => Duration::ZERO,
+            };
+            self.next_epoch_request_at =
+                now + backoff.clamp(EPOCH_REQUEST_INTERVAL, MAX_EPOCH_REQUEST_INTERVAL);
             self.request_missed_epochs();
         }
     }
@@ -185,6 +192,7 @@ impl DirectoryNode {
     fn install_directory(&mut self, directory: Directory) {
         self.next_epoch_request_at = self.context.now + EPOCH_TIMEOUT;
 
+        self.context.epoch_installed_at = self.context.now;
         let context = &mut self.context;
         let update = directory
             .create_update(context.directory.epoch(), Scope::Peer)

@@ -16,6 +16,7 @@ mod message;
 mod pacemaker;
 mod pool;
 mod rate_votes;
+mod report_pacer;
 mod reporter;
 mod skipped_epochs;
 mod steady_clock;
@@ -132,6 +133,7 @@ impl DirectoryNode {
                 min_recovery_count: 0,
                 signature_cache: SignatureCache::default(),
                 now,
+                epoch_installed_at: now,
                 wall_clock: (wall_time_ms, now),
                 stored_min_time_ms: 0,
                 record_log,

@@ -5,7 +5,12 @@ use std::{
     time::Duration,
 };
 
-use super::{DirectoryAction, Message, context::Context, detector::MAX_FINDINGS_PER_REPORT};
+use super::{
+    DirectoryAction, Message,
+    context::Context,
+    detector::MAX_FINDINGS_PER_REPORT,
+    report_pacer::{Audience, ReportPacer},
+};
 use crate::{
     directory::{Finding, PeerId, PeerInfo},
     placement::ConfigurationId,
@@ -19,7 +24,7 @@ const MAX_UNANSWERED_PROBES: u32 = 4;
 /// The driver cannot answer a demand before its peer is announced, or while its queue is full.
 const SEAL_DEMAND_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const MISSING_SEAL_LIFETIME: Duration = Duration::from_secs(2);
-/// A verdict takes fewer reports than this. Later contacts get 4 times as many.
+/// A verdict takes fewer ticks than this. Later contacts get 4 times as many.
 const REPORTS_TO_FIRST_CONTACTS: u32 = 12;
 /// Under the idle timeout of a connection, whose handshake would delay a report by 3 round trips.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
@@ -48,8 +53,9 @@ pub(super) struct Reporter {
     pub missing_seals: (MonotonicTime, BTreeSet<Finding>),
     /// At most one for each seat of this peer.
     seal_demands: BTreeMap<ConfigurationId, SealDemand>,
-    /// The number of reports since the last tick without a finding.
+    /// The number of ticks since the last one without a finding.
     report_count: u32,
+    pacer: ReportPacer,
 }
 
 impl Reporter {
@@ -125,19 +131,21 @@ impl Reporter {
         silences.chain(others).take(MAX_FINDINGS_PER_REPORT).collect()
     }
 
-    /// Only silence is relayed, because an authority can confirm no other finding by itself.
     fn send_report(&mut self, context: &mut Context) {
         let Some(own_id) = context.get_own_peer_id() else { return };
-        let findings = self.list_findings(context, own_id);
-        if findings.is_empty() {
-            self.report_count = 0;
-        } else if findings.iter().all(|finding| matches!(finding, Finding::Silent(_))) {
-            let period_count = self.report_count / REPORTS_TO_FIRST_CONTACTS;
-            let attempt_index = period_count.div_ceil(4);
-            self.report_count = self.report_count.saturating_add(1);
-            context.send_to_contacts(attempt_index, Message::Report(findings));
-        } else {
-            context.send_to_authorities(Message::Report(findings));
+        // No verdict can follow, and the authorities need their links for consensus.
+        let is_pointless = context.is_relaying_required() && context.is_log_stalled();
+        let findings = if is_pointless { Vec::new() } else { self.list_findings(context, own_id) };
+        self.report_count =
+            if findings.is_empty() { 0 } else { self.report_count.saturating_add(1) };
+        let attempt_index =
+            (self.report_count.saturating_sub(1) / REPORTS_TO_FIRST_CONTACTS).div_ceil(4);
+        match self.pacer.select_audience(context, &findings, attempt_index) {
+            Some(Audience::Contacts) => {
+                context.send_to_contacts(attempt_index, Message::Report(findings))
+            }
+            Some(Audience::Authorities) => context.send_to_authorities(Message::Report(findings)),
+            None => {}
         }
     }
 

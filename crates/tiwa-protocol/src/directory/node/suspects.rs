@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    Message,
-    context::Context,
-    detector::{MIN_REPORTING_GROUPS, REPORT_LIFETIME},
+    Message, context::Context, detector::MIN_REPORTING_GROUPS, report_pacer::REPORT_LIFETIME,
 };
 use crate::{
     directory::{GroupId, PeerId},
