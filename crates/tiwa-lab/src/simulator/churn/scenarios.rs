@@ -136,6 +136,8 @@ pub enum ChurnScenario {
     ReleaseRaces,
     /// The same races, while 4 members sign every receipt and vote, and hide check-ins in seals.
     ReleaseLiars,
+    /// The same with delegated check-ins, which then also race their final deadline.
+    LockedReleases,
     /// Four liars try to fire releases with the 2 members that missed a saved check-in or write.
     HiddenUpdates,
     /// Four liars keep certificates, and show them after a handoff and saved updates.
@@ -231,6 +233,7 @@ impl ChurnScenario {
             Self::QuorumOutage => fault_scripts::partition_four_members,
             Self::ReleaseRaces => release_scripts::race_deadlines,
             Self::ReleaseLiars => release_scripts::race_deadlines_with_liars,
+            Self::LockedReleases => release_scripts::race_final_deadlines,
             Self::HiddenUpdates => release_scripts::split_committee,
             Self::WithheldCertificates => release_scripts::withhold_certificates,
             Self::RolledBackVoters => release_scripts::roll_back_voters,

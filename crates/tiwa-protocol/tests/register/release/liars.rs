@@ -1,7 +1,9 @@
 //! Messages that 4 lying members can send.
 
 use tiwa_crypto::vss::MemberIndex;
-use tiwa_protocol::release::{Ballot, Certificate, CheckIn, ReleaseMessage, RoundMessage};
+use tiwa_protocol::release::{
+    Ballot, Certificate, CheckIn, CheckInKey, Delegation, ReleaseMessage, RoundMessage,
+};
 
 use super::network::Network;
 
@@ -86,6 +88,30 @@ fn check_in_that_the_owner_did_not_sign_postpones_nothing() {
     }
     network.run_seconds(7);
     network.assert_released(&draft, Some("notes"));
+}
+
+#[test]
+fn delegate_and_a_member_cannot_keep_ballots_apart_after_the_final_deadline() {
+    let mut network = Network::start(3);
+    let draft = network.set_release("notes", 60);
+    let (owner_key, signing_key) = (&network.keys.owner_key, network.keys.read_key.clone());
+    let max_time_ms = draft.policy.first_deadline_ms - draft.policy.interval_ms;
+    let delegation = Delegation::sign(owner_key, signing_key.verifying_key(), max_time_ms);
+    let key = CheckInKey::for_delegate(signing_key, owner_key.verifying_key(), delegation);
+    network.run_until(draft.policy.first_deadline_ms - 1000);
+    let (members, mut times_ms) = (network.list_members(), max_time_ms - 10_000..);
+    while network.get_time_ms() < draft.policy.first_deadline_ms + 8000 {
+        for (member, time_ms) in members.into_iter().zip(&mut times_ms) {
+            let message = RoundMessage::CheckIn(key.sign_check_in(time_ms));
+            network.inject_message(
+                members[0],
+                member,
+                ReleaseMessage::Round(key.record_id(), message),
+            );
+        }
+        network.run_until(network.get_time_ms() + 1);
+    }
+    assert_eq!(network.collect(&draft), Ok("notes".to_owned()));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use tiwa_crypto::{
 use tiwa_protocol::{
     placement::{Configuration, get_shard},
     register::{Precondition, ReadHint, ReadOperation, ReadOutcome, ReadValue, WriteOperation},
-    release::{CheckInOperation, ReleaseDraft},
+    release::{CheckInKey, CheckInOperation, Delegation, ReleaseDraft},
     time::{MonotonicTime, NetworkClock},
 };
 
@@ -20,7 +20,7 @@ use crate::{
     simulator::{churn::cluster::Cluster, workload::SimulatedRecord},
 };
 
-const INTERVAL_MS: u64 = 60_000;
+pub(super) const INTERVAL_MS: u64 = 60_000;
 
 /// What an owner does to a release.
 #[derive(Clone, Copy)]
@@ -158,8 +158,16 @@ impl Cluster {
         let (keys, configuration, now) = self.open_record(record_id);
         let clock =
             NetworkClock::new(self.get_true_time_ms().saturating_add_signed(clock_error_ms), now);
+        let key = match self.releases.max_check_in_ms {
+            None => keys.into(),
+            Some(max_time_ms) => {
+                let delegation =
+                    Delegation::sign(&keys.owner_key, keys.read_key.verifying_key(), max_time_ms);
+                CheckInKey::for_delegate(keys.read_key, keys.owner_key.verifying_key(), delegation)
+            }
+        };
         let operation =
-            CheckInOperation::new(keys, configuration, INTERVAL_MS, clock, now, &mut self.rng);
+            CheckInOperation::new(key, configuration, INTERVAL_MS, clock, now, &mut self.rng);
         self.start_release_operation(record_id, operation, move |cluster, completion| {
             let Completion { result, configuration, started_at } = completion;
             if let (Ok(saved), Some(deadline_ms)) =

@@ -10,7 +10,10 @@ use tiwa_protocol::{
     release::{Ballot, RoundMessage},
 };
 
-use super::{clients::Update, interceptor::Strategy};
+use super::{
+    clients::{INTERVAL_MS, Update},
+    interceptor::Strategy,
+};
 use crate::simulator::churn::cluster::{Cluster, Peer};
 
 pub(super) const DEADLINE_MS: u64 = 12_000;
@@ -43,6 +46,19 @@ pub fn race_deadlines_with_liars(cluster: &mut Cluster) {
     run_race(cluster, |cluster| cluster.get_peer(members[0]).restart_process());
     cluster.run_for(Duration::from_secs(35));
     replay_certificates(cluster);
+}
+
+pub fn race_final_deadlines(cluster: &mut Cluster) {
+    let max_time_ms = DEADLINE_MS - cluster.rng.random_range(0..4000);
+    cluster.releases.max_check_in_ms = Some(max_time_ms);
+    race_deadlines_with_liars(cluster);
+    let final_deadline_ms = max_time_ms + INTERVAL_MS;
+    for time_ms in [final_deadline_ms - 5000, final_deadline_ms - 200, final_deadline_ms + 500] {
+        cluster.run_until_time(time_ms);
+        for record_id in cluster.list_release_records().into_iter().step_by(UPDATES.len()) {
+            cluster.start_update(record_id, Update::CheckIn(0));
+        }
+    }
 }
 
 pub fn split_committee(cluster: &mut Cluster) {
