@@ -26,7 +26,7 @@ always postpones. That would also refuse the retries of the last useful one. The
 ## Two attacks that the first design allowed
 
 1. **Keeping the ballots apart.** A vote needs 7 equal ballots, and a ballot names the highest check-in. A captor with one hostile member could feed each member another past check-in, a millisecond later each time, for ever.
-   After the final deadline a ballot therefore has the same value for every delegated check-in.
+   After the final deadline a ballot therefore has the same value for every delegated check-in. Without that rule, a test of the attack kept the release from firing.
 2. **An unreadable index.** A check-in replaces an unreadable release index by a scan of the names, and then reports that it is complete. No scan finds a locked release, so a new device would have missed it and said so to nobody.
    The list has a backup on another committee, which that path reads.
 

@@ -36,6 +36,8 @@ use crate::{
 
 /// Most circuits that are open and not overdue. Further requests wait.
 const MAX_AWAITED_CIRCUITS: usize = MAX_CIRCUITS_PER_CLIENT / 4;
+/// With more open circuits the client's link may be the limit, and dummies would delay the replies.
+const MAX_CIRCUITS_FOR_EARLY_REPLY: usize = 36;
 /// A working guard reports on every circuit within this time.
 const GUARD_REPORT_TIMEOUT: Duration = MAX_QUEUE_DELAY.saturating_add(MAX_OVERDUE_TIMEOUT);
 /// A guard that has reported failures for 7 destinations must deliver a reply within this time. An
@@ -279,7 +281,9 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
                 return Some(AccessMessage::Batch(self.declared_batch.1));
             }
             let QueuedRequest { token, request, path, .. } = self.queue.pop_front()?;
-            let reply_bytes = request.predict_reply_bytes().filter(|_| self.uses_early_replies);
+            let reply_bytes = request.predict_reply_bytes().filter(|_| {
+                self.uses_early_replies && self.circuits.len() < MAX_CIRCUITS_FOR_EARLY_REPLY
+            });
             let early_reply_bytes = reply_bytes.map_or(0, compute_capacity);
             let expects_piece = request.expects_piece();
             let Ok((circuit, onion)) = ClientCircuit::build(

@@ -19,9 +19,9 @@ const FIRST_SLOT_MARGIN: Duration = Duration::from_millis(25);
 const MAX_FIRST_SLOT: Duration = Duration::from_millis(850);
 /// Later slots are this fraction of the first one apart.
 const SLOT_INTERVAL_DIVISOR: u32 = 3;
-/// Those of a reply with more cells than this are [`LONG_SLOT_INTERVAL`] apart. Queues that no observer
-/// sees decide its time, and a large read waits for its latest piece.
-const MAX_SHORT_REPLY_CELLS: usize = 9;
+/// Those of a request or reply with more cells than this are [`LONG_SLOT_INTERVAL`] apart. Queues that no
+/// observer sees decide its time, and a large record waits for its latest piece.
+const MAX_SHORT_MESSAGE_CELLS: usize = 9;
 const LONG_SLOT_INTERVAL: Duration = Duration::from_millis(30);
 /// An early reply leaves at this percentile, by which 95% of reads have 7 of their 9 replies.
 const EARLY_SLOT_PERCENTILE: usize = 90;
@@ -95,7 +95,7 @@ impl ReplySchedule {
         if shape.has_early_reply {
             first_slot =
                 MAX_FIRST_SLOT.min(first_slot + first_slot / EARLY_REPLY_EXTENSION_DIVISOR);
-        } else if shape.reply_cell_count > MAX_SHORT_REPLY_CELLS {
+        } else if shape.reply_cell_count.max(shape.request_cell_count) > MAX_SHORT_MESSAGE_CELLS {
             interval = interval.min(LONG_SLOT_INTERVAL);
         }
         if interval.is_zero() {

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use tiwa_protocol::{overlay::AccessEvent, register::RequestEvent};
+use tiwa_protocol::{
+    overlay::{AccessEvent, AccessMessage},
+    register::RequestEvent,
+};
 
 use crate::network::{EARLY_PREFIX, TestNetwork};
 
@@ -43,4 +46,15 @@ fn guard_cannot_tell_a_dummy_from_an_early_reply() {
     let [(_, _, real), (network, token, dummy)] = [false, true].map(receive_early_reply);
     assert_eq!(real, dummy);
     assert_eq!(network.events[token], []);
+}
+
+#[test]
+fn burst_of_requests_asks_for_few_early_replies() {
+    let mut network = TestNetwork::new(16, 1);
+    network.send_requests(&network.list_members().repeat(10), EARLY_PREFIX);
+    network.run_ticks(1, |_| {});
+    let has_early_reply =
+        |message: &&_| matches!(message, AccessMessage::Request { early_reply_bytes: 1.., .. });
+    assert!(network.client_messages.len() >= 90);
+    assert_eq!(network.client_messages.iter().filter(has_early_reply).count(), 36);
 }
