@@ -123,6 +123,6 @@ defineStep("a locked release needs a copy of its code, and only that cancels it"
   await desktop.clickButtons("Cancel release: will.txt");
   await desktop.fillFields({ "Release code": words.join(" ") });
   await desktop.clickButtons("Cancel the release");
-  await desktop.findButton("Cancel release: will.txt").waitFor({ state: "detached" });
+  await desktop.waitForText("You have set no release.");
   assert.deepEqual(runCommand(laptopHome, ["release", "list"]).releases, []);
 });
