@@ -3,7 +3,8 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use tokio::time::Instant;
+use futures_util::future::try_join_all;
+use tokio::time::{Instant, sleep};
 
 use super::{
     batch::{BatchItem, run_batch},
@@ -87,6 +88,17 @@ pub async fn connect_users(users: &Arc<Users>, user_indexes: Range<usize>) -> Re
     run_batch(users, user_indexes.map(|index| (index, 0)), connect_user, Err)
         .await
         .context("a user cannot connect")
+}
+
+/// Connects all users evenly over `duration`, because a burst of handshakes on every host would
+/// delay its relays.
+pub async fn connect_users_gradually(users: &Arc<Users>, duration: Duration) -> Result<()> {
+    let user_count = users.count_users();
+    let connections = (0..user_count).map(|index| async move {
+        sleep(duration.mul_f64(index as f64 / user_count as f64)).await;
+        connect_users(users, index..index + 1).await
+    });
+    try_join_all(connections).await.map(drop)
 }
 
 pub async fn wait_for_planned_start(start_ms: Option<u64>) {

@@ -47,6 +47,8 @@ pub struct OperationLog {
     pub history: Vec<HistoryEntry>,
     pub member_fault_counts: BTreeMap<(PeerId, FaultKind), usize>,
     pub saved_versions: Vec<SavedVersion>,
+    /// The writes that have not ended, as they count if their client is stopped. By a random key.
+    open_writes: BTreeMap<u64, HistoryEntry>,
     /// Each task waits for the last receipts of one saved write.
     receipt_tasks: JoinSet<SavedVersion>,
 }
@@ -188,6 +190,11 @@ impl Users {
         let content = plaintext.map(|plaintext| (plaintext, self.create_draft(record_index)));
         let configuration_number = client.network().get_configuration(&keys.record_id()).id.number;
         let start_time = self.origin.elapsed();
+        let (action, write_key) =
+            (Action::Write { content_hash, outcome: WriteResult::Crashed }, rand::random());
+        let entry =
+            build_entry(record.user_index as u64, keys.record_id(), [start_time; 2], action);
+        self.lock_log().open_writes.insert(write_key, entry);
         let result = client.write_with_release(&keys, content, precondition).await;
         self.log_written_release(record_index, start_time);
         let end_time = self.origin.elapsed();
@@ -210,6 +217,7 @@ impl Users {
         let faults = result.as_ref().map_or_else(get_error_faults, |saved| &saved.faults);
         let action = Action::Write { content_hash, outcome };
         self.log_operation(record, &keys, [start_time, end_time], action, faults);
+        self.lock_log().open_writes.remove(&write_key);
         let saved = result?;
         record.update_cache(Some(saved.version()), content_bytes);
         let mut log = self.lock_log();
@@ -260,8 +268,13 @@ impl Users {
         self.lock_log().saved_versions.extend(versions);
     }
 
+    /// A write that has not ended counts as crashed, since a read may have returned its content.
     pub fn take_log(&self) -> OperationLog {
-        std::mem::take(&mut self.lock_log())
+        let mut log = std::mem::take(&mut *self.lock_log());
+        let end_us = self.origin.elapsed().as_micros() as u64;
+        let open_writes = std::mem::take(&mut log.open_writes).into_values();
+        log.history.extend(open_writes.map(|entry| HistoryEntry { end_us, ..entry }));
+        log
     }
 
     pub fn lock_log(&self) -> MutexGuard<'_, OperationLog> {
@@ -329,5 +342,34 @@ pub fn get_error_faults(error: &ClientError) -> &[MemberFault] {
     match error {
         ClientError::Operation { faults, .. } => faults,
         _ => &[],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use futures_util::FutureExt;
+    use tiwa::cluster::generate_network;
+    use tiwa_protocol::directory::LinkRate;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn write_that_has_not_ended_counts_as_crashed() {
+        let addresses: Vec<_> =
+            (1..=13).map(|port| SocketAddr::from(([127, 0, 0, 1], port))).collect();
+        let network =
+            generate_network(&addresses, LinkRate::select_step(0), None, &mut rand::rng());
+        let view = Arc::new(NetworkView::from_genesis(&network.genesis).unwrap());
+        let users = Users::new(view, &Secret::from_bytes([0; 32]), 1, &[0], Instant::now());
+        // The runtime never polls the client's session, so no connection is opened.
+        assert!(users.write_record(0, Some(100)).now_or_never().is_none());
+        let history = users.take_log().history;
+        let [HistoryEntry { action: Action::Write { content_hash, outcome }, .. }] = &history[..]
+        else {
+            panic!("expected one write, but found {history:?}");
+        };
+        assert!(content_hash.is_some() && matches!(outcome, WriteResult::Crashed));
     }
 }

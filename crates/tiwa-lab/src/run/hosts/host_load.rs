@@ -30,7 +30,7 @@ use crate::{
         load::{SampleLog, run_arrivals},
         preload::PreloadedWrite,
         read_back_records, reserve_open_files,
-        setup::{connect_users, write_records},
+        setup::{connect_users_gradually, write_records},
         storm::Storm,
         user_releases::get_unix_time_ms,
         users::{OperationLog, Users},
@@ -39,6 +39,8 @@ use crate::{
 };
 
 const SPARE_VOUCHER_COUNT: usize = 16;
+/// Of the set-up time that remains, this share is for connecting the users.
+const CONNECTION_SHARE: f64 = 0.75;
 
 struct HostLoad<'a> {
     context: &'a HostContext,
@@ -152,12 +154,14 @@ impl HostLoad<'_> {
             let withdrawal = self.fill_wallet(latest, record_count - is_read_back.len());
             self.time_phase(Phase::Vouchers, withdrawal).await?;
         }
-        self.time_phase(Phase::UserConnection, connect_users(users, 0..users.count_users()))
-            .await?;
+        let duration = start.saturating_duration_since(Instant::now()).mul_f64(CONNECTION_SHARE);
+        let connections = connect_users_gradually(users, duration);
         // An envelope is randomized, so releases cannot be preloaded on each host.
         let releases = [None, Some(context.get_start_ms())].map(|it| storm.plan_releases(it));
-        self.time_phase(Phase::ReleaseWrites, write_records(None, users, releases.concat()))
-            .await?;
+        tokio::try_join!(
+            self.time_phase(Phase::UserConnection, connections),
+            self.time_phase(Phase::ReleaseWrites, write_records(None, users, releases.concat())),
+        )?;
         eprintln!("the users were ready after {:.1?}", context.origin.elapsed());
         results.borrow_mut().start_lag = start.elapsed();
         sleep_until(start).await;
