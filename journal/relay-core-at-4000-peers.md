@@ -8,3 +8,134 @@ One 32-core machine carries about 128 peers, and has neither real loss nor machi
 2. Do machines that are loaded as in the full-size run stay below their limit of packets, and up to which link rate? A tenth of that run, 400 peers on 25 machines, has the same peers on each machine and the same leaves on each relay.
 3. Does the core carry the target's peak on 4,000 peers, and where does a read's time go there? 307 relays, 500 guards, 300,000 clients and 13 departures in two minutes need 250 machines.
 4. The first such run was limited by packets, and by relays that waited for a core. Do longer ticks, or a higher priority for the link threads, leave enough room? Each variant needs the 25 machines of question 2.
+
+## Method
+
+The machines had 8 virtual cores. Links between them had a round trip of 80 ms plus up to 20 ms, 0.5% real loss each way and MTU 9000. Traffic inside a machine had no delay, and clients had no rate limit.
+The workload was `workloads/full-size.json` with a fifth of its records, or 62 a shard, and the rate phases that each run names. It has tokens and 10% churn an hour. Every figure is of one run, and
+no two clusters had the same machines.
+
+Each machine reaches the others through a tunnel, which is one thread. It carries 30,000 to 40,000 packets a second, fewer the more machines it reaches and the more CPU time other tenants take. Beyond that it
+queues for up to 8 s, and then drops. A machine runs about 16 peers and 1,200 clients, so this limit is near their peak. Real peers would not share it, but would meet others like it.
+
+## Rehearsals
+
+| Build | Peers | Read p50 / p99 at peak (s) | After one machine was cut off | What decided it |
+|---|---|---|---|---|
+| `b3826db` | 320 | 1.06 / 2.1, then 6.5 / refused | 60 to 74% refused, no recovery in 30 s | The link rate rose from 250 to 400 cells a second with 33 to 48% of the frames in use, and saturated 5 tunnels |
+| The same, at most 300 cells a second | 400 | 1.30 / 6.6; 1.17 / 2.9 without handoffs | Not run | The handoffs of one departure |
+| The same, at most 250, on the same machines | 400 | 5.4 / refused | 92% refused | Two machines lost 45% of their CPU time, and their relays stayed |
+| `46f8a5a`: slow relays are replaced; compact format | 400 | Refused | Already collapsed | Each new standby handed off its 184 seats |
+| `34cc38d` with QUIC for clients: early replies, reads during handoffs, spare standbys, admission by delivery | 400 | 1.04 / 3.8; 0.69 / 1.2 without handoffs | 11 s, 38% refused | The CPU time and the packets of handoffs |
+| The same, with TCP segments of 8,900 bytes | 400 | 1.13 / 3.3; 0.77 / 1.4 without handoffs | 1.6 / 7.8 s, 0.5% refused | Fewer packets |
+| `6d47d2b`: promoted peers keep their seats | 400 | 1.74 / refused (1.2%) | 5 to 7 s, 17% refused | The median machine lost 17% of its CPU time, and link threads waited 30% of the time |
+| The same, with link threads at nice -5 | 400 | 1.18 / 2.7 | 62% refused | After the fault, the rate fell from 250 to 100 at an unchanged demand |
+| That, at a fixed 6 cells every 20 ms | 400 | 1.22 / refused (8%) | 6 s, 34% refused | Guards refused everywhere, probably because a core frame has at most 48 cells |
+
+The last three ran at the same time on different machines with similar losses of CPU time, as did the two before them.
+
+### What a read waited for while a machine was lost
+
+The first row is the answer to question 1. Its machine had 2 relays, 2 guards and 12 leaves. The relays were replaced after 7.3 s, and until then 90% of the reads had a failed circuit. A read then took 3.0 s at the median.
+The collapse came after the replacement: 1,100 handoffs, redialled links and 3.2 circuits for each planned one raised a machine's packets from 35,000 to 41,000 a second, while the link rate fell. Then 18 of 20 machines dropped packets,
+and an epoch took 6 s. One of 20 machines holds 3 seats of about 0.8% of the shards (computed), which cannot be read until they are repaired.
+
+### Wrong guesses
+
+- **Capping the link rate would prevent the collapse.** Two slow relays of 31 are on a fifth of the circuits, so half of the reads needed a hedge. Its timeout followed the same late circuits, and those filled the guards' windows.
+- **Replacing those relays would help by itself.** The first version collapsed at two thirds of the peak. Ten relays were replaced in 20 s, their successors' handoffs added 12,000 packets a second to every machine, and that made more relays slow.
+- **Longer ticks would be a cheap way to fewer packets.** They saved about 2,000 of 24,000 a second.
+
+## The first run
+
+The build was `34cc38d` with QUIC for clients, on 250 machines with 300,000 users and 4 million records. The 57 machines with two relays had no guard and 10 peers, and 102 further designated peers were standbys.
+The link rate was at most 300 cells a second. The load was a third of the peak for 20 s, two thirds for 20 s, and then the peak. **It collapsed within 30 s of the peak,** so it was stopped before its fault, and nothing was read back.
+
+|  | Limit | A third of peak | Two thirds | Peak |
+|---|---|---|---|---|
+| Peers / reads / saves a second |  | 4000 / 1980 / 653 | 4000 / 4025 / 1346 | 4000 / 6017 / 2017 |
+| **Read p50 / p90 / p99** | 500 / / 836 | 1094 / 1522 / 2998 | 1984 / 3487 / 12284 | 6701 / refused / refused |
+| Save p50 / p99 | 1000 / 1604 | 2658 / 13671 | 5270 / refused | refused / refused |
+| Reads / saves refused (%) | 0 | 0.00 / 0.15 | 0.35 / 2.77 | 23.63 / 52.42 |
+| *Answered reads: a typical one; the slowest 1%* |  |  |  |  |
+| Waiting for the directory | 0 | 5; 2653 | 24; 685 | 88; 796 |
+| Until the first request | 0 | 0; 1 | 0; 1 | 0; 1 |
+| Until the first member's reply | 500 | 914; 2105 | 1228; 5450 | 1605; 4637 |
+| From then until the seventh | 0 | 165; 770 | 637; 6126 | 3065; 17345 |
+| From then until the end | 0; 336 | 9; 1385 | 92; 3969 | 299; 7036 |
+| Circuits sent, for each one planned | 1 | 1.01; 1.10 | 1.15; 1.67 | 1.55; 3.00 |
+| Record size (KiB) |  | 50; 526 | 53; 339 | 59; 217 |
+| *The slowest 1% of reads, by the first cause that applies (%)* |  |  |  |  |
+| Waited for a connection or the directory |  | 42 | 36 | 26 |
+| Met a handoff |  | 0 | 2 | 1 |
+| A guard or a relay had no capacity |  | 11 | 23 | 65 |
+| A circuit failed |  | 39 | 38 | 8 |
+| A record over 256 KiB |  | 5 | 1 | 0 |
+| A circuit was overdue |  | 1 | 0 | 0 |
+| Needed a second round trip |  | 0 | 0 | 0 |
+| None of these |  | 4 | 0 | 0 |
+| *Reads by size: p50 / p99; p50 with the guard on the client's machine* |  |  |  |  |
+| Up to 16 KiB | 503 | 1010 / 2289; 815 | 1854 / 9255; 1598 | 5681 / -; 4890 |
+| Up to 256 KiB | 542 | 1154 / 2519; 982 | 1995 / 10973; 1818 | 7589 / -; 7026 |
+| Up to 1024 KiB | 668 | 1463 / 5207; 1238 | 2833 / 43631; 2477 | 17988 / -; 27291 |
+| Up to 2048 KiB | 836 | 1873 / 8133; 1516 | 3461 / -; 2567 | - / -; - |
+| *Answered saves: a typical one; the slowest 1%* |  |  |  |  |
+| Waiting for the directory | 0 | 11; 2334 | 30; 325 | 86; 416 |
+| Until the first request | 0 | 107; 626 | 431; 1713 | 464; 1402 |
+| Until the first member's reply | 500 | 1054; 2155 | 1303; 2870 | 1587; 2317 |
+| From then until the seventh | 0 | 193; 2242 | 821; 2698 | 2704; 5477 |
+| From then until the end | 500; 1104 | 1297; 11671 | 2620; 21652 | 6231; 27031 |
+| Circuits sent, for each one planned | 1 | 1.07; 1.52 | 1.33; 1.80 | 1.83; 2.49 |
+| Record size (KiB) |  | 68; 650 | 37; 429 | 27; 95 |
+| *Inside a circuit: mean / p50 / p99* |  |  |  |  |
+| Entry relay to member and back, short messages | 300 | 523 / 481 / 1095 | 871 / 651 / 3846 | 1424 / 962 / 7366 |
+| The same from the middle relay | 200 | 350 / 326 / 809 | 602 / 422 / 3234 | 1013 / 597 / 6469 |
+| The same from the exit relay | 100 | 184 / 170 / 481 | 319 / 202 / 2604 | 491 / 230 / 5209 |
+| Waiting for the reply slot | 0 | 155 / 149 / 355 | 246 / 230 / 710 | 229 / 202 / 741 |
+| One link's queue, long messages |  | 33 / 1 / 502 | 98 / 12 / 1049 | 247 / 25 / 4380 |
+| A member's read |  | 10 / 10 / 19 | 11 / 13 / 25 | 10 / 10 / 25 |
+| *Machines and peers* |  |  |  |  |
+| The median machine: computing / kernel / disk / idle / stolen (%) |  | 27 / 27 / 1 / 39 / 2 | 36 / 32 / 2 / 26 / 2 | 42 / 34 / 1 / 19 / 2 |
+| A leaf: CPU (%) / sent Mbit/s / frames used (%) |  | 10.8 / 4.3 / 27.1 | 12.7 / 6.3 / 37.9 | 12.2 / 8.1 / 30.8 |
+| Its link thread: running / waiting for a core (%) |  | 2.6 / 5.0 | 2.6 / 7.9 | 2.8 / 10.9 |
+| A relay: CPU (%) / sent Mbit/s / frames used (%) |  | 34.6 / 121.2 / 32.9 | 43.1 / 170.6 / 48.1 | 47.8 / 215.6 / 35.9 |
+| Its link thread: running / waiting for a core (%) |  | 28.5 / 9.2 | 36.2 / 21.5 | 42.0 / 29.4 |
+| A guard: CPU (%) / sent Mbit/s / frames used (%) |  | 16.4 / 15.7 / - | 20.8 / 30.0 / - | 23.8 / 31.2 / - |
+| Its link thread: running / waiting for a core (%) |  | 5.1 / 9.7 | 6.0 / 18.2 | 6.2 / 23.9 |
+
+Times are in ms. The limit is 5 links a round trip at 100 ms each, two round trips a save, and for the slowest 1% the largest record at 50 Mbit/s.
+
+| Phase (s) | Half of the machines | 90% | The last | The last host |
+|---|---|---|---|---|
+| Preloading | 25.0 | 28.2 | 55.7 | 203 |
+| Starting the peers | 18.4 | 18.5 | 20.0 | 135 |
+| Signing the vouchers | 0.9 | 1.1 | 2.5 | 203 |
+| Connecting the users | 7.2 | 10.9 | 21.1 | 135 |
+| Writing the releases | 7.8 | 12.3 | 22.9 | 182 |
+| A machine's own read p99, at a third of peak | 2.4 | 3.7 | 20.6 | 135 |
+
+| Latest ticks and reads of Peak | Cores for peers | Relays | Own reads | Their p99 (ms) | Computing (%) | Kernel (%) | Stolen (%) | Idle (%) | The lab (%) | Sent Mbit/s | Packets/s | Dropped/s | Link threads waiting (%) | Tick lag p99 (ms) | Long queue (ms) | Store sync (ms) |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| The median machine | - | 1 | 483 | - | 42 | 34 | 2 | 19 | 18 | 479 | 30422 | 0 | 14 | 14 | 237 | 3.1 |
+| Host 203 | - | 0 | 481 | - | 16 | 14 | 60 | 7 | 18 | 90 | 8152 | 0 | 22 | 53 | 220 | 40.7 |
+| Host 44 | - | 1 | 491 | - | 33 | 31 | 22 | 12 | 13 | 415 | 27613 | 0 | 25 | 41 | 1269 | 12.1 |
+| Host 61 | - | 2 | 500 | - | 45 | 39 | 3 | 12 | 17 | 617 | 34317 | 0 | 21 | 37 | 225 | 5.2 |
+| Host 248 | - | 2 | 446 | - | 40 | 32 | 1 | 26 | 17 | 615 | 32753 | 0 | 8 | 9 | 194 | 1.7 |
+
+### Why the last ones were last
+
+| From second | Read p50 (ms) | Reads with a failed circuit (%) | Relays replaced | Handoffs so far | Packets a second, median machine | Tunnel's CPU time, median / 90th percentile (%) |
+|---|---|---|---|---|---|---|
+| 0 | 1,012 | 13 | 65, with the set-up | 0 | 21,000 | 74 / 89 |
+| 20 | 1,921 | 77 | 33 | 340 | 27,000 | 81 / 97 |
+| 40 | 4,150 | 89 | 31 | 1,800 | 29,000 | 93 / 98 |
+| 60 | Refused | 48 | 13 | 2,800 | 32,000 | 94 / 99 |
+
+1. **The tunnels were saturated, and queued instead of dropping.** The same traffic cost a tunnel more with 249 other machines than with 24: 74 against 58% of a core at a third of the peak. At peak, the round trip over one link was 5.2 s at p99.
+2. **The network replaced relays that were only queueing.** It replaced 193 and marked 287 peers as slow, most of the first 65 while 300,000 clients connected in 7 s. Each change failed circuits, and moved a relay onto a machine that already had one.
+3. **Guards then stopped admitting.** They refused 144,000 operations while the use of the frames fell to 10%.
+4. **The directory stopped** at second 65, and did not resume in 25 s. Its authorities had 1,700 connections each, and were on the busiest machines. Small TCP packets then rose to 19,000 a second on the one machine that counted them.
+5. **Two costs grow with the peer count.** An idle leaf's storage thread took 4.5% of a core, against 2.0% among 400 peers. A machine's clients took 1.4 cores at peak, against 0.9.
+
+The checker reported 5 reads of content that no write in the history had. The lab then left out the writes that had not ended when a host was stopped, and the two such reads that were examined ended in the collapse, so those writes are the probable cause.
+That is unproven, because the histories were not kept. The lab now records such writes as crashed.

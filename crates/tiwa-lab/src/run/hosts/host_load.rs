@@ -20,12 +20,11 @@ use super::{
     host_preload::HostSchedule,
     issuers::{list_issuers, withdraw_vouchers},
     machines::Phase,
-    results::{SAVE_INTERVAL, UserResults},
+    results::{SAVE_INTERVAL, UserResults, select_examples},
 };
 use crate::{
-    checker::{ViolationKind, check_history},
+    checker::check_history,
     history::write_history,
-    report::MAX_PRINTED_VIOLATIONS,
     run::{
         load::{SampleLog, run_arrivals},
         preload::PreloadedWrite,
@@ -224,14 +223,9 @@ impl HostLoad<'_> {
     fn check_results(self) -> Result<()> {
         let OperationLog { history, saved_versions, .. } = self.users.take_log();
         let check = check_history(&history);
-        // A host that was stopped early has thousands of missing final reads, which would hide the others.
-        let mut examples = Vec::from_iter(&check.violations);
-        examples.sort_by_key(|violation| violation.kind == ViolationKind::MissingFinalRead);
-        let examples = examples.into_iter().take(MAX_PRINTED_VIOLATIONS);
         let mut results = UserResults {
             release_delays: self.storm.count_outcomes(&mut Default::default()),
             saved_versions,
-            violation_examples: examples.map(ToString::to_string).collect(),
             lost_record_count: check.lost_record_count,
             samples: self.samples.lock_samples().clone(),
             ..self.results.take()
@@ -239,6 +233,8 @@ impl HostLoad<'_> {
         for violation in &check.violations {
             *results.violation_counts.entry(violation.kind.to_string()).or_default() += 1;
         }
+        let examples = check.violations.iter().map(ToString::to_string).collect();
+        results.violation_examples = select_examples(examples, &results.violation_counts);
         self.context.writer.write_results(&results)?;
         if let Some(path) = &self.context.history_path {
             File::create(path)

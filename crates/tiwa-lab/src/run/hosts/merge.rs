@@ -20,11 +20,10 @@ use super::{
     peer_usage::{PeerUsage, summarize_usage},
     plan::Plan,
     report::MergedReport,
-    results::{PeerResults, UserResults, read_results},
+    results::{PeerResults, UserResults, read_results, select_examples},
 };
 use crate::{
     live_shares::SavedVersion,
-    report::MAX_PRINTED_VIOLATIONS,
     run::{
         MAX_SMALL_READ_BYTES,
         breakdown::{build_profile, summarize_intervals},
@@ -230,8 +229,8 @@ fn build_report(
         release_delay: users.iter().flat_map(|results| &results.release_delays).copied().collect(),
         start_lag_s: start_lag.as_secs_f64(),
         recovery_s: recoveries.iter().flatten().max().map(Duration::as_secs_f64),
+        violation_examples: select_examples(examples.collect(), &violation_counts),
         violation_counts,
-        violation_examples: examples.take(MAX_PRINTED_VIOLATIONS).collect(),
         lost_records: users.iter().map(|results| results.lost_record_count).sum(),
         exited_peers: peers.iter().flatten().map(|results| results.exited_count).sum(),
         unread_records,

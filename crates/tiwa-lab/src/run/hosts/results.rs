@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     live_shares::{SavedVersion, ShareTimeline},
-    report::{Departure, DirectoryEvent},
+    report::{Departure, DirectoryEvent, MAX_PRINTED_VIOLATIONS},
     run::{load::Sample, probes::ProbeLog, user_releases::get_unix_time_ms},
 };
 
@@ -99,6 +99,14 @@ impl HostResult for UserResults {
 pub struct ResultWriter {
     base_path: PathBuf,
     header: (Digest, usize),
+}
+
+/// Returns the violations of the rarest kinds, by their `counts`. A host that was stopped early has
+/// thousands of missing final reads, which would hide the others.
+pub fn select_examples(mut examples: Vec<String>, counts: &BTreeMap<String, usize>) -> Vec<String> {
+    examples.sort_by_cached_key(|text| counts.get(text.lines().next().unwrap_or_default()));
+    examples.truncate(MAX_PRINTED_VIOLATIONS);
+    examples
 }
 
 fn hash_plan(plan: &Plan) -> Digest {
