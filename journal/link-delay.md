@@ -38,5 +38,6 @@ The chosen variant gains 26 to 60 ms, of which the leaf's wait is about 8. It co
 - **A leaf always waits,** also in a tick without a request. Waiting only for a read would save the wake-up, but a late frame would then suggest that the tick had one.
 - **One wake-up a tick stays rejected.** It [saved 3% of CPU time and cost 37 ms](link-loop.md#decisions). A leaf now wakes three times a tick, and a busy relay four to eight times.
 - **Shorter core ticks** gained under 10 ms, or nothing, for another 2% of a core.
-- **Longer leaf ticks** saved 5% of a relay's link thread, where halving the frames of 40% of its links had been expected to save 20%. The cost follows cells, and not frames. They add a computed 12 ms.
+- **Longer leaf ticks** saved 5% of a relay's link thread, where halving the frames of 40% of its links had been expected to save 20%. The cost follows cells, and not frames. They add a computed 12 ms. They were rejected at first, and adopted after the first run on 4,000 peers, whose
+  machines were limited by packets: leaf links sent a computed 10,700 of a machine's 21,000 a second, and a jumbo packet holds two of their frames. At an MTU of 1,500 they save no packet. A leaf also no longer wakes for the core's ticks, which the runs above still did.
 - **Sleeping after the input and reading the socket again** was not built. With the same margins against a late frame, it gains a computed 2 ms a hop.

@@ -1,7 +1,7 @@
 //! Best-effort messages to any peer, on connections that open on demand and close when idle.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering},
@@ -14,7 +14,7 @@ use tiwa_protocol::{
     directory, handoff,
     link::{DirectChannel, LinkPurpose},
 };
-use tiwa_transport::{Connection, LinkOptions, LinkSender};
+use tiwa_transport::{Connection, LinkOptions, LinkSender, TransportError};
 use tokio::{
     runtime::Handle,
     sync::{Notify, mpsc},
@@ -33,6 +33,8 @@ const MAX_IDLE_ROUTES: usize = 200;
 /// With more listed peers, few handoffs or audits could use an open connection again, so it does not
 /// stay for [`IDLE_TIMEOUT`]. Its heartbeats would cost more packets than a handshake.
 const MAX_PEERS_FOR_IDLE_ROUTES: usize = 600;
+/// Above the number of peers. A fuller set is emptied.
+const MAX_STALLED_KEYS: usize = 1 << 14;
 /// After a failed attempt, messages wait this long for the next one.
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// Most messages of one channel that wait for their thread. Links then stop reading.
@@ -71,6 +73,8 @@ pub struct DirectLinks {
     /// Runs on a thread of its own, so that a burst of handshakes delays no overlay frame.
     pub runtime: Handle,
     routes: Mutex<HashMap<RouteKey, Route>>,
+    /// The peers with which a connection has failed, perhaps because its segments were too long.
+    stalled_keys: Mutex<HashSet<VerifyingKey>>,
     /// Indexed by channel.
     inboxes: [mpsc::Sender<DirectMessage>; 3],
     authority_inbox: mpsc::Sender<DirectMessage>,
@@ -101,6 +105,7 @@ impl DirectLinks {
             context,
             runtime,
             routes: Mutex::default(),
+            stalled_keys: Mutex::default(),
             inboxes,
             authority_inbox: authority.0,
         };
@@ -173,8 +178,15 @@ impl DirectLinks {
             let other_address =
                 bootstrap_address.filter(|&address| Some(address) != listed_address);
             for address in listed_address.into_iter().chain(other_address) {
-                let (connector, purpose) = (&self.context.connector, LinkPurpose::Direct(channel));
-                if let Ok(connection) = connector.connect(address, Some(remote_key), purpose).await
+                let mut connector = self.context.connector.clone();
+                if self.lock_stalled_keys().contains(&remote_key) {
+                    connector = connector.with_safe_segments();
+                }
+                let result = connector
+                    .connect(address, Some(remote_key), LinkPurpose::Direct(channel))
+                    .await;
+                if let Ok(connection) =
+                    result.inspect_err(|error| self.record_error(remote_key, error, false))
                 {
                     return self
                         .run_connection(connection, key, get_link_options(channel), true)
@@ -219,8 +231,11 @@ impl DirectLinks {
                 earlier.replaced.notify_one();
             }
         });
+        let record_error = |error: &TransportError| {
+            self.record_error(remote_key, error, open.was_used.load(Ordering::Relaxed))
+        };
         let forward_messages = async {
-            while let Ok(message) = link.receive_message().await
+            while let Ok(message) = link.receive_message().await.inspect_err(record_error)
                 && self.select_inbox(key).send((remote_key, message)).await.is_ok()
             {
                 open.was_used.store(true, Ordering::Relaxed);
@@ -258,6 +273,21 @@ impl DirectLinks {
         self.update_route(key, |route| {
             route.connections[slot].take_if(|current| Arc::ptr_eq(current, &open))
         });
+    }
+
+    /// If only this side's segments stall, the other side times out and closes a link that `is_in_use`.
+    fn record_error(&self, remote_key: VerifyingKey, error: &TransportError, is_in_use: bool) {
+        if is_in_use || matches!(error, TransportError::Timeout(_)) {
+            let mut keys = self.lock_stalled_keys();
+            if keys.len() >= MAX_STALLED_KEYS {
+                keys.clear();
+            }
+            keys.insert(remote_key);
+        }
+    }
+
+    fn lock_stalled_keys(&self) -> MutexGuard<'_, HashSet<VerifyingKey>> {
+        self.stalled_keys.lock().expect("no holder of the lock panics")
     }
 
     fn select_inbox(&self, (remote_key, channel): RouteKey) -> &mpsc::Sender<DirectMessage> {

@@ -425,6 +425,7 @@ impl LinkLoop {
             }
             let is_connected = !is_withdrawn && self.links.is_connected(&self.view.borrow());
             self.context.status.update_status(|status| status.is_connected = is_connected);
+            self.context.connector.set_path_mtu(self.endpoint.compute_median_mtu());
             self.report_links();
         }
         let has_open_link = self.links.iter_open_links().next().is_some();

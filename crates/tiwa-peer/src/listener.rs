@@ -132,6 +132,8 @@ impl Listener {
 
     async fn accept_tcp_connections(self: Arc<Self>, socket: TcpListener) {
         loop {
+            // A direct link that stalls without this limit is opened again with the lowest one.
+            let _ = self.context.connector.limit_segments(&socket);
             let Ok((stream, source)) = socket.accept().await else {
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                 continue;

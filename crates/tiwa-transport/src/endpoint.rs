@@ -3,7 +3,10 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
     time::Duration,
 };
 
@@ -17,7 +20,7 @@ use tiwa_crypto::{
 use tiwa_protocol::link::{Hello, LinkPurpose, WIRE_VERSION};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
-    net::{TcpSocket, TcpStream},
+    net::{TcpListener, TcpSocket, TcpStream},
     time::{Instant, timeout},
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -38,7 +41,9 @@ const PROXIED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Time allowed for a proxy to connect. Tor tries for this long.
 const PROXY_TIMEOUT: Duration = Duration::from_secs(120);
 /// Fits IPv6's minimum MTU of 1,280. A tunnel may drop larger packets without an ICMP message.
-const MAX_SEGMENT_BYTES: u32 = 1220;
+const SAFE_SEGMENT_BYTES: u32 = 1220;
+/// The length by which a TCP header exceeds a UDP header.
+const EXTRA_HEADER_BYTES: u32 = 12;
 
 /// Why a link did not open, or closed. No variant contains an address.
 #[derive(Debug, thiserror::Error)]
@@ -100,6 +105,8 @@ pub struct Connector {
     source_ip: Option<IpAddr>,
     proxy: Option<SocketAddr>,
     dialer: Option<Arc<dyn Dialer>>,
+    /// The longest TCP segment. Clones share it.
+    segment_bytes: Arc<AtomicU32>,
 }
 
 /// Accepts connections.
@@ -112,7 +119,33 @@ pub struct Acceptor {
 impl Connector {
     /// Creates a connector that presents no identity.
     pub fn for_client(network_id: Digest) -> Self {
-        Self { network_id, identity: None, source_ip: None, proxy: None, dialer: None }
+        let segment_bytes = Arc::new(SAFE_SEGMENT_BYTES.into());
+        Self {
+            network_id,
+            identity: None,
+            source_ip: None,
+            proxy: None,
+            dialer: None,
+            segment_bytes,
+        }
+    }
+
+    /// Lets the later TCP connections of all clones use packets that are as long as a UDP payload of
+    /// `datagram_bytes`, which this machine's path is known to carry.
+    pub fn set_path_mtu(&self, datagram_bytes: Option<u16>) {
+        let segment_bytes =
+            u32::from(datagram_bytes.unwrap_or(0)).saturating_sub(EXTRA_HEADER_BYTES);
+        self.segment_bytes.store(segment_bytes.max(SAFE_SEGMENT_BYTES), Ordering::Relaxed);
+    }
+
+    /// Returns a connector whose segments fit every path, whatever [`Self::set_path_mtu`] says.
+    pub fn with_safe_segments(self) -> Self {
+        Self { segment_bytes: Arc::new(SAFE_SEGMENT_BYTES.into()), ..self }
+    }
+
+    /// Applies the current limit on segments to the connections that `listener` accepts from now on.
+    pub fn limit_segments(&self, listener: &TcpListener) -> io::Result<()> {
+        SockRef::from(listener).set_tcp_mss(self.segment_bytes.load(Ordering::Relaxed))
     }
 
     /// With a `proxy`, every connection goes through that SOCKS5 server or fails.
@@ -208,7 +241,7 @@ impl Connector {
         if let Some(dialer) = &self.dialer {
             return dialer.open_stream(address).await;
         }
-        let socket = create_tcp_socket(address)?;
+        let socket = create_tcp_socket(address, self.segment_bytes.load(Ordering::Relaxed))?;
         if let Some(source_ip) = self.get_source_ip(address) {
             socket.bind(SocketAddr::new(source_ip, 0))?;
         }
@@ -217,9 +250,9 @@ impl Connector {
 }
 
 /// The segment size is announced in the handshake, so it limits both directions.
-fn create_tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+fn create_tcp_socket(address: SocketAddr, segment_bytes: u32) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    SockRef::from(&socket).set_tcp_mss(MAX_SEGMENT_BYTES)?;
+    SockRef::from(&socket).set_tcp_mss(segment_bytes)?;
     Ok(socket)
 }
 
@@ -229,7 +262,7 @@ async fn connect_through_proxy(
     address: SocketAddr,
 ) -> Result<TcpStream, TransportError> {
     let [username, password] = rand::random::<[u64; 2]>().map(|value| format!("{value:016x}"));
-    let open_stream = async || create_tcp_socket(proxy)?.connect(proxy).await;
+    let open_stream = async || create_tcp_socket(proxy, SAFE_SEGMENT_BYTES)?.connect(proxy).await;
     let connection = async {
         let stream = open_stream().await?;
         match Socks5Stream::connect_with_password_and_socket(stream, address, &username, &password)

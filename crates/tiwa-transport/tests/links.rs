@@ -112,3 +112,26 @@ fn hello_matches_snapshot() {
     let hello = Hello::new(NETWORK_ID, LinkPurpose::Core);
     assert_eq!(encode(&hello), [&[7, 32][..], &[1; 32], &[2]].concat());
 }
+
+#[tokio::test]
+async fn tcp_segments_follow_the_smaller_mtu_of_both_peers() {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let [client, server] =
+        [2, 3].map(|seed| Connector::for_peer(NETWORK_ID, &build_key(seed), address.ip()));
+    client.set_path_mtu(Some(8952));
+    for (connector, server_mtu, expected) in [
+        (client.clone(), Some(8952), 8900..=8940),
+        (client.clone(), Some(1452), 1400..=1440),
+        (client.clone(), None, 1180..=1220),
+        (client.with_safe_segments(), Some(8952), 1180..=1220),
+    ] {
+        server.set_path_mtu(server_mtu);
+        server.limit_segments(&listener).unwrap();
+        let (_, segment_bytes) =
+            tokio::join!(connector.connect(address, None, LinkPurpose::Bootstrap), async {
+                socket2::SockRef::from(&listener.accept().await.unwrap().0).tcp_mss().unwrap()
+            });
+        assert!(expected.contains(&segment_bytes), "segment_bytes is {segment_bytes}");
+    }
+}

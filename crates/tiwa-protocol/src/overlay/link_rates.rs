@@ -11,6 +11,8 @@ use crate::{
 
 /// A link towards a leaf carries this share of the level.
 const TOWARDS_LEAF_PERCENT: usize = 75;
+/// A leaf link sends two of the level's frames together, unless its tick would then exceed this.
+const MAX_LENGTHENED_TICK_MS: u16 = 26;
 /// The core carries this share of what the members' leaf links could. Those are thin, so they need
 /// far more headroom for one record's pieces. See `journal/relay-core.md`.
 const CORE_PERCENT: usize = 45;
@@ -95,10 +97,20 @@ fn get_cells_per_s(rate: LinkRate) -> usize {
     rate.cells_per_s() as usize
 }
 
+/// Leaf links are most of all links, and their frames are short. See `journal/link-delay.md`.
+fn lengthen_leaf_tick(rate: LinkRate) -> LinkRate {
+    let [tick_ms, cells_per_frame] =
+        [rate.tick_ms, rate.cells_per_frame].map(|it| it.saturating_mul(2));
+    let is_allowed =
+        tick_ms <= MAX_LENGTHENED_TICK_MS && cells_per_frame <= LinkRate::MAX_CELLS_PER_FRAME;
+    if is_allowed { LinkRate { tick_ms, cells_per_frame } } else { rate }
+}
+
 impl AssignedLink {
     /// Returns this end's parameters at `level`, or `None` if the link is not padded.
     pub fn describe_padding(self, topology: &Topology, level: LinkRate) -> Option<PaddedLink> {
         let [from_leaf, towards_leaf, core] = topology.shape().compute_rates(level);
+        let [from_leaf, towards_leaf] = [from_leaf, towards_leaf].map(lengthen_leaf_tick);
         let (send_rate, receive_rate, circuits) = match self.purpose {
             LinkPurpose::Core => (core, core, CircuitDirection::Both),
             LinkPurpose::Leaf if self.is_outgoing => {

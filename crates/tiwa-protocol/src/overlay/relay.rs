@@ -175,7 +175,7 @@ impl Relay {
             LinkOutput::Padded { timer, .. } => timer.next_tick_at,
             LinkOutput::Guard { .. } => None,
         });
-        times.fold(self.level_timer.next_tick_at.unwrap_or_default(), MonotonicTime::min)
+        times.min().or(self.level_timer.next_tick_at).unwrap_or_default()
     }
 
     /// Starts accepting circuits on an authenticated link to a guard.

@@ -37,6 +37,9 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_STREAM_COUNT: u32 = 256;
 /// Above the packets of one message.
 const MAX_UNACKNOWLEDGED_PACKETS: u32 = 20;
+/// An acknowledgement takes a packet of its own. A gap is acknowledged at once, so this delays only
+/// the repair of a loss that no packet follows.
+const MAX_ENTRY_ACK_DELAY: Duration = Duration::from_millis(75);
 /// Frames acknowledge their own packets, so QUIC's acknowledgements only free its state. It lowers
 /// this to the round trip.
 const MAX_PADDED_ACK_DELAY: Duration = Duration::from_millis(200);
@@ -171,7 +174,10 @@ fn build_transport_config(is_padded: bool) -> Arc<TransportConfig> {
             .initial_mtu(MIN_PADDED_DATAGRAM_BYTES)
             .min_mtu(MIN_PADDED_DATAGRAM_BYTES);
     } else {
-        ack_frequency.ack_eliciting_threshold(MAX_UNACKNOWLEDGED_PACKETS.into());
+        ack_frequency
+            .ack_eliciting_threshold(MAX_UNACKNOWLEDGED_PACKETS.into())
+            .reordering_threshold(VarInt::from_u32(1))
+            .max_ack_delay(Some(MAX_ENTRY_ACK_DELAY));
         config
             .max_concurrent_uni_streams(MAX_STREAM_COUNT.into())
             .datagram_receive_buffer_size(None)

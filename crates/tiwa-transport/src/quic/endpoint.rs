@@ -175,6 +175,14 @@ impl QuicEndpoint {
         Some(self.links.get_mut(&link_id)?.take_packet_counts())
     }
 
+    /// Returns the median of the longest UDP payloads that the paths of the open links have carried.
+    pub fn compute_median_mtu(&self) -> Option<u16> {
+        let links = self.links.values().filter(|link| link.state == LinkState::Open);
+        let mut mtus = Vec::from_iter(links.map(|link| link.connection.current_mtu()));
+        mtus.sort_unstable();
+        mtus.get(mtus.len().checked_sub(1)? / 2).copied()
+    }
+
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<QuicEvent> {
         self.events.pop_front()
