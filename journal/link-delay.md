@@ -41,3 +41,10 @@ The chosen variant gains 26 to 60 ms, of which the leaf's wait is about 8. It co
 - **Longer leaf ticks** saved 5% of a relay's link thread, where halving the frames of 40% of its links had been expected to save 20%. The cost follows cells, and not frames. They add a computed 12 ms. They were rejected at first, and adopted after the first run on 4,000 peers, whose
   machines were limited by packets: leaf links sent a computed 10,700 of a machine's 21,000 a second, and a jumbo packet holds two of their frames. At an MTU of 1,500 they save no packet. A leaf also no longer wakes for the core's ticks, which the runs above still did.
 - **Sleeping after the input and reading the socket again** was not built. With the same margins against a late frame, it gains a computed 2 ms a hop.
+- **The thread's priority.** On 400 peers, 16 to a machine, relays' link threads waited for a core 18 to 27% of the time. One run with them at nice -5 had a read p50 of 1.18 s and no refusal, against 1.74 s and 1.2% in another, so the
+  thread now asks for that. A relay with a machine of its own gains little.
+
+## Where the thread's time goes
+
+One profile of all link threads of 40 peers, in a test build: context switches 17%, allocation 7%, and no other function over 1.7%. On 4,000 peers a relay's thread ran 28% of the time at a third of the peak load, and 36 to 39% from two thirds on, so it does not saturate a core.
+No single change was found that would save more than a few percent of it.

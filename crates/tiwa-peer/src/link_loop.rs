@@ -40,6 +40,8 @@ use crate::{
     tick_lead::TickLead,
 };
 
+/// Every wait for a core delays all circuits of a relay. See `journal/link-delay.md`.
+const NICE_INCREMENT: i32 = -5;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(400);
 /// Above the time within which QUIC detects a loss.
 const LOSS_SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
@@ -127,6 +129,10 @@ impl LinkLoop {
     /// Runs until the guard's side of the queues is dropped. Unless the peer is embedded, it blocks
     /// its thread.
     pub async fn run(mut self) -> Result<(), PeerError> {
+        // On Linux this affects only the calling thread. It needs `RLIMIT_NICE` or a privilege.
+        if cfg!(target_os = "linux") && self.context.embedded_start_ms.is_none() {
+            let _ = rustix::process::nice(NICE_INCREMENT);
+        }
         while !self.guard.is_closed() {
             if self.padded_links.is_empty() {
                 self.run_poll().await;
