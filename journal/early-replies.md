@@ -70,5 +70,6 @@ Scored by the lab, with 200 trials each, so a top-1 of 0 means under 1.9%. Times
 - The closer slots cut the 95th percentile of larger reads from 612 to 561 ms while the first slot was early, and by 4 ms with the final one. They matter only when queues outlast that slot.
 - The cost is traffic on the unpadded links: by calculation 38% more reply messages, 16% more bytes to clients, and twice the download of a small read.
 - On a thin link with a short round trip, the dummies of 333 circuits delayed every reply by 7 s, and the client left its guard. A client with 36 open circuits now asks for none.
-- The analysis now counts from each entry relay's own median, since each has its own slots. The earlier one, on one common schedule and the earlier cell format, gave 7% true positives for "Before, Equal".
+- The analysis now counts from each entry relay's own median, since each has its own slots. That did not weaken it: on the same traces of equal machines, the earlier analysis gave 3% true positives before and 1% after.
+  It had given 7% with one common schedule and the earlier cell format.
 - A guard that withholds the second copies learns whether 7 were early, as the observer is assumed to.
