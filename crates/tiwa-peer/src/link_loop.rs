@@ -297,7 +297,6 @@ impl LinkLoop {
             buffer.clear();
         }
         if self.neighbor_monitor.handle_tick(send_time).is_some() {
-            self.relay.set_stalled_relays(self.neighbor_monitor.list_stalled_relays());
             self.maintenance_at = MonotonicTime::default();
         }
     }

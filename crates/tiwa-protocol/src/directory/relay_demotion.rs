@@ -1,6 +1,6 @@
 //! The effect of the findings that a relay or a standby is slow or stalled.
 //!
-//! Both exclude the peer from circuits and positions for a period. No authority can confirm either,
+//! Both exclude the peer from circuits for a period, and a slow one from the core. No authority can confirm either,
 //! so their number is limited. See `journal/slow-and-failed-relays.md`.
 
 use super::{
@@ -17,8 +17,12 @@ const PEERS_PER_SLOW_PEER: usize = 20;
 /// Limits the same for slow peers, and apart from them for stalled ones, in a large network.
 const POSITIONS_PER_DEMOTED_PEER: usize = 3;
 /// In this time, one relay for this many positions can become slow. Each replacement changes links.
-const RATE_PERIOD_MS: u64 = 10_000;
+const RATE_PERIOD_MS: u64 = 30_000;
 const POSITIONS_PER_RECENT_DEMOTION: usize = 32;
+/// A demotion raises the thresholds of later ones until this long after its end.
+const THRESHOLD_PERIOD_MS: u64 = 120_000;
+/// A peer is busy for this long after its start, and the network too if all peers start.
+const START_PERIOD_MS: u64 = 60_000;
 
 impl Directory {
     /// Returns the effect of [`super::Finding::Slow`]. A slow relay is still better than an unmeasured
@@ -30,7 +34,10 @@ impl Directory {
             let has_replacement = self.is_standby_relay(peer_id)
                 || !self.has_standby()
                 || self.count_proven_standbys()
-                    > self.iter_relays().filter(|(_, relay)| relay.is_slow()).count();
+                    > self
+                        .iter_relays()
+                        .filter(|(_, it)| it.is_slow() && !self.is_stalled(it))
+                        .count();
             has_replacement && self.may_mark_slow(peer_id)
         } else {
             self.is_within_slow_limit(self.iter_slow_peers().count())
@@ -106,9 +113,20 @@ impl Directory {
             && (recent_count < max_recent_count || self.is_standby_relay(peer_id))
     }
 
-    /// Returns the slow and stalled peers for each position.
+    /// Returns the active peers that are or recently were slow or stalled, for each position.
     pub(crate) fn compute_demoted_share(&self) -> f64 {
-        self.iter_slow_peers().count() as f64 / self.iter_positions().count().max(1) as f64
+        let recent_rows = self.extensions.iter_rows(TableId::RelayStalls).filter(|&(key, row)| {
+            matches!(*row, ExtensionRow::RelayStall { ended_ms } if self.log_time_ms() < ended_ms + THRESHOLD_PERIOD_MS)
+                && self.get_peer(PeerId(key)).is_some_and(PeerInfo::is_reachable)
+        });
+        recent_rows.count() as f64 / self.iter_positions().count().max(1) as f64
+    }
+
+    /// Whether `peer_id` has just started, resumed or taken a position, so that its delays say little.
+    pub(crate) fn is_starting_relay(&self, peer_id: PeerId) -> bool {
+        let is_recent =
+            |peer: &PeerInfo| self.log_time_ms() < peer.status_changed_ms + START_PERIOD_MS;
+        self.get_peer(peer_id).is_some_and(is_recent) || self.list_new_relays().contains(&peer_id)
     }
 
     /// Returns the log time at which the latest of the slow and stalled peers became so.

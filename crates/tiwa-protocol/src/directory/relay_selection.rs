@@ -50,7 +50,7 @@ enum Priority {
     Volunteer,
     /// Its caps are too low for a relay's traffic at the highest level.
     Refusing,
-    /// It may resume within seconds, so it only changes places with a standby, which moves no seat.
+    /// It may resume within seconds, so it keeps its role while circuits avoid it.
     Stalled,
     /// A holder that is silent, slow, leaving or without links. It stays if nobody can replace it.
     Unfit,
@@ -196,9 +196,7 @@ impl Selection<'_> {
                 None | Some(Candidate { priority: Priority::Unfit, .. }) => {
                     self.find_best(Readiness::Proven..=Readiness::Unmeasured)
                 }
-                Some(holder @ Candidate { priority: Priority::Stalled, .. }) => self
-                    .find_best(Readiness::Proven..=Readiness::OnProbation)
-                    .inspect(|_| self.standbys.push((holder, 0))),
+                Some(Candidate { priority: Priority::Stalled, .. }) => None,
                 Some(_) if optional_count == 0 => None,
                 Some(holder) => (self.find_best(Readiness::Proven..=Readiness::Proven))
                     .filter(|&candidate| self.is_improvement(candidate, holder))

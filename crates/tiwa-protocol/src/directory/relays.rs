@@ -15,7 +15,7 @@ use super::{
 pub const EXIT_COUNT: usize = 4;
 
 /// The time in which an epoch reaches a new relay's neighbours, and their handshakes end.
-const LINK_SETUP_MS: u64 = 1000;
+const LINK_SETUP_MS: u64 = 2000;
 /// Limits how far avoiding new relays narrows the choice of paths.
 const POSITIONS_PER_NEW_RELAY: usize = 3;
 

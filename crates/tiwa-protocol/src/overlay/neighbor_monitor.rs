@@ -28,9 +28,10 @@ const MAX_EXTRA_DELAY_MS: f64 = 100.0;
 /// and by this share of a tick, to which delays are rounded.
 const MIN_EXTRA_DEVIATION_MS: f64 = 10.0;
 const MIN_EXTRA_DEVIATION_TICKS: f64 = 0.6;
-/// Both margins grow by this multiple of the share of the core that is already demoted. Where many
-/// machines are slow, a replacement is little better.
+/// Both margins, and the stall timeout, grow by this multiple of the share of the core that was recently
+/// demoted and is alive, up to [`MAX_MARGIN_FACTOR`]. Where many machines are slow, no other is better.
 const MARGIN_GROWTH: f64 = 15.0;
+const MAX_MARGIN_FACTOR: f64 = 4.0;
 /// A neighbour is stalled after this long without a new acknowledgement, but not before
 /// [`STALL_TICK_COUNT`] ticks, or [`STALL_DEVIATION_COUNT`] of the median link's standard deviations.
 const STALL_TIMEOUT: Duration = Duration::from_millis(400);
@@ -80,6 +81,8 @@ pub struct NeighborMonitor {
 #[derive(Default)]
 struct Neighbor {
     is_relay: bool,
+    /// It is neither slow nor stalled while it starts.
+    is_starting: bool,
     link_id: Option<LinkId>,
     /// The first packet number and the send time of each frame of which nothing is acknowledged.
     frames: VecDeque<(u64, MonotonicTime)>,
@@ -123,6 +126,9 @@ impl NeighborMonitor {
         let neighbors = own_id.into_iter().flat_map(|id| directory.list_monitored_peers(id));
         let tick = Duration::from_millis(directory.link_rate().tick_ms.into());
         self.set_neighbors(neighbors.map(|id| (id, !directory.is_standby_relay(id))), tick);
+        for (&peer_id, neighbor) in &mut self.neighbors {
+            neighbor.is_starting = directory.is_starting_relay(peer_id);
+        }
         if !self.neighbors.is_empty() {
             self.demoted_share = directory.compute_demoted_share();
         }
@@ -178,10 +184,10 @@ impl NeighborMonitor {
         }
         let timeout =
             Duration::from_secs_f64(STALL_DEVIATION_COUNT * self.median_deviation_ms / 1e3)
-                .max(STALL_TIMEOUT)
+                .max(STALL_TIMEOUT.mul_f64(self.compute_margin_factor()))
                 .max(STALL_TICK_COUNT * self.tick);
         let (mut report, mut stalled_relay_count) = (NeighborReport::default(), 0);
-        for (&peer_id, neighbor) in &mut self.neighbors {
+        for (&peer_id, neighbor) in self.neighbors.iter_mut().filter(|it| !it.1.is_starting) {
             if neighbor.silence >= if neighbor.has_acknowledged { timeout } else { CONNECT_TIMEOUT }
                 || neighbor.delay >= self.median_delay + STALL_DELAY_FACTOR * timeout
             {
@@ -205,10 +211,8 @@ impl NeighborMonitor {
         &self.report
     }
 
-    /// Lists the stalled peers that are relays. Circuits to a stalled member have no other path.
-    pub fn list_stalled_relays(&self) -> Vec<PeerId> {
-        let is_relay = |peer_id: &PeerId| self.neighbors.get(peer_id).is_some_and(|it| it.is_relay);
-        self.report.stalled_peers.iter().copied().filter(is_relay).collect()
+    fn compute_margin_factor(&self) -> f64 {
+        (1.0 + MARGIN_GROWTH * self.demoted_share).min(MAX_MARGIN_FACTOR)
     }
 
     fn end_window(&mut self) {
@@ -220,7 +224,7 @@ impl NeighborMonitor {
         });
         self.median_delay = Duration::from_secs_f64(median_ms / 1e3);
         self.median_deviation_ms = median_deviation_ms;
-        let margin_factor = 1.0 + MARGIN_GROWTH * self.demoted_share;
+        let margin_factor = self.compute_margin_factor();
         let max_deviation_ms = median_deviation_ms
             + margin_factor
                 * (MIN_EXTRA_DEVIATION_TICKS * 1e3 * self.tick.as_secs_f64())
@@ -233,7 +237,10 @@ impl NeighborMonitor {
                     || deviation_ms > max_deviation_ms
             });
             // The rest of a stall is one event, however long it lasts.
-            let is_counted = is_late && !summaries.is_empty() && neighbor.silence < WINDOW;
+            let is_counted = is_late
+                && !summaries.is_empty()
+                && neighbor.silence < WINDOW
+                && !neighbor.is_starting;
             neighbor.late_windows = neighbor.late_windows << 1 | u16::from(is_counted);
             let late_count = (neighbor.late_windows % (1 << HISTORY_WINDOW_COUNT)).count_ones();
             neighbor.is_slow = late_count

@@ -26,12 +26,7 @@ use super::{
     relay_link::{Link, LinkOutput},
     reply_schedule::ReplySchedule,
 };
-use crate::{
-    directory::{LinkRate, PeerId},
-    link::LinkId,
-    register::IncomingRequest,
-    time::MonotonicTime,
-};
+use crate::{directory::LinkRate, link::LinkId, register::IncomingRequest, time::MonotonicTime};
 
 /// A circuit's state is dropped after this long.
 pub(super) const CIRCUIT_LIFETIME: Duration = Duration::from_secs(10);
@@ -62,7 +57,6 @@ pub struct Relay {
     monitor: LinkMonitor,
     report: Option<LinkReport>,
     links: BTreeMap<LinkId, Link>,
-    stalled_relays: Vec<PeerId>,
     /// In order of creation, and so of expiry.
     circuits: BTreeMap<CircuitHandle, Circuit>,
     next_handle: CircuitHandle,
@@ -109,7 +103,6 @@ impl Relay {
             monitor: LinkMonitor::default(),
             report: None,
             links: BTreeMap::new(),
-            stalled_relays: Vec::new(),
             circuits: BTreeMap::new(),
             next_handle: CircuitHandle(0),
             requests: Vec::new(),
@@ -197,16 +190,6 @@ impl Relay {
         for handle in link.outbound.into_values() {
             self.fail_circuit(handle, FailureReason::NextHopUnreachable);
         }
-    }
-
-    /// Fails the circuits that continue to the relays `peer_ids`, and all later ones until the next call.
-    pub fn set_stalled_relays(&mut self, peer_ids: Vec<PeerId>) {
-        let links =
-            self.links.values().filter(|link| peer_ids.iter().any(|&id| link.extends_to(id)));
-        for handle in Vec::from_iter(links.flat_map(|link| link.outbound.values().copied())) {
-            self.fail_circuit(handle, FailureReason::NextHopUnreachable);
-        }
-        self.stalled_relays = peer_ids;
     }
 
     /// Handles cells or whole chunks from a padded link, or an encoded [`AccessMessage`] from a guard.
@@ -447,7 +430,7 @@ impl Relay {
         let (&link_id, link) = self
             .links
             .iter_mut()
-            .filter(|(_, link)| link.extends_to(peer_id) && !self.stalled_relays.contains(&peer_id))
+            .filter(|(_, link)| link.extends_to(peer_id))
             .min_by_key(|(_, link)| link.get_queued_cell_count() + link.outbound.len())
             .ok_or(FailureReason::NextHopUnreachable)?;
         if !link.has_capacity(key.cell_count, is_first_link) {

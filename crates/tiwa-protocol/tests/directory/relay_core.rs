@@ -159,32 +159,29 @@ fn silent_relay_is_replaced_in_the_same_epoch_and_no_other_link_changes() {
     let replacement = log.list_relays()[7];
     assert!(replacement != relays[7] && log.directory.is_designated(replacement));
     assert_eq!(log.directory.list_new_relays(), [replacement]);
-    assert_eq!(advance_epoch(&log.directory, &[]).list_new_relays(), []);
+    assert_eq!(advance_epoch(&advance_epoch(&log.directory, &[]), &[]).list_new_relays(), []);
     let new_links = log.list_links();
     let is_affected = |ends: &[PeerId; 2]| ends.contains(&relays[7]) || ends.contains(&replacement);
     assert!(links.symmetric_difference(&new_links).all(|(ends, _)| is_affected(ends)));
 }
 
 #[test]
-fn stalled_relays_change_places_with_standbys_and_no_seat_moves() {
+fn circuits_avoid_stalled_relays_for_15_s_and_no_link_changes() {
     let mut log = Log::new(320, 40 + 35);
-    let (relays, standbys) = (log.list_relays(), log.list_standbys());
-    assert!(standbys.len() == 4 && standbys.iter().all(|&id| log.directory.is_designated(id)));
-    log.apply_verdicts(Finding::Stalled, &relays[..5]);
-    assert_eq!(BTreeSet::from_iter(&log.list_relays()[..4]), BTreeSet::from_iter(&standbys));
-    assert_eq!(BTreeSet::from_iter(&log.list_standbys()), BTreeSet::from_iter(&relays[..4]));
-    // The fifth keeps its position, and circuits avoid it.
-    assert!(
-        log.list_relays()[4] == relays[4] && !Topology::new(&log.directory).is_routable(relays[4])
-    );
-    log.apply_entries(&[]);
+    let (relays, links) = (log.list_relays(), log.list_links());
+    log.apply_verdicts(Finding::Stalled, &[&relays[..5], &log.list_standbys()[..1]].concat());
+    for _ in 0..15 {
+        let topology = Topology::new(&log.directory);
+        assert!(relays[..5].iter().all(|&relay| !topology.is_routable(relay)));
+        log.directory = advance_epoch(&log.directory, &[]);
+    }
     assert!(log.directory.iter_peers().all(|(_, peer)| peer.is_routable()));
-    assert!((0..32).all(|shard| log.directory.get_configuration(ShardId(shard)).id.number == 0));
+    assert_eq!(log.list_links(), links);
 }
 
 #[test]
 fn relay_that_stalls_again_within_10_minutes_leaves_the_core() {
-    for (interval_ms, remains_standby) in [(0, false), (600_000, true)] {
+    for (interval_ms, remains_relay) in [(15_000, false), (615_000, true)] {
         let mut log = Log::new(320, 40 + 35);
         let relay = log.list_relays()[0];
         log.apply_verdicts(Finding::Stalled, &[relay]);
@@ -192,7 +189,7 @@ fn relay_that_stalls_again_within_10_minutes_leaves_the_core() {
         log.directory.skip_log_time(interval_ms);
         log.apply_entries(&[]);
         log.apply_verdicts(Finding::Stalled, &[relay]);
-        assert_eq!(log.list_standbys().contains(&relay), remains_standby);
+        assert_eq!(log.list_relays().contains(&relay), remains_relay);
     }
 }
 
@@ -220,14 +217,14 @@ fn standbys_replace_relays_during_a_mass_silence() {
 }
 
 #[test]
-fn one_slow_relay_is_replaced_in_10_s_and_only_by_a_standby_that_has_passed_its_probation() {
+fn one_slow_relay_is_replaced_in_30_s_and_only_by_a_standby_that_has_passed_its_probation() {
     let mut log = Log::new(320, 40 + 35);
     let (relays, standbys) = (log.list_relays(), log.list_standbys());
     let run_epochs =
         |log: &mut Log, count| (0..count).for_each(|_| log.apply_verdicts(Finding::Slow, &[]));
     log.apply_verdicts(Finding::Slow, &relays[..1]);
     assert!(standbys.contains(&log.list_relays()[0]));
-    run_epochs(&mut log, 8);
+    run_epochs(&mut log, 28);
     assert!(!log.is_valid_finding(Finding::Slow(relays[1])));
     run_epochs(&mut log, 2);
     assert!(log.is_valid_finding(Finding::Slow(relays[1])));
@@ -262,12 +259,12 @@ fn findings_demote_no_plain_leaf_and_at_most_a_third_of_the_core() {
     for create_finding in [Finding::Slow, Finding::Stalled] {
         let mut log = Log::new(320, 40 + 35);
         assert!(!log.is_valid_finding(create_finding(log.list_leaves()[100])));
-        for relay in log.list_relays() {
+        for relay in log.list_relays().into_iter().take(14) {
             if log.is_valid_finding(create_finding(relay)) {
                 log.apply_verdicts(create_finding, &[relay]);
             }
             if create_finding(relay) == Finding::Slow(relay) {
-                log.directory.skip_log_time(10_000);
+                log.directory.skip_log_time(30_000);
                 log.apply_entries(&[]);
             }
         }

@@ -21,6 +21,8 @@ const MIXED_READ_CELLS: f64 = 147.0;
 
 /// Fixes the level at a production step, and returns the reads a second that use `load_share` of it.
 async fn set_level(cluster: &Cluster, load_share: f64) -> f64 {
+    // No relay is reported in the minute after its start.
+    sleep_s(60).await;
     let level = LinkRate { tick_ms: 20, cells_per_frame: 4 };
     cluster.decide_change(|_| ParameterChange::SetLinkRate(level)).await;
     cluster.decide_change(|_| ParameterChange::SetMaxLinkRate(level)).await;
@@ -58,13 +60,15 @@ async fn stop_tenth_of_relays(cluster: &mut Cluster, load_share: f64) -> Duratio
     }
     println!("a guard had the first verdict on {dead_relays:?} after {:?}", stopped_at.elapsed());
     sleep(Duration::from_secs(2).saturating_sub(stopped_at.elapsed())).await;
+    let slow_peers = list_slow_peers(&cluster.fetch_directory().await);
+    sleep_s(6).await;
     let relays = list_relays(&cluster.fetch_directory().await);
     let result = run.await;
     for period_s in [0..4, 4..5, 5..6, 6..7, 7..8, 8..10, 10..12, 12..15] {
         assert_eq!(result.summarize(period_s).refused_count, 0);
     }
     let p99 = result.summarize(5..15).p99;
-    assert!(dead_relays.iter().all(|index| !relays.contains(index)));
+    assert!(dead_relays.iter().all(|index| slow_peers.contains(index) && !relays.contains(index)));
     let is_known = |&index: &usize| {
         list_relays(&directory).contains(&index) || directory.is_standby_relay(PeerId(index as u32))
     };
@@ -73,7 +77,7 @@ async fn stop_tenth_of_relays(cluster: &mut Cluster, load_share: f64) -> Duratio
 }
 
 #[test]
-fn standbys_replace_a_tenth_of_the_relays_within_2_s_and_reads_end_within_3_s() {
+fn stopped_relays_are_avoided_within_2_s_and_replaced_within_8_s_and_reads_end_within_3_s() {
     run_scenario(PEER_COUNT, SHARD_COUNT, async |cluster| {
         assert!(stop_tenth_of_relays(cluster, 0.3).await <= Duration::from_secs(3));
     });
@@ -92,15 +96,15 @@ fn slow_relay_is_replaced_by_a_standby_that_is_not_slow() {
         let rate = set_level(cluster, 0.2).await;
         let directory = cluster.fetch_directory().await;
         let standbys = Vec::from_iter(directory.iter_standby_relays().map(|id| id.0 as usize));
-        let run = Load::create(cluster, MIXED_SIZES).await.run_phases(&[(30, rate)]);
         slow_down_peers(cluster, &standbys[..1], 40);
-        sleep_s(10).await;
+        sleep_s(35).await;
+        let run = Load::create(cluster, MIXED_SIZES).await.run_phases(&[(15, rate)]);
         let slow_relay = list_relays(&directory)[5];
-        slow_down_peers(cluster, &[slow_relay], 40);
+        slow_down_peers(cluster, &[slow_relay], 60);
         sleep_s(10).await;
         let directory = cluster.fetch_directory().await;
         let result = run.await;
-        for period_s in [3..10, 10..14, 14..17, 17..23, 23..30] {
+        for period_s in [0..4, 4..7, 7..15] {
             assert_eq!(result.summarize(period_s).refused_count, 0);
         }
         assert!(result.circuit_ratio < 1.02);
