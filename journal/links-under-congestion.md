@@ -35,13 +35,19 @@ The links also settled at the threshold of 10%, so a throttled one now tolerates
 At ticks of 100 ms a throttled relay then counted as stalled, and the save was refused. No network has such ticks, so the test now runs at 2 cells every 20 ms. It offers 108% of the limit and drops 7.7%, without a handshake.
 In the first 2 s it offers 274%, because packets shrink, and a quarter of them are still small after 40 s: three lost probes end QUIC's search for a minute.
 
+## Queues that do not drop
+
+On 4,000 peers, saturated machines queued packets for seconds before they dropped any, as home routers do. Loss comes too late there. A leaf link now also slows down while its round trip is 300 ms above its minimum and not falling.
+In `leaf_behind_a_deep_queue_keeps_it_short`, a leaf's path carries 140 of its 200 packets a second. Its longest wait in 20 s was 1.14 s, and it sent 137 packets a second. At a constant rate the wait would reach a computed 8.6 s.
+This was not measured by itself on real machines.
+
 ## Options
 
 | Option | Outcome |
 |---|---|
 | Fewer cells in a frame | Not built. With jumbo packets it saves no packet |
 | **Skip whole frames** | Chosen. It lowers bytes and packets alike. A skipped tick sends no acknowledgement either, which would replace the frame's packet |
-| React to queueing delay | Not built. A busy CPU also lengthens the round trip, and [that mistake](transport.md) once refused 71% of reads |
+| React to queueing delay | Only on leaf links, which are mostly dummies, and only down to half. A busy CPU also lengthens the round trip, and [that mistake](transport.md) once refused 71% of reads |
 | Loss from the frames' own acknowledgements | Not built. They track only cells that are not dummies, so the rate would show real traffic |
 
 ## Cost

@@ -1,8 +1,10 @@
 //! Lowers the rate of a padded link whose path cannot carry it.
 //!
-//! The only input is the loss of packets, dummies included, so the rate shows no real traffic. Whole
+//! The only inputs are the loss and the delay of packets, dummies included, so the rate shows no real traffic. Whole
 //! frames are skipped, because a shorter frame can need as many packets. See
 //! `journal/links-under-congestion.md`.
+
+use std::time::Duration;
 
 use tiwa_transport::PacketCounts;
 
@@ -23,6 +25,14 @@ const DECREASE_PERCENT: u64 = 85;
 const MIN_RATE_PERCENT: u64 = 25;
 /// Each sample without excess loss adds one percentage point, and one more for each this many before it.
 const ACCELERATION_SAMPLE_COUNT: u64 = 16;
+/// A round trip this far above the path's own shows a queue that may hold seconds before it drops.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(300);
+/// While such a queue does not shrink, each sample lowers the rate to this share of it.
+const QUEUE_DECREASE_PERCENT: u64 = 85;
+/// Delay lowers the rate no further, since its cause may be other traffic or a busy CPU.
+const MIN_QUEUE_RATE_PERCENT: u64 = 50;
+/// The path's own round trip rises by this in each sample, so it follows a change of route.
+const ROUND_TRIP_DRIFT: Duration = Duration::from_millis(1);
 
 /// The share of its frames that one direction of a link sends.
 pub struct FrameThrottle {
@@ -34,6 +44,10 @@ pub struct FrameThrottle {
     baseline: PacketCounts,
     /// The increases since the last decrease.
     increase_count: u64,
+    /// The path's own round trip, and the latest.
+    round_trips: Option<[Duration; 2]>,
+    /// The consecutive samples with a long queue.
+    queued_sample_count: u32,
 }
 
 /// The samples since the excess loss was last zero.
@@ -54,6 +68,8 @@ impl Default for FrameThrottle {
             episode: LossEpisode::default(),
             baseline: PacketCounts::default(),
             increase_count: 0,
+            round_trips: None,
+            queued_sample_count: 0,
         }
     }
 }
@@ -69,6 +85,19 @@ impl FrameThrottle {
         let is_sent = self.can_send_frame();
         self.credit = (self.credit + self.rate_percent) % 100;
         is_sent
+    }
+
+    /// Adapts the rate to the smoothed `round_trip`. It precedes each [`Self::record_sample`].
+    pub fn record_round_trip(&mut self, round_trip: Duration) {
+        let [base, previous] = self.round_trips.unwrap_or([round_trip; 2]);
+        self.round_trips = Some([round_trip.min(base + ROUND_TRIP_DRIFT), round_trip]);
+        let has_queue = round_trip > base + MAX_QUEUE_DELAY;
+        self.queued_sample_count = if has_queue { self.queued_sample_count + 1 } else { 0 };
+        if self.queued_sample_count >= MIN_LOSSY_SAMPLE_COUNT && round_trip >= previous {
+            let min_percent = MIN_QUEUE_RATE_PERCENT.min(self.rate_percent);
+            self.rate_percent = (self.rate_percent * QUEUE_DECREASE_PERCENT / 100).max(min_percent);
+            self.increase_count = 0;
+        }
     }
 
     fn compute_tolerated_percent(&self) -> u64 {
@@ -97,9 +126,12 @@ impl FrameThrottle {
             }
         }
         if *excess == 0 {
-            let increase = 1 + self.increase_count / ACCELERATION_SAMPLE_COUNT;
-            self.rate_percent = (self.rate_percent + increase).min(100);
-            (self.episode, self.increase_count) = (LossEpisode::default(), self.increase_count + 1);
+            self.episode = LossEpisode::default();
+            if self.queued_sample_count == 0 {
+                let increase = 1 + self.increase_count / ACCELERATION_SAMPLE_COUNT;
+                self.rate_percent = (self.rate_percent + increase).min(100);
+                self.increase_count += 1;
+            }
         } else if *excess >= 100 * MIN_EXCESS_PACKETS
             && *lossy_sample_count >= MIN_LOSSY_SAMPLE_COUNT
         {
@@ -157,6 +189,30 @@ mod tests {
             let count_lost = |count| (0..count).filter(|_| rng.random_bool(0.05)).count() as u64;
             run_sample(&mut throttle, 8, count_lost);
         }
+        assert_eq!(throttle.rate_percent, 100);
+    }
+
+    #[test]
+    fn queue_without_loss_stays_short_and_a_pause_or_a_longer_route_keeps_the_rate() {
+        let run_delayed_sample = |throttle: &mut FrameThrottle, round_trip_ms| {
+            throttle.record_round_trip(Duration::from_millis(round_trip_ms));
+            run_sample(throttle, 1, |_| 0).sent_count
+        };
+        // The path sends 28 of the 40 packets of a sample, and drops none.
+        let (mut throttle, mut queued_count, mut sent_count) = (FrameThrottle::default(), 0, 0);
+        for _ in 0..300 {
+            let count = run_delayed_sample(&mut throttle, 100 + queued_count * 400 / 28);
+            (queued_count, sent_count) =
+                ((queued_count + count).saturating_sub(28), sent_count + count);
+            assert!(queued_count < 3 * 28, "{queued_count}");
+        }
+        assert!(sent_count > 300 * 28 * 85 / 100, "{sent_count}");
+
+        let mut throttle = FrameThrottle::default();
+        for round_trip_ms in [100, 900, 900, 700, 500, 100] {
+            assert_eq!(run_delayed_sample(&mut throttle, round_trip_ms), 40);
+        }
+        (0..200).for_each(|_| _ = run_delayed_sample(&mut throttle, 500));
         assert_eq!(throttle.rate_percent, 100);
     }
 

@@ -27,6 +27,8 @@ use crate::{
 
 /// Queued messages are coalesced into one write up to this length.
 const WRITE_BATCH_BYTES: usize = 64 << 10;
+/// Each costs far more memory than a short message's bytes, and the other side may allow any number.
+const MAX_UNDELIVERED_MESSAGES: usize = 512;
 
 /// The limits of one link.
 #[derive(Clone, Copy, Debug)]
@@ -180,7 +182,7 @@ impl Outbox {
                     queue.batch_bytes.fetch_sub(byte_count, Ordering::Relaxed);
                     continue;
                 }
-                message = self.receive_message() => message?,
+                message = self.receive_message(), if deliveries.len() < MAX_UNDELIVERED_MESSAGES => message?,
             };
             let byte_count = message.len();
             queue.batch_bytes.fetch_add(byte_count, Ordering::Relaxed);

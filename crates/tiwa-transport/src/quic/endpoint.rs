@@ -5,7 +5,7 @@ use std::{
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use bytes::{Bytes, BytesMut};
@@ -173,6 +173,11 @@ impl QuicEndpoint {
     /// Returns the link's packets since the previous call.
     pub fn take_packet_counts(&mut self, link_id: LinkId) -> Option<PacketCounts> {
         Some(self.links.get_mut(&link_id)?.take_packet_counts())
+    }
+
+    /// Returns the link's smoothed round trip.
+    pub fn get_round_trip(&self, link_id: LinkId) -> Option<Duration> {
+        Some(self.links.get(&link_id)?.connection.rtt())
     }
 
     /// Returns the median of the longest UDP payloads that the paths of the open links have carried.

@@ -52,8 +52,9 @@ impl Host {
         let interval =
             max_packets_per_s.map_or(Duration::ZERO, |rate| Duration::from_secs(1) / rate);
         let queue_end = self.queue_end.insert(self.queue_end.unwrap_or(now).max(now));
+        let max_delay = MAX_QUEUE_DELAY + self.path.extra_queue_delay;
         let is_sent = |_: &&[u8]| {
-            let has_room = *queue_end <= now + MAX_QUEUE_DELAY;
+            let has_room = *queue_end <= now + max_delay;
             *queue_end += interval * u32::from(has_room);
             has_room && !(loss_probability > 0.0 && rand::random_bool(loss_probability))
         };
@@ -68,6 +69,8 @@ pub struct PathConditions {
     pub loss_probability: f64,
     /// The rate of a tail-drop queue for the datagrams that it sends.
     pub max_packets_per_s: Option<u32>,
+    /// Added to the time that this queue holds.
+    pub extra_queue_delay: Duration,
     /// Longer UDP payloads are dropped without an ICMP message.
     pub max_datagram_bytes: Option<usize>,
     /// The port that a NAT gives to the flows that the host starts.
@@ -101,6 +104,8 @@ pub struct SentBatch {
     pub datagram_bytes: usize,
     /// The datagrams that the source's path dropped.
     pub dropped_count: usize,
+    /// The time that it waited in the source's queue.
+    pub queue_delay: Duration,
     /// Whether it starts with a long QUIC header.
     pub is_handshake: bool,
 }
@@ -154,6 +159,7 @@ impl DatagramSocket for VirtualSocket {
                 byte_count,
                 datagram_bytes,
                 dropped_count: byte_count.div_ceil(datagram_bytes) - datagrams.len(),
+                queue_delay: departs_at - now,
                 is_handshake,
             });
         }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use tiwa_protocol::{
-    directory::{LinkRate, ParameterChange, Role},
+    directory::{LinkRate, ParameterChange, PeerId, Role},
     overlay::PACKET_BYTES,
 };
 
@@ -143,6 +143,14 @@ fn lasting_heavy_loss_ends_a_link_and_a_short_one_does_not() {
     });
 }
 
+/// With the default tick of 100 ms, three skipped frames would count as a stalled relay.
+async fn set_real_tick(cluster: &Cluster) {
+    let level = LinkRate { tick_ms: 20, cells_per_frame: 2 };
+    cluster.decide_change(|_| ParameterChange::SetLinkRate(level)).await;
+    cluster.decide_change(|_| ParameterChange::SetMaxLinkRate(level)).await;
+    sleep_s(5).await;
+}
+
 /// Returns the packets that `addresses` sent, and those of them that were dropped.
 fn count_packets(trace: &[SentBatch], addresses: &[SocketAddr]) -> [usize; 2] {
     let batches = trace.iter().filter(|batch| addresses.contains(&batch.source));
@@ -155,11 +163,7 @@ fn count_packets(trace: &[SentBatch], addresses: &[SocketAddr]) -> [usize; 2] {
 #[test]
 fn links_behind_a_queue_of_half_their_packets_stay_open_and_return_to_their_rate() {
     run_scenario(13, 1, async |cluster| {
-        // With the default tick of 100 ms, three skipped frames would count as a stalled relay.
-        let level = LinkRate { tick_ms: 20, cells_per_frame: 2 };
-        cluster.decide_change(|_| ParameterChange::SetLinkRate(level)).await;
-        cluster.decide_change(|_| ParameterChange::SetMaxLinkRate(level)).await;
-        sleep_s(5).await;
+        set_real_tick(cluster).await;
         let addresses = list_storage_addresses(cluster);
         let [full_count, _] = count_packets(&trace_period(cluster, async {}).await, &addresses);
         let limit = full_count / addresses.len() / PERIOD_S as usize / 2;
@@ -178,5 +182,32 @@ fn links_behind_a_queue_of_half_their_packets_stay_open_and_return_to_their_rate
         sleep_s(2 * PERIOD_S).await;
         let [sent_count, _] = count_packets(&trace_period(cluster, async {}).await, &addresses);
         assert!(100 * sent_count > 95 * full_count, "{sent_count} of {full_count}");
+    });
+}
+
+#[test]
+fn leaf_behind_a_deep_queue_keeps_it_short() {
+    run_scenario(28, 1, async |cluster| {
+        set_real_tick(cluster).await;
+        let directory = cluster.fetch_directory().await;
+        let is_leaf = |&index: &usize| {
+            let peer_id = PeerId(index as u32);
+            !directory.is_standby_relay(peer_id)
+                && directory.iter_relays().all(|it| it.0 != peer_id)
+        };
+        let index = cluster.list_peers_with_role(Role::Storage).into_iter().find(is_leaf).unwrap();
+        let address = cluster.peers[index].listing.address;
+        // Its 4 links send 200 packets a second.
+        let (max_packets_per_s, extra_queue_delay) = (Some(140), Duration::from_secs(10));
+        let path = PathConditions { max_packets_per_s, extra_queue_delay, ..Default::default() };
+        cluster.network.datagrams.set_path(address, path);
+        let mut trace = trace_period(cluster, async {}).await;
+        trace.retain(|batch| batch.source == address);
+        let max_delay = trace.iter().map(|batch| batch.queue_delay).max().unwrap();
+        let [sent_count, dropped_count] = count_packets(&trace, &[address]);
+        println!("{sent_count} packets waited up to {max_delay:?}");
+        assert_eq!((count_handshake_batches(&trace), dropped_count), (0, 0));
+        assert!(max_delay < Duration::from_millis(1500));
+        assert!(sent_count > 100 * PERIOD_S as usize);
     });
 }
