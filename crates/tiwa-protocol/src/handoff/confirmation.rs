@@ -152,6 +152,7 @@ impl Shard {
             // confirmations from one member, and have it skipped as a non-signer.
             if !must_wait || accepted.signers.len() >= THRESHOLD {
                 accepted.is_answered = true;
+                self.joins.record_signature(&accepted.target.selection.newcomers, context.now);
                 let signature = accepted
                     .activation
                     .sign(context.directory.network_id(), &context.shared.identity_key);

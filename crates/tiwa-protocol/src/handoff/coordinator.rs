@@ -113,7 +113,8 @@ impl Shard {
         let now = context.now;
         let suspected = self.list_suspected_members(&coordinator.target.configuration);
         coordinator.skip_members(context, &suspected);
-        if now >= coordinator.started_at + OFFER_TIMEOUT {
+        // No honest newcomer offers while a skipped peer answers its probe.
+        if now >= coordinator.started_at + OFFER_TIMEOUT && !coordinator.is_skipping() {
             let newcomers = coordinator.list_awaited_newcomers();
             newcomers.iter().for_each(|&newcomer| self.joins.record_failure(newcomer, now));
             if !newcomers.is_empty() {
@@ -250,6 +251,10 @@ impl Coordinator {
         self.phase = Phase::Resharing(Box::new(attempt));
     }
 
+    fn is_skipping(&self) -> bool {
+        self.target.selection != self.shard_selection
+    }
+
     fn get_member(&self, member_index: MemberIndex) -> PeerId {
         self.target.configuration.get_seat(member_index).peer_id
     }
@@ -287,7 +292,7 @@ impl Coordinator {
         if self.skip_members(context, &awaited) {
             return None;
         }
-        if self.offers.len() < QUORUM {
+        if self.offers.len() < QUORUM || !self.list_awaited_newcomers().is_empty() {
             if waited >= OFFER_TIMEOUT {
                 self.toggle_skipping(context);
             }
@@ -305,8 +310,7 @@ impl Coordinator {
     /// After a failure with skipped peers, starts again with the shard's target and skips no further
     /// peer. If that fails too, allows skipping again. Returns whether it restarted.
     fn toggle_skipping(&mut self, context: &Context) -> bool {
-        let (may_skip, shard) =
-            (self.target.selection == self.shard_selection, self.target.configuration.id.shard);
+        let (may_skip, shard) = (!self.is_skipping(), self.target.configuration.id.shard);
         let target = Target::compute(context.directory, shard, self.shard_selection.clone());
         let Some(target) = target.filter(|_| !(may_skip && self.may_skip)) else { return false };
         *self = Self { may_skip, ..Self::new(target, self.shard_selection.clone(), context.now) };

@@ -107,7 +107,8 @@ impl Shard {
         let now = context.now;
         ignore_unless(offers.len() >= QUORUM && admitted.iter().all(|it| offers.contains_key(it)))?;
         ignore_unless(self.is_seal_allowed(selection, now))?;
-        ignore_unless(self.joins.allows_target(&selection.newcomers))?;
+        let own_index = self.active.find_member_index(context.peer_id);
+        ignore_unless(self.joins.allows_target(&selection.newcomers, own_index))?;
         ignore_unless(self.sealed_at.is_some() || context.is_directory_advancing())?;
         self.verify_skipped_peers(context, &selection.skipped)?;
         let offers_hash = Seal::hash_item(&(target, offers));
@@ -119,7 +120,7 @@ impl Shard {
             ignore_unless(timer.start_attempt(DEALING_INTERVAL_STEP, now))?;
             let mut sources: Vec<_> = self.held.range(..self.active.id.number).copied().collect();
             sources.retain(|&number| self.retirement.may_be_unresolved(number));
-            if self.active.find_member_index(context.peer_id).is_some() {
+            if own_index.is_some() {
                 self.load_base(context)?;
                 self.stop_writing(context);
                 let newcomers = admitted.iter().map(|&index| target.get_seat(index).peer_id);

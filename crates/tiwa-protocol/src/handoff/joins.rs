@@ -18,9 +18,11 @@ use crate::{
 };
 
 const INVITATION_RETRY_STEP: Duration = Duration::from_secs(1);
-/// A shard that was sealed for a join is handed off without it after this long. It outlasts 3
-/// takeovers and a forwarded proposal.
-const SEATING_TIMEOUT: Duration = Duration::from_secs(16);
+/// A shard that was sealed for a join is handed off without it after this long. It outlasts the delay
+/// that 2 faulty members can cause.
+const SEATING_TIMEOUT: Duration = Duration::from_secs(45);
+/// The same from this member's signature, after which only the newcomer can delay the handoff.
+const SIGNATURE_TIMEOUT: Duration = Duration::from_secs(12);
 /// The pause after a failed join. It doubles with each further failure, up to 640 s.
 const FIRST_BACKOFF: Duration = Duration::from_secs(20);
 const MAX_DOUBLING_COUNT: u32 = 5;
@@ -162,7 +164,7 @@ impl Joins {
                 }
                 // The queue of a backlogged member may hold the messages that complete the join.
                 (&mut Phase::Seating { timeout_at }, _)
-                    if now >= timeout_at + SEATING_TIMEOUT * is_backlogged.into() =>
+                    if now >= timeout_at + SIGNATURE_TIMEOUT * is_backlogged.into() =>
                 {
                     join.record_failure(now)
                 }
@@ -214,6 +216,15 @@ impl Joins {
         }
     }
 
+    /// Records this member's signature on a target with the joins of `newcomers`.
+    pub fn record_signature(&mut self, newcomers: &BTreeSet<PeerId>, now: MonotonicTime) {
+        for (_, join) in self.by_newcomer.iter_mut().filter(|(id, _)| newcomers.contains(id)) {
+            if let Phase::Seating { timeout_at } = &mut join.phase {
+                *timeout_at = (now + SIGNATURE_TIMEOUT).min(*timeout_at);
+            }
+        }
+    }
+
     /// Whether a serving shard may be sealed for the joins of `newcomers`.
     pub fn allows_seal(&self, newcomers: &BTreeSet<PeerId>) -> bool {
         let mut joins = newcomers.iter().filter_map(|newcomer| self.by_newcomer.get(newcomer));
@@ -222,9 +233,17 @@ impl Joins {
 
     /// Whether a target with the joins of `newcomers` may be dealt to or signed. A member could
     /// otherwise keep its seat by sealing the shard for a join, and proposing a target without it.
-    pub fn allows_target(&self, newcomers: &BTreeSet<PeerId>) -> bool {
+    /// The member at `own_index` allows any if it is displaced, since it then sees no signature.
+    pub fn allows_target(
+        &self,
+        newcomers: &BTreeSet<PeerId>,
+        own_index: Option<MemberIndex>,
+    ) -> bool {
         let has_join = |id| self.by_newcomer.get(id).is_some_and(|join| join.seat.is_some());
-        !self.by_newcomer.values().any(Join::is_seating) || newcomers.iter().any(has_join)
+        let mut seating = self.by_newcomer.values().filter(|join| join.is_seating());
+        seating.clone().next().is_none()
+            || seating.any(|join| join.seat.map(|(index, _)| index) == own_index)
+            || newcomers.iter().any(has_join)
     }
 
     /// Selects up to `max_count` complete joins, and the leaving members that no longer wait for one.
@@ -310,10 +329,12 @@ mod tests {
         for backoff_s in [20, 40, 80] {
             complete_copies(&mut joins, 1);
             joins.record_seal(&NEWCOMERS.into(), to_time(time_s));
-            assert!(!joins.allows_target(&BTreeSet::new()));
-            time_s += SEATING_TIMEOUT.as_secs();
+            assert!(!joins.allows_target(&BTreeSet::new(), Some(MemberIndex::ALL[8])));
+            assert!(joins.allows_target(&BTreeSet::new(), Some(MemberIndex::ALL[0])));
+            joins.record_signature(&NEWCOMERS.into(), to_time(time_s));
+            time_s += SIGNATURE_TIMEOUT.as_secs();
             joins.handle_timeout(MemberIndex::ALL[0], false, to_time(time_s));
-            assert!(joins.allows_target(&BTreeSet::new()));
+            assert!(joins.allows_target(&BTreeSet::new(), Some(MemberIndex::ALL[8])));
             time_s += backoff_s;
             joins.handle_timeout(MemberIndex::ALL[0], false, to_time(time_s - 1));
             complete_copies(&mut joins, 1);

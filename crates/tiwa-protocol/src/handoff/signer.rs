@@ -219,7 +219,8 @@ impl Shard {
     ) -> StepResult {
         let Target { selection: Selection { skipped, newcomers }, configuration, .. } = target;
         // The dealers' checks do not cover a demanded seal, nor peers whose skipping changes no seat.
-        ignore_unless(self.joins.allows_target(newcomers))?;
+        let own_index = self.active.find_member_index(context.peer_id);
+        ignore_unless(self.joins.allows_target(newcomers, own_index))?;
         self.verify_skipped_peers(context, skipped)?;
         let message_hash = proposal.compute_hash(skipped, configuration);
         let accepted = self.confirmations.accepted.get(&coordinator);

@@ -159,6 +159,17 @@ fn displaced_member_cannot_keep_its_seat_by_coordinating() {
 }
 
 #[test]
+fn two_members_that_answer_only_probes_cannot_fail_a_join() {
+    let mut cluster = add_newcomer(1);
+    let (_, newcomer, displaced) = find_join(&cluster);
+    let staying = list_members(&cluster).into_iter().filter(|&id| id != displaced);
+    cluster.set_misbehavior(&Vec::from_iter(staying.take(2)), Some(Misbehavior::AnswerOnlyProbes));
+    cluster.get_peer(newcomer).restart_process();
+    assert!(cluster.run_until(Duration::from_secs(60), |it| list_members(it).contains(&newcomer)));
+    assert_eq!(cluster.report.failures, []);
+}
+
+#[test]
 fn departing_member_stays_until_its_successor_has_copied() {
     let mut cluster = add_newcomer(measure_copy_bytes() / 80);
     let (restarted, (_, newcomer, displaced)) =
