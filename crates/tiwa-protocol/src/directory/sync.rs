@@ -104,7 +104,7 @@ pub(super) struct Update {
     pub base_epoch: u64,
     pub header: EpochHeader,
     certificate: Certificate,
-    authority_proofs: Vec<Arc<AuthorityProof>>,
+    pub authority_proofs: Vec<Arc<AuthorityProof>>,
     authorities: TableDelta<AuthoritySet>,
     parameters: TableDelta<Parameters>,
     peers: TableDelta<PeerInfo>,
@@ -238,6 +238,32 @@ impl Directory {
         scope: Scope,
     ) -> Option<Update> {
         let certificate = self.certificate.clone().filter(|_| base_epoch < self.epoch())?;
+        Some(Update {
+            base_epoch,
+            header: self.header.clone(),
+            certificate,
+            authority_proofs: self.list_authority_proofs(base_epoch, scope),
+            authorities: self.authorities.compute_delta(base_epoch),
+            parameters: self.parameters.compute_delta(base_epoch),
+            peers: TableDelta::default(),
+            shards: BTreeMap::new(),
+            revocations: self.revocations.compute_delta(base_epoch),
+            peer_tables: (scope == Scope::Peer).then(|| {
+                (
+                    self.activations.compute_delta(base_epoch),
+                    self.former_peers.compute_delta(base_epoch),
+                )
+            }),
+            extensions: self.extensions.compute_delta(base_epoch, |id| !PACKED_TABLES.contains(id)),
+        })
+    }
+
+    /// Lists the proofs that lead from the authorities of `base_epoch` to the present ones.
+    pub(super) fn list_authority_proofs(
+        &self,
+        base_epoch: u64,
+        scope: Scope,
+    ) -> Vec<Arc<AuthorityProof>> {
         let proofs = &self.authority_proofs;
         let known_count = proofs.partition_point(|proof| proof.signers.first_epoch <= base_epoch);
         let anchor_generations: BTreeSet<_> =
@@ -255,24 +281,7 @@ impl Directory {
                 trusted = Some(&proof.signers);
             }
         }
-        Some(Update {
-            base_epoch,
-            header: self.header.clone(),
-            certificate,
-            authority_proofs,
-            authorities: self.authorities.compute_delta(base_epoch),
-            parameters: self.parameters.compute_delta(base_epoch),
-            peers: TableDelta::default(),
-            shards: BTreeMap::new(),
-            revocations: self.revocations.compute_delta(base_epoch),
-            peer_tables: (scope == Scope::Peer).then(|| {
-                (
-                    self.activations.compute_delta(base_epoch),
-                    self.former_peers.compute_delta(base_epoch),
-                )
-            }),
-            extensions: self.extensions.compute_delta(base_epoch, |id| !PACKED_TABLES.contains(id)),
-        })
+        authority_proofs
     }
 
     /// Verifies and applies `update`, whose epoch must be later than this one.

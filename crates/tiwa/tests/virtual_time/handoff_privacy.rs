@@ -4,6 +4,7 @@
 //! then draw the phases of 1,000 reads at a given churn, and rank all shards by likelihood.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     sync::{Arc, Mutex},
     time::Duration,
@@ -12,7 +13,9 @@ use std::{
 use futures_util::future::join_all;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tiwa_client::{Client, NetworkView, Plaintext, Precondition, ReadHint, RecordKeys, Secret};
+use tiwa_client::{
+    Client, NetworkView, Plaintext, Precondition, ReadHint, RecordKeys, Secret, Version,
+};
 use tiwa_crypto::{encoding::encode, size_class::SizeClass};
 use tiwa_protocol::{
     directory::{PeerClass, PeerId, PeerInfo},
@@ -61,6 +64,7 @@ struct Reader {
     client: Client,
     keys: RecordKeys,
     has_delay: bool,
+    version: Cell<Option<Version>>,
     /// Each read's start, and its circuits so far.
     reads: Arc<Mutex<Vec<(Instant, Observation)>>>,
 }
@@ -87,14 +91,22 @@ impl Reader {
         let seed = Secret::from_bytes([index; 32]);
         let keys = RecordKeys::derive(&seed, &network.directory().network_id(), 0);
         let client = Client::new(Arc::new(network), &seed);
+        let reader =
+            Self { client, keys, has_delay, reads: Arc::default(), version: Cell::default() };
+        reader.write_record().await;
+        reader
+    }
+
+    async fn write_record(&self) {
         let plaintext = Plaintext { name: String::new(), content: vec![7; CONTENT_BYTES] };
-        let write = client.write(&keys, Some(plaintext), Precondition::NotNewerThan(None));
-        write.await.unwrap().wait_for_all_receipts().await;
-        Self { client, keys, has_delay, reads: Arc::default() }
+        let precondition = Precondition::Overwrite(self.version.get());
+        let saved = self.client.write(&self.keys, Some(plaintext), precondition).await.unwrap();
+        self.version.set(Some(saved.version()));
+        saved.wait_for_all_receipts().await;
     }
 
     /// A client that leaves its guard needs a new observer, so each read installs one.
-    async fn read_repeatedly(&self) {
+    async fn run_operations(&self, is_write: bool) {
         let hint = ReadHint::SizeClass(SizeClass::from_content_bytes(CONTENT_BYTES).unwrap());
         let circuits = Arc::new(Mutex::new(BTreeMap::new()));
         loop {
@@ -118,7 +130,10 @@ impl Reader {
                     _ => {}
                 }
             });
-            self.client.read(&self.keys, hint).await.unwrap();
+            match is_write {
+                true => self.write_record().await,
+                false => drop(self.client.read(&self.keys, hint).await.unwrap()),
+            }
             tokio::time::sleep_until(next_at).await;
         }
     }
@@ -222,11 +237,11 @@ impl Results {
     }
 }
 
-/// Reads `reader_count` records while `change_peers` runs, which returns the stopped peers. The
+/// Reads or overwrites `reader_count` records while `change_peers` runs, which returns the stopped peers. The
 /// results are of the readers without and with a delay.
 async fn observe_reads(
     cluster: &mut Cluster,
-    reader_count: u8,
+    (reader_count, is_write): (u8, bool),
     change_peers: impl AsyncFnOnce(&mut Cluster) -> Vec<(Instant, PeerId)>,
 ) -> [Results; 2] {
     let readers = (0..reader_count).map(|index| Reader::create(cluster, index, index % 2 == 1));
@@ -247,7 +262,7 @@ async fn observe_reads(
         }
     };
     let stops = tokio::select! {
-        _ = join_all(readers.iter().map(Reader::read_repeatedly)) => unreachable!(),
+        _ = join_all(readers.iter().map(|reader| reader.run_operations(is_write))) => unreachable!(),
         () = sample_committees => unreachable!(),
         stops = change_peers(cluster) => stops,
     };
@@ -261,7 +276,7 @@ async fn observe_reads(
 #[test]
 fn no_read_restarts_at_a_join_although_its_guard_delays_updates() {
     run_scenario(14, 4, async |cluster| {
-        let results = observe_reads(cluster, 12, async |cluster| {
+        let results = observe_reads(cluster, (12, false), async |cluster| {
             sleep_s(10).await;
             cluster.add_peer(cluster.peers[0].group, None);
             sleep_s(25).await;
@@ -277,9 +292,19 @@ fn no_read_restarts_at_a_join_although_its_guard_delays_updates() {
 
 #[test]
 #[ignore = "prints measurements, and takes minutes"]
-fn measure_handoff_score() {
+fn measure_handoff_score_of_reads() {
+    print_scores(false);
+}
+
+#[test]
+#[ignore = "prints measurements, and takes minutes"]
+fn measure_handoff_score_of_saves() {
+    print_scores(true);
+}
+
+fn print_scores(is_write: bool) {
     run_scenario(32, 16, async |cluster| {
-        let results = observe_reads(cluster, 40, async |cluster| {
+        let results = observe_reads(cluster, (40, is_write), async |cluster| {
             let mut stops = Vec::new();
             for _ in 0..6 {
                 sleep_s(50).await;

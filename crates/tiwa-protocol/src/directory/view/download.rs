@@ -7,7 +7,7 @@ use tiwa_crypto::encoding::{DecodeError, decode};
 
 use super::{
     PACKED_TABLES, ViewBase, ViewPart, ViewRequest,
-    transfer::{Content, MAX_PROGRESS_STEPS, Progress},
+    transfer::{Content, MAX_PROGRESS_STEPS, PROOFS_PER_PART, Progress},
 };
 
 /// No part may follow this many bytes of others, whose decoded form can be 10 times larger. A
@@ -20,7 +20,7 @@ pub enum ViewPartError {
     /// The bytes are not a part.
     #[error("invalid directory update: {0}")]
     Malformed(#[from] DecodeError),
-    /// The part has no batch or more than there are tables, or follows too many bytes.
+    /// The part has no batch, more than there are tables or a wrong count of proofs, or follows too many bytes.
     #[error("the directory update exceeds {MAX_EARLIER_BYTES} bytes or one batch a table and part")]
     TooLarge,
 }
@@ -39,6 +39,7 @@ impl ViewDownload {
         let max_batch_count = PACKED_TABLES.len() + 2;
         if self.byte_count > MAX_EARLIER_BYTES
             || matches!(&part.0, Content::Rows(batches, _) if !(1..=max_batch_count).contains(&batches.len()))
+            || matches!(&part.0, Content::Proofs(proofs) if proofs.len() != PROOFS_PER_PART)
         {
             return Err(ViewPartError::TooLarge);
         }
@@ -74,6 +75,8 @@ impl ViewDownload {
         }
         // The remaining steps also cover the rows of the dropped ones, at an earlier epoch.
         progress.drain(..progress.len().saturating_sub(MAX_PROGRESS_STEPS));
-        ViewRequest { base, progress }
+        let last_proof = self.iter_parts().flat_map(ViewPart::get_proofs).last();
+        let proven_epoch = last_proof.map_or(0, |proof| proof.signers.first_epoch);
+        ViewRequest { base, progress, proven_epoch }
     }
 }

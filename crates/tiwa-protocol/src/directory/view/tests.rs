@@ -137,6 +137,33 @@ fn update_that_is_interrupted_after_every_third_part_resumes_at_later_epochs() {
 }
 
 #[test]
+fn proofs_of_authority_sets_resume_after_every_part() {
+    let mut model = ChurnModel::new(40, 4, 12);
+    let (client, mut download) = (model.genesis.verify_compact().unwrap(), ViewDownload::default());
+    let replace_authority = |model: &mut ChurnModel| {
+        let &peer_id = model.directory.get_authorities().members.keys().next().unwrap();
+        model.silence_peer(peer_id);
+        model.add_successor(peer_id);
+        model.advance_epoch(1000);
+        model.directory.skip_log_time(3_600_000);
+        (0..3).for_each(|_| model.advance_epoch(20_000));
+    };
+    while model.directory.serve_view(&ViewRequest::default()).len() < 3 {
+        assert!(model.directory.epoch() < 4000, "the proofs fill no 2 parts");
+        replace_authority(&mut model);
+    }
+    let whole_bytes = encode(&model.directory.serve_view(&ViewRequest::default())).len();
+    while !download.is_complete() {
+        replace_authority(&mut model);
+        let request = download.create_request(client.compute_view_base());
+        receive_parts(&mut download, &model.directory.serve_view(&request)[..1]);
+        assert!(download.byte_count() < whole_bytes * 5 / 4);
+    }
+    assert_same_view(&client.apply_view(download.iter_parts()).unwrap().unwrap(), &model.directory);
+    assert!(client.apply_view(download.iter_parts().skip(1)).is_err());
+}
+
+#[test]
 fn modified_update_is_rejected_or_gives_the_same_view() {
     let mut model = ChurnModel::new(20, 16, 7);
     let client = sync_view(&model.directory, &model.genesis.verify_compact().unwrap());

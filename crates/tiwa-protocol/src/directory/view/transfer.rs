@@ -3,6 +3,8 @@
 //! An update is a series of *parts*. The last one has the certified header, and each other one
 //! advances the receiver's progress, from which any peer can resume the update at any later epoch.
 
+use std::{borrow::Cow, sync::Arc};
+
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
     hash::Digest,
@@ -11,7 +13,8 @@ use tiwa_crypto::{
 
 use super::{PACKED_TABLES, RowBatch, ShardSummary, column::KeyList};
 use crate::directory::{
-    Directory, Scope, SyncError, SyncRequest, extension::TableId, sync::Update, table::Table,
+    AuthorityProof, Directory, Scope, SyncError, SyncRequest, extension::TableId, sync::Update,
+    table::Table,
 };
 
 /// The most requests on one link. A client asks again if a resumed update proves to be invalid.
@@ -23,6 +26,8 @@ pub const SNAPSHOT_BYTES_PER_S: u64 = 12 << 20;
 const MAX_RECENT_EPOCHS: u64 = 512;
 /// A part has about this many bytes of rows at most, which an interruption can waste.
 const PART_BYTES: usize = 32 << 10;
+/// About [`PART_BYTES`] of proofs of authority sets.
+pub(super) const PROOFS_PER_PART: usize = 24;
 /// The most steps of progress in a request.
 pub(super) const MAX_PROGRESS_STEPS: usize = 8;
 
@@ -42,6 +47,8 @@ pub struct ViewRequest {
     pub base: ViewBase,
     /// What interrupted updates have delivered since, in ascending order of `last_row`.
     pub(super) progress: Vec<Progress>,
+    /// They have also delivered the proofs of the authority sets up to that of this epoch.
+    pub(super) proven_epoch: u64,
 }
 
 /// The large tables, in the order of their transfer.
@@ -72,6 +79,8 @@ pub(super) enum Content {
     Compact(Box<Update>, CompactRows),
     /// A whole update of a log that has yet to start rules version 5, with rows of the shard table.
     Uncompacted(Box<Update>),
+    /// Proofs that precede those of the last part.
+    Proofs(Vec<Arc<AuthorityProof>>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,21 +108,25 @@ struct PartBuilder {
 
 impl From<ViewBase> for ViewRequest {
     fn from(base: ViewBase) -> Self {
-        Self { base, progress: Vec::new() }
+        Self { base, ..Self::default() }
     }
 }
 
 impl ViewPart {
     /// Whether the part ends its update.
     pub fn is_last(&self) -> bool {
-        !matches!(self.0, Content::Rows(..))
+        !matches!(self.0, Content::Rows(..) | Content::Proofs(_))
     }
 
     pub(super) fn get_update(&self) -> Option<&Update> {
         match &self.0 {
             Content::Compact(update, _) | Content::Uncompacted(update) => Some(update),
-            Content::NoChange | Content::Rows(..) => None,
+            Content::NoChange | Content::Rows(..) | Content::Proofs(_) => None,
         }
+    }
+
+    pub(super) fn get_proofs(&self) -> &[Arc<AuthorityProof>] {
+        if let Content::Proofs(proofs) = &self.0 { proofs } else { &[] }
     }
 
     /// A row can take no bit on the wire, so the length of a part does not bound this.
@@ -128,7 +141,7 @@ impl ViewPart {
                     removals.chain([&rows.removed_peers]).map(|it| it.get_keys().count_keys());
                 estimate_batches(&rows.batches) + 16 * key_counts.sum::<usize>()
             }
-            Content::NoChange | Content::Uncompacted(_) => 0,
+            Content::NoChange | Content::Uncompacted(_) | Content::Proofs(_) => 0,
         }
     }
 
@@ -139,7 +152,7 @@ impl ViewPart {
             batches.iter().try_for_each(|batch| batch.insert_rows(next))
         };
         match &self.0 {
-            Content::NoChange => {}
+            Content::NoChange | Content::Proofs(_) => {}
             Content::Rows(batches, _) => insert_batches(batches, next)?,
             Content::Compact(update, rows) => {
                 insert_batches(&rows.batches, next)?;
@@ -162,6 +175,17 @@ impl ViewPart {
         }
         Some(())
     }
+}
+
+/// Returns the update of the last of `parts`, with the proofs of all of them.
+fn assemble_update<'a>(parts: &[&'a ViewPart]) -> Option<Cow<'a, Update>> {
+    let mut update = Cow::Borrowed(parts.last()?.get_update()?);
+    let mut proofs = Vec::from_iter(parts.iter().flat_map(|part| part.get_proofs()).cloned());
+    if !proofs.is_empty() {
+        proofs.append(&mut update.to_mut().authority_proofs);
+        update.to_mut().authority_proofs = proofs;
+    }
+    Some(update)
 }
 
 impl Removals {
@@ -254,7 +278,7 @@ impl Directory {
     ) -> Result<Option<Self>, SyncError> {
         let parts: Vec<_> = parts.into_iter().collect();
         let mut updates = (parts.split_inclusive(|part| part.is_last()))
-            .filter_map(|parts| Some((parts, parts.last()?.get_update()?)))
+            .filter_map(|parts| Some((parts, assemble_update(parts)?)))
             .filter(|(_, update)| update.header.number > self.epoch())
             .peekable();
         let (mut verified, mut unverified_parts) = (None::<Self>, Vec::new());
@@ -265,7 +289,7 @@ impl Directory {
                 let base = verified.as_ref().unwrap_or(self);
                 if update.header.number > base.epoch() {
                     let stage_rows = || base.stage_parts(&unverified_parts);
-                    verified = Some(base.verify_update(update, Scope::Client, stage_rows)?);
+                    verified = Some(base.verify_update(&update, Scope::Client, stage_rows)?);
                 }
                 unverified_parts.clear();
             }
@@ -281,9 +305,9 @@ impl Directory {
         parts: impl IntoIterator<Item = &'a ViewPart>,
     ) -> Option<Self> {
         let parts: Vec<_> = parts.into_iter().collect();
-        let update = parts.last()?.get_update().filter(|update| update.base_epoch == 0)?;
+        let update = assemble_update(&parts).filter(|update| update.base_epoch == 0)?;
         let genesis = get_genesis()?;
-        self.verify_staged_branch(&genesis, update, || genesis.stage_parts(&parts))
+        self.verify_staged_branch(&genesis, &update, || genesis.stage_parts(&parts))
     }
 
     /// Returns this state with the rows of `parts`, or `None` if they are malformed or too many.
@@ -316,12 +340,12 @@ impl Directory {
     /// A receiver that `lacks_summaries` gets those of the unchanged shards too.
     fn create_compact_parts(
         &self,
-        ViewRequest { base: view_base, progress }: &ViewRequest,
+        ViewRequest { base: view_base, progress, proven_epoch }: &ViewRequest,
         base: Option<&Self>,
         lacks_summaries: bool,
     ) -> Option<Vec<ViewPart>> {
         let base_epoch = self.find_common_epoch(view_base.request);
-        let update = self.create_update_of_small_tables(base_epoch, Scope::Client)?;
+        let mut update = self.create_update_of_small_tables(base_epoch, Scope::Client)?;
         let is_same_branch = base_epoch == view_base.request.base_epoch;
         let known_until_ms = if is_same_branch { view_base.known_until_ms } else { 0 };
         let steps = progress.iter().take(MAX_PROGRESS_STEPS);
@@ -361,6 +385,14 @@ impl Directory {
                 removals => removed_extension_rows.push((table_id, removals)),
             }
         }
+
+        if *proven_epoch > base_epoch {
+            update.authority_proofs = self.list_authority_proofs(*proven_epoch, Scope::Client);
+        }
+        let mut proof_parts =
+            Vec::from_iter(update.authority_proofs.chunks(PROOFS_PER_PART).map(Vec::from));
+        update.authority_proofs = proof_parts.pop().unwrap_or_default();
+        builder.parts.extend(proof_parts.into_iter().map(|it| ViewPart(Content::Proofs(it))));
 
         let rows = CompactRows {
             batches: builder.batches,
