@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
     ops::RangeInclusive,
 };
 
@@ -75,6 +76,7 @@ struct Candidate {
     rank: u64,
     peer_id: PeerId,
     group_index: usize,
+    ip: IpAddr,
 }
 
 /// The state of one epoch's selection.
@@ -87,6 +89,8 @@ struct Selection<'a> {
     /// Each group's relays, and once the positions are filled also its standbys.
     group_counts: Vec<usize>,
     group_limit: usize,
+    /// The relays at each IP address, those that this epoch replaces included.
+    ip_counts: BTreeMap<IpAddr, usize>,
     /// Standbys of any group replace failed relays, so only a larger imbalance replaces a working one.
     tolerated_imbalance: usize,
 }
@@ -106,7 +110,16 @@ pub(super) fn select_relays(
             // By age, volunteers that never leave would soon hold every such position.
             _ => compute_score(key, peer.placement_seed.to_u64()),
         };
-        (peer_id, Candidate { priority, rank, peer_id, group_index: peer.group.0.into() })
+        (
+            peer_id,
+            Candidate {
+                priority,
+                rank,
+                peer_id,
+                group_index: peer.group.0.into(),
+                ip: peer.address.ip(),
+            },
+        )
     };
     let mut others = BTreeMap::from_iter(storage_peers.iter().map(describe_peer));
     let kept_holders = current.relays.iter().take(position_count);
@@ -123,6 +136,7 @@ pub(super) fn select_relays(
         standbys: standbys.collect(),
         pools: vec![Vec::new(); group_count],
         group_counts: vec![0; group_count],
+        ip_counts: BTreeMap::new(),
         group_limit: compute_group_limit(directory, position_count),
         tolerated_imbalance: 1 + standby_count / group_count,
     };
@@ -144,16 +158,24 @@ pub(super) fn select_relays(
 }
 
 impl Selection<'_> {
-    /// Returns the cost of giving a position to `candidate`, if its group had `extra_count` more.
+    /// Returns the cost of giving a position to `candidate`, if `ip_count` relays shared its address
+    /// and its group had `extra_count` more.
     fn compute_cost(
         &self,
         candidate: Candidate,
         readiness: Readiness,
-        extra_count: usize,
+        [ip_count, extra_count]: [usize; 2],
     ) -> impl Ord + use<> {
         let (priority, count) = (candidate.priority, self.group_counts[candidate.group_index]);
         let is_over_limit = count >= self.group_limit;
-        (priority.max(Priority::Volunteer), is_over_limit, readiness, priority, count + extra_count)
+        (
+            priority.max(Priority::Volunteer),
+            is_over_limit,
+            readiness,
+            priority,
+            ip_count,
+            count + extra_count,
+        )
     }
 
     /// Returns the cheapest fit standby or other peer within `readiness_range`.
@@ -169,15 +191,18 @@ impl Selection<'_> {
         });
         let others = self.pools.iter().filter_map(|it| Some((*it.last()?, Readiness::Unmeasured)));
         let candidates = standbys.chain(others).filter(|it| readiness_range.contains(&it.1));
-        let best =
-            candidates.min_by_key(|&(it, readiness)| (self.compute_cost(it, readiness, 0), it));
+        let best = candidates.min_by_key(|&(it, readiness)| {
+            // Relays at one address share an uplink, and fail together.
+            let ip_count = self.ip_counts.get(&it.ip).filter(|_| readiness < Readiness::Unmeasured);
+            (self.compute_cost(it, readiness, [ip_count.copied().unwrap_or(0), 0]), it)
+        });
         best.map(|(candidate, _)| candidate)
     }
 
     /// Whether `candidate` should replace the working `holder`, which `group_counts` must exclude.
     fn is_improvement(&self, candidate: Candidate, holder: Candidate) -> bool {
-        self.compute_cost(candidate, Readiness::Proven, self.tolerated_imbalance)
-            < self.compute_cost(holder, Readiness::Proven, 0)
+        self.compute_cost(candidate, Readiness::Proven, [0, self.tolerated_imbalance])
+            < self.compute_cost(holder, Readiness::Proven, [0, 0])
     }
 
     fn take_candidate(&mut self, candidate: Candidate) {
@@ -187,7 +212,10 @@ impl Selection<'_> {
 
     /// Replaces the worst holders first, and at most `optional_count` that work.
     fn fill_positions(&mut self, holders: &mut [Option<Candidate>], mut optional_count: usize) {
-        holders.iter().flatten().for_each(|holder| self.group_counts[holder.group_index] += 1);
+        for holder in holders.iter().flatten() {
+            self.group_counts[holder.group_index] += 1;
+            *self.ip_counts.entry(holder.ip).or_default() += 1;
+        }
         let mut positions = Vec::from_iter(holders);
         positions.sort_by_key(|holder| holder.map(|it| std::cmp::Reverse(it.priority)));
         for position in positions {
@@ -208,6 +236,7 @@ impl Selection<'_> {
             };
             if let Some(candidate) = replacement {
                 self.take_candidate(candidate);
+                *self.ip_counts.entry(candidate.ip).or_default() += 1;
                 *position = Some(candidate);
             }
             position.iter().for_each(|holder| self.group_counts[holder.group_index] += 1);

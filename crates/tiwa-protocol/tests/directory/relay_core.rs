@@ -166,6 +166,22 @@ fn silent_relay_is_replaced_in_the_same_epoch_and_no_other_link_changes() {
 }
 
 #[test]
+fn standby_at_an_address_without_a_relay_goes_first() {
+    for index in 0..4 {
+        let mut log = Log::new(320, 40 + 35);
+        let standby = log.list_standbys()[index];
+        let onion_key = log.directory.get_peer(standby).unwrap().onion_key.unwrap();
+        let address = "192.0.2.99:7400".parse().unwrap();
+        log.apply_statements(
+            &[standby],
+            StatementKind::Announce { onion_key, address, credential: None },
+        );
+        log.apply_verdicts(Finding::Silent, &log.list_relays()[..1]);
+        assert_eq!(log.list_relays()[0], standby);
+    }
+}
+
+#[test]
 fn circuits_avoid_stalled_relays_for_15_s_and_no_link_changes() {
     let mut log = Log::new(320, 40 + 35);
     let (relays, links) = (log.list_relays(), log.list_links());
