@@ -31,3 +31,5 @@ A peer that restarts twice during one handoff is skipped for 10 minutes, even if
 
 Earlier skips count towards that limit for 10 minutes. A third model tester let 2 peers crash 4 times and recover, and then put a third in a crash loop. After 2 failures, 4 of 16 shards stayed at 6 live members.
 Letting the new skip displace the oldest was not attempted. `shard_with_2_skipped_peers_replaces_a_failed_member_while_another_is_in_a_crash_loop` is expected to fail.
+
+**Later:** [copy first, then seat](copy-then-seat.md) replaced the timeouts of a copy and the skips of each shard, and fixed what was open here.

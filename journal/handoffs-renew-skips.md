@@ -9,3 +9,5 @@
 another target than the others.
 
 **Test.** `skipped_peer_is_seated_after_10_minutes_although_a_member_restarts_meanwhile` is expected to fail.
+
+**Later:** [copy first, then seat](copy-then-seat.md) replaced the timeouts of a copy and the skips of each shard, and fixed what was open here.

@@ -24,4 +24,4 @@ It does not shorten the time until 9 members have every fragment, and so does no
 
 `owner_and_one_member_do_not_degrade_the_network_status` also seemed fixed, because the repair now fails after the activation and not before it. It waits 150 s instead of 60 s, and still fails as expected.
 
-**Not built.** A newcomer that displaces a member is still seated, skipped or deferred by timeouts, and can be seated without its fragments if the shard is sealed for another cause.
+**Later,** [joins copy before they are seated](copy-then-seat.md), and a silent member counts as a vacancy.

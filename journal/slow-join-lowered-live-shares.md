@@ -28,3 +28,5 @@ One new message. A skipped newcomer starts its copy again after 10 minutes.
 
 A newcomer still finishes its copy after the activation if the shard is sealed, or if it replaces a departing member.
 [Several newcomers](slow-joins-blocked-repair.md) are skipped together. It fetches what was written during its copy when it gets the proposal.
+
+**Later:** [copy first, then seat](copy-then-seat.md) replaced the timeouts of a copy and the skips of each shard, and fixed what was open here.

@@ -23,3 +23,5 @@ Earlier builds cannot replay an activation that defers joins.
 **Limits.** Only a member of the target committee coordinates, so one old member must be in it. A newcomer that fills a vacant seat
 is still needed, and 3 of them delay the handoff until one has copied:
 `shard_with_3_vacant_seats_serves_within_5_minutes_although_its_newcomers_are_slow` is expected to fail.
+
+**Later:** [copy first, then seat](copy-then-seat.md) replaced the timeouts of a copy and the skips of each shard, and fixed what was open here.

@@ -120,3 +120,15 @@ A checkpoint that a commit overlaps advances SQLite's count of moved pages *with
 A save takes 23 operations, 5.5 times the roofline, so the target's load uses 60% of such a disk. By reading SQLite's code, each inserted or deleted piece dirties up to 3 leaves at random positions, and a deleted piece is zeroed. With a cold page cache a peer falls behind on such a disk, and takes 13.5 s to start. A handoff takes 6 or 7 syncs.
 
 Only a log reaches the roofline. One file for each shard would fit P3 best, because each handoff could rewrite it in key order. That is a new engine, with its own recovery and a migration.
+
+## A cold start
+
+`measure_opening` fills a store with 51,240 records and 113,000 pieces. Its key indexes have 690 and 2,058 scattered pages, and each costs a cold disk one operation. The records' index must be in memory before a read. That of the pieces was scanned only to find damage early.
+
+| Option | Assessment |
+|---|---|
+| Read the file sequentially first | 1.3 GB is 2,600 operations too |
+| Scan it on another connection | A read transaction of 10 s keeps the WAL from restarting |
+| **The checkpoint thread reads 1,500 keys a step, and the storage thread then verifies the cached pages** | Opening takes 678 reads and 3.8 to 3.9 s in 3 runs at 200 operations a second, instead of 13.5 s |
+
+Damage to that index is then found about 20 s later, by a restart, as if it had happened while the peer ran. A store of up to 8,192 records is still checked at once.

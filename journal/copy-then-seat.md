@@ -1,0 +1,65 @@
+# Copy first, then seat
+
+## Problem
+
+A shard had one target committee, so a newcomer's copy was a step of *every* handoff. Six known issues followed. A shard that was sealed for another cause seated the newcomer without its fragments. A repair waited 120 s for a slow join. Skips, meant for dead peers, had to defer joins too (`ALL_NEWCOMERS`), each handoff renewed them, and two of them blocked a third. Each earlier fix had added a timeout: see [slow joins](slow-joins-blocked-repair.md), [renewed skips](handoffs-renew-skips.md) and [crash loops](crash-loop-blocked-repair.md).
+
+## Design
+
+Placement gives a *base* committee, in which live members stay and vacant seats are filled, and a set of *joins*. A handoff may admit any subset. The newcomer copies without a seat and reports when it is complete. Only then is a handoff due.
+
+| Question | Option | Assessment |
+|---|---|---|
+| Who knows that a copy is complete? | A statement in the directory for each shard | Doubles the log's entries, and adds a round of consensus |
+| | The activation lists the deferred newcomers | Needs no new field, but any unrelated join between the signatures and the epoch would void a sealed handoff |
+| | **The directory derives the admitted joins from the seats, and requires those newcomers' signatures** | No stored format changes. An honest newcomer signs only with its fragments, so no coordinator can seat it early |
+| Which index does a copy have? | Rank the members and the complete newcomers | The index depends on who else is complete |
+| | **Pair each newcomer with one member, within its group first** | Any subset keeps the group limit, and neither a completed nor a further join moves a copy |
+| What does a skip do to the peer? | It loses every seat | One false skip of an overloaded peer would start 336 handoffs, and so further skips |
+| | **It gets no further seat, and is skipped after 2 s where it fails again** | A false penalty starts no handoff. Only the peer's own statement sheds seats |
+| How many joins in one handoff? | All that are complete | With 3 changed seats, [reads restart](sealed-reads.md) |
+| | **While 7 members stay** | Three returning members take 2 handoffs, not 1 |
+
+**An optional join is a way to keep a seat.** A hostile member that never departs would otherwise accumulate seats. It can seal for a target without the join only after the serving period, which doubles. It could also seal for the join and then propose a target without it, so members that have sealed for a join refuse that until the join has failed. Three members could make it fail by signing only the other proposal, so a signature after a failed join clears no accusation.
+
+Deleted: `ALL_NEWCOMERS` and each shard's list of skips (kept only to validate blocks that earlier builds have locked), the three timeouts of a copy, and the messages `Copying`, `CopyAdvanced` and `PrepareSealed`. Added: two timeouts of a sealed join, its backoff, and the 120 s of a leaving member.
+
+## Results
+
+In the simulator, with the tests of `join_tests.rs`, `slow_join_tests.rs` and `penalty_tests.rs`:
+
+| Case | Before | After |
+|---|---|---|
+| A seal during a slow join | 8 complete members | 9 |
+| A restart during 4 slow joins | Repaired after 120 s, and the joins wait 10 minutes and copy again | Under 10 s, and the joins follow at once |
+| A copy of 200 s across 3 other handoffs | Skipped, and started again | Seated, with under 10% more bytes |
+| An owner and a member withhold fragments during a join | Sealed for 83 s | Under 20 s |
+| A third peer fails in a shard that has skipped 2 | No repair for 10 minutes | Repaired |
+| A newcomer that reports a copy and never signs | Sealed for 1.2 s, and seated | Never seated. Sealed for 13 s, 5 times in 10 minutes |
+
+The last row is a cost. So is a penalty's reach: a committee with 7 hostile members can deny further seats to 2% of the peers, where a skip affected one shard.
+
+## What failed
+
+- **A member that had waited in vain for the newcomer's offer refused to seal for it.** Its own requests had been lost, and the shard stayed partly sealed for 15 s. Only a failure after a seal now refuses one.
+- **One timeout of 16 s from the seal.** Two members that answer only probes delay a handoff by over 14 s, so they failed every join. Seed 16 of `withheld-proposals` showed a second way: the newcomer was blamed for the offers of a refused skip. The timeout now counts from a member's own signature.
+- **A different order of random numbers lost a record,** in `record_survives_2_failures_and_a_departure_after_2_handoffs_with_7_signers`. The fault was older. A dealer sends one contribution for each configuration, and the coordinator merged as soon as the seventh *active* one arrived. If that overtook the same dealer's earlier one, the manifest dropped the fallback that 2 absent members depended on. It now waits 200 ms for such a contribution.
+
+Three of 32 seeds of `returning-liars` count 3 handoffs where the scenario allows 2. Three members return together there, which takes 2 joins.
+
+## A burst of handoffs
+
+On 400 real peers, 1,000 handoffs in 25 s added 12,000 packets a second to every machine, and slowed relays, whose replacement caused further handoffs. On 4,000, an idle storage thread took 4.5% of a core, against 2.0% on 400. A handoff's CPU profile is flat: about 1 s for 305 records over all members, of which curve arithmetic is a third. So the changes remove repetitions and spread the rest. The counts are from reading the code; their gains were measured only together.
+
+| Change | Effect |
+|---|---|
+| Start rates follow the peer count | 400 peers started as many handoffs a second as 4,000. Joins and restarts: 50 to 8 a second; repairs: 150 to 50 |
+| One member's missed write has the lowest priority, and congestion slows all that repairs nothing | Under loss most shards miss a write. 450 such handoffs had followed one departure |
+| No status request while reads still need the old rows, and then only to incomplete members | About 6 rounds of 144 messages become 1, and 2 messages a member for each further one |
+| No takeover of a signed handoff before 2 further epochs | With an epoch every 6 s, each handoff had run 2 or 3 times |
+| The seal shares the proposal's sync | 4 syncs in sequence while the shard is sealed become 3 |
+| A quiet seat runs only its audit's timer, and a shard is ranked only if a changed peer scores above a member | Polling was half of the storage thread's time on 64 peers. A ranking visits every peer, and was repeated for 168 shards in each epoch, and for each message |
+| The storage thread's nice value is 5 higher | Link threads had waited 27% of the time during handoffs |
+| Above 600 peers, idle handoff links close after 30 s at most | Up to 200 of them had sent heartbeats for 135 s |
+
+What remains: confirmations, signatures and statuses go from every member to every other, so a handoff in a large network opens 36 connections. Routing them through the coordinator needs signed confirmations. A vacant seat costs 5 times its fragments' bytes, 38 MB, which only standby fragments or a regenerating code would avoid.
