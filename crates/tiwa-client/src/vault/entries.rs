@@ -61,9 +61,9 @@ impl Vault {
                 continue;
             }
             let (info, content) = result?;
-            match Box::pin(self.open_entry(content, path)).await? {
-                Some(content) => return Ok((info, content)),
-                None => error = VaultError::PathNotFound(path.to_owned()),
+            match Box::pin(self.open_entry(content, path)).await {
+                Err(absence @ VaultError::PathNotFound(_)) => error = absence,
+                result => return result.map(|content| (info, content)),
             }
         }
         Err(error)
@@ -97,20 +97,17 @@ impl Vault {
         Ok(self.read_content_manifest(content).await?.entries.iter().map(describe_entry).collect())
     }
 
-    /// Narrows the directory `content` to its entry `path`. Returns `None` if it has none.
-    async fn open_entry(
-        &self,
-        content: Content,
-        path: &str,
-    ) -> Result<Option<Content>, VaultError> {
+    /// Narrows the whole directory `content` to its entry `path`.
+    pub async fn open_entry(&self, content: Content, path: &str) -> Result<Content, VaultError> {
+        let absence = VaultError::PathNotFound(path.to_owned());
         let (Body::Chunked(root), true) = (&content.body, content.is_directory) else {
-            return Ok(None);
+            return Err(absence);
         };
         let mut manifest =
             self.read_manifest(root, Some(path), self.get_record_index(&content)).await?;
         manifest.entries.retain(|entry| compare_with_subtree(&entry.path, path).is_eq());
         if manifest.entries.is_empty() {
-            return Ok(None);
+            return Err(absence);
         }
         let is_file = |entry: &Entry| entry.path == path && entry.kind != EntryKind::Directory;
         let is_directory = match manifest.entries.iter().position(is_file) {
@@ -123,13 +120,13 @@ impl Vault {
                 true
             }
         };
-        Ok(Some(Content {
+        Ok(Content {
             name: path.rsplit('/').next().unwrap_or(path).to_owned(),
             size_bytes: manifest.sum_file_sizes(),
             is_directory,
             subtree: Some(path.to_owned()),
             manifest: OnceLock::from(std::sync::Arc::new(manifest)),
             ..content
-        }))
+        })
     }
 }

@@ -201,6 +201,10 @@ impl Vault {
         let mut writer = TreeWriter::new(keys, owner_secret, upload_secret, manifest, &missing_ids);
         let mut upload = PackUpload::new(self, Some(&mut file), total_bytes, on_progress);
         source.write_entries(&mut writer, &mut upload).await?;
+        // A stream has no attributes, and dropping them would change every node.
+        if source.is_directory && source.directory.is_none() {
+            writer.inherit_attributes(manifest);
+        }
 
         let next_baseline = Baseline::new(&writer.keys, &writer.entries);
         let merged_digest = tree.as_ref().filter(|_| base.needs_merge).map(|tree| tree.root.digest);

@@ -23,6 +23,7 @@ const ASSETS: &[(&str, &str)] = embed_files![
     "controls.js",
     "deadline-summary.js",
     "dom.js",
+    "entries.js",
     "format.js",
     "icon.svg",
     "inbox.js",

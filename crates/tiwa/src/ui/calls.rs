@@ -15,7 +15,7 @@ use super::{
     inbox::mark_read,
     release_plans::{PlanRequest, plan_release, set_release},
     releases::{describe_cached_releases, dismiss_change, publish_report, remove_change},
-    transfers::{ContentSource, read_text},
+    transfers::{ContentSource, list_files, read_text},
     unlocked::UnlockedVault,
 };
 use crate::commands::{
@@ -37,6 +37,8 @@ pub enum VaultCall {
     ListRecords { listing: Listing },
     HasNewNames,
     ReadText { source: ContentSource },
+    ListFiles { name: String },
+    RenameRecord { name: String, new_name: String, accepted_warnings: Vec<String> },
     RemoveRecord(RecordRequest),
     CancelTransfer { transfer_id: String },
     OpenOutputDirectory,
@@ -108,6 +110,12 @@ async fn dispatch_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Valu
         VaultCall::ListRecords { listing } => return list_records(vault, listing).await,
         VaultCall::HasNewNames => return Ok(json!(vault.has_new_names().await?)),
         VaultCall::ReadText { source } => return read_text(vault, &source).await,
+        VaultCall::ListFiles { name } => return list_files(vault, &name).await,
+        VaultCall::RenameRecord { name, new_name, accepted_warnings } => {
+            Box::pin(attach_consent(vault, accepted_warnings).rename(&name, &new_name)).await?;
+            dismiss_change(unlocked, &name);
+            unlocked.cleanup_request.notify_one();
+        }
         VaultCall::RemoveRecord(RecordRequest { name, is_release_shown, accepted_warnings }) => {
             let warning = ReleaseWarning {
                 text: "this record has a release, which would be cancelled too",

@@ -14,7 +14,8 @@ use serde_json::{Value, json};
 use tiwa_client::{
     Vault,
     vault::{
-        Content, DirectoryEntry, Progress, PutMode, TransferState, VaultError, verify_second_pass,
+        Content, DirectoryEntry, Progress, PutMode, RecordInfo, TransferState, VaultError,
+        verify_second_pass,
     },
 };
 
@@ -35,6 +36,8 @@ const RESUME_DELAY: Duration = Duration::from_secs(10);
 #[serde(rename_all = "snake_case")]
 pub enum ContentSource {
     Record(String),
+    /// The name of a directory record, and a path in it.
+    Entry(String, String),
     SurvivingRecord(String),
     Release(String),
 }
@@ -133,6 +136,9 @@ impl ContentSource {
     async fn open_content(&self, vault: &Vault) -> Result<Content> {
         Ok(match self {
             Self::Record(name) => vault.open_record(name).await?.1,
+            Self::Entry(name, path) => {
+                vault.open_entry(vault.open_record(name).await?.1, path).await?
+            }
             Self::SurvivingRecord(name) => vault.open_surviving_record(name).await?.1,
             Self::Release(id) => {
                 vault.open_release(&find_release(&mut Profile::load(vault)?, id)?.envelope).await?
@@ -177,10 +183,22 @@ pub async fn upload_content(unlocked: &UnlockedVault, body: &mut UploadBody) -> 
         .ok()
         .context("cancelled before the save was confirmed; save the same item again to resume")?;
     unlocked.cleanup_request.notify_one();
-    request_missing_consent(
-        &vault,
-        result.map(|record| describe_record(&record)).map_err(Into::into),
-    )
+    request_missing_consent(&vault, result.map(describe_saved_record).map_err(Into::into))
+}
+
+fn describe_saved_record(record: RecordInfo) -> Value {
+    let mut json = describe_record(&record);
+    json["merged"] = json!(!record.is_seen);
+    json
+}
+
+/// Lists the regular files of the directory record `name`.
+pub async fn list_files(vault: &Vault, name: &str) -> Result<Value> {
+    let entries = vault.list_entries(&vault.open_record(name).await?.1).await?;
+    let files = entries.iter().filter(|entry| !entry.is_directory && entry.link_target.is_none());
+    Ok(files
+        .map(|it| json!({ "name": it.path, "size_bytes": it.size_bytes, "is_directory": false }))
+        .collect())
 }
 
 /// Returns the new paths. The same request resumes a failed or cancelled download.

@@ -52,6 +52,21 @@ defineStep("a chosen folder keeps a backslash in a file name, and warns of omiss
   assert.deepEqual(readTree(copy.path), readTree(directory));
 });
 
+defineStep("a renamed folder lists its files, and shows one without the others", async () => {
+  await owner.clickButtons("Rename: chosen");
+  await owner.fillFields({ "New name": "renamed" });
+  await owner.page.keyboard.press("Enter");
+  await owner.clickButtons("Files: renamed");
+  await owner.waitForText("1 file");
+  await owner.clickButtons("View: a\\b.txt");
+  await owner.page.locator("pre", { hasText: "text" }).waitFor();
+  await owner.page.keyboard.press("Escape");
+  await owner.page.locator("pre").waitFor({ state: "detached" });
+  await owner.clickButtons("Close");
+  const read = await owner.callApi("vault", { method: "list_files", name: "chosen" });
+  assert.equal(read.kind, "not_found");
+});
+
 defineStep(
   "Lock works in a waiting dialog, while every ordinary connection is in use",
   async () => {

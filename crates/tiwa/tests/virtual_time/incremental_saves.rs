@@ -110,6 +110,15 @@ fn owner_gets_the_attributes_and_a_recipient_only_the_files() {
         assert_eq!(root.join("copy/link").read_link().unwrap(), PathBuf::from("/home/reporter"));
         assert!(read_files(&root.join("copy")) == read_files(&directory));
 
+        let entries = [DirectoryEntry { path: "start".into(), size_bytes: Some(9) }];
+        let content = futures_util::stream::iter([Ok(b"#!/bin/sh".to_vec())]);
+        Box::pin(vault.put_stream(NAME, Some(&entries), content, PutMode::Overwrite, &|_| {}))
+            .await
+            .unwrap();
+        let (_, content) = vault.open_record(NAME).await.unwrap();
+        assert!(vault.list_entries(&content).await.unwrap()[0].is_executable);
+        save_copy(&vault, &directory).await.unwrap();
+
         set_release(&vault, NAME, Duration::from_secs(10)).await;
         sleep_s(30).await;
         let envelope = &vault.scan_inbox(&[]).await.unwrap().envelopes[0];

@@ -181,6 +181,21 @@ impl TreeWriter {
         }
     }
 
+    /// Gives each entry the attributes that it has in `base`, if its content is the same there.
+    pub fn inherit_attributes(&mut self, base: &Manifest) {
+        let earlier: HashMap<_, _> =
+            base.entries.iter().map(|entry| (&entry.path, entry)).collect();
+        let get_key = |blob: &Blob| blob.key.as_ref().map(|key| *key.expose_bytes());
+        for entry in &mut self.entries {
+            if let Some(earlier) =
+                earlier.get(&entry.path).filter(|earlier| earlier.kind == entry.kind)
+                && earlier.blobs.iter().map(get_key).eq(entry.blobs.iter().map(get_key))
+            {
+                entry.sealed_attributes.clone_from(&earlier.sealed_attributes);
+            }
+        }
+    }
+
     /// Applies the changes from `baseline` to `base`, the manifest that [`Self::new`] got, after the
     /// last entry has ended. Returns whether that has changed an entry.
     pub fn merge_entries(

@@ -18,6 +18,7 @@ import {
   createParagraph,
   createRow,
 } from "./dom.js";
+import { showFiles } from "./entries.js";
 import { describeContent, formatFailure, formatName } from "./format.js";
 import { refreshAfterChange, refreshRecords } from "./refresh.js";
 import { editRelease } from "./release-dialogs.js";
@@ -48,6 +49,23 @@ function removeRecord({ name, has_release }) {
 }
 
 /** @param {StoredRecord} record */
+function renameRecord({ name, has_release }) {
+  const input = createElement("input", { value: name, required: true });
+  return showDialog({
+    title: "Rename this record",
+    content: [
+      createField("New name", input),
+      has_release && createHint("Its release keeps its recipients and its deadline."),
+    ],
+    submitLabel: "Rename",
+    onSubmit: () =>
+      runWithConsent(name, (accepted_warnings) =>
+        callVault("rename_record", { name, new_name: input.value, accepted_warnings }),
+      ).finally(() => Promise.all([name, input.value].map(refreshAfterChange))),
+  });
+}
+
+/** @param {StoredRecord} record */
 function createRecordRow(record) {
   const { name, has_release, is_fired } = record;
   return createRow({
@@ -63,6 +81,8 @@ function createRecordRow(record) {
     buttons: [
       ...createContentButtons({ record: name }, record),
       !has_release && createButton("Set release", () => editRelease(name)),
+      record.is_directory && createButton("Files", () => showFiles(name)),
+      !is_fired && createButton("Rename", () => renameRecord(record)),
       !is_fired && createButton("Delete", () => removeRecord(record), "destructive"),
     ],
   });

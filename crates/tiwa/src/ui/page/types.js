@@ -6,7 +6,7 @@
 
 /**
  * @typedef {ContentSummary & {
- *   has_release: boolean, is_fired: boolean, unconfirmed?: boolean
+ *   has_release: boolean, is_fired: boolean, unconfirmed?: boolean, merged?: boolean
  * }} StoredRecord
  */
 
@@ -21,7 +21,10 @@
 
 /** @typedef {ContentSummary & ReceivedFields} ReceivedRelease */
 
-/** @typedef {{record: string} | {surviving_record: string} | {release: string}} ContentSource */
+/**
+ * @typedef {{record: string} | {entry: [string, string]} | {surviving_record: string}
+ *   | {release: string}} ContentSource An entry is a record's name and a path in it.
+ */
 
 /** @typedef {{name: string, address: string | null, fingerprint: string | null}} Contact */
 

@@ -130,7 +130,7 @@ function uploadRecord(name, entries, { answers, warning }) {
     );
     const releaseWarning = "The record no longer has a release. Set one again.";
     return {
-      text: "Saved on the network.",
+      text: `Saved on the network${saved.merged ? ", with the changes of another device" : ""}.`,
       warning: hadRelease && !saved.has_release ? releaseWarning : warning,
     };
   }

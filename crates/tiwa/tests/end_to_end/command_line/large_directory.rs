@@ -22,8 +22,15 @@ fn iter_file_sizes() -> impl Iterator<Item = usize> {
     notes.chain((0..400).map(|index| 50_000 + 1001 * index)).chain(3_861_000..3_861_100)
 }
 
+pub fn start_reference_proxy() -> SocksProxy {
+    let proxy = SocksProxy::start();
+    proxy.lock_state().bytes_per_second = Some(LINK_BYTES_PER_SECOND);
+    proxy.lock_state().latency = Duration::from_millis(40);
+    proxy
+}
+
 /// Runs `arguments`, and returns the bytes of both directions of the link.
-fn measure_command(device: &Device, proxy: &SocksProxy, label: &str, arguments: &str) -> usize {
+pub fn measure_command(device: &Device, proxy: &SocksProxy, label: &str, arguments: &str) -> usize {
     proxy.lock_state().byte_counts = [0; 2];
     let (mut command, started_at) = (device.build_command(arguments), Instant::now());
     command.env("TIWA_PROXY", proxy.address.to_string()).expect_exit(0);
@@ -73,9 +80,7 @@ fn insert_line(path: &Path) {
 #[test]
 #[ignore = "takes 8 minutes; with --nocapture it prints the time and the bytes of each command"]
 fn directory_of_500_mb_takes_under_200_mib_and_an_edit_under_1_percent_of_its_upload() {
-    let (network, proxy) = (TestNetwork::start(), SocksProxy::start());
-    proxy.lock_state().bytes_per_second = Some(LINK_BYTES_PER_SECOND);
-    proxy.lock_state().latency = Duration::from_millis(40);
+    let (network, proxy) = (TestNetwork::start(), start_reference_proxy());
     let (laptop, phrase) = network.create_owner();
     let story = &laptop.get_path("story");
     fs::create_dir(story).unwrap();
@@ -111,6 +116,9 @@ fn directory_of_500_mb_takes_under_200_mib_and_an_edit_under_1_percent_of_its_up
     }
     assert_eq!(fs::read_dir(desktop.get_path("story")).unwrap().count(), 1999);
 
+    if std::env::var_os("TIWA_TEST_RESTIC").is_none() {
+        return;
+    }
     // restic comes last, because its memory would count as that of a command.
     for entry in fs::read_dir(story).unwrap() {
         fs::remove_file(entry.unwrap().path()).unwrap();

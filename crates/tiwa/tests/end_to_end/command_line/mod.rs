@@ -12,6 +12,7 @@ mod large_directory;
 mod local_state;
 mod locked_releases;
 pub mod lost_chunks;
+mod many_files;
 mod membership;
 mod records;
 pub mod release_index;
