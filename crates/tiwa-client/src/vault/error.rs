@@ -40,6 +40,9 @@ pub enum VaultError {
     /// Both the local copy of a directory and another device have changed these relative paths.
     #[error("conflict: another device has also changed {}", format_paths(.0))]
     ConflictingPaths(Vec<String>),
+    /// The existing copy of a directory has changes to these relative paths, which are not saved.
+    #[error("it exists, and has unsaved changes to {}", format_paths(.0))]
+    ChangedCopy(Vec<String>),
     /// The owner has not accepted these effects. See [`super::Vault::with_consent_handler`].
     #[error("the change needs explicit consent; nothing was changed")]
     ConsentRequired(Vec<Hazard>),

@@ -125,7 +125,7 @@ pub use tiwa_fs::write_private_file;
 pub use tiwa_protocol::directory::SignedGenesis;
 use tiwa_protocol::{directory::PeerId, placement::Configuration};
 pub use transfer::{Progress, ProgressCallback, TransferState};
-pub use update::CopyUpdate;
+pub use update::{CopyUpdate, UpdateOptions};
 pub use upload::PutOptions;
 
 use crate::{

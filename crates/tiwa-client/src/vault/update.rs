@@ -32,6 +32,23 @@ pub struct CopyUpdate {
     pub written_paths: Vec<String>,
     /// The entries that it has removed, because another device did.
     pub removed_paths: Vec<String>,
+    /// The entries that still differ from the record, because only the copy has changed them.
+    pub kept_paths: Vec<String>,
+}
+
+/// The arguments of [`Vault::update_copy`].
+#[derive(Clone)]
+pub struct UpdateOptions {
+    /// Selects entries that stay as they are. See [`super::PutOptions::is_excluded`].
+    pub is_excluded: PathFilter,
+    /// If false, a copy that has changed is refused, so that the result equals the record.
+    pub keeps_local_changes: bool,
+}
+
+impl Default for UpdateOptions {
+    fn default() -> Self {
+        Self { is_excluded: Arc::new(|_| false), keeps_local_changes: true }
+    }
 }
 
 /// Changes with every write, rename or replacement of a file.
@@ -166,9 +183,19 @@ fn apply_changes(
 }
 
 impl Vault {
+    /// Whether `directory` has entries, and this device has saved or downloaded it as `content`.
+    pub fn is_known_copy(&self, content: &Content, directory: &Path) -> bool {
+        let keys = self.derive_tree_keys(content).filter(|_| content.subtree.is_none());
+        let load_baseline =
+            || self.state.load_baseline(self.derive_copy_id(&content.name, Some(directory)));
+        content.is_directory
+            && directory.read_dir().is_ok_and(|mut entries| entries.next().is_some())
+            && keys.is_some_and(|keys| load_baseline().is_some_and(|it| it.has_keys(&keys)))
+    }
+
     /// Applies to `directory` what has changed in `content`, a whole directory record of the owner's,
     /// since this device last saved or downloaded that copy. It downloads only the bytes that the copy
-    /// lacks, and leaves the entries that `is_excluded` selects as they are.
+    /// lacks.
     ///
     /// It fails with [`VaultError::ConflictingPaths`], and changes nothing, if it would discard a local
     /// change. Each file is replaced atomically, and a repeat completes an interrupted call.
@@ -176,7 +203,7 @@ impl Vault {
         &self,
         content: &Content,
         directory: &Path,
-        is_excluded: PathFilter,
+        UpdateOptions { is_excluded, keeps_local_changes }: UpdateOptions,
         on_progress: ProgressCallback<'_>,
     ) -> Result<CopyUpdate, VaultError> {
         let keys = self
@@ -197,8 +224,10 @@ impl Vault {
             run_blocking(move || LocalCopy::scan_directory(&scan.0, &scan.1, scan.2)).await?;
         let baseline =
             self.state.load_baseline(self.derive_copy_id(&content.name, Some(&directory)));
-        let baseline =
-            baseline.filter(|it| it.has_keys(&keys)).unwrap_or_else(|| Baseline::new(&keys, &[]));
+        // An empty directory is a new copy, and not one whose files were all removed.
+        let baseline = baseline
+            .filter(|it| it.has_keys(&keys) && !copy.entries.is_empty())
+            .unwrap_or_else(|| Baseline::new(&keys, &[]));
         let is_included = |entry: &&Entry| {
             !Path::new(&entry.path)
                 .ancestors()
@@ -206,6 +235,10 @@ impl Vault {
         };
         let included = Vec::from_iter(manifest.entries.iter().filter(is_included).cloned());
         let merged = baseline.merge_entries(&keys, &copy.entries, &included)?;
+        let kept_paths = Vec::from_iter(merged.changed_paths.iter().map(|&path| path.to_owned()));
+        if !keeps_local_changes && !kept_paths.is_empty() {
+            return Err(VaultError::ChangedCopy(kept_paths));
+        }
         let [saved, outdated] = [merged.saved, merged.outdated]
             .map(|entries| Vec::from_iter(entries.into_iter().cloned()));
         let written_paths = Vec::from_iter(saved.iter().map(|entry| entry.path.clone()));
@@ -251,6 +284,6 @@ impl Vault {
         });
         update.await.map_err(VaultError::for_path(&directory))?;
         self.mark_downloaded(content, &[Some(&directory)])?;
-        Ok(CopyUpdate { written_paths, removed_paths })
+        Ok(CopyUpdate { written_paths, removed_paths, kept_paths })
     }
 }

@@ -49,6 +49,8 @@ pub struct PutOptions {
     /// Whether to check that each chunk of the replaced version exists before it is reused. That
     /// costs one small read a chunk, and is done anyway after a recorded loss of data.
     pub verifies_chunks: bool,
+    /// Gets each symbolic link of a directory whose target is outside it, and so is not saved.
+    pub on_external_link: Arc<dyn Fn(&Path) + Send + Sync>,
 }
 
 /// What is known of an upload before its content is read.
@@ -64,7 +66,12 @@ struct UploadRequest<'a> {
 
 impl From<PutMode> for PutOptions {
     fn from(mode: PutMode) -> Self {
-        Self { mode, is_excluded: Arc::new(|_| false), verifies_chunks: false }
+        Self {
+            mode,
+            is_excluded: Arc::new(|_| false),
+            verifies_chunks: false,
+            on_external_link: Arc::new(|_| {}),
+        }
     }
 }
 
@@ -110,6 +117,12 @@ impl Vault {
         loop {
             let source = UploadSource::open_path(path, options.is_excluded.clone()).await?;
             let is_directory = source.is_directory;
+            if attempt_count == 0 {
+                source
+                    .list_external_links()
+                    .iter()
+                    .for_each(|link| (options.on_external_link)(link));
+            }
             attempt_count += 1;
             match self.put_content(name, source, options, on_progress).await {
                 Err(VaultError::Contention)

@@ -125,6 +125,19 @@ impl<'a> UploadSource<'a> {
         Ok(is_inline.then_some(&self.buffer))
     }
 
+    /// Returns the symbolic links that lead to an existing path outside the directory.
+    pub fn list_external_links(&self) -> Vec<PathBuf> {
+        let Some((directory, Ok(resolved))) =
+            self.directory.as_ref().map(|it| (it, it.canonicalize()))
+        else {
+            return Vec::new();
+        };
+        let links = self.entries.iter().filter(|entry| entry.kind == EntryKind::SymbolicLink);
+        let is_external =
+            |link: &PathBuf| link.canonicalize().is_ok_and(|it| !it.starts_with(&resolved));
+        links.map(|entry| directory.join(&entry.path)).filter(is_external).collect()
+    }
+
     pub fn to_kind(&self) -> ContentKind {
         let is_empty = self.is_directory && self.expected_bytes == Some(0);
         ContentKind { is_empty, is_directory: self.is_directory }

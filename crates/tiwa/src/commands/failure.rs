@@ -219,6 +219,11 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
         Some(VaultError::PathNotFound(_)) => {
             (EXIT_NOT_FOUND, "not_found", "`tiwa ls NAME` lists a directory's entries")
         }
+        Some(VaultError::ChangedCopy(_)) => (
+            EXIT_ERROR,
+            "error",
+            "pass --update to keep those changes, or -o with a new path for the saved version",
+        ),
         Some(VaultError::ConflictingPaths(_)) => (
             EXIT_ERROR,
             "conflict",

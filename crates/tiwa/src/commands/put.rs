@@ -75,6 +75,11 @@ pub async fn put_records(arguments: PutArguments, session: &mut Session) -> Resu
         mode: if arguments.overwrite { PutMode::Overwrite } else { PutMode::Create },
         is_excluded: arguments.exclusions.build_filter()?,
         verifies_chunks: arguments.verify,
+        on_external_link: Arc::new(|link| {
+            print_progress(&format!(
+                "warning: {link:?} is a symbolic link; its target is NOT saved"
+            ))
+        }),
     };
     let vault = session.open_vault()?;
     let cached_records = vault.list_cached()?;

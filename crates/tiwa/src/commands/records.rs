@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tiwa_client::{
     Vault,
-    vault::{EntryInfo, RecordInfo, RecordLoss, VaultError},
+    vault::{EntryInfo, RecordInfo, RecordLoss, UpdateOptions, VaultError},
 };
 use tiwa_crypto::size_class::MAX_CONTENT_BYTES;
 use unicode_normalization::UnicodeNormalization;
@@ -32,7 +32,7 @@ pub struct GetArguments {
     /// If the record is unconfirmed, read its surviving version, which may not be the latest
     #[arg(long)]
     accept_unconfirmed: bool,
-    /// Bring the existing directory at -o up to date, and keep the changes that only it has
+    /// Update the directory at -o even if it has changes of its own, and keep those
     #[arg(long, requires = "output")]
     update: bool,
     #[command(flatten)]
@@ -102,16 +102,19 @@ pub async fn get_record(arguments: GetArguments, session: &mut Session) -> Resul
         (json["path"], json["size_bytes"]) = (json!(path), json!(content.size_bytes));
         json["is_directory"] = json!(content.is_directory);
     }
-    if update && output.is_dir() {
+    if (update && output.is_dir()) || vault.is_known_copy(&content, &output) {
+        let options = UpdateOptions { is_excluded, keeps_local_changes: update };
         let on_progress = create_progress_display("Downloading");
-        let result = vault.update_copy(&content, &output, is_excluded, &on_progress).await;
+        let result = vault.update_copy(&content, &output, options, &on_progress).await;
         drop(on_progress);
         let update = result.with_context(|| format!("cannot update {output:?}"))?;
         let (written_count, removed_count) =
             (update.written_paths.len(), update.removed_paths.len());
         print_progress(&format!(
-            "Updated {output:?}: {written_count} written, {removed_count} removed."
+            "Updated {output:?}: {written_count} written, {removed_count} removed, {} local changes kept.",
+            update.kept_paths.len()
         ));
+        json["kept_paths"] = json!(update.kept_paths);
         (json["written_paths"], json["removed_paths"]) =
             (json!(update.written_paths), json!(update.removed_paths));
     } else if is_embedded && !content.is_directory {

@@ -81,7 +81,7 @@ defineStep(
       };
       for (let index = 0; index < 6; index++) openStream().catch(() => {});
     });
-    await owner.clickButtons("Delete: chosen", "Delete");
+    await owner.clickButtons("Delete: renamed", "Delete");
     await owner.findButton("Wipe this device").waitFor();
     await owner.checkLayout("waiting-dialog");
     await owner.clickButtons("Lock", "Lock");

@@ -5,7 +5,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
     path::PathBuf,
-    sync::Arc,
     time::Duration,
 };
 
@@ -147,7 +146,7 @@ impl Model {
         let local = read_files(directory);
         let (_, content) = vault.open_record(NAME).await.unwrap();
         let result =
-            Box::pin(vault.update_copy(&content, directory, Arc::new(|_| false), &|_| {})).await;
+            Box::pin(vault.update_copy(&content, directory, Default::default(), &|_| {})).await;
         let expected = merge_files(baseline, &local, &self.saved);
         assert_eq!(result.is_ok(), expected.is_some(), "{result:?}");
         assert!(read_files(directory) == expected.unwrap_or(local));

@@ -4,7 +4,6 @@ use std::{
     fs::{self, File, Permissions},
     os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink},
     path::PathBuf,
-    sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -281,7 +280,7 @@ fn update_downloads_only_the_changed_bytes_and_keeps_local_changes() {
         download_copy(&desktop.vault, NAME, copy).await;
         let update_copy = async |vault: &Vault| {
             let (_, content) = vault.open_record(NAME).await?;
-            Box::pin(vault.update_copy(&content, copy, Arc::new(|_| false), &|_| {})).await
+            Box::pin(vault.update_copy(&content, copy, Default::default(), &|_| {})).await
         };
         fs::remove_file(directory.join("video.mp4")).unwrap();
         write_file(

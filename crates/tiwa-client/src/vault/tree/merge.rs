@@ -23,7 +23,8 @@ pub struct Baseline {
     candidates: Vec<EntryHashes>,
 }
 
-/// The result of a merge. Both lists are in the order of [`compare_paths`].
+/// The result of a merge. Each list is in the order of [`compare_paths`].
+#[derive(Default)]
 pub struct MergedEntries<'a> {
     /// The local entries that stay.
     pub local: Vec<&'a Entry>,
@@ -31,6 +32,8 @@ pub struct MergedEntries<'a> {
     pub saved: Vec<&'a Entry>,
     /// The local entries that another device has replaced or removed.
     pub outdated: Vec<&'a Entry>,
+    /// The paths that only the local copy has changed, added or removed.
+    pub changed_paths: Vec<&'a str>,
 }
 
 fn truncate_digest(digest: Digest) -> u128 {
@@ -84,8 +87,7 @@ impl Baseline {
         }
         let mut sides = Vec::from_iter(sides);
         sides.sort_by(|(left, _), (right, _)| compare_paths(left, right));
-        let mut merged =
-            MergedEntries { local: Vec::new(), saved: Vec::new(), outdated: Vec::new() };
+        let mut merged = MergedEntries::default();
         let (mut conflicts, mut latest_file) = (Vec::new(), None);
         for (path, [local, saved]) in sides {
             let [local_hash, saved_hash] = [local, saved].map(|it| Some(hash_content(keys, it?)));
@@ -93,6 +95,7 @@ impl Baseline {
             let iter_earlier = || self.candidates.iter().map(|it| it.get(&path_hash).copied());
             let entry = if local_hash == saved_hash || iter_earlier().any(|it| it == saved_hash) {
                 merged.local.extend(local);
+                merged.changed_paths.extend((local_hash != saved_hash).then_some(path));
                 local
             } else if iter_earlier().all(|it| it == local_hash) {
                 merged.saved.extend(saved);

@@ -47,8 +47,12 @@ fn devices_list_read_merge_and_update_one_directory() {
     fs::remove_file(laptop.get_path("case/notes/b.txt")).unwrap();
     assert_eq!(desktop.build_command("put case --overwrite").expect_json(0)["merged"], false);
     assert_eq!(laptop.build_command("put case --overwrite").expect_json(0)["merged"], true);
-    let update = desktop.build_command("get case -o case --update").expect_json(0);
+    let update = desktop.build_command("get case -o case").expect_json(0);
     assert_eq!(update["removed_paths"], json!(["notes/b.txt"]));
+
+    fs::write(desktop.get_path("case/draft"), "").unwrap();
+    desktop.build_command("get case -o case").expect_error(1, "unsaved changes to \"draft\"");
+    fs::remove_file(desktop.get_path("case/draft")).unwrap();
 
     fs::write(laptop.get_path("case/notes/a.txt"), "laptop").unwrap();
     for arguments in ["put case --overwrite", "get case -o case --update"] {
@@ -65,6 +69,8 @@ fn devices_list_read_merge_and_update_one_directory() {
     let result =
         laptop.build_command("put absent case/photo case/notes case/notes/a.txt").expect_json(1);
     assert_eq!(result["unsaved_names"], json!(["absent"]));
+    std::os::unix::fs::symlink("../photo", laptop.get_path("case/notes/link")).unwrap();
+    laptop.build_command("put case/notes --overwrite").expect_error(0, "its target is NOT saved");
     laptop.build_command("mv case photo").expect_error(1, "already exists");
     laptop.build_command("mv case story").expect_exit(0);
     assert_eq!(
