@@ -282,8 +282,9 @@ defineStep("a check-in by keyboard reports a firing, and works during an upload"
   const firingAlert = owner.page.locator(".notice", { hasText: "Released to the recipients" });
   await firingAlert.getByRole("button", { name: "Dismiss" }).click();
   await firingAlert.waitFor({ state: "detached" });
+  // Repeated bytes would be uploaded only once.
   const videoPath = writeInput("interview.mp4", MARKER);
-  fs.truncateSync(videoPath, 150_000_000);
+  fs.appendFileSync(videoPath, randomBytes(150_000_000 - MARKER.length));
   await owner.dropPaths(videoPath);
   await owner.waitForText(/[kM]B of 150.0 MB/);
   await owner.clickButtons("Check in");
