@@ -70,6 +70,7 @@ Scored by the lab, with 200 trials each, so a top-1 of 0 means under 1.9%. Times
 - The closer slots cut the 95th percentile of larger reads from 612 to 561 ms while the first slot was early, and by 4 ms with the final one. They matter only when queues outlast that slot.
 - The cost is traffic on the unpadded links: by calculation 38% more reply messages, 16% more bytes to clients, and twice the download of a small read.
 - On a thin link with a short round trip, the dummies of 333 circuits delayed every reply by 7 s, and the client left its guard. A client with 36 open circuits now asks for none.
+- A first slot that ignores only 3% also forgets slowly. After a rise of the link rate, the median read on 28 peers in virtual time took 750 ms instead of 585. The samples are now dropped at a rise, and the early slot follows the last 256, which gave 530.
 - The analysis now counts from each entry relay's own median, since each has its own slots. That did not weaken it: on the same traces of equal machines, the earlier analysis gave 3% true positives before and 1% after.
   It had given 7% with one common schedule and the earlier cell format.
 - A guard that withholds the second copies learns whether 7 were early, as the observer is assumed to.

@@ -28,6 +28,10 @@ const EARLY_SLOT_PERCENTILE: usize = 90;
 /// After an early reply, few clients wait for the first slot, so it is later by this fraction.
 const EARLY_REPLY_EXTENSION_DIVISOR: u32 = 4;
 const MAX_SAMPLE_COUNT: usize = 1024;
+/// The early slot follows only this many, so that it recovers soon after a burst of delays.
+const EARLY_SAMPLE_COUNT: usize = 256;
+/// Fewer replace no existing slot.
+const MIN_REPLACING_SAMPLE_COUNT: usize = 64;
 const SAMPLES_PER_UPDATE: usize = 16;
 /// Longer circuits wait in queues, which makes their round trips both longer and less telling.
 const MAX_SAMPLED_CELLS: usize = 6;
@@ -53,6 +57,8 @@ pub struct ReplySchedule {
     short_replies: RoundTrips,
     /// Of circuits with an early reply and more than [`MAX_SAMPLED_CELLS`].
     queued_replies: RoundTrips,
+    /// At the latest sample.
+    cells_per_s: u32,
 }
 
 #[derive(Clone, Default)]
@@ -84,6 +90,14 @@ impl ReplySchedule {
     ) -> Duration {
         let transmission = link_rate.compute_transmission_time(shape.count_cells());
         let latency = round_trip.saturating_sub(transmission);
+        // Samples from slower links would keep the slots late until nearly all were replaced.
+        if std::mem::replace(&mut self.cells_per_s, link_rate.cells_per_s()) < self.cells_per_s {
+            for round_trips in
+                [&mut self.long_replies, &mut self.short_replies, &mut self.queued_replies]
+            {
+                round_trips.samples.clear();
+            }
+        }
         let mut first_slot = self.get_round_trips(shape).first_slot;
         match (shape.count_cells() <= MAX_SAMPLED_CELLS, shape.has_long_reply()) {
             (true, true) => self.long_replies.add_sample(latency),
@@ -128,17 +142,24 @@ impl ReplySchedule {
 impl RoundTrips {
     fn add_sample(&mut self, latency: Duration) {
         self.samples.push_back(latency);
-        if self.samples.len().is_multiple_of(SAMPLES_PER_UPDATE) {
-            self.samples.drain(..self.samples.len().saturating_sub(MAX_SAMPLE_COUNT));
-            let mut samples = Vec::from(self.samples.clone());
-            let percentiles = [FIRST_SLOT_PERCENTILE, BASE_PERCENTILE, EARLY_SLOT_PERCENTILE];
-            let [tail, base, early] = percentiles.map(|percentile| {
-                *samples.select_nth_unstable(self.samples.len() * percentile / 100).1
-            });
+        let sample_count = self.samples.len();
+        if sample_count.is_multiple_of(SAMPLES_PER_UPDATE)
+            && (self.first_slot.is_zero() || sample_count >= MIN_REPLACING_SAMPLE_COUNT)
+        {
+            self.samples.drain(..sample_count.saturating_sub(MAX_SAMPLE_COUNT));
+            let mut samples = Vec::from_iter(self.samples.iter().rev().copied());
+            let recent = &mut samples[..sample_count.min(EARLY_SAMPLE_COUNT)];
+            self.early_slot = find_percentile(recent, EARLY_SLOT_PERCENTILE);
+            let [tail, base] = [FIRST_SLOT_PERCENTILE, BASE_PERCENTILE]
+                .map(|percentile| find_percentile(&mut samples, percentile));
             let first_slot = tail.min(base + MAX_TAIL_EXTENSION) + FIRST_SLOT_MARGIN;
-            (self.first_slot, self.early_slot) = (first_slot.min(MAX_FIRST_SLOT), early);
+            self.first_slot = first_slot.min(MAX_FIRST_SLOT);
         }
     }
+}
+
+fn find_percentile(samples: &mut [Duration], percentile: usize) -> Duration {
+    *samples.select_nth_unstable(samples.len() * percentile / 100).1
 }
 
 #[cfg(test)]
@@ -193,6 +214,19 @@ mod tests {
         }
         assert_eq!(schedule.get_early_delay(shape, link_rate), Some(Duration::from_millis(400)));
         assert_eq!(schedule.schedule_reply(Duration::ZERO, shape, link_rate), MAX_FIRST_SLOT);
+    }
+
+    #[test]
+    fn slots_follow_a_rise_of_the_link_rate_within_64_samples() {
+        let mut schedule = ReplySchedule::default();
+        for (tick_ms, round_trip_ms, sample_count) in [(100, 700, 2000), (10, 300, 64)] {
+            let link_rate = LinkRate { tick_ms, cells_per_frame: 2 };
+            let round_trip = Duration::from_millis(round_trip_ms);
+            for _ in 0..sample_count {
+                schedule.schedule_reply(round_trip, build_shape((0, 0)), link_rate);
+            }
+            assert_eq!(schedule.get_early_delay(build_shape((0, 0)), link_rate), Some(round_trip));
+        }
     }
 
     #[test]
