@@ -317,13 +317,20 @@ impl Client {
             let (now, rng) = (client.clock.now(), &mut rand::rng());
             configure(ReadOperation::new(keys.clone(), configuration, hint, now, rng))
         };
-        let (outcome, faults) = match self.queues_downloads {
-            true => {
-                Box::pin(self.download_queue.run_read(self, keys.record_id(), create_operation))
-                    .await?
+        let start_read = || async {
+            match self.queues_downloads {
+                true => {
+                    Box::pin(self.download_queue.run_read(
+                        self,
+                        keys.record_id(),
+                        &create_operation,
+                    ))
+                    .await
+                }
+                false => self.run_read_operation(keys.record_id(), &create_operation).await,
             }
-            false => self.run_read_operation(keys.record_id(), create_operation).await?,
         };
+        let (outcome, faults) = self.busy_policy.retry_while_busy(start_read).await?;
         Ok(CompletedRead {
             version: outcome.version,
             value: outcome.value,

@@ -84,7 +84,7 @@ impl OperationDriver {
                 return match result {
                     Ok(output) => Ok((output, faults)),
                     Err(OperationError::Refused)
-                        if let Some(retry_after) = self.busy.final_retry_after =>
+                        if let Some(retry_after) = self.busy.find_retry_after(&faults) =>
                     {
                         Err(ClientError::Busy { retry_after })
                     }

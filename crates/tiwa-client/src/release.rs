@@ -156,8 +156,8 @@ impl Client {
             let configuration = client.network().get_configuration(&grant.record_id);
             ReadOperation::for_recipient(grant, configuration, client.clock.now(), &mut rand::rng())
         };
-        let (outcome, faults) =
-            self.download_queue.run_read(self, grant.record_id, create_operation).await?;
+        let start_read = || self.download_queue.run_read(self, grant.record_id, create_operation);
+        let (outcome, faults) = self.busy_policy.retry_while_busy(start_read).await?;
         // Otherwise a recipient could pass the grant on, under its own name or the sender's.
         let is_original =
             outcome.release.is_some_and(|release| release.policy.envelope_hash == envelope.hash);

@@ -32,9 +32,9 @@ const MIN_CONNECTION_DURATION: Duration = Duration::from_secs(60);
 /// time that connecting took.
 const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A guard sends a heartbeat every 400 ms while the client waits for a circuit. It may be silent for
+/// A guard sends a heartbeat every 250 ms while the client waits for a circuit. It may be silent for
 /// this long, or for [`SILENCE_TIMEOUT_FACTOR`] times the time that connecting took.
-const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A full reply has about this many times the bytes of a handshake, so it arrives in time on any link.
 const SILENCE_TIMEOUT_FACTOR: u32 = 6;
 /// Applies in addition to the link's delay.

@@ -158,8 +158,20 @@ pub struct Fault {
     pub peer_fraction: Option<f64>,
     /// Selects every peer of this group, instead of `peer_fraction`.
     pub group: Option<GroupId>,
+    /// Selects only peers that have this position at `at_s`.
+    pub position: Option<FaultPosition>,
     /// Time until the fault is undone.
     pub duration_s: f64,
+}
+
+/// A position in circuits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultPosition {
+    /// Accepts clients.
+    Guard,
+    /// Is part of the core.
+    Relay,
 }
 
 /// What a fault does to a peer.

@@ -76,6 +76,9 @@ pub struct RunOptions {
     /// Time between frames at that rate [default: fits the initial load].
     #[arg(long, value_name = "MS")]
     pub tick_ms: Option<u16>,
+    /// The highest link rate, in cells a second, which limits the capacity [default: the highest step].
+    #[arg(long, value_name = "COUNT", conflicts_with = "network")]
+    pub max_cells_per_s: Option<u32>,
     /// Drives the running cluster of this network.toml, without emulation or faults.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["cells_per_frame", "tick_ms", "shards", "keep_dir"])]
     pub network: Option<PathBuf>,

@@ -19,7 +19,7 @@ use super::{classes::Machine, disk_faults::corrupt_files, monitor::Monitor, test
 use crate::{
     live_shares::Outage,
     report::{AppliedFault, Departure},
-    workload::{Fault, FaultKind, Workload},
+    workload::{Fault, FaultKind, FaultPosition, Workload},
 };
 
 /// Separates the choice of peers from the schedule, which has the same seed.
@@ -108,7 +108,10 @@ impl FaultInjector {
             if let Event::Inject { fault_index } = event
                 && self.faults[fault_index].kind == FaultKind::Rollback
             {
-                let (time, peers) = (monitor.get_time(), self.choose_peers(testbed, fault_index)?);
+                let (time, peers) = (
+                    monitor.get_time(),
+                    self.choose_peers(testbed, monitor.get_directory(), fault_index)?,
+                );
                 for peer in &peers {
                     testbed.take_snapshot(peer, fault_index)?;
                 }
@@ -170,11 +173,22 @@ impl FaultInjector {
         Ok(peers)
     }
 
-    fn choose_peers(&mut self, testbed: &Testbed, fault_index: usize) -> Result<Vec<ClusterPeer>> {
-        let Fault { kind, peer_fraction, group, .. } = self.faults[fault_index];
+    fn choose_peers(
+        &mut self,
+        testbed: &Testbed,
+        directory: &Directory,
+        fault_index: usize,
+    ) -> Result<Vec<ClusterPeer>> {
+        let Fault { kind, peer_fraction, group, position, .. } = self.faults[fault_index];
         let is_target = |peer: &ClusterPeer| {
             (peer.role == Role::Storage || !(kind.is_disk_fault() || kind == FaultKind::Slow))
                 && group.is_none_or(|group| peer.group == group)
+                && position.is_none_or(|position| match position {
+                    FaultPosition::Guard => peer.role == Role::Guard,
+                    FaultPosition::Relay => {
+                        directory.iter_relays().any(|(id, _)| Some(id) == peer.peer_id)
+                    }
+                })
         };
         let target_count = match peer_fraction {
             Some(fraction) => (testbed.cluster.peer_count() as f64 * fraction).round() as usize,
@@ -229,7 +243,7 @@ impl FaultInjector {
             None if kind == FaultKind::StallDirectory => {
                 self.choose_authorities(testbed, monitor.get_directory(), fault_index)?
             }
-            None => self.choose_peers(testbed, fault_index)?,
+            None => self.choose_peers(testbed, monitor.get_directory(), fault_index)?,
         };
         let time = monitor.get_time();
         for peer in &peers {

@@ -122,6 +122,9 @@ async fn run_workload(
     let mut capture =
         traced_testbed.map(|testbed| Capture::install(testbed, &workload)).transpose()?;
     let cluster_start_s = testbed.as_mut().map(start_peers).transpose()?;
+    if let Some((testbed, cells_per_s)) = testbed.as_ref().zip(options.max_cells_per_s) {
+        testbed.limit_link_rate(cells_per_s).await?;
+    }
     // A trace attributes every circuit to a record's committee, which the issuer is not.
     if let Some(testbed) = testbed.as_ref().filter(|_| !options.no_tokens && !is_traced) {
         tokens::require_tokens(&testbed.cluster, &users, new_record_count).await?;

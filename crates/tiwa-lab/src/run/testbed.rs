@@ -85,6 +85,18 @@ impl Testbed {
         Ok(Self { classes, cluster, emulator, _temporary_directory: temporary_directory })
     }
 
+    /// Makes the lowest step that has `cells_per_s` the groups' maximum.
+    pub async fn limit_link_rate(&self, cells_per_s: u32) -> Result<()> {
+        let (link_rate, initial_rate) =
+            (LinkRate::select_step(cells_per_s), self.cluster.genesis().genesis.link_rate);
+        ensure!(
+            link_rate.cells_per_s() >= initial_rate.cells_per_s(),
+            "--max-cells-per-s must be at least the initial link rate, {}",
+            initial_rate.cells_per_s()
+        );
+        self.cluster.decide_change(ParameterChange::SetMaxLinkRate(link_rate)).await
+    }
+
     /// Suspends the emulated delay, and raises the link rate as far as the cores allow.
     pub async fn enter_untimed_mode(&self) -> Result<()> {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);

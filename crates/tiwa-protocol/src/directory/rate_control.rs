@@ -10,7 +10,8 @@ use super::{
 /// The rate falls only when it has been unchanged for this long.
 const MIN_HOLD_MS: u64 = 20_000;
 const V4_MIN_HOLD_MS: u64 = 60_000;
-/// A lowered ceiling rises by one step in this time.
+/// A lowered ceiling rises by one step in this time, and falls no further before it. Much of a
+/// machine's traffic is not padding, and a rate far below the demand fills the queues.
 const CEILING_RECOVERY_MS: u64 = 30_000;
 /// Missed ticks lower the rate to the highest step that has at most this share of it.
 const MISSED_TICKS_PERCENT: u32 = 80;
@@ -54,7 +55,7 @@ impl Directory {
             Finding::LowDemand(cells_per_s) if !is_held => {
                 current.limit_to(LinkRate::select_step(cells_per_s))
             }
-            Finding::MissedTicks(link_rate) if link_rate == current => {
+            Finding::MissedTicks(link_rate) if link_rate == current && !self.is_ceiling_held() => {
                 let limit = current.cells_per_s() * MISSED_TICKS_PERCENT / 100;
                 LinkRate::iter_steps().rfind(|step| step.cells_per_s() <= limit)?
             }
@@ -74,6 +75,13 @@ impl Directory {
             Finding::MissedTicks(_) => Some(Change::LinkRateCeiling(parameters)),
             _ => Some(Change::Parameters(parameters)),
         }
+    }
+
+    fn is_ceiling_held(&self) -> bool {
+        matches!(
+            self.extensions.get_row(TableId::LinkRateCeiling, 0),
+            Some(&ExtensionRow::LinkRateCeiling { lowered_ms, .. }) if self.log_time_ms() < lowered_ms + CEILING_RECOVERY_MS
+        )
     }
 
     /// Applies `parameters`, and makes their rate the ceiling.

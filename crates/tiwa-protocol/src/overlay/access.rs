@@ -8,6 +8,7 @@ use tiwa_crypto::{encoding::encode, vss::SHARE_COUNT};
 use super::{
     Onion,
     cell::{CELL_BYTES, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE},
+    hedge_control::MAX_SMALL_CIRCUIT_CELLS,
 };
 use crate::{
     directory::{PeerId, RollbackProof, SyncRequest, ViewPart, ViewRequest},
@@ -114,6 +115,11 @@ impl BatchSize {
     pub(super) fn is_control(self) -> bool {
         let circuit_count = usize::from(self.circuit_count);
         circuit_count <= SHARE_COUNT && self.count_cells() == 2 * circuit_count
+    }
+
+    /// Whether it has at most the cells of a first read, or of a write of 16 KiB.
+    pub(super) fn is_small(self) -> bool {
+        self.count_cells() <= SHARE_COUNT * MAX_SMALL_CIRCUIT_CELLS
     }
 
     /// Whether its requests carry pieces, so that a commit follows.

@@ -26,7 +26,8 @@ const MAX_UTILIZATION: f64 = 0.8;
 const RESERVED_FRACTION: f64 = 0.1;
 /// The limit of a ledger's pressure, in seconds of its rate. One address then has a burst of 4 s.
 const PRESSURE_LIMIT_S: f64 = 6.0;
-/// A network that loses most circuits has no room for a burst.
+/// A network that loses most circuits has no room for a burst. Small batches keep their limit:
+/// they are most operations and few of the cells, and refusing them rarely ends the loss.
 const LOSSY_PRESSURE_LIMIT_S: f64 = 2.0;
 /// On a small network the limit still allows more than one of the largest operations.
 const MIN_PRESSURE_LIMIT: f64 = 2.0 * MAX_OPERATION_CELLS as f64;
@@ -152,7 +153,8 @@ impl Admission {
         }
         let priority_factor = if credit.has_priority(now) { PRIORITY_FACTOR } else { 1.0 };
         let compute_excess = |account, limit_factor: f64| {
-            let (ledger, limit) = (self.get_ledger(account), self.get_pressure_limit(account));
+            let (ledger, limit) =
+                (self.get_ledger(account), self.get_pressure_limit(account, batch));
             let heavy_debt = (HEAVY_DEBT_FRACTION * limit).max(MAX_OPERATION_CELLS as f64);
             let weight = (1.0 - ledger.get_client_debt(client_key.1) / heavy_debt).max(0.0);
             ledger.compute_pressure(client_key, cell_count)
@@ -211,10 +213,12 @@ impl Admission {
         limit.map_or(rate, |limit| rate.min(limit as f64)).max(1.0)
     }
 
-    fn get_pressure_limit(&self, account: Account) -> f64 {
+    fn get_pressure_limit(&self, account: Account, batch: BatchSize) -> f64 {
         let rate = self.get_rate(account);
         match self.capacity.delivered_cells_per_s {
-            Some(_) if account == Account::General => LOSSY_PRESSURE_LIMIT_S * rate,
+            Some(_) if account == Account::General && !batch.is_small() => {
+                LOSSY_PRESSURE_LIMIT_S * rate
+            }
             _ => (PRESSURE_LIMIT_S * rate).max(account.get_fraction() * MIN_PRESSURE_LIMIT),
         }
     }

@@ -51,6 +51,8 @@ struct QueuedMessage {
     sent_bytes: usize,
     /// The queue's `popped_bytes` when it was added.
     arrival: usize,
+    /// Whether it was queued at the previous call of [`CellQueue::remove_stale_messages`].
+    is_stale: bool,
     timer: ProbeTimer,
 }
 
@@ -112,9 +114,25 @@ impl CellQueue {
             bytes: Vec::new(),
             sent_bytes: 0,
             arrival: self.popped_bytes,
+            is_stale: false,
             timer: ProbeTimer::start(),
         });
         message.bytes.extend_from_slice(payload);
+    }
+
+    /// Returns the unsent bytes of the message `key`.
+    pub fn count_unsent_bytes(&self, key: MessageKey) -> usize {
+        self.messages.get(&key).map_or(0, |message| message.bytes.len() - message.sent_bytes)
+    }
+
+    /// Drops and returns the messages that have been queued, and unsent, since the previous call.
+    pub fn remove_stale_messages(&mut self) -> Vec<MessageKey> {
+        let keys = Vec::from_iter(self.messages.iter_mut().filter_map(|(&key, message)| {
+            (std::mem::replace(&mut message.is_stale, true) && message.sent_bytes == 0)
+                .then_some(key)
+        }));
+        keys.iter().for_each(|&key| self.remove_message(key));
+        keys
     }
 
     /// Drops the unsent bytes of one message.

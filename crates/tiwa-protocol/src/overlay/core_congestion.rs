@@ -12,10 +12,12 @@ use crate::{directory::LinkRate, link::LinkId};
 const CONGESTED_PERCENT: usize = 80;
 /// The core is congested if one link in this many is. Fewer relays are replaced instead.
 const LINKS_PER_CONGESTED_LINK: usize = 3;
-/// The same, while the links have room for a lower rate. A sixth of the relays delay most reads.
+/// The same, while a lower rate would cost little. A sixth of the relays delay most reads.
 const LINKS_PER_CONGESTED_LINK_WITH_ROOM: usize = 6;
-/// They have room if under this share of their frames' capacity is used.
+/// That is so if under this share of the frames' capacity is used.
 const ROOM_PERCENT: usize = 40;
+/// If more is used, a lower rate would not carry the load.
+const MAX_USED_PERCENT: usize = 55;
 /// That must hold in this many consecutive windows, which a relay's failure or one pause cannot cause.
 const CONGESTED_WINDOW_COUNT: u32 = 6;
 
@@ -49,8 +51,9 @@ impl CoreCongestion {
         }
     }
 
-    /// Returns whether the congestion has lasted. A silent link shows a failure, and not congestion.
-    pub fn end_window(&mut self) -> bool {
+    /// Returns whether the relay votes for a lower rate, because congestion has lasted or it
+    /// `is_missing_ticks`. A silent link shows a failure, and not congestion.
+    pub fn end_window(&mut self, is_missing_ticks: bool) -> bool {
         self.frame_times.retain(|_, [sent_ms, _]| *sent_ms > 0);
         let link_count = self.frame_times.len();
         let congested_count = (self.frame_times.values_mut().map(std::mem::take))
@@ -66,7 +69,8 @@ impl CoreCongestion {
         let is_congested = factor * congested_count >= link_count.max(1);
         self.congested_window_count =
             if is_congested { self.congested_window_count + 1 } else { 0 };
-        self.congested_window_count >= CONGESTED_WINDOW_COUNT
+        (is_missing_ticks || self.congested_window_count >= CONGESTED_WINDOW_COUNT)
+            && 100 * used <= MAX_USED_PERCENT * capacity
     }
 }
 
@@ -94,15 +98,16 @@ mod tests {
                     }
                 }
             }
-            congestion.end_window()
+            congestion.end_window(false)
         };
         (0..10).filter(run_window).count()
     }
 
     #[test]
     fn only_lasting_heavy_loss_on_enough_core_links_is_congestion() {
-        assert_eq!(count_congested_windows(CircuitDirection::Both, 2, 7, 60), 5);
-        assert_eq!(count_congested_windows(CircuitDirection::Both, 1, 7, 60), 0);
+        assert_eq!(count_congested_windows(CircuitDirection::Both, 2, 7, 50), 5);
+        assert_eq!(count_congested_windows(CircuitDirection::Both, 6, 7, 60), 0);
+        assert_eq!(count_congested_windows(CircuitDirection::Both, 1, 7, 50), 0);
         assert_eq!(count_congested_windows(CircuitDirection::Both, 1, 7, 30), 5);
         assert_eq!(count_congested_windows(CircuitDirection::Both, 6, 9, 30), 0);
         assert_eq!(count_congested_windows(CircuitDirection::Both, 3, 0, 30), 0);

@@ -61,7 +61,7 @@ impl DemandMeter {
         self.get_usage(link_id).into_iter().for_each(|usage| usage.cell_count += cell_count);
     }
 
-    /// A connection that loses most circuits is no demand. Its traffic is mostly retries, and a higher
+    /// A connection that loses most circuits raises no rate. Its traffic is mostly retries, and a higher
     /// rate would add to the losses of machines that are failing.
     pub fn record_outcome(&mut self, link_id: LinkId, is_delivered: bool) {
         if let Some(usage) = self.get_usage(link_id) {
@@ -102,7 +102,7 @@ impl DemandMeter {
         };
         let capacity = share.compute_cells_per_s(current) as f64;
         let demands = PERIODS.map(|period| self.compute_cells_per_s(period.slot_count, capacity));
-        let [.., recent_demand, mean_demand] = demands;
+        let [.., mean_demand] = demands;
         let raised_rates = (demands.into_iter().zip(PERIODS))
             .filter(|(demand, period)| *demand >= period.min_growth * mean_demand)
             .filter(|(demand, period)| *demand > period.max_utilization * capacity)
@@ -110,10 +110,13 @@ impl DemandMeter {
         if let Some(link_rate) = raised_rates.reduce(LinkRate::raise_to) {
             return current.raise_to(link_rate);
         }
-        match self.slots.len() > SLOT_COUNT {
-            true => current.limit_to(select_step(recent_demand.max(mean_demand), LOW_UTILIZATION)),
-            false => current,
+        if self.slots.len() <= SLOT_COUNT {
+            return current;
         }
+        // Loss must not lower the rate further than the ceiling does.
+        let [recent_demand, mean_demand] = [PERIODS[3].slot_count, SLOT_COUNT]
+            .map(|slot_count| self.sum_cells_per_s(slot_count, capacity, i32::MIN));
+        current.limit_to(select_step(recent_demand.max(mean_demand), LOW_UTILIZATION))
     }
 
     /// Whether the demand of the last 4 s is at most `share_cells_per_s`.
@@ -122,9 +125,13 @@ impl DemandMeter {
         self.compute_cells_per_s(PERIODS[3].slot_count, capacity) <= capacity
     }
 
+    fn compute_cells_per_s(&self, slot_count: usize, capacity: f64) -> f64 {
+        self.sum_cells_per_s(slot_count, capacity, MIN_DELIVERY_BALANCE)
+    }
+
     /// The busiest connection counts only as much as the next one. The authorities see the result,
     /// and one that is also a member must not learn from it which guard a large operation used.
-    fn compute_cells_per_s(&self, slot_count: usize, capacity: f64) -> f64 {
+    fn sum_cells_per_s(&self, slot_count: usize, capacity: f64, min_balance: i32) -> f64 {
         let duration_s = slot_count as f64 * SLOT_DURATION.as_secs_f64();
         let mut usages = BTreeMap::<_, Usage>::new();
         for (&link_id, usage) in self.slots.iter().skip(1).take(slot_count).flatten() {
@@ -132,7 +139,7 @@ impl DemandMeter {
             total.cell_count += usage.cell_count;
             total.delivery_balance += usage.delivery_balance;
         }
-        usages.retain(|_, usage| usage.delivery_balance >= MIN_DELIVERY_BALANCE);
+        usages.retain(|_, usage| usage.delivery_balance >= min_balance);
         let mut totals =
             BTreeMap::from_iter(usages.into_iter().map(|(id, it)| (id, it.cell_count)));
         let shared_cells = totals.remove(&None).unwrap_or(0.0);

@@ -161,9 +161,8 @@ impl<Request> FairQueue<Request> {
         });
         let (_, _, key, class) = candidates.min()?;
         self.is_turn_of_backlog = !self.is_turn_of_backlog;
-        let backlog = (self.is_turn_of_backlog && has_large_room)
-            .then(|| self.find_backlog(BACKLOG_DELAY, now))
-            .flatten();
+        let backlog =
+            (self.is_turn_of_backlog && has_large_room).then(|| self.find_backlog(now)).flatten();
         let (key, class) = backlog.unwrap_or((key, class));
         let (size, request) = self.update_client(key, |client| {
             let (size, request) = client.remove_request(class, 0)?;
@@ -198,9 +197,15 @@ impl<Request> FairQueue<Request> {
             && own.open + own.queued + cell_count > window_cells / source_count / client_count
     }
 
-    /// Whether some request has been waiting for `duration`.
-    pub fn has_waited(&self, duration: Duration, now: MonotonicTime) -> bool {
-        self.find_backlog(duration, now).is_some()
+    /// Whether some request has been waiting for `duration`. If `is_small`, only small ones count,
+    /// since those go first.
+    pub fn has_waited(&self, duration: Duration, is_small: bool, now: MonotonicTime) -> bool {
+        let class_count = if is_small { 1 } else { 2 };
+        let mut queues =
+            self.iter_waiting_clients().flat_map(|(.., client)| &client.queues[..class_count]);
+        queues.any(|queue| {
+            queue.front().is_some_and(|&(arrived_at, ..)| now >= arrived_at + duration)
+        })
     }
 
     /// Removes the requests of the clients that have not been served for [`MAX_QUEUE_DELAY`].
@@ -233,12 +238,12 @@ impl<Request> FairQueue<Request> {
         })
     }
 
-    /// Returns the client and the class of the oldest request, if it has waited `duration`.
-    fn find_backlog(&self, duration: Duration, now: MonotonicTime) -> Option<(ClientKey, usize)> {
+    /// Returns the client and the class of the oldest request, if it has waited [`BACKLOG_DELAY`].
+    fn find_backlog(&self, now: MonotonicTime) -> Option<(ClientKey, usize)> {
         let oldest_requests = (self.iter_waiting_clients())
             .filter_map(|(key, _, client)| Some((client.find_oldest_request()?, key)));
         let ((arrived_at, class), key) = oldest_requests.min()?;
-        (now >= arrived_at + duration).then_some((key, class))
+        (now >= arrived_at + BACKLOG_DELAY).then_some((key, class))
     }
 
     /// Applies `update`, adjusts the totals, and forgets the client if it is then idle.

@@ -348,7 +348,7 @@ impl Guard {
         let client_key = (client.source_id, link_id);
         let is_rate_at_ceiling = self.directory.link_rate().cells_per_s() >= ceiling.cells_per_s();
         let max_wait = if is_rate_at_ceiling { BACKLOG_DELAY } else { SURGE_BACKLOG_DELAY };
-        let is_backlogged = self.window.has_waited(max_wait, now)
+        let is_backlogged = self.window.has_waited(max_wait, size.is_small(), now)
             && self.window.is_backlogged(client_key, size.count_cells(), window_cells);
         let payer = (client_key, &mut client.credit);
         let account = self.admission.admit_batch(payer, size, is_backlogged, now, rng);

@@ -74,7 +74,10 @@ impl LinkMonitor {
         }
         self.tick_count.is_multiple_of(window_ticks).then(|| LinkReport {
             link_rate,
-            is_missing_ticks: self.end_window(now) | self.congestion.end_window(),
+            is_missing_ticks: {
+                let is_late = self.end_window(now);
+                self.congestion.end_window(is_late)
+            },
             slow_peers: self.slow_peers.clone(),
         })
     }

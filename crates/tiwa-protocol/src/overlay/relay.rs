@@ -23,13 +23,23 @@ use super::{
     onion_keys::OnionKeys,
     onion_layout::{Onion, ReplyClass, SUCCESS_STATUS, pad_message, remove_padding},
     padded_link::{PaddedLink, TickTimer},
+    record_rates::RecordRates,
     relay_link::{Link, LinkOutput},
+    reply_queue::{Flow, ReplyDecision},
     reply_schedule::ReplySchedule,
 };
-use crate::{directory::LinkRate, link::LinkId, register::IncomingRequest, time::MonotonicTime};
+use crate::{
+    directory::LinkRate,
+    link::LinkId,
+    register::{IncomingRequest, Refusal, Reply},
+    time::MonotonicTime,
+};
 
 /// A circuit's state is dropped after this long.
 pub(super) const CIRCUIT_LIFETIME: Duration = Duration::from_secs(10);
+/// A message is dropped once it has waited for a link between once and twice this long. Admission
+/// keeps waits shorter, unless the link sends less than its rate.
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Most open circuits that arrive on one link.
 const MAX_CIRCUITS_PER_LINK: usize = 2048;
 /// On a full link, a new circuit replaces one of at least this age. A client can keep a circuit
@@ -54,6 +64,8 @@ pub struct Relay {
     /// The network's level. Each padded link has its own rate.
     link_rate: LinkRate,
     level_timer: TickTimer,
+    queue_timeout_at: MonotonicTime,
+    record_rates: RecordRates,
     monitor: LinkMonitor,
     report: Option<LinkReport>,
     links: BTreeMap<LinkId, Link>,
@@ -89,6 +101,8 @@ enum NextHop {
     Relay(LinkId, CircuitId, Option<Vec<u8>>),
     /// This peer is the member, and has received this part of the padded request.
     Member(Vec<u8>),
+    /// This peer is the member, and has the whole request. The number is that of its read.
+    Reply((Flow, u16)),
     /// No further part of the request is expected.
     None,
 }
@@ -100,6 +114,8 @@ impl Relay {
             onion_keys: OnionKeys::default(),
             link_rate,
             level_timer: TickTimer::default(),
+            queue_timeout_at: MonotonicTime::default(),
+            record_rates: RecordRates::default(),
             monitor: LinkMonitor::default(),
             report: None,
             links: BTreeMap::new(),
@@ -237,6 +253,69 @@ impl Relay {
 
     /// Queues the member's reply, of at most [`super::MAX_MESSAGE_BYTES`], and ends the circuit.
     pub fn send_reply(&mut self, handle: CircuitHandle, message: &[u8]) {
+        match self.queue_reply(handle, message).unwrap_or(ReplyDecision::Send) {
+            ReplyDecision::Send => self.release_reply(handle, message),
+            ReplyDecision::Wait => {}
+            ReplyDecision::RefuseFlow => {
+                self.release_reply(handle, &encode(&Reply::Refused(Refusal::RateLimited)))
+            }
+            ReplyDecision::RefuseLink => self.fail_circuit(handle, FailureReason::Overloaded),
+        }
+    }
+
+    /// Returns `None` for a reply that needs no share of its link.
+    fn queue_reply(&mut self, handle: CircuitHandle, message: &[u8]) -> Option<ReplyDecision> {
+        let class =
+            Some(ReplyClass::for_message(message.len())).filter(|&it| it != ReplyClass::CONTROL)?;
+        let &Circuit { next: NextHop::Reply((flow, read_number)), previous, opened_at, .. } =
+            self.circuits.get(&handle)?
+        else {
+            return None;
+        };
+        let key =
+            MessageKey { cell_count: class.count_cells(), circuit: handle, is_request: false };
+        if let Flow::Record(record_id) = flow {
+            let link_rates = self.links.values().filter_map(Link::get_reply_cells_per_s);
+            if !self.record_rates.accept_reply(
+                (record_id, read_number),
+                key.cell_count,
+                link_rates,
+                opened_at,
+            ) {
+                return Some(ReplyDecision::RefuseFlow);
+            }
+        }
+        let Link { output, reply_queue, .. } = self.links.get_mut(&previous.0)?;
+        let LinkOutput::Padded { link, queue, .. } = output else { return None };
+        Some(reply_queue.push_reply((flow, key), message, queue, link.send_rate))
+    }
+
+    /// Moves waiting replies to their cell queues, and ends the circuits of stale messages.
+    fn advance_queues(&mut self, now: MonotonicTime) {
+        let is_timeout_due = now >= self.queue_timeout_at;
+        if is_timeout_due {
+            self.queue_timeout_at = now + QUEUE_TIMEOUT;
+            self.record_rates.remove_idle_records(now);
+        }
+        let (mut replies, mut stale_keys) = (Vec::new(), Vec::new());
+        for Link { output, reply_queue, .. } in self.links.values_mut() {
+            if let LinkOutput::Padded { link, queue, .. } = output {
+                if is_timeout_due {
+                    stale_keys.extend(queue.remove_stale_messages());
+                }
+                replies.extend(reply_queue.pop_replies(queue, link.send_rate));
+            }
+        }
+        replies.into_iter().for_each(|(key, message)| self.release_reply(key.circuit, &message));
+        for key in stale_keys {
+            match key.is_request {
+                true => self.fail_circuit(key.circuit, FailureReason::Overloaded),
+                false => self.remove_circuit(key.circuit),
+            }
+        }
+    }
+
+    fn release_reply(&mut self, handle: CircuitHandle, message: &[u8]) {
         let class = ReplyClass::for_message(message.len());
         let padded = pad_message(message, class.get_padded_bytes());
         self.send_backward(handle, class, &padded, SUCCESS_STATUS);
@@ -265,6 +344,7 @@ impl Relay {
         {
             self.remove_circuit(handle);
         }
+        self.advance_queues(now);
         let mut messages = Vec::new();
         for (&link_id, link) in &mut self.links {
             match &mut link.output {
@@ -469,18 +549,23 @@ impl Relay {
                     self.deliver_request(handle, remove_padding(padded)?)?;
                 }
             }
-            NextHop::None => return None,
+            NextHop::Reply(_) | NextHop::None => return None,
         }
         Some(())
     }
 
     fn deliver_request(&mut self, handle: CircuitHandle, message: Vec<u8>) -> Option<()> {
-        let circuit = self.circuits.get(&handle)?;
+        let circuit = self.circuits.get_mut(&handle)?;
         (self.observer)(circuit.previous.1, CircuitEvent::Delivered(&message));
         let request = IncomingRequest { message, binding: circuit.hop.binding().clone() };
         let heartbeat = decode_heartbeat(&request.message);
         self.heartbeats.extend(heartbeat.map(|it| (it, request.binding.clone())));
-        match build_cover_reply(&request.message) {
+        let cover_reply = build_cover_reply(&request.message);
+        circuit.next = NextHop::Reply(match cover_reply {
+            Some(_) => (Flow::Cover, 0),
+            None => Flow::for_request(&request.message),
+        });
+        match cover_reply {
             Some(reply) => self.send_reply(handle, &reply),
             None => self.requests.push((handle, request)),
         }

@@ -8,6 +8,7 @@ use super::{
     guard_replies::GuardReplies,
     padded_link::{CircuitDirection, PaddedLink, TickTimer},
     relay::CircuitHandle,
+    reply_queue::ReplyQueue,
 };
 use crate::directory::PeerId;
 
@@ -22,6 +23,8 @@ pub(super) struct Link {
     /// The starts of the requests whose HPKE layers have not all arrived, oldest first.
     partial_requests: VecDeque<(CircuitId, Vec<u8>)>,
     pub output: LinkOutput,
+    /// This peer's own replies, before they enter the cell queue.
+    pub reply_queue: ReplyQueue,
 }
 
 pub(super) enum LinkOutput {
@@ -40,7 +43,7 @@ pub(super) enum LinkOutput {
 impl Link {
     pub fn new(output: LinkOutput) -> Self {
         let (inbound, outbound, partial_requests) = Default::default();
-        Self { inbound, outbound, partial_requests, output }
+        Self { inbound, outbound, partial_requests, output, reply_queue: ReplyQueue::default() }
     }
 
     pub fn add_partial_request(&mut self, circuit_id: CircuitId, bytes: &[u8]) {
@@ -66,6 +69,16 @@ impl Link {
         match &self.output {
             LinkOutput::Padded { queue, .. } => queue.count_cells(),
             LinkOutput::Guard { .. } => 0,
+        }
+    }
+
+    /// Returns the rate at which the link carries this peer's own replies, if it does.
+    pub fn get_reply_cells_per_s(&self) -> Option<u32> {
+        match &self.output {
+            LinkOutput::Padded { link, .. } if self.accepts_circuits() => {
+                Some(link.send_rate.cells_per_s())
+            }
+            _ => None,
         }
     }
 

@@ -41,6 +41,8 @@ pub struct ReadRequest {
     pub version: Option<Version>,
     /// The stripe of the requested part, or `None` for no part.
     pub stripe_index: Option<u8>,
+    /// Random, and the same in all requests of one read. Members of a busy record serve the lowest.
+    pub read_number: u16,
 }
 
 /// Which [`Request`] carries a [`ReadRequest`].

@@ -172,7 +172,8 @@ impl ReadOperation {
         let mut member_order = MemberIndex::ALL;
         member_order.shuffle(rng);
         Self {
-            tracker: RequestTracker::new(record_id, configuration, now),
+            tracker: RequestTracker::new(record_id, configuration, now)
+                .with_read_number(rng.next_u32() as u16),
             reader,
             hint,
             member_order,

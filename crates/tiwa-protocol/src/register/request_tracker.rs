@@ -32,6 +32,8 @@ const IMMEDIATE_RETRY_COUNT: u32 = 2;
 /// Each further failure adds this much delay, up to [`MAX_RETRY_DELAY`].
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A member that refuses a busy record does so for about this long.
+const RATE_LIMITED_RETRY_DELAY: Duration = Duration::from_millis(750);
 /// The fixed delay after a member has answered that it is sealed or not yet serving.
 const HANDOFF_RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -82,12 +84,16 @@ struct TaskState {
     failure_count: u32,
     retry_at: MonotonicTime,
     first_failed_at: Option<MonotonicTime>,
+    /// How often the member has refused it because the record is busy.
+    rate_limited_count: u32,
 }
 
 pub(crate) struct RequestTracker {
     pub record_id: RecordId,
     pub configuration: Configuration,
     pub faults: BTreeSet<MemberFault>,
+    /// See [`ReadRequest::read_number`].
+    read_number: u16,
     /// The members with a fault in this configuration.
     faulty_members: BTreeSet<MemberIndex>,
     /// Honest members send these too, so they are not listed in `faults`.
@@ -121,6 +127,7 @@ impl RequestTracker {
             record_id,
             configuration,
             faults: BTreeSet::new(),
+            read_number: 0,
             faulty_members: BTreeSet::new(),
             capacity_refusals: BTreeMap::new(),
             sealed_members: BTreeMap::new(),
@@ -141,6 +148,10 @@ impl RequestTracker {
         }
     }
 
+    pub fn with_read_number(self, read_number: u16) -> Self {
+        Self { read_number, ..self }
+    }
+
     /// Forgets every task and returns true if `configuration` succeeds the current one.
     pub fn restart_in(&mut self, configuration: Configuration, now: MonotonicTime) -> bool {
         let is_later = configuration.id.shard == self.configuration.id.shard
@@ -148,8 +159,12 @@ impl RequestTracker {
         if is_later {
             let (faults, next_request_id) =
                 (std::mem::take(&mut self.faults), self.next_request_id);
-            *self =
-                Self { faults, next_request_id, ..Self::new(self.record_id, configuration, now) };
+            *self = Self {
+                faults,
+                next_request_id,
+                read_number: self.read_number,
+                ..Self::new(self.record_id, configuration, now)
+            };
         }
         is_later
     }
@@ -276,8 +291,14 @@ impl RequestTracker {
 
     /// Builds a request for the record in this configuration.
     pub fn build_read(&self, version: Option<Version>, stripe_index: Option<u8>) -> ReadRequest {
-        let configuration_number = self.configuration.id.number;
-        ReadRequest { record_id: self.record_id, configuration_number, version, stripe_index }
+        let (configuration_number, read_number) = (self.configuration.id.number, self.read_number);
+        ReadRequest {
+            record_id: self.record_id,
+            configuration_number,
+            version,
+            stripe_index,
+            read_number,
+        }
     }
 
     /// Whether the latest reply of `member_index` says that it does not serve this configuration.
@@ -368,6 +389,11 @@ impl RequestTracker {
                         * state.failure_count.saturating_sub(IMMEDIATE_RETRY_COUNT);
                     state.retry_at = now + delay.min(MAX_RETRY_DELAY);
                 }
+                if matches!(reply, Some(Ok(Reply::Refused(Refusal::RateLimited)))) {
+                    state.retry_at = state.retry_at.max(now + RATE_LIMITED_RETRY_DELAY);
+                    state.rate_limited_count += 1;
+                    self.end_if_record_is_busy();
+                }
                 return None;
             }
             Some(Ok(
@@ -391,6 +417,28 @@ impl RequestTracker {
         *failure_count = 0;
         self.progressed_at = self.progressed_at.max(now);
         Some((task, self.record_fault(task.member_index, result)?))
+    }
+
+    /// Ends a read once too many members for a quorum have refused it and served nothing, or have refused
+    /// one request twice. More retries would take the links from the reads that they have accepted.
+    fn end_if_record_is_busy(&mut self) {
+        let (completed, open): (Vec<_>, Vec<_>) =
+            self.tasks.iter().partition(|(_, it)| it.is_completed);
+        let serving_members =
+            BTreeSet::from_iter(completed.iter().map(|(task, _)| task.member_index));
+        let refused = open.iter().filter(|(task, state)| {
+            state.rate_limited_count > u32::from(serving_members.contains(&task.member_index))
+        });
+        let members = BTreeSet::from_iter(refused.map(|(task, _)| task.member_index));
+        if self.is_read_only && members.len() > SHARE_COUNT - QUORUM {
+            for member_index in members {
+                self.member_progress[member_index.to_usize()].give_up();
+                self.record_fault::<()>(
+                    member_index,
+                    Err(FaultKind::Refused(Refusal::RateLimited)),
+                );
+            }
+        }
     }
 
     /// Attributes an error in `result` to `member_index`.

@@ -65,7 +65,8 @@ fn missed_ticks_of_most_relays_lower_the_ceiling_until_it_recovers() {
     assert_eq!(run_votes(network, &demands, half, 5_000), 500);
     assert_eq!(run_votes(network, &demands, half + 1, 5_000), 400);
     assert_eq!(network.get_latest_epoch().get_link_rate_ceiling().cells_per_s(), 400);
-    assert_eq!(run_votes(network, &demands, 0, 20_000), 400);
+    assert_eq!(run_votes(network, &[400; GUARD_COUNT], half + 1, 10_000), 400);
+    assert_eq!(run_votes(network, &demands, 0, 10_000), 400);
     assert_eq!(run_votes(network, &demands, 0, 15_000), 500);
 }
 

@@ -100,6 +100,7 @@ impl Committee {
             configuration_number: self.configuration.id.number,
             version,
             stripe_index: Some(0),
+            read_number: 0,
         }
         .sign(&self.keys.read_key, &build_binding(0))
     }

@@ -98,6 +98,7 @@ fn longest_read_request_has_the_shortest_length() {
         configuration_number: 1 << 27,
         version,
         stripe_index: Some(0),
+        read_number: u16::MAX,
     };
     let request_bytes = encode(&request.sign(&keys.read_key, &build_binding(0))).len();
     assert_eq!(RequestClass::for_message(request_bytes, true), RequestClass::for_message(0, true));

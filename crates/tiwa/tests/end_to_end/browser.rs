@@ -6,6 +6,7 @@ use tiwa_client::{Precondition, ReadHint};
 use tiwa_protocol::{directory::Role, placement::Configuration};
 
 use crate::command_line::{
+    busy_network::limit_capacity,
     lost_chunks::{create_client, derive_chunk_keys, derive_record_keys, save_directory},
     support::{CommandAssertions, Device, EXECUTABLE, TestNetwork},
 };
@@ -82,4 +83,13 @@ fn page_passes_its_browser_tests() {
     results.push(run_test_file(&network, &device, "unconfirmed"));
     results.push(run_test_file(&network, &device, "tabs"));
     assert_eq!(results, [true; 5]);
+}
+
+#[test]
+#[ignore = "needs Node.js and Chromium; scripts/test installs them and runs this test"]
+fn page_shows_that_the_network_is_busy() {
+    let network = TestNetwork::start_with_shard_count(1);
+    let (device, _) = network.create_owner();
+    limit_capacity(&network);
+    assert!(run_test_file(&network, &device, "busy"));
 }

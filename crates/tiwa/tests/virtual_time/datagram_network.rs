@@ -77,6 +77,8 @@ pub struct PathConditions {
     pub mapped_port: Option<u16>,
     /// The share of 50 ms slices in which the host neither sends nor receives. Datagrams wait.
     pub stall_percent: u64,
+    /// Of the datagrams that it sends.
+    pub extra_delay: Duration,
 }
 
 impl PathConditions {
@@ -183,7 +185,7 @@ impl DatagramSocket for VirtualSocket {
         }
         if target.inbox.len() < MAX_QUEUED_BATCHES {
             let origin = *origin.get_or_insert(now);
-            let sent_at = path.skip_stalls(self.address, origin, departs_at);
+            let sent_at = path.skip_stalls(self.address, origin, departs_at) + path.extra_delay;
             let arrives_at = target.path.skip_stalls(destination, origin, sent_at + DEFAULT_DELAY);
             let index = target.inbox.partition_point(|batch| batch.0 <= arrives_at);
             target.inbox.insert(index, (arrives_at, source, datagram_bytes, delivered));

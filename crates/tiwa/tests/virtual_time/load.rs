@@ -30,6 +30,7 @@ pub const MIXED_SIZES: &[usize] = &[4, 4, 4, 6, 8, 8, 12, 16, 16, 24, 48, 64, 12
 
 const USER_COUNT: usize = 240;
 
+#[derive(Clone)]
 pub struct Load {
     clients: Vec<Client>,
     /// With the length of the content.
@@ -60,6 +61,7 @@ pub struct Summary {
     /// Of the answered reads.
     pub median: Duration,
     pub p99: Duration,
+    pub median_refusal_delay: Duration,
     pub max_refusal_delay: Duration,
     pub bytes_per_s: usize,
 }
@@ -72,19 +74,40 @@ pub fn create_client(cluster: &Cluster, user_index: usize) -> Client {
     Client::new(Arc::new(network), &seed)
 }
 
+pub fn iter_record_keys(cluster: &Cluster) -> impl Iterator<Item = RecordKeys> + use<> {
+    let network_id = cluster.genesis.genesis.compute_network_id();
+    (0..).map(move |index| RecordKeys::derive(&Secret::from_bytes([2; 32]), &network_id, index))
+}
+
+async fn save_records(
+    client: &Client,
+    sizes_kib: &[usize],
+    keys: &mut impl Iterator<Item = RecordKeys>,
+) -> Vec<(RecordKeys, usize)> {
+    let mut records = Vec::new();
+    for (size_kib, keys) in sizes_kib.iter().zip(keys) {
+        let plaintext = Plaintext { name: String::new(), content: vec![7; size_kib << 10] };
+        let write = client.write(&keys, Some(plaintext), Precondition::NotNewerThan(None));
+        write.await.unwrap().wait_for_all_receipts().await;
+        records.push((keys, size_kib << 10));
+    }
+    records
+}
+
 impl Load {
     /// Saves a record of each size, and connects the users.
     pub async fn create(cluster: &Cluster, sizes_kib: &[usize]) -> Self {
+        Self::create_with_records(cluster, sizes_kib, &mut iter_record_keys(cluster)).await
+    }
+
+    /// Takes the records' keys from `keys`.
+    pub async fn create_with_records(
+        cluster: &Cluster,
+        sizes_kib: &[usize],
+        keys: &mut impl Iterator<Item = RecordKeys>,
+    ) -> Self {
         let clients = Vec::from_iter((0..USER_COUNT).map(|index| create_client(cluster, index)));
-        let network_id = cluster.genesis.genesis.compute_network_id();
-        let mut records = Vec::new();
-        for (record_index, size_kib) in (0..).zip(sizes_kib) {
-            let keys = RecordKeys::derive(&Secret::from_bytes([2; 32]), &network_id, record_index);
-            let plaintext = Plaintext { name: String::new(), content: vec![7; size_kib << 10] };
-            let write = clients[0].write(&keys, Some(plaintext), Precondition::NotNewerThan(None));
-            write.await.unwrap().wait_for_all_receipts().await;
-            records.push((keys, size_kib << 10));
-        }
+        let records = save_records(&clients[0], sizes_kib, keys).await;
         let circuit_count = Arc::new(AtomicUsize::new(0));
         for (client, result) in
             clients.iter().zip(join_all(clients.iter().map(Client::connect)).await)
@@ -97,6 +120,15 @@ impl Load {
             });
         }
         Self { clients, records, circuit_count }
+    }
+
+    /// Saves other records for the same users.
+    pub async fn replace_records(
+        self,
+        sizes_kib: &[usize],
+        keys: &mut impl Iterator<Item = RecordKeys>,
+    ) -> Self {
+        Self { records: save_records(&self.clients[0], sizes_kib, keys).await, ..self }
     }
 
     /// Runs each phase, which is a duration in seconds and a rate of reads a second.
@@ -160,12 +192,18 @@ impl LoadResult {
             latencies.get(latencies.len() * percentile / 100).copied().unwrap_or(Duration::MAX)
         });
         let byte_count: usize = answered.iter().filter_map(|outcome| outcome.content_bytes).sum();
+        let mut refusal_delays = Vec::from_iter(refused.iter().map(|outcome| outcome.latency));
+        refusal_delays.sort_unstable();
         let summary = Summary {
             read_count: answered.len() + refused.len(),
             refused_count: refused.len(),
             median,
             p99,
-            max_refusal_delay: refused.iter().map(|it| it.latency).max().unwrap_or_default(),
+            median_refusal_delay: refusal_delays
+                .get(refused.len() / 2)
+                .copied()
+                .unwrap_or_default(),
+            max_refusal_delay: refusal_delays.last().copied().unwrap_or_default(),
             bytes_per_s: byte_count / (period_s.end - period_s.start) as usize,
         };
         println!("{period_s:?} s: {summary}");
@@ -175,11 +213,19 @@ impl LoadResult {
 
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { read_count, refused_count, median, p99, max_refusal_delay, bytes_per_s } = self;
+        let Self {
+            read_count,
+            refused_count,
+            median,
+            p99,
+            median_refusal_delay,
+            max_refusal_delay,
+            bytes_per_s,
+        } = self;
         write!(
             formatter,
             "{read_count} reads, p50 {median:.2?}, p99 {p99:.2?}, {} KiB/s; \
-             {refused_count} refused within {max_refusal_delay:.2?}",
+             {refused_count} refused within {max_refusal_delay:.2?}, half within {median_refusal_delay:.2?}",
             bytes_per_s >> 10
         )
     }

@@ -70,6 +70,14 @@ impl VirtualNetwork {
         self.block_outgoing_streams(address);
     }
 
+    /// Like [`Self::isolate_host`], but the other ends of the host's streams see no close.
+    pub fn silence_host(&self, address: SocketAddr) {
+        let mut state = self.state.lock().unwrap();
+        self.datagrams.disconnect_socket(address);
+        state.listeners.remove(&address);
+        state.isolated_hosts.insert(address.ip());
+    }
+
     /// Like [`Self::isolate_host`], but the host still accepts new streams. It gets no datagram.
     pub fn block_outgoing_streams(&self, address: SocketAddr) {
         let mut state = self.state.lock().unwrap();
@@ -104,15 +112,20 @@ impl VirtualDialer {
         listener.send((Box::new(server), SocketAddr::new(self.source_ip, 1))).ok()?;
         let [(from_client, to_client), (from_server, to_server)] =
             [client_side, server_side].map(split);
-        let delay = self.delay;
+        let (delay, hosts, network) =
+            (self.delay, [self.source_ip, address.ip()], self.network.clone());
+        let is_silent = move || {
+            let state = network.state.lock().unwrap();
+            hosts.iter().any(|host| state.isolated_hosts.contains(host))
+        };
         let task = tokio::spawn(async move {
             tokio::select! {
-                () = copy_with_delay(from_client, to_server, delay) => {}
-                () = copy_with_delay(from_server, to_client, delay) => {}
+                () = copy_with_delay(from_client, to_server, delay, &is_silent) => {}
+                () = copy_with_delay(from_server, to_client, delay, &is_silent) => {}
             }
         });
         state.streams.retain(|(_, task)| !task.is_finished());
-        state.streams.push(([self.source_ip, address.ip()], task.abort_handle()));
+        state.streams.push((hosts, task.abort_handle()));
         self.reached_addresses.lock().unwrap().insert(address);
         Some(Box::new(client))
     }
@@ -122,6 +135,7 @@ async fn copy_with_delay(
     mut reader: ReadHalf<DuplexStream>,
     mut writer: WriteHalf<DuplexStream>,
     delay: Duration,
+    is_silent: &impl Fn() -> bool,
 ) {
     let (sender, mut in_flight) = mpsc::unbounded_channel();
     let read_chunks = async move {
@@ -130,13 +144,16 @@ async fn copy_with_delay(
             && sender.send((Instant::now() + delay, buffer[..length].to_vec())).is_ok()
         {}
     };
-    let write_chunks = async move {
+    let write_chunks = async {
         while let Some((arrives_at, chunk)) = in_flight.recv().await {
             sleep_until(arrives_at).await;
-            if writer.write_all(&chunk).await.is_err() {
+            if !is_silent() && writer.write_all(&chunk).await.is_err() {
                 break;
             }
         }
     };
     tokio::join!(read_chunks, write_chunks);
+    if is_silent() {
+        std::future::pending().await
+    }
 }

@@ -13,8 +13,9 @@ use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
     cluster::{Cluster, run_scenario, sleep_s},
+    datagram_network::PathConditions,
     known_issues::overload::run_simultaneous_reads,
-    load::{Load, MIXED_SIZES, create_client},
+    load::{Load, MIXED_SIZES, create_client, iter_record_keys},
     owner::{check_in, save_text, set_release},
 };
 
@@ -167,6 +168,101 @@ fn link_rate_follows_a_surge_and_returns_after_it() {
         sleep_s(40).await;
         assert_eq!(get_capacity(cluster).await, idle_capacity);
     });
+}
+
+#[test]
+fn hot_record_is_refused_quickly_beyond_its_rate_and_delays_no_other_past_3_s() {
+    run_scenario(40, 4, async |cluster| {
+        // A leaf's links are the thinnest, and the other records share them.
+        let directory = cluster.fetch_directory().await;
+        let relay_ids = Vec::from_iter(directory.iter_relays().map(|(peer_id, _)| peer_id));
+        let view = create_client(cluster, 0).network();
+        let count_leaves = |keys: &RecordKeys| {
+            let seats = view.get_configuration(&keys.record_id()).seats;
+            seats.iter().filter(|seat| !relay_ids.contains(&seat.peer_id)).count()
+        };
+        let records = Vec::from_iter(iter_record_keys(cluster).take(100));
+        let leaf_count = records.iter().map(count_leaves).max().unwrap();
+        println!("{leaf_count} members are leaves");
+        let mut records = records.into_iter().filter(|keys| count_leaves(keys) == leaf_count);
+        let other_load =
+            Load::create_with_records(cluster, &[4, 16, 48, 64, 192], &mut records).await;
+        let hot_load = other_load.clone().replace_records(&[40], &mut records).await;
+        let large_hot_load = other_load.clone().replace_records(&[768], &mut records).await;
+        fix_link_rate(cluster).await;
+        for (hot_load, reads_per_s) in [(hot_load, 50.0), (large_hot_load, 4.5)] {
+            let hot_run = hot_load.run_phases(&[(14, reads_per_s)]);
+            let other = other_load.run_phases(&[(14, 3.0)]).await.summarize(4..14);
+            let hot = hot_run.await.summarize(4..14);
+            assert!(other.refused_count == 0 && other.p99 <= Duration::from_secs(3));
+            assert!(
+                hot.refused_count > 0 && hot.median_refusal_delay <= Duration::from_millis(1500)
+            );
+            assert!(hot.bytes_per_s >= 500 << 10);
+        }
+    });
+}
+
+fn set_paths(cluster: &Cluster, path: PathConditions) {
+    for peer in &cluster.peers {
+        cluster.network.datagrams.set_path(peer.listing.address, path);
+    }
+}
+
+#[test]
+fn machines_that_drop_packets_lower_the_ceiling_and_the_network_recovers() {
+    run_scenario(PEER_COUNT, SHARD_COUNT, async |cluster| {
+        let path = PathConditions { max_datagram_bytes: Some(1472), ..PathConditions::default() };
+        set_paths(cluster, path);
+        let load = Load::create(cluster, MIXED_SIZES).await;
+        let rate = get_capacity(cluster).await / MIXED_READ_CELLS;
+        // A short surge raises the link rate beyond what the later load needs.
+        let run = load.run_phases(&[(4, 2.5 * rate), (22, rate), (13, 0.3 * rate)]);
+        sleep_s(6).await;
+        let raised_rate = cluster.fetch_directory().await.link_rate().cells_per_s();
+        // That is less than a relay sends at the raised rate.
+        set_paths(cluster, PathConditions { max_packets_per_s: Some(2300), ..path });
+        sleep_s(10).await;
+        let ceiling = cluster.fetch_directory().await.get_link_rate_ceiling().cells_per_s();
+        println!("the rate was {raised_rate}, and the ceiling is {ceiling}");
+        let result = run.await;
+        let [_, limited, recovered] = [6..16, 16..26, 31..39].map(|it| result.summarize(it));
+        assert!(ceiling < raised_rate);
+        assert!(limited.bytes_per_s >= 1400 << 10 && limited.median <= Duration::from_secs(3));
+        assert!(recovered.refused_count == 0 && recovered.p99 <= Duration::from_secs(3));
+    });
+}
+
+/// Applies `impair_network` at the peak load of 16 peers, and checks the reads of the next 10 s.
+fn check_reads_at_peak(impair_network: impl FnOnce(&Cluster)) {
+    run_scenario(PEER_COUNT, SHARD_COUNT, async |cluster| {
+        let load = Load::create(cluster, MIXED_SIZES).await;
+        let run = load.run_phases(&[(16, 40.0)]);
+        sleep_s(6).await;
+        impair_network(cluster);
+        let summary = run.await.summarize(5..16);
+        assert!(summary.refused_count == 0 && summary.p99 <= Duration::from_secs(3));
+    });
+}
+
+#[test]
+fn read_p99_is_at_most_3_s_after_a_guard_or_two_relays_fall_silent_at_peak() {
+    for (role, count) in [(Role::Guard, 1), (Role::Storage, 2)] {
+        check_reads_at_peak(|cluster| {
+            for &index in &cluster.list_peers_with_role(role)[1..=count] {
+                cluster.network.silence_host(cluster.peers[index].listing.address);
+            }
+        });
+    }
+}
+
+#[test]
+fn read_p99_is_at_most_3_s_when_links_get_220_ms_or_3_percent_loss_at_peak() {
+    for (extra_delay_ms, loss_probability) in [(70, 0.005), (0, 0.03)] {
+        let extra_delay = Duration::from_millis(extra_delay_ms);
+        let path = PathConditions { extra_delay, loss_probability, ..PathConditions::default() };
+        check_reads_at_peak(|cluster| set_paths(cluster, path));
+    }
 }
 
 #[test]

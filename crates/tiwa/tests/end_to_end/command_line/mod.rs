@@ -1,5 +1,6 @@
 //! Tests that run the `tiwa` binary as a user does.
 
+pub mod busy_network;
 mod check_in_cost;
 mod cluster;
 mod connection_errors;

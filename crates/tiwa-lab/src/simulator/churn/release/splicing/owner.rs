@@ -135,6 +135,7 @@ impl Cluster {
                 configuration_number: configuration.id.number,
                 version,
                 stripe_index: Some(0),
+                read_number: 0,
             };
             self.call_member(&configuration, member_index, |binding| {
                 request.sign_as(kind, &key, binding)
