@@ -37,7 +37,7 @@ tight pacing, and 80 ms more once a loss no longer stalls other circuits. Latenc
 - **A lifetime minimum round trip is wrong.** The first controller used quinn's. The lab opened links with no delay and then added it, so
   every loss counted as congestion, and read p50 was 1.38 s. A change of route would do the same. The minimum now covers 10 to 20 s.
 - **Clients stay on TCP,** which SOCKS5 proxies and Tor need. QUIC there is worth 0.3 s of small-read p99, but needs a
-  fallback, a smaller initial window, and limits for anonymous QUIC connections.
+  fallback, a smaller initial window, and limits for anonymous QUIC connections. [It has those now](client-quic.md).
 
 ## High link rates
 
