@@ -32,6 +32,18 @@ so only those of one group compare, and the percentiles of reads are too noisy t
 
 The chosen variant gains 26 to 60 ms, of which the leaf's wait is about 8. It costs a relay 3% of a core, and a leaf 0.3%.
 
+On real machines at peak load, with other changes and one run each:
+
+| | Limit | 400 peers, before | 1,600 peers, with phases, the wait and longer leaf ticks |
+|---|---|---|---|
+| Median round trip of an exit, middle and entry relay (ms) | 125, 240, 357 | 143, 286, 441 | 149, 274, 404 |
+| A member's read | 1 | 12 | 2 |
+| A relay's link thread: running, waiting for a core (%) | | 42, 18 | 36, 13 |
+| A leaf's link thread, running (%) | | 2.9 | 1.9 |
+| Packets that the median machine sends a second | | 27,500 | 22,500 |
+
+The limit includes the longer leaf ticks. What remains is probably the wait for a core and the test network's own queues, which were not separated.
+
 ## Decisions
 
 - **Phases.** Each link still has one fixed, public time in every tick. The loop's lead cannot exceed a quarter of a tick, and its bursts are a quarter as long.
