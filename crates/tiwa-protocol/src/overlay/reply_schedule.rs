@@ -25,6 +25,8 @@ const MAX_SHORT_MESSAGE_CELLS: usize = 9;
 const LONG_SLOT_INTERVAL: Duration = Duration::from_millis(30);
 /// An early reply leaves at this percentile, by which 95% of reads have 7 of their 9 replies.
 const EARLY_SLOT_PERCENTILE: usize = 90;
+/// It is at most this multiple of the median, or one congested neighbour would delay every early reply.
+const MAX_EARLY_SLOT_FACTOR: f64 = 1.35;
 /// After an early reply, few clients wait for the first slot, so it is later by this fraction.
 const EARLY_REPLY_EXTENSION_DIVISOR: u32 = 4;
 const MAX_SAMPLE_COUNT: usize = 1024;
@@ -149,7 +151,8 @@ impl RoundTrips {
             self.samples.drain(..sample_count.saturating_sub(MAX_SAMPLE_COUNT));
             let mut samples = Vec::from_iter(self.samples.iter().rev().copied());
             let recent = &mut samples[..sample_count.min(EARLY_SAMPLE_COUNT)];
-            self.early_slot = find_percentile(recent, EARLY_SLOT_PERCENTILE);
+            let max_early_slot = find_percentile(recent, 50).mul_f64(MAX_EARLY_SLOT_FACTOR);
+            self.early_slot = find_percentile(recent, EARLY_SLOT_PERCENTILE).min(max_early_slot);
             let [tail, base] = [FIRST_SLOT_PERCENTILE, BASE_PERCENTILE]
                 .map(|percentile| find_percentile(&mut samples, percentile));
             let first_slot = tail.min(base + MAX_TAIL_EXTENSION) + FIRST_SLOT_MARGIN;
@@ -205,15 +208,21 @@ mod tests {
     }
 
     #[test]
-    fn slow_relay_raises_the_first_slot_and_not_the_early_one() {
-        let (mut schedule, link_rate) = (ReplySchedule::default(), LinkRate::default());
-        let shape = CircuitShape { has_early_reply: true, ..build_shape((0, 0)) };
-        for index in 0..2000 {
-            let round_trip = Duration::from_millis(if index % 12 == 0 { 1400 } else { 400 });
-            schedule.schedule_reply(round_trip, shape, link_rate);
+    fn slow_relay_raises_the_first_slot_and_the_early_one_by_at_most_35_percent() {
+        for (late_period, expected_ms) in [(12, 400), (6, 540)] {
+            let (mut schedule, link_rate) = (ReplySchedule::default(), LinkRate::default());
+            let shape = CircuitShape { has_early_reply: true, ..build_shape((0, 0)) };
+            for index in 0..2000 {
+                let round_trip =
+                    Duration::from_millis(if index % late_period == 0 { 1400 } else { 400 });
+                schedule.schedule_reply(round_trip, shape, link_rate);
+            }
+            assert_eq!(
+                schedule.get_early_delay(shape, link_rate),
+                Some(Duration::from_millis(expected_ms))
+            );
+            assert_eq!(schedule.schedule_reply(Duration::ZERO, shape, link_rate), MAX_FIRST_SLOT);
         }
-        assert_eq!(schedule.get_early_delay(shape, link_rate), Some(Duration::from_millis(400)));
-        assert_eq!(schedule.schedule_reply(Duration::ZERO, shape, link_rate), MAX_FIRST_SLOT);
     }
 
     #[test]
