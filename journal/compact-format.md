@@ -97,5 +97,5 @@ included. A client used 10 ms, of which X25519 was 30%: 8 multiplications a circ
 | A link reuses its cells' buffers, keeps its packets in a ring and not a B-tree, and packs without a copy; a member verifies a share once a version | 11.8 | 17.7 |
 | Also mimalloc, without huge pages | 11.6 | 17.3 |
 
-The first column is the gain of the buffers alone. mimalloc took the largest peer from 52 to 65 MiB, for 2%, and is still not used. The decoder of `reed-solomon-simd` spends a fixed 1.7% of a client's time on a transform of 65,536
+Each row is one run, and the later two also have early replies and standbys. In the link threads the gain is that of the buffers. mimalloc took the largest peer from 52 to 65 MiB, for 2%, and is still not used. The decoder of `reed-solomon-simd` spends a fixed 1.7% of a client's time on a transform of 65,536
 points; replacing it would depend on that crate's internals.

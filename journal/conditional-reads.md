@@ -13,7 +13,7 @@ The sizes follow from the [circuit format](../docs/circuit-format.md), on the cl
 | A hit | 17 | 626 / 738 |
 | A read of up to 6 KiB | 21 | |
 | A read of up to 64 KiB | 21 to 108 | 638 / 887 |
-| Any read | 199 on average | 645 / 1,244 |
+| Any read | 189 on average | 645 / 1,244 |
 | A miss after another device's write | 17 more | One round trip more, about 620 |
 
 The share of hits is a property of the workload's generator. Each record belongs to one user with one device, so every read after the first is a hit. Drawing its keys gives 74% for 180 s on 64 peers, and at full size 31%
@@ -22,7 +22,7 @@ for 180 s and 51% for 20 minutes. It approaches 100% in a long enough run, so it
 ## Decision
 
 **Not built.** A device that has downloaded a file has the file. The repeated reads of real commands are of metadata, and those are conditional already: listings and refreshes send `ReadHint::KnownVersion`, check-ins read only headers, and
-concurrent reads of one large record share a download. What remains is a second `get` of an unchanged file. Over half of all records have at most 12 KiB, and would save at most 12 kB and no time.
+concurrent reads of one large record share a download. What remains is a second `get` of an unchanged file. Nearly half of all records have at most 12 KiB, and would save at most 13 kB and no time.
 
 | Party | Would learn |
 |---|---|
