@@ -8,9 +8,9 @@ pub type CircuitObserver = fn(CircuitId, CircuitEvent);
 
 /// A step of one circuit at one storage peer.
 pub enum CircuitEvent<'a> {
-    /// The peer accepted the first cell.
+    /// The peer accepted the start of the request.
     Opened {
-        /// Whether the cell came from a guard.
+        /// Whether the request came from a guard.
         is_entry: bool,
         /// The length of the request.
         cell_count: usize,
