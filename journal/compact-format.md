@@ -37,7 +37,21 @@ dummies are now half of all bytes, and the format's overhead is a twelfth.
 | Read p50 / p99 (ms) | 659 / 1,313 | 645 / 1,244 |
 | Save p50 / p99 (ms) | 1,467 / 4,085 | 1,434 / 3,530 |
 
-The total falls only when the level does, and its steps are 20 to 30% apart. Guards still count demand in whole cells, which overstates it by about a tenth.
+The lower total there came from the level, which a burst raised in the first run. On an idle machine, `9931932` then alternated three times with itself plus only the changes of this page and the
+[order of a write's pieces](surplus-pieces.md), which are `b92c7b7`, `14a4edc`, `8e8deac` and `7c3110c`. The runs had 45 s, 2,000 records and tokens. Nothing was refused.
+
+| Three runs each | Before | After |
+|---|---|---|
+| Read p50 (ms) | 615, 618, 619 | 613, 618, 615 |
+| Read p99 (ms) | 1,319, 1,343, 1,257 | 1,210, 1,198, 1,188 |
+| Save p99 (ms) | 3,996, 3,729, 3,661 | 3,622, 3,483, 3,299 |
+| A guard sends (Mbit/s) | 30.7, 29.9, 30.0 | 26.9, 26.8, 26.8 |
+| Relays' frames used (%) | 50, 49, 47 | 41, 43, 37 |
+| All bytes for each useful byte | 17.1, 17.2, 17.8 | 17.3, 16.7, 19.2 |
+| Peer CPU time an operation (ms) | 41.8, 45.4, 47.4 | 41.0, 46.2, 46.2 |
+
+**The saving became a shorter tail, and neither fewer bytes nor less CPU time.** The expectation of 12% fewer bytes in all was wrong: both builds ran at 200 cells a second, and the saved bytes became dummies. A burst raised the level
+to 300 for a part of one earlier run and two later ones, which explains the highest totals. The level's steps are 20 to 30% apart, and guards still count demand in whole cells, which overstates it by about a tenth.
 
 ## Decisions
 
@@ -73,7 +87,7 @@ Chance is 0.2%.
 | 3, a tenth of the peers | 5.3 / 5.8 (3.4 to 8.2) | 4.1 / 4.6 (2.6 to 6.0) |
 | 4, the user's link and one member | 86 / 100 | 85 / 100 |
 
-The analyses compare lengths in whole cells, so they do not use the short request.
+A run of 140 s at `7cebd08` passed every control. It gave 0.1 / 0.2 (0 to 0.6) for round trips, 0.1 / 0.1 for timing and volume, and 0.1 / 0.1 for the guard. The analyses compare lengths in whole cells, so they do not use the short request.
 
 ## CPU time
 
@@ -97,5 +111,5 @@ included. A client used 10 ms, of which X25519 was 30%: 8 multiplications a circ
 | A link reuses its cells' buffers, keeps its packets in a ring and not a B-tree, and packs without a copy; a member verifies a share once a version | 11.8 | 17.7 |
 | Also mimalloc, without huge pages | 11.6 | 17.3 |
 
-Each row is one run, and the later two also have early replies and standbys. In the link threads the gain is that of the buffers. mimalloc took the largest peer from 52 to 65 MiB, for 2%, and is still not used. The decoder of `reed-solomon-simd` spends a fixed 1.7% of a client's time on a transform of 65,536
+Each row is one run, and the later two also have early replies and standbys. In the link threads the gain is that of the buffers. A gain of 4% is below the spread of the alternating runs above. mimalloc took the largest peer from 52 to 65 MiB, for 2%, and is still not used. The decoder of `reed-solomon-simd` spends a fixed 1.7% of a client's time on a transform of 65,536
 points; replacing it would depend on that crate's internals.
