@@ -72,4 +72,4 @@ now miss it, as they always did among 307 relays. The simulated observer scores 
 One report starts the authorities' probe of a leaf. The first version dropped that investigation when the leaf stopped being one. A test that cut off a fifth of 96 peers found the case: a dead leaf inherited
 a dead relay's position, and was detected after 13 s instead of 7. An investigation now continues whatever its peer becomes.
 
-A relay was slow below half of its frames. The slow machines of the 4,000-peer run sent 30 to 50% fewer, so the limit is now three quarters, and over half of its linked relays must agree. That change was not measured on slow machines.
+A relay was slow below half of its frames. The slow machines of the 4,000-peer run sent 30 to 50% fewer, so the limit is now three quarters, and over half of its linked relays must agree. That change was not measured on slow machines. [Slow and failed relays](slow-and-failed-relays.md) continues this.

@@ -1,7 +1,7 @@
 //! Which peers of a large core get no seats.
 //!
 //! Handing off one peer's seats costs as much as a departure, and relays fail when the network is
-//! busiest. A peer therefore enters the core with its seats, and relays give them up one at a time.
+//! busiest. Peers therefore enter the core with their seats, and give them up one at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use super::{
     extension::{ExtensionRow, TableId},
 };
 
-/// Divided by the number of storage peers, the time between two relays' handoffs. At the reference
+/// Divided by the number of storage peers, the time between two peers' handoffs. At the reference
 /// churn, they then add a quarter to the handoffs of departures and joins.
 const UNSEATING_PEER_MS: u64 = 72_000_000;
 
@@ -22,7 +22,7 @@ impl Directory {
     }
 
     /// Excludes from placement the relays, standbys and demoted peers that hold no seat, and the
-    /// relay whose turn has come. Readmits the peers that have left the core.
+    /// relay or else standby whose turn has come. Readmits the peers that have left the core.
     pub(super) fn update_seatless_relays(&mut self) {
         let (table_id, now_ms) = (TableId::UnseatedRelays, self.log_time_ms());
         let rows = BTreeMap::from_iter(self.iter_unseated_rows());
@@ -40,7 +40,7 @@ impl Directory {
         // The first handoff waits too, until the fault that caused the promotion has passed.
         let is_calm = self.get_latest_demotion_ms().is_none_or(|it| now_ms >= it + interval_ms);
         if is_large && is_calm && now_ms >= latest_ms + interval_ms {
-            let mut relays = self.iter_positions().flatten();
+            let mut relays = self.iter_positions().flatten().chain(self.iter_standby_relays());
             let relay = relays.find(|id| !rows.contains_key(id) && is_seated(id));
             additions.extend(relay.map(|peer_id| (peer_id, now_ms)));
         }

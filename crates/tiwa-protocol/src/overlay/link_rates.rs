@@ -14,7 +14,7 @@ const TOWARDS_LEAF_PERCENT: usize = 75;
 /// A leaf link sends two of the level's frames together, unless its tick would then exceed this.
 const MAX_LENGTHENED_TICK_MS: u16 = 26;
 /// The core carries this share of what the members' leaf links could. Those are thin, so they need
-/// far more headroom for one record's pieces. See `journal/relay-core.md`.
+/// far more headroom for one record's pieces. See `journal/link-rate-factors.md`.
 const CORE_PERCENT: usize = 45;
 /// A relay's core links together carry at least this multiple of the level, or cover circuits would
 /// fill those of a network without leaves.

@@ -157,8 +157,9 @@ fn check_traffic(config: &PeerConfig, directory: &Directory) -> Result<Value> {
         "Network ID: {:?}\nLeaves and relays send and receive cover traffic at all times. The link rate is\n  \
          now:      {}\n  at least: {}\n  at most:  {}\n\
          A volunteer is a leaf, unless too few designated machines can relay. With caps under {} Mbit/s or\n\
-         {} GB a month, it relays only if no other peer can. A guard sends no cover, and forwards its\n\
-         clients' traffic. Repair and the directory add to every role's traffic.",
+         {} GB a month, it relays only if no other peer can. A standby sends as a leaf until it\n\
+         replaces a relay. A guard sends no cover, and forwards its clients' traffic.\n\
+         Repair and the directory add to every role's traffic.",
         directory.network_id(),
         describe_link_rate(directory, current),
         describe_link_rate(directory, lowest),
