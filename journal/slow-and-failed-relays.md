@@ -88,5 +88,5 @@ Choosing by performance favours a hostile machine, which is never slow. Standbys
 
 With a third of the core slow and another third stalled, the second row could reach 20% (computed). Such an adversary could already silence those machines, without any limit.
 
-A relay of a large core now holds seats for longer: minutes after a promotion from the leaves, and up to 3 hours after an upgrade. Its linked relays cannot be the entry of a circuit to it, which a guard that forces many retries can notice.
+A relay of a large core now holds seats for longer: minutes after a promotion from the leaves, and about 3 hours after an upgrade. Its linked relays cannot be the entry of a circuit to it, which a guard that forces many retries can notice.
 A relay that clients avoid still carries the few circuits that have no other path, among fewer than 50 a second.

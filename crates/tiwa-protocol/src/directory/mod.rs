@@ -11,6 +11,7 @@ mod capacity;
 mod certified_groups;
 mod checkpoint;
 mod core_graph;
+mod core_size;
 mod designation;
 mod entry;
 mod epoch;
@@ -56,6 +57,7 @@ pub use assembly::GroupProfile;
 pub use authority::{AUTHORITY_COUNT, AuthoritySet, MIN_SPARE_AUTHORITY_COUNT};
 pub use certified_groups::CertifiedGroups;
 pub(crate) use core_graph::{COMPLETE_CORE_SIZE, Position, get_core_graph};
+pub use core_size::{compute_designated_target, compute_relay_target};
 pub use designation::Designation;
 pub use entry::{
     Activation, ActivationProposal, Attestation, Entry, Finding, GroupDecision, ParameterChange,
@@ -81,7 +83,6 @@ pub use peer::{DrainReason, PeerId, PeerInfo, PeerStatus, Role};
 pub use penalty::Penalty;
 pub use recovery::{AuthorityReport, RecoveryError, RecoveryPlan};
 pub use recovery_vote::{GroupVotes, GroupVotesV1, RecoveryProposal, VerifiedRecovery};
-pub use relay_selection::{compute_designated_target, compute_relay_target};
 pub(crate) use relays::CoreLayout;
 pub use relays::{EXIT_COUNT, PeerClass};
 pub use revocation::Revocation;

@@ -275,8 +275,21 @@ mod tests {
         round_trips_ms: [u64; 6],
         is_running: impl Fn(usize, u64) -> bool,
     ) -> Vec<(u64, NeighborReport)> {
-        let (mut monitor, mut rng) = (NeighborMonitor::default(), ChaCha8Rng::seed_from_u64(1));
+        run_monitor(create_monitor(), round_trips_ms, is_running)
+    }
+
+    fn create_monitor() -> NeighborMonitor {
+        let mut monitor = NeighborMonitor::default();
         monitor.set_neighbors((0..6).map(|id| (PeerId(id), true)), Duration::from_millis(TICK_MS));
+        monitor
+    }
+
+    fn run_monitor(
+        mut monitor: NeighborMonitor,
+        round_trips_ms: [u64; 6],
+        is_running: impl Fn(usize, u64) -> bool,
+    ) -> Vec<(u64, NeighborReport)> {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
         let (mut arrivals, mut reports) = ([const { Vec::new() }; 6], Vec::new());
         let mut acknowledged_ends = [0; 6];
         let tick_times = (0..30_000).step_by(TICK_MS as usize).filter(|&ms| is_running(6, ms));
@@ -356,6 +369,33 @@ mod tests {
     fn relay_behind_a_queue_of_seconds_is_stalled() {
         let reports = run_links([80, 80, 1500, 80, 80, 80], |_, _| true);
         assert!(reports[0].0 <= 1600 && reports.iter().all(|it| it.1.stalled_peers == [PeerId(2)]));
+    }
+
+    #[test]
+    fn recent_demotions_raise_the_thresholds_but_a_dead_relay_is_still_stalled() {
+        let schedule = generate_schedule(15, 1);
+        let is_running = |peer, ms: u64| match peer {
+            0 => schedule[ms as usize],
+            1 => !(5000..6000).contains(&ms),
+            2 => ms < 20_000,
+            _ => true,
+        };
+        let reports = run_links([80; 6], is_running);
+        assert!(reports.iter().any(|(_, report)| report.slow_peers == [PeerId(0)]));
+        assert!(reports.iter().any(|(_, report)| report.stalled_peers == [PeerId(1)]));
+        let monitor = NeighborMonitor { demoted_share: 0.5, ..create_monitor() };
+        let reports = run_monitor(monitor, [80; 6], is_running);
+        assert!(
+            matches!(&reports[..], [(21_600..=21_700, it)] if it.stalled_peers == [PeerId(2)]),
+            "{reports:?}"
+        );
+    }
+
+    #[test]
+    fn starting_relay_is_not_reported() {
+        let mut monitor = create_monitor();
+        monitor.neighbors.get_mut(&PeerId(0)).unwrap().is_starting = true;
+        assert_eq!(run_monitor(monitor, [1500, 80, 80, 80, 80, 80], |_, _| true), []);
     }
 
     #[test]
