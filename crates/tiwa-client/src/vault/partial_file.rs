@@ -167,6 +167,9 @@ impl Vault {
         file: &mut PartialFile,
         on_progress: ProgressCallback<'_>,
     ) -> Result<Option<VaultError>, VaultError> {
+        if file.slot_offsets.is_empty() {
+            return Ok(None);
+        }
         let (manifest, stored_count) = (file.manifest.clone(), file.stored_indexes.len());
         let (stored, missing): (BTreeSet<usize>, BTreeSet<usize>) =
             file.slot_offsets.keys().partition(|&index| file.stored_indexes.contains(index));

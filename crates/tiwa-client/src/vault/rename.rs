@@ -24,9 +24,8 @@ impl Vault {
     /// After an interruption both names may exist, each with the release. The same call then completes it.
     pub async fn rename(&self, name: &str, new_name: &str) -> Result<RecordInfo, VaultError> {
         let (name, new_name) = (&normalize_name(name)?, &normalize_name(new_name)?);
-        let target_index = derive_record_index(&self.seed, new_name);
-        let content_digest = Some(hash_value("tiwa/2/rename", name));
-        let intent = Intent { record_index: target_index, content_digest };
+        let intent = self.build_rename_intent(name, new_name);
+        let target_index = intent.record_index;
         let is_repeat = self.state.load_index()?.intents.contains(&intent);
         let source = match Box::pin(self.read_unfired_content(name)).await {
             Err(VaultError::NotFound) if is_repeat => None,
@@ -56,6 +55,20 @@ impl Vault {
         };
         let _ = self.update_index(|index| index.intents.retain(|other| *other != intent));
         Ok(info)
+    }
+
+    /// Whether a call of [`Self::rename`] with these names may have created `new_name`, and has not ended.
+    pub fn has_unfinished_rename(&self, name: &str, new_name: &str) -> bool {
+        let (Ok(name), Ok(new_name)) = (normalize_name(name), normalize_name(new_name)) else {
+            return false;
+        };
+        let intent = self.build_rename_intent(&name, &new_name);
+        self.state.load_index().is_ok_and(|index| index.intents.contains(&intent))
+    }
+
+    fn build_rename_intent(&self, name: &str, new_name: &str) -> Intent {
+        let content_digest = Some(hash_value("tiwa/2/rename", name));
+        Intent { record_index: derive_record_index(&self.seed, new_name), content_digest }
     }
 
     /// `base` has no content, or that of `source` from an earlier call with `intent`.

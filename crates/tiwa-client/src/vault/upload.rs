@@ -180,6 +180,8 @@ impl Vault {
         let copy_id = self.derive_copy_id(name, source.directory.as_deref());
         let baseline = self.state.load_baseline(copy_id).filter(|_| source.is_directory);
         let total_bytes = source.expected_bytes;
+        let on_progress: ProgressCallback<'_> =
+            if source.fits_in_root() { &|_| {} } else { on_progress };
         let report_state =
             &|progress| on_progress(Progress { completed_bytes: 0, total_bytes, ..progress });
         let (content_kind, new_bytes) = (source.to_kind(), source.estimate_stored_bytes());

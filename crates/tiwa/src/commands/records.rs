@@ -263,6 +263,12 @@ pub async fn move_record(arguments: MoveArguments, session: &mut Session) -> Res
     let MoveArguments { name, new_name } = arguments;
     let vault = session.open_vault()?;
     let result = vault.rename(&name, &new_name).await.map_err(explain_trailing_slash(&name));
+    if result.is_err() && vault.has_unfinished_rename(&name, &new_name) {
+        print_progress(&format!(
+            "warning: {new_name:?} may exist now, with a copy of any release; repeat this command, or \
+             remove that name"
+        ));
+    }
     let record = result.with_context(|| format!("cannot rename {name:?} to {new_name:?}"))?;
     let release =
         if record.has_release { " Its release keeps its recipients and its deadline." } else { "" };

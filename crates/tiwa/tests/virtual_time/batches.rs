@@ -7,6 +7,7 @@ use crate::{
     command_costs::MeteredDevice,
     directory_copies::write_file,
     owner::{read_text, save_text},
+    tokens::{add_tokens, set_issuers},
 };
 
 #[test]
@@ -17,12 +18,13 @@ fn new_names_share_their_catalog_writes_and_are_listed_without_reading_them() {
         let names = Vec::from_iter((0..70).map(|index| format!("{index:0100}")));
         names.iter().for_each(|name| write_file(directory, name, name.as_bytes()));
         save_text(&cluster.add_device(&owner), &names[3], "earlier").await;
+        set_issuers(cluster, 1).await;
+        // One for each new name and each new page.
+        add_tokens(cluster, &vault, 71).await;
         let paths = Vec::from_iter(names.iter().map(|name| (name.clone(), directory.join(name))));
         let (mut results, options) = (Vec::new(), PutMode::Create.into());
         let mut add_result = |index, result| results.push((index, result));
-        let started_at = tokio::time::Instant::now();
         Box::pin(vault.put_paths(&paths, &options, &|_| {}, &mut add_result)).await.unwrap();
-        println!("70 names: {:.1?}", started_at.elapsed());
         assert_eq!(results.len(), names.len());
         results.retain(|(_, result)| result.is_err());
         assert!(matches!(results[..], [(3, Err(VaultError::AlreadyExists))]), "{results:?}");

@@ -100,6 +100,7 @@ fn release_keeps_its_postponed_deadline_through_an_interrupted_rename_and_fires_
         let has_both_releases =
             || vault.list_cached().unwrap().iter().filter(|it| it.has_release).count() == 2;
         drop(poll_until(vault.rename(NAME, NEW_NAME), has_both_releases).await);
+        assert!(vault.has_unfinished_rename(NAME, NEW_NAME));
         assert!(Box::pin(vault.rename(NAME, NEW_NAME)).await.unwrap().has_release);
 
         let other = cluster.add_device(&owner);

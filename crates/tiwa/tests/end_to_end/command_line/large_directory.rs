@@ -109,7 +109,15 @@ fn directory_of_500_mb_takes_under_200_mib_and_an_edit_under_1_percent_of_its_up
             measure_command(&laptop, &proxy, label, "put story --overwrite") < first_bytes / 100
         );
     }
-    measure_command(&desktop, &proxy, "update", "get story -o story --update");
+    measure_command(&desktop, &proxy, "update", "get story -o story");
+    let slow_proxy = SocksProxy::start();
+    slow_proxy.lock_state().bytes_per_second = Some(384_000 / 8);
+    slow_proxy.lock_state().latency = Duration::from_millis(300);
+    insert_line(&story.join("6511"));
+    measure_command(&laptop, &slow_proxy, "line in a note, 384 kbit/s", "put story --overwrite");
+    measure_command(&desktop, &slow_proxy, "one note, 384 kbit/s", "get story/9800");
+    measure_command(&desktop, &slow_proxy, "update, 384 kbit/s", "get story -o story");
+    measure_command(&laptop, &proxy, "mv", "mv story archive");
     for entry in fs::read_dir(story).unwrap().map(Result::unwrap) {
         let copy = fs::read(desktop.get_path("story").join(entry.file_name())).unwrap();
         assert!(copy == fs::read(entry.path()).unwrap(), "{entry:?} differs");

@@ -18,6 +18,12 @@ fn small_files_are_saved_as_200_records() {
     }
     measure_command(&laptop, &proxy, "passphrase only", "ls --cached");
     measure_command(&laptop, &proxy, "200 files", &format!("put {}", names.join(" ")));
+    measure_command(
+        &laptop,
+        &proxy,
+        "200 overwrites",
+        &format!("put --overwrite {}", names.join(" ")),
+    );
     let desktop = network.recover_device(&phrase);
     let listing = desktop.build_command("ls").expect_exit(0).stdout;
     assert!(str::from_utf8(&listing).unwrap().lines().eq(names.iter().map(String::as_str)));
