@@ -105,3 +105,11 @@ has changed since. In the test, a download that is cut after every third part ta
   margin lasts about 2 days. The groups are asked for a checkpoint after 1,000 changes, which is 240 to 400 kB. Only more frequent checkpoints remove that.
 - A mass repair, as above. Peers with full stores also collect exceptions, up to 169 each.
 - Peers that joined before version 5 keep 32-byte seeds. A network that is all IPv6 needs 43 kB more, and the numbers of a year 15 kB.
+
+**Later.** The proofs now come in parts, which resume like rows. For a mass repair I computed two codings, and built neither: a mask of the skipped ranks takes about 115 kB at the worst moment, and ranks among the departed
+peers about 40 kB, for 50 to 100 ms of the guard's time for each snapshot. Both leave the view above 600 kB, because it has 582 kB without them.
+
+## A new process
+
+A small `get` takes a QUIC handshake, one round trip for the update, and one read, which has the record's size from the index. With the 31 ms of local work that is about 0.2 s plus a read at an 80 ms round trip, by
+count, so the goal of 1 s needs a median read of 0.8 s. Sending the client's epoch in the handshake would save 80 ms, but would show it to the network, which could link two connections by it.

@@ -47,3 +47,50 @@ The scenario `old-views` starts half of the reads of `random-churn` in the previ
   period is now 8 s, its end starts a poll, and a leaving peer does not wait.
 - The changed timing made `shard_with_10_deletions_a_second_is_never_full` fail. That was an old weakness: only an audit notices markers, and with probability 2^-9 no member's first
   audit falls in the 60 s that matter. Every 300 markers now start an audit.
+
+## On real processes
+
+The script that found the stall's bug kills 5 authorities during 16 handoffs. In each of its 8 trials, 8 running peers had sealed seats, and all 15 names stayed readable.
+
+## The leak that remains
+
+The aim was a handoff score within 2 points of chance after 1,000 reads at 5 times the planned churn. **That holds for handoffs, and not for the score.**
+
+A real run of 64 peers has one departure in 2 minutes at that churn, which is too few to resample 1,000 reads. `handoff_privacy.rs` instead forces failures in virtual time, and weights each phase by its rate.
+The circuits of one run, as (requests, replies, long replies):
+
+| Phase of the shard | No delay | Updates delayed by 3.5 s |
+|---|---|---|
+| Stable | 3,560 of (9, 9, 7) | 3,196 of the same |
+| From 2 s before an activation to 20 s after | 499, all the same | 788, all the same |
+| A member is listed as unreachable | 112, all the same | 68 of 153 differ |
+| A member has failed, and is not listed | 97 of 103 differ | 129 of 141 differ |
+
+My first run showed almost no replies. The link observer ended a circuit at its early reply, so it missed the ordinary one that a guard sees next, and so did the lab's traces. It now sees both.
+That run also learned and scored on the same reads, which gave 2.2% from noise.
+
+I had assumed that restarts were the only large leak, because the other evidence scored under 1% after 100 operations at the planned churn. But at this churn about 9 of 1,000 reads meet a failed member, and each narrows the shard to about 1%.
+
+| Option | Assessment, by reasoning |
+|---|---|
+| Decoy circuits that fail | The count of answered circuits still shows the member, so both counts need noise: about 7 more circuits a read |
+| Do not retry one unreachable member while 7 others can answer | Needed, but the short or late reply remains |
+| **Also: the entry relay always answers at the slot, with the declared length, and drops a later reply** | Closes it for reads with early replies. It turns the slowest 3% of circuits into failures, and hides them from the guard's overload signals, so it needs a large run. Not built |
+| The member pads a reply whose piece it lacks | Needed as well, for the seconds in which a vacancy's newcomer copies. Not built |
+
+## Saves and check-ins
+
+They still restart. In one run of `measure_handoff_score_of_saves`, 60 of the 64 saves that started in the 2 s before an activation sent extra circuits, and none of the 575 in the next 20 s. Activations alone named the shard in 99.8% of trials of 1,000 saves.
+
+A sealed member cannot sign a receipt, so between the seal and the activation a save must wait, and its guard sees that wait whatever the circuits do.
+
+| Option | Assessment, by reasoning |
+|---|---|
+| Members hold the request until the activation | Removes the retries, but the reply is late by the seal's duration: 3.5 s at p50 in a loaded run of 400 peers |
+| The owner signs for "this configuration or the next", and continuing members accept it | Hides the time after the activation, which is what a delaying guard gains. The newcomer gets no share, so each such save starts another handoff, and reclaiming relies on the exact number |
+| Every save takes as long as a seal | Three times the latency |
+
+## A stall
+
+In a run of 4,000 peers whose directory stopped, 81% of reads waited over 2 s before their first request. Each client waited that long for an update that its guard did not have.
+The guard's acknowledgement now follows its update, so the client knows after one round trip. In virtual time the wait is now under 4 round trips, with the query of a standby.

@@ -28,7 +28,7 @@ One AMD EPYC machine with 32 cores and a load of 40 to 140, so wall times are up
 | The same, 4 threads | 2,741, 5,003, 6,774 |
 
 The first row follows the disk, which other programs shared. One signing thread reaches 68 to 81% of the limit of 3,300. The example drives the ledger and the
-keys as a peer does, but sends no circuit. No network has yet been run at 2,000 tokens a second.
+keys as a peer does, but sends no circuit. A network [was measured later](voucher-series.md#through-circuits).
 
 `aws-lc-rs`, which is already linked, has no safe unpadded private operation. The `openssl` crate's AWS-LC backend needs another version of
 `aws-lc-sys`, and its C++ part. So the build compiles a vendored OpenSSL, which adds make and Perl to the requirements. Clients still blind with

@@ -44,3 +44,8 @@ A refill of 1,000 vouchers, in virtual time, with an issuer whose links carry 60
 I had assumed that a leaf's 4 links limit a refill to 4 circuits. It was bound by round trips. The client also blinded all vouchers again at each epoch, only to see whether the issuer had changed.
 
 After one of 2 issuers was killed, the slowest of 8 new names took 4.5 to 6.7 s in three runs, against 3.0 s without a failure.
+
+## Through circuits
+
+`measure_tokens` gave 4,830 to 4,960 tokens a second on 64 peers with 16 issuers, in three runs of 28,672 tokens on loopback. I had chosen leaves as issuers, but the 7,700 vouchers a second
+were twice what a leaf's links can send. The directory had promoted the issuers to relays, as it does with designated ones; the example now prints their classes. A run with the reference delay and load has not been made.

@@ -1,7 +1,7 @@
 //! Measures how many storage tokens a local cluster issues a second, through circuits.
 //!
-//! Usage: `measure_tokens TIWA_EXECUTABLE PEER_COUNT ISSUER_COUNT CLIENT_COUNT LEVEL`. The issuers are
-//! leaves, and the link rate is fixed at `LEVEL` cells a second.
+//! Usage: `measure_tokens TIWA_EXECUTABLE PEER_COUNT ISSUER_COUNT CLIENT_COUNT LEVEL`. The link rate
+//! is fixed at `LEVEL` cells a second. The issuers start as leaves, and the directory can make them relays.
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -86,5 +86,9 @@ async fn main() -> Result<()> {
         "{:.0} tokens a second",
         token_count / time_tasks(callers.map(exchange_vouchers)).await?
     );
+    let directory = cluster.fetch_directory().await?;
+    let issuer_ids = directory.issuers().iter().filter_map(|it| directory.find_signing_peer(it));
+    let classes = Vec::from_iter(issuer_ids.filter_map(|id| directory.get_peer_class(id)));
+    println!("at the end: level {}, issuers {classes:?}", directory.link_rate().cells_per_s());
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! What a guard sees of the reads that meet a handoff.
+//! What a guard sees of the reads, or the saves, that meet a handoff.
 //!
 //! A small network gives the distribution of a read's circuits for each *phase* of its shard. Trials
 //! then draw the phases of 1,000 reads at a given churn, and rank all shards by likelihood.
