@@ -74,3 +74,13 @@ Scored by the lab, with 200 trials each, so a top-1 of 0 means under 1.9%. Times
 - The analysis now counts from each entry relay's own median, since each has its own slots. That did not weaken it: on the same traces of equal machines, the earlier analysis gave 3% true positives before and 1% after.
   It had given 7% with one common schedule and the earlier cell format.
 - A guard that withholds the second copies learns whether 7 were early, as the observer is assumed to.
+
+## On real machines
+
+On 400 peers, the first version waited 50 to 90 ms for its slots, and a small read took 65 ms from its first reply to its seventh. On 1,600 peers the version with the later first slot waited 180 to 290 ms, and took 240.
+The machines differed, so that is no controlled comparison. About 2% of the paths took 3 to 4 s there, which put many first slots at their limit of 850 ms. The later slot therefore has a real price, which larger records pay.
+
+The spread of the early replies suggested that one congested neighbour had raised some entry relays' 90th percentile. The early slot is now at most 35% after the median; its gain by itself is unmeasured.
+With that and the shorter window, the four simulated networks scored a top-1 of 0, 3.0, 0 and 0%, and 0, 20, 13 and 5% true positives. **With stalls the limit of 2 points above chance is missed,** within the noise of 200 trials.
+
+The simulator still gives all of a peer's links one phase, and leaf links the level's tick.
