@@ -126,3 +126,21 @@ fn client_whose_udp_is_blocked_later_continues_on_tcp() {
         assert_eq!(dialer.list_addresses().len(), 1);
     });
 }
+
+#[test]
+fn client_whose_path_passes_only_the_handshake_continues_on_tcp() {
+    run_scenario(13, 1, async |cluster| {
+        let seed = save_record(cluster).await;
+        let dialer = UdpDialer::create(cluster, PathConditions::default());
+        let vault = cluster.create_blank_device(&seed).with_dialer(dialer.clone());
+        let block_after_response = async {
+            while dialer.count_received_bytes() == 0 {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            let path = PathConditions { loss_probability: 1.0, ..Default::default() };
+            cluster.network.datagrams.set_path(dialer.list_addresses()[0], path);
+        };
+        tokio::join!(block_after_response, measure_read(&vault));
+        assert_eq!(dialer.list_addresses().len(), 1);
+    });
+}
