@@ -31,6 +31,9 @@ The gain over BBR's pacing needs real machines, where QUIC was measured only tog
 | A client's socket | Connected, without offload | quinn's own reserves 3 MB for each endpoint, and ignores a closed port |
 | Congestion control | The entry links' controller, enforced and paced, from 512 KiB | CUBIC falls under 3 Mbit/s at 0.5% of loss. With a first window of one read, quinn's pacer would spread that read over 80 ms |
 
+The virtual-time tests keep their clients on streams, except those of `client_links.rs`, because their datagram sockets are polled. Once, 26 others on outages, rollbacks, uploads and downloads ran with a
+datagram socket in the default dialer, and passed.
+
 ## Failures
 
 - **The first controller collapsed on a busy machine.** It took a 250 ms rise of the round trip for a queue, and cut the window to 70% of the bytes in flight. An application-limited link has almost none, so it fell to 4 packets for 10 s.
