@@ -30,7 +30,7 @@ use crate::{
     issuer_call::SilentIssuers,
     link_activity::LinkActivity,
     operation_driver::OperationDriver,
-    record_activity::{ActiveRecords, Download},
+    record_activity::{ActiveRecords, Download, RecordActivity},
     session::{Command, Session},
 };
 
@@ -167,12 +167,22 @@ impl Client {
     /// Returns the latest saved version of a record, or an error. It never returns an older one.
     ///
     /// Concurrent reads of a large record fetch its content once, but each confirms the version.
+    /// Beyond 16, they wait, and share the result of one that starts after their calls.
     pub async fn read(
         &self,
         keys: &RecordKeys,
         hint: ReadHint,
     ) -> Result<CompletedRead, ClientError> {
         let activity = self.active_records.open_record(keys.record_id());
+        activity.reads.run_read(hint, Box::pin(self.read_or_follow(keys, hint, &activity))).await
+    }
+
+    async fn read_or_follow(
+        &self,
+        keys: &RecordKeys,
+        hint: ReadHint,
+        activity: &RecordActivity,
+    ) -> Result<CompletedRead, ClientError> {
         let read_with_hint = |hint| {
             self.run_read(keys, hint, |operation| match activity.get_last_commit() {
                 Some(commit) => operation.expect_commit(commit),

@@ -20,6 +20,7 @@ mod operation_driver;
 mod operation_observer;
 mod peer_search;
 mod proxy;
+mod read_sharing;
 mod record_activity;
 mod release;
 mod session;

@@ -12,7 +12,7 @@ use tiwa_protocol::{
 };
 use tokio::sync::watch;
 
-use crate::{CompletedRead, TokenError};
+use crate::{CompletedRead, TokenError, read_sharing::SharedReads};
 
 /// The records that have an operation in progress. Nothing outlives a record's last operation.
 #[derive(Clone, Default)]
@@ -26,6 +26,7 @@ pub struct RecordActivity {
     pub commit_lock: tokio::sync::Mutex<()>,
     /// For the next write. It is locked during the fetch.
     pub prefetched_token: tokio::sync::Mutex<Option<Result<Option<StorageToken>, TokenError>>>,
+    pub reads: SharedReads,
     state: Mutex<SharedState>,
 }
 

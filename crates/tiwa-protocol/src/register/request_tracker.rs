@@ -362,7 +362,11 @@ impl RequestTracker {
                 progress.record_unreachable(request_id, self.next_request_id);
                 None
             }
-            RequestEvent::Overdue | RequestEvent::Failed => None,
+            RequestEvent::Failed => {
+                progress.record_failure(request_id, self.next_request_id);
+                None
+            }
+            RequestEvent::Overdue => None,
         };
         if let Some(Ok(Reply::Sealed { outgoing, .. })) = reply {
             self.sealed_members.insert(task.member_index, outgoing);
