@@ -71,10 +71,13 @@ The [runs on 400 and 4,000 peers](relay-core-at-4000-peers.md) had machines that
 | Design | What happened | Change |
 |---|---|---|
 | `46f8a5a`: standbys hold no seats, so that a promotion needs no handoff | Each new standby handed off 184 shards. 1,000 handoffs in 25 s saturated more machines, whose relays were replaced in turn. 400 peers collapsed at two thirds of the peak | A peer enters the core with its seats. One hands them off at a time, at a quarter of the churn's rate, and not after a recent demotion |
-| Up to `6d47d2b`: a stalled relay changes places with a standby at once | At 4,000 peers 193 relays were replaced, 65 of them before the load began. Each change failed a circuit of half of the reads for 2 s, and 57 machines ended up with 2 or 3 relays | A stall only makes circuits avoid the relay. A starting peer is not reported. Each false alarm raises the thresholds. Clients avoid a new relay for 2 s. A standby at an address without a relay goes first |
+| Up to `6d47d2b`: a stalled relay changes places with a standby at once | At 4,000 peers 193 relays were replaced, 65 of them before the load began. Each change failed a circuit of half of the reads for 2 s, and 57 machines ended up with 2 or 3 relays | A stall only makes circuits avoid the relay. A starting peer is reported only for 800 ms of silence. Each false alarm raises the thresholds. Clients avoid a new relay for 2 s. A standby at an address without a relay goes first |
 
 The wrong assumption was that a replacement is free. It moves 200 Mbit/s to another machine and opens 160 links, while avoiding a relay costs only capacity: with a tenth avoided, 19% of the core's links (computed).
-A dead relay is therefore replaced after 7 s, as before, but circuits have avoided it since the first second. With that design, the 28 peers had a p99 of 1.37 s, in one run of a build whose healthy reads took 0.75 s.
+A dead relay is therefore replaced after 7 s, as before, but circuits have avoided it since the first second. With that design the 28 peers had a p99 of 1.18 to 1.20 s, on three seeds, and reads in flight took up to 1.8 s.
+The 232 peers had 1.41 s on `9a9fa1d`. Once guards limited large batches after losses, they refused 2 of that scenario's 89 reads in the first second, so the ignored measurement now fails its check for refusals.
+
+Exempting a starting peer from all reports was a mistake too: two relays that stopped within a minute of their start gave a p99 of 3.55 s.
 
 ## Privacy
 
@@ -87,6 +90,8 @@ Choosing by performance favours a hostile machine, which is never slow. Standbys
 | Can also slow down any honest machine, for 2 minutes, at 320 peers | 11.9%. It was 15.7% before the rate limits |
 
 With a third of the core slow and another third stalled, the second row could reach 20% (computed). Such an adversary could already silence those machines, without any limit.
+
+The simulated score of a hostile tenth is unchanged by the standbys: 5.3% of records after 100 reads, and 8.2% by their exit relays (4,000 peers, `quiet.json`, on the first version with standbys). No other score was repeated.
 
 A relay of a large core now holds seats for longer: minutes after a promotion from the leaves, and about 3 hours after an upgrade. Its linked relays cannot be the entry of a circuit to it, which a guard that forces many retries can notice.
 A relay that clients avoid still carries the few circuits that have no other path, among fewer than 50 a second.

@@ -42,6 +42,8 @@ const STALL_DEVIATION_COUNT: f64 = 8.0;
 const STALL_DELAY_FACTOR: u32 = 2;
 /// Replaces that timeout until the first acknowledgement. It covers an epoch's flooding and a handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A starting neighbour is reported only for silence, and after this multiple of the timeout.
+const STARTING_TIMEOUT_FACTOR: u32 = 2;
 /// A longer time between two ticks is a pause of this relay, and counts only as this many ticks.
 const MAX_TICKS_PER_STEP: u32 = 3;
 /// Bounds the state of a link that acknowledges nothing.
@@ -81,7 +83,6 @@ pub struct NeighborMonitor {
 #[derive(Default)]
 struct Neighbor {
     is_relay: bool,
-    /// It is neither slow nor stalled while it starts.
     is_starting: bool,
     link_id: Option<LinkId>,
     /// The first packet number and the send time of each frame of which nothing is acknowledged.
@@ -187,10 +188,15 @@ impl NeighborMonitor {
                 .max(STALL_TIMEOUT.mul_f64(self.compute_margin_factor()))
                 .max(STALL_TICK_COUNT * self.tick);
         let (mut report, mut stalled_relay_count) = (NeighborReport::default(), 0);
-        for (&peer_id, neighbor) in self.neighbors.iter_mut().filter(|it| !it.1.is_starting) {
-            if neighbor.silence >= if neighbor.has_acknowledged { timeout } else { CONNECT_TIMEOUT }
-                || neighbor.delay >= self.median_delay + STALL_DELAY_FACTOR * timeout
-            {
+        for (&peer_id, neighbor) in &mut self.neighbors {
+            let is_stalled = if neighbor.is_starting {
+                neighbor.has_acknowledged && neighbor.silence >= STARTING_TIMEOUT_FACTOR * timeout
+            } else {
+                neighbor.silence
+                    >= if neighbor.has_acknowledged { timeout } else { CONNECT_TIMEOUT }
+                    || neighbor.delay >= self.median_delay + STALL_DELAY_FACTOR * timeout
+            };
+            if is_stalled {
                 report.stalled_peers.push(peer_id);
                 stalled_relay_count += usize::from(neighbor.is_relay);
             }
@@ -392,10 +398,15 @@ mod tests {
     }
 
     #[test]
-    fn starting_relay_is_not_reported() {
+    fn starting_relay_is_reported_only_after_800_ms_of_silence() {
         let mut monitor = create_monitor();
-        monitor.neighbors.get_mut(&PeerId(0)).unwrap().is_starting = true;
-        assert_eq!(run_monitor(monitor, [1500, 80, 80, 80, 80, 80], |_, _| true), []);
+        monitor.neighbors.values_mut().take(2).for_each(|neighbor| neighbor.is_starting = true);
+        let reports =
+            run_monitor(monitor, [1500, 80, 80, 80, 80, 80], |peer, ms| peer != 1 || ms < 5000);
+        assert!(
+            matches!(&reports[..], [(5800..=5900, it)] if it.stalled_peers == [PeerId(1)]),
+            "{reports:?}"
+        );
     }
 
     #[test]

@@ -21,7 +21,7 @@ const MIXED_READ_CELLS: f64 = 147.0;
 
 /// Fixes the level at a production step, and returns the reads a second that use `load_share` of it.
 async fn set_level(cluster: &Cluster, load_share: f64) -> f64 {
-    // No relay is reported in the minute after its start.
+    // No relay is slow in the minute after its start.
     sleep_s(60).await;
     let level = LinkRate { tick_ms: 20, cells_per_frame: 4 };
     cluster.decide_change(|_| ParameterChange::SetLinkRate(level)).await;
