@@ -180,9 +180,11 @@ impl HostLoad<'_> {
         }
         storm.stop_recipients(recipient_tasks, get_unix_time_ms()).await;
         let indexes = (0..users.records.len()).filter(|&it| is_read_back.get(it) != Some(&false));
-        // If the host is stopped early, it has read the records that are most at risk.
-        let (mut indexes, unwritten): (Vec<_>, Vec<_>) =
-            indexes.partition(|index| written.contains(index) || *index >= is_read_back.len());
+        // If the host is stopped early, it has read the records that are most at risk: the releases,
+        // which have the last indexes, and then the other changed ones.
+        let (mut indexes, unwritten): (Vec<_>, Vec<_>) = indexes
+            .rev()
+            .partition(|index| written.contains(index) || *index >= is_read_back.len());
         indexes.extend(unwritten);
         self.time_phase(Phase::FinalReads, read_back_records(users, indexes)).await?;
         results.borrow_mut().is_complete = true;
