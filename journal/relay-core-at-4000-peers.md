@@ -140,3 +140,108 @@ Times are in ms. The limit is 5 links a round trip at 100 ms each, two round tri
 
 The checker reported 5 reads of content that no write in the history had. The lab then left out the writes that had not ended when a host was stopped, and the two such reads that were examined ended in the collapse, so those writes are the probable cause.
 That is unproven, because the histories were not kept. The lab now records such writes as crashed.
+
+## 1,600 peers
+
+The first run led to these changes, which were measured only together:
+
+- A stalled relay is avoided and not replaced, and a promoted peer keeps its seats.
+- Leaf links have longer ticks, and direct links use the path's MTU.
+- Link threads have a higher priority, and storage threads a lower one. Placement is computed again only when a change reaches a committee.
+- Reports to the authorities are sent on a change, and the ceiling of the link rate no longer falls step by step.
+
+The build was `c086ec9` with the changes that became `9a9fa1d` and `955415b`, on 102 machines with 120,000 users and 1.6 million records. The peak began at second 35. At second 90 a machine with a relay, 3 guards and 13 leaves lost its power,
+and from 110 to 134 s 1,600 releases fell due. The columns cover the seconds 0 to 10, 50 to 90, 90 to 110 and 110 to 140. **It did not collapse.**
+
+|  | Limit | A third of peak | Peak | A machine lost | A storm too |
+|---|---|---|---|---|---|
+| Peers / reads / saves a second |  | 1600 / 784 / 265 | 1600 / 2404 / 799 | 1600 / 2387 / 814 | 1600 / 2389 / 795 |
+| **Read p50 / p90 / p99** | 500 / / 836 | 792 / 1200 / 3360 | 1005 / 1461 / 13285 | 1052 / 1668 / refused | 1149 / 5044 / refused |
+| Save p50 / p99 | 1000 / 1604 | 2016 / 6293 | 2434 / 24268 | 2603 / refused | 3273 / refused |
+| Reads / saves refused (%) | 0 | 0.00 / 0.00 | 0.77 / 0.88 | 1.57 / 1.98 | 3.62 / 3.98 |
+| *Answered reads: a typical one; the slowest 1%* |  |  |  |  |  |
+| Waiting for the directory | 0 | 2; 4193 | 8; 1542 | 12; 1685 | 17; 9031 |
+| Until the first request | 0 | 0; 3 | 0; 2 | 0; 2 | 0; 1 |
+| Until the first member's reply | 500 | 666; 1068 | 756; 5864 | 756; 6872 | 889; 13667 |
+| From then until the seventh | 0 | 124; 211 | 234; 2358 | 263; 2240 | 221; 5415 |
+| From then until the end | 0; 336 | 2; 492 | 5; 1012 | 8; 1103 | 14; 929 |
+| Circuits sent, for each one planned | 1 | 1.00; 1.06 | 1.00; 1.23 | 1.01; 1.21 | 1.00; 1.56 |
+| Record size (KiB) |  | 19; 237 | 24; 308 | 24; 248 | 76; 109 |
+| *The slowest 1% of reads, by the first cause that applies (%)* |  |  |  |  |  |
+| Waited for a connection or the directory |  | 85 | 94 | 95 | 98 |
+| Met a handoff |  | 0 | 0 | 0 | 0 |
+| A guard or a relay had no capacity |  | 0 | 0 | 0 | 0 |
+| A circuit failed |  | 3 | 4 | 1 | 0 |
+| A record over 256 KiB |  | 13 | 1 | 3 | 1 |
+| A circuit was overdue |  | 0 | 0 | 0 | 0 |
+| Needed a second round trip |  | 0 | 0 | 0 | 0 |
+| None of these |  | 0 | 1 | 0 | 0 |
+| *Reads by size: p50 / p99; p50 with the guard on the client's machine* |  |  |  |  |  |
+| Up to 16 KiB | 503 | 726 / 2203; 608 | 911 / 8769; 786 | 913 / -; 766 | 1093 / -; 988 |
+| Up to 256 KiB | 542 | 979 / 3436; 846 | 1121 / 14680; 1003 | 1131 / -; 1022 | 1185 / -; 1052 |
+| Up to 1024 KiB | 668 | 1169 / 6172; 1169 | 1244 / -; 1067 | 1232 / -; 1066 | 1414 / -; 1149 |
+| Up to 2048 KiB | 836 | 1456 / 5755; 1267 | 1425 / 29685; 1189 | 1432 / -; 2118 | 1727 / -; 1493 |
+| *Answered saves: a typical one; the slowest 1%* |  |  |  |  |  |
+| Waiting for the directory | 0 | 4; 2834 | 15; 1432 | 29; 3178 | 49; 6329 |
+| Until the first request | 0 | 2; 883 | 2; 1341 | 3; 807 | 392; 1778 |
+| Until the first member's reply | 500 | 921; 1262 | 1148; 4492 | 1153; 3851 | 1182; 9176 |
+| From then until the seventh | 0 | 148; 263 | 84; 781 | 118; 1612 | 113; 3321 |
+| From then until the end | 500; 1104 | 947; 2926 | 1182; 7063 | 1280; 12186 | 1374; 10436 |
+| Circuits sent, for each one planned | 1 | 1.04; 1.03 | 1.11; 1.26 | 1.10; 1.46 | 1.10; 1.38 |
+| Record size (KiB) |  | 79; 409 | 77; 458 | 106; 227 | 53; 164 |
+| *Inside a circuit: mean / p50 / p99* |  |  |  |  |  |
+| Entry relay to member and back, short messages | 300 | 402 / 371 / 921 | 520 / 404 / 3683 | 521 / 404 / 3683 | 564 / 422 / 4016 |
+| The same from the middle relay | 200 | 274 / 262 / 680 | 360 / 274 / 2966 | 359 / 274 / 2840 | 399 / 286 / 3683 |
+| The same from the exit relay | 100 | 152 / 143 / 422 | 204 / 149 / 1763 | 206 / 149 / 1689 | 243 / 156 / 3527 |
+| Waiting for the reply slot | 0 | 169 / 120 / 502 | 252 / 211 / 502 | 238 / 185 / 524 | 280 / 262 / 502 |
+| One link's queue, long messages |  | 26 / 5 / 299 | 38 / 9 / 326 | 30 / 9 / 220 | 45 / 9 / 422 |
+| A member's read |  | 82 / 2 / 921 | 42 / 2 / 524 | 33 / 2 / 387 | 33 / 2 / 404 |
+| *Machines and peers* |  |  |  |  |  |
+| The median machine: computing / kernel / disk / idle / stolen (%) |  | 14 / 19 / 1 / 57 / 7 | 27 / 26 / 2 / 34 / 8 | 30 / 27 / 2 / 32 / 6 | 32 / 28 / 2 / 29 / 6 |
+| A leaf: CPU (%) / sent Mbit/s / frames used (%) |  | 5.2 / 3.8 / 25.5 | 8.3 / 9.7 / 32.0 | 10.6 / 11.7 / 30.0 | 10.9 / 11.0 / 29.9 |
+| Its link thread: running / waiting for a core (%) |  | 1.8 / 1.8 | 1.9 / 3.4 | 1.9 / 3.6 | 1.9 / 4.1 |
+| A relay: CPU (%) / sent Mbit/s / frames used (%) |  | 25.7 / 114.6 / 29.4 | 41.7 / 268.8 / 41.9 | 40.3 / 270.2 / 40.8 | 39.1 / 258.6 / 40.6 |
+| Its link thread: running / waiting for a core (%) |  | 24.0 / 5.1 | 35.9 / 12.8 | 35.2 / 15.1 | 34.3 / 17.8 |
+| A guard: CPU (%) / sent Mbit/s / frames used (%) |  | 13.0 / 11.4 / - | 21.9 / 36.9 / - | 21.7 / 39.3 / 0.0 | 21.5 / 37.1 / - |
+| Its link thread: running / waiting for a core (%) |  | 4.8 / 4.6 | 6.0 / 9.4 | 5.8 / 10.4 | 5.6 / 11.8 |
+
+Times are in ms. The limit is 5 links a round trip at 100 ms each, two round trips a save, and for the slowest 1% the largest record at 50 Mbit/s.
+
+| Phase of Peak (s) | Half of the machines | 90% | The last | The last host |
+|---|---|---|---|---|
+| Preloading | 14.9 | 20.9 | 43.2 | 7 |
+| Starting the peers | 17.4 | 17.5 | 17.7 | 41 |
+| Signing the vouchers | 0.5 | 0.7 | 1.3 | 53 |
+| Connecting the users | 13.6 | 14.4 | 19.7 | 8 |
+| Writing the releases | 11.2 | 14.3 | 25.2 | 1 |
+| Ending the last operations | 7.9 | 24.6 | never | 74 |
+| A machine's own read p99 | 2.7 | 3.7 | never | 7 |
+
+| Latest ticks and reads of Peak | Cores for peers | Relays | Own reads | Their p99 (ms) | Computing (%) | Kernel (%) | Stolen (%) | Idle (%) | The lab (%) | Sent Mbit/s | Packets/s | Dropped/s | Link threads waiting (%) | Tick lag p99 (ms) | Long queue (ms) | Store sync (ms) |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| The median machine | - | 1 | 951 | 2695 | 27 | 26 | 8 | 34 | 10 | 548 | 22455 | 0 | 4 | 4 | 33 | 2.5 |
+| Host 7 | - | 1 | 995 | - | 17 | 14 | 63 | 3 | 9 | 290 | 15700 | 1102 | 25 | 106 | 559 | 163.1 |
+| Host 73 | - | 2 | 930 | 18055 | 20 | 18 | 50 | 8 | 13 | 379 | 14878 | 569 | 16 | 68 | 346 | 41.9 |
+| Host 39 | - | 1 | 973 | 9819 | 26 | 21 | 38 | 12 | 12 | 524 | 22824 | 245 | 13 | 42 | 55 | 29.8 |
+
+### Why the last ones were last
+
+1. **A few machines could not run their own clients.** Host 7 lost 63% of its CPU time, and had 876 of the 962 slowest reads at peak. Real clients would not share a machine with 17 peers. Without the clients of the 5 machines that lost over 40%,
+   the peak had a read p99 of 3.2 s and no refusal to two decimal places, and without their guards too, 2.5 s. Those figures are a diagnosis, and not the result.
+2. **The same machines' leaves and relays delay the reply slots.** The round trip over one link had a median of 149 ms, and over 1 s at p99. A small read waited 240 ms from its first reply to its seventh.
+3. **The storm slowed more machines' clients.** Each machine also runs 150 clients that fetch every envelope. The median release arrived after 9.4 s, and 52 of 1,515 had not arrived when the run was stopped, 30 s after the last deadline.
+4. **The machines mostly had room.** The median one was a third idle and sent 22,000 packets a second, against 30,000 in the first run. Only 17 relays were replaced.
+
+No answer was wrong. The run was stopped 25 s after its load, so it read back few records, and the checker lists the others. It also lists 27 releases as not collectable. In the three that were examined, the only attempt was a refused one
+before the envelope had arrived, and the final one was never made. The stores held the 1.3 million unread records on 9 members, apart from 2 shards with 8.
+
+| New `tiwa` processes at peak, 4 KiB (s) | `init`, with 1,000 tokens | `get` | Overwrite | New name |
+|---|---|---|---|---|
+| 1,600 peers, four runs each | 6.4 | 1.3 to 1.9 | 2.7 to 7.1 | 5.0 to 7.9 |
+
+`955415b` then ran on 400 peers, whose median machine lost 16% of its CPU time. From second 40 to 70, at peak, its read p99 was 1.9 to 2.1 s. It had 7.0 s in the next 10 s, while four machines dropped packets.
+After a power loss, which there takes 4% of the peers, read p50 was 2.8 s and 1 to 4% were refused, and 30 s later it was 1.8 s.
+
+## The second run
+
+Its 254 machines did not start, and the attempt cost 107 core-hours.

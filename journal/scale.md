@@ -76,3 +76,69 @@ One run each of 1,000 peers at peak, with 40% churn an hour to match that size's
 |---|---|---|---|---|---|
 | Each applies its updates | 91% of a core | 1,523 | 52 ms | 1.13 / 2.98 | 10.4 |
 | They share epochs | 47% | 774 | 10 ms | 1.11 / 2.01 | 10.3 |
+
+## Full record sizes on rings
+
+These runs had at least a core a peer, Zipf exponent 0.6 and one departure, and lasted 45 to 60 s. None had a refusal,
+a violation, a lost record or fewer than 7 live shares. Their build precedes the relay core, the present reply slots, client sync and repair at silence, and it used mimalloc.
+
+| Workload | Peers | Hosts | Cells a second | Read p50 / p99 (s) | Save p50 / p99 (s) | CPU | Mbit/s | MiB | Repair p99 (s) |
+|---|---|---|---|---|---|---|---|---|---|
+| `reference` | 64 | 9 | 200, then 250 | 0.63 / 1.36 | 1.32 / 3.16 | 26% | 37 | 66 | 20 |
+| `reference --scale 3` | 64 | 24 | 600 | 0.60 / 1.24 | 1.27 / 2.79 | 36% | 101 | 71 | 20 |
+| `heavy` | 64 | 20 | 600 | 0.69 / 1.46 | 1.52 / 3.35 | 33% | 101 | 72 | 19 |
+| `reference --tick-ms 10 --cells-per-frame 3` | 320 | 44 | 300 | 0.77 / 1.48 | 1.58 / 3.10 | 24% | 49 | 67 | 21 |
+
+Above 256 storage peers, its paths had one more link. One 32-core machine carried 128 peers and their `reference` load, but not 192.
+
+## 4,000 peers on rings
+
+```sh
+tiwa-lab hosts plan workloads/scale.json --hosts hosts --output plan.json \
+  --tick-ms 40 --cells-per-frame 6 --fixed-link-rate --setup-s 45 --recovery-s 40 --no-tokens
+```
+
+The build precedes the relay core. The run had 256 hosts, 65,536 shards, 300,000 connected users and 10% churn an hour. Half a core a peer cannot carry the
+reference sizes, so **records had 4 to 64 KiB, and links had half the 320-peer rate, with 40 ms ticks.** The preload was
+500,088 records, or 8 a shard, and took about 17 s.
+
+The load lasted 200 s, at a third of the peak rate except from 30 to 60 s. The faults were:
+
+| Time (s) | Fault |
+|---|---|
+| 91 to 95 | One host destroyed, one without power for 8 s, one paused for 20 s, and an authority's clock set an hour ahead |
+| 147 to 169 | 20% of the peers cut off, 3 authorities among them |
+
+| Measure | Target | Result |
+|---|---|---|
+| Broken promises | 0 | 0, in 1.9 million checked operations |
+| Lost records | 0 | 0 of 565,140, all read back |
+| Storm of 10,000 releases in 30 s | 10 minutes | Every due release arrived: p50 47 s, at most 248 s |
+| Fewest live shares, before the faults | 5 | 6. During the partition, one record had only 1 reachable |
+| Departure to silence, before the faults | | 8.0 s, at most 9.2 s (10 departures) |
+| Departure to 9 shares, p50 / p99, before the faults | p99 30 s | 13 / 25 s (1,153 shards) |
+| Sealed shard, p50 / p99 | | 1.9 / 19 s (28,489 handoffs) |
+| Epochs a second, at one authority | | 2 to 3, and at least 0.7 around the partition |
+| Read p99 at peak | 1.5 s, limit 3 s | **Missed**, see below |
+| CPU a peer at peak, against 64 peers | 1.3x | **1.4x.** Paths have 4 links instead of 3, and the 64 peers had no churn |
+| Bandwidth a peer, against 64 peers | 1.3x | Equal, but only because the link rate was fixed |
+
+An authority took 31% of a core and 196 MiB.
+
+### Latency
+
+| Load | Peers | Read p50 / p99 (s) | Refused | CPU | Mbit/s | MiB | Open files |
+|---|---|---|---|---|---|---|---|
+| A third of the peak rate | 64 | 0.75 / 0.93 | 0 | 9% | 24 | 29 | 134 |
+| | 4,000 | 1.29 / 2.37 | 0.07% | 14% | 24 | 56 | 260 |
+| Peak: 6,000 reads and 2,000 writes a second at 4,000 peers | 64 | 0.75 / 0.98 | 0 | 11% | 24 | 30 | 137 |
+| | 1,000, with 40% churn an hour | 1.11 / 2.01 | 0 | 15% | 24 | 42 | 280 |
+| | 4,000 | 3.78 / refused | **27%** | 16% | 24 | 58 | 273 |
+| | 4,000, with the build of the full-size runs and 4 cells a frame | 1.32 / 3.39 | 0 | 15% | 17 | 77 | 266 |
+
+Each row covers 30 s, with 16 peers a host. The 64-peer rows are means of 3 runs.
+
+**Over the whole 4,000-peer run, 32% of reads were refused.** On 121 of the 201 hosts with users, mostly the slower ones, the load generator fell behind at the peak, and most stayed behind until the load ended.
+The other 80 had a read p50 of 1.49 s at peak, with 0.6% refused and a p99 of 28 s. They had 0.3% refused after the three hosts failed, and 2 to 3% from the partition on.
+
+The [probable cause](#the-second-4000-peer-run) is that each of a host's 1,500 clients verified every directory update. A [compact view](../docs/client-view.md#measurements) makes that work cheaper.
