@@ -63,3 +63,22 @@ On 400 real peers, 1,000 handoffs in 25 s added 12,000 packets a second to every
 | Above 600 peers, idle handoff links close after 30 s at most | Up to 200 of them had sent heartbeats for 135 s |
 
 What remains: confirmations, signatures and statuses go from every member to every other, so a handoff in a large network opens 36 connections. Routing them through the coordinator needs signed confirmations. A vacant seat costs 5 times its fragments' bytes, 38 MB, which only standby fragments or a regenerating code would avoid.
+
+## On slow disks
+
+32 real peers ran 45 s of `workloads/reference.json` with 600 users, `preload_records` 19,520, churn of 250% an hour and `--shards 32 --no-tokens`. So each shard had 305 records, one peer departed and one joined. Every disk was `slow_disk.c` at 200 operations a second. These are ranges over 3 alternating runs of release builds on 32 cores that ran nothing else. The later build also has [sealed reads](sealed-reads.md), which probably give most of the gain in reads, every other change up to `1366047`, and erasures that share their syncs.
+
+| | `b3826db` | After |
+|---|---|---|
+| Read p99 (s) | 3.14 to 3.63 | **1.19 to 1.48** |
+| Save p99 (s) | 5.5 to 6.7 | 6.4 to 6.9 |
+| Departure to 9 complete members, p50; slowest of 8 to 14 shards (s) | 30 to 32; 36 to 37 | 34 to 37; **41 to 48** |
+| Sealed, p50; slowest (s) | 2.3 to 2.8; 3.6 to 5.3 | 2.6 to 2.9; 4.1 to 4.7 |
+
+No read was refused, no record lost, and only the departed peer removed. **Repair misses its 30 s, and became slower.** The cause was not isolated. The probable one: a successor used to fetch fragments from the first request for its offer, and now starts at the proposal, and again at the activation. Detection takes 15 s of it at this size, because under 257 storage peers a silent member keeps its seat until its removal. Letting its successor copy during those 8 s is the next thing to try. The seal's saved sync shows no gain.
+
+A peer whose syncs took 2 s was skipped, got its penalty, and said so in `peer status`. It did not shed seats in 270 s: each erasure has 3 syncs of its own, which the monitor does not count, and 160 of them kept the peer from installing its seats.
+
+## Memory
+
+Five of 16 real peers restarted in turn, 72 times in 21 minutes. Most of the others grew from 16 to 20 MB in the first 5 minutes, and then by about 50 kB a minute. A heap profile after 150 s showed only bounded caches growing: SQLite's pages, and the directory's verified signatures, which reach about 4 MB. A run long enough to show a plateau was not made.
