@@ -198,9 +198,19 @@ impl Vault {
 mod tests {
     use std::path::Path;
 
-    use tiwa_crypto::size_class::{MAX_CONTENT_BYTES, MAX_NAME_BYTES};
+    use tiwa_crypto::{
+        hash::Digest,
+        size_class::{MAX_CONTENT_BYTES, MAX_NAME_BYTES},
+    };
 
-    use super::{super::state::StateDirectory, *};
+    use super::{
+        super::{
+            ReleaseCode,
+            lock_list::{LockEntry, MAX_LOCK_COUNT},
+            state::StateDirectory,
+        },
+        *,
+    };
 
     fn build_entry(counter: u64) -> ReleaseEntry {
         ReleaseEntry { base_version: Version { counter, random: 3 }, interval_ms: 4 }
@@ -244,6 +254,20 @@ mod tests {
             .collect();
         let index =
             ReleaseIndex { entries, is_complete: true, generation: u64::MAX, ..Default::default() };
-        assert!(encode(&EncodedIndex::V1(index)).len() < MAX_CONTENT_BYTES);
+        let build_lock = |_| {
+            let code = ReleaseCode::generate();
+            let keys = code.derive_keys(&Digest::default());
+            let policy = crate::Policy {
+                first_deadline_ms: u64::MAX,
+                interval_ms: u64::MAX / 2,
+                check_in_offset_ms: 0,
+                collection_key: keys.read_key.verifying_key(),
+                envelope_hash: Digest::default(),
+            };
+            let name = "a".repeat(MAX_NAME_BYTES);
+            (keys.record_id(), LockEntry::new(name, (&code, &keys), &policy, u64::MAX))
+        };
+        let locks = (0..MAX_LOCK_COUNT).map(build_lock).collect();
+        assert!(encode(&EncodedIndex::V2(index, locks)).len() < MAX_CONTENT_BYTES);
     }
 }

@@ -176,6 +176,29 @@ mod tests {
         assert_ne!(reader.owner_key.verifying_key(), writer.owner_key.verifying_key());
     }
 
+    /// A deletion silently skips a chunk whose owner key it cannot derive.
+    #[test]
+    fn owner_keys_derive_from_the_stored_format() {
+        let upload_secret = Secret::from_bytes([7; 32]);
+        let chunks = [(0_u64, Digest([1; 32])), (1, Digest([2; 32]))].map(|(index, digest)| {
+            let secret = upload_secret.derive_secret("tiwa/1/chunk", &(index, digest));
+            let record_secret = secret.derive_secret("tiwa/1/chunk-record", &());
+            let owner_seed = secret.derive_secret("tiwa/1/chunk-owner", &());
+            let keys = crate::RecordKeys::for_writer(&owner_seed, record_secret.clone());
+            (keys.record_id(), record_secret, digest)
+        });
+        let fields = (2 * CHUNK_BYTES as u64, None::<u64>, &chunks[..], Some(upload_secret));
+        let encoded = tiwa_crypto::encoding::encode(&fields);
+        let content = [&b"\0tiwa/structured-content\0\0"[..], &encoded].concat();
+        let Ok(Some(Root::Stream(root))) = Root::from_content(&content) else {
+            panic!("the content is no stream root");
+        };
+        let secrets = root.list_chunks();
+        for (record_id, ..) in chunks {
+            assert_eq!(secrets[&record_id].as_ref().unwrap().derive_keys().record_id(), record_id);
+        }
+    }
+
     #[test]
     fn inconsistent_roots_are_rejected() {
         let root = build_root(&Secret::from_bytes([7; 32]), &[1, 2]);

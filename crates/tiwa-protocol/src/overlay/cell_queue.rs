@@ -309,5 +309,7 @@ mod tests {
         let sent_bytes: usize = long_chunks.iter().map(|(_, length)| length).sum();
         assert_eq!(sent_bytes, 15 * PAYLOAD_BYTES);
         assert!(long_chunks.iter().all(|(time, _)| (61..92).contains(time)), "{long_chunks:?}");
+        // Short messages keep every second cell meanwhile.
+        assert!(long_chunks.last().is_some_and(|&(time, _)| time >= 90), "{long_chunks:?}");
     }
 }

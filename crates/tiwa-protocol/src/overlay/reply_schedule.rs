@@ -226,6 +226,19 @@ mod tests {
     }
 
     #[test]
+    fn first_slot_covers_unequal_delays() {
+        let mut schedule = ReplySchedule::default();
+        let mut schedule_ms = |round_trip_ms| {
+            let round_trip = Duration::from_millis(round_trip_ms);
+            schedule
+                .schedule_reply(round_trip, build_shape((0, 0)), LinkRate::default())
+                .as_millis()
+        };
+        (0..2000).for_each(|index| _ = schedule_ms(300 + 4 * (index % 100)));
+        assert!(schedule_ms(0) >= 300 + 4 * 99);
+    }
+
+    #[test]
     fn slots_follow_a_rise_of_the_link_rate_within_64_samples() {
         let mut schedule = ReplySchedule::default();
         for (tick_ms, round_trip_ms, sample_count) in [(100, 700, 2000), (10, 300, 64)] {

@@ -4,16 +4,27 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use rand::{Rng, RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
-use tiwa_crypto::{encoding::encode, hash::Digest, keys::RecordId};
+use tiwa_crypto::{
+    encoding::encode,
+    hash::{Digest, hash_value},
+    keys::RecordId,
+    size_class::MAX_CONTENT_BYTES,
+};
 
 use super::{
     keys::TreeKeys,
     manifest::{Attributes, Blob, EntryKind, Manifest, compare_with_subtree},
-    node::{Item, TreeRoot},
+    node::{Item, MAX_HEIGHT, TreeRoot},
     reader::TreeReader,
-    writer::TreeWriter,
+    writer::{MAX_INLINE_FILE_BYTES, MAX_INLINE_NODE_BYTES, TreeWriter},
 };
-use crate::{Secret, vault::VaultError};
+use crate::{
+    Secret,
+    vault::{
+        VaultError,
+        root::{CHUNK_BYTES, Root},
+    },
+};
 
 type Files = BTreeMap<String, Vec<u8>>;
 
@@ -205,4 +216,27 @@ fn tree_that_exceeds_what_its_root_declares_is_rejected() {
         let result = store.read_manifest(&invalid, None);
         assert!(matches!(result, Err(VaultError::UnexpectedRecord)), "change {change_index}");
     }
+}
+
+#[test]
+fn largest_root_fits_in_a_record() {
+    let (rng, mut store) = (&mut ChaCha8Rng::seed_from_u64(5), Store::default());
+    let files = generate_files(rng);
+    let mut root = store.save_files(&files, rng);
+    let inline_bytes = MAX_INLINE_FILE_BYTES + usize::from(MAX_HEIGHT) * MAX_INLINE_NODE_BYTES;
+    root.inline_bytes = vec![0; inline_bytes].into();
+    // `CHUNK_BYTES` is far above the length of any top node.
+    assert!(Root::Tree(root).to_content(false).len() + CHUNK_BYTES < MAX_CONTENT_BYTES);
+}
+
+/// The root holds the record ID and the digest of each pack, so its hash covers the whole format.
+#[test]
+fn stored_format_matches_snapshot() {
+    let (rng, mut store) = (&mut ChaCha8Rng::seed_from_u64(6), Store::default());
+    let files = generate_files(rng);
+    let content = Root::Tree(store.save_files(&files, rng)).to_content(false);
+    assert_eq!(
+        format!("{:?}", hash_value("snapshot", &content)),
+        "ee5cfcb8f08b43fa054d5fb4b58995d4854b25828ad71db6e5f4bffe81269b27"
+    );
 }
