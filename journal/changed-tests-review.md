@@ -55,3 +55,25 @@ Of 859 names, 16 are gone: the generator of the checkpoint fixture, and 15 that 
 | `removal_erases_the_name_from_the_catalog` | `236f968` | Searches the page's bytes for the name |
 | `every_churn_scenario_keeps_the_promises` | `ef984fe` | One test a seed, with the same seeds and assertions |
 | Seven expected failures that now pass, among them the renamed `ledger_forgets_void_vouchers` | Several | The same faults and limits. The sealed shard's case of a join stays an expected failure |
+
+## Second review: from `b3826db` to `fe18a6d`
+
+This too is model-reviewed, by a model that wrote none of the changes. A script compared the bodies of the Rust tests, and the diffs of their helpers were read. Only the restored checks were run.
+
+| Looser test | Commit | State |
+|---|---|---|
+| `largest_root_fits_in_a_record` was deleted | `f22d14e` | Restored for trees |
+| `lost_chunks.rs` no longer pinned the stored root and its chunks' owner keys | `f22d14e` | Two unit tests pin the earlier format and the tree |
+| `largest_index_fits_in_a_record` omitted the locked releases | `aaa09d1` | It includes them |
+| Nothing asserted that the first reply slot covers unequal delays | `badf907` to `4848d16` | Restored |
+| The flood of short messages would pass if a long one took every cell | `b92c7b7` | Restored |
+| A slow relay on 15% of the circuits raised the first slot to at most 485 ms. One on 8% now raises it to its maximum | `bc63376` | Intended: [privacy](early-replies.md) over the latency of large reads |
+| `copies_that_a_healed_partition_made_obsolete_…` asserted no handoff, and now equal seat counts | `387863a` | Intended: a vacancy is filled before its copy. `newcomer_requests_no_fragment_once_…` covers obsolete copies |
+| `newcomer_that_falsely_claims_progress_…` required a handoff within 5 minutes | `387863a` | Its message is gone. The successor tests a false completion and repairs, but no other join beside it |
+| The ignored test of 500 MB counted 100 progress lines | `f22d14e` | Not restored. `reporter.rs` checks progress on small transfers |
+
+- **As strict:** the other cell, frame and tampering tests; the sealed-read model, which has more defects; the token, relay and overload tests; and the vault tests whose content grew so that it still takes a chunk. The slow joins have limits of 10 and 30 s instead of 180 and 660.
+- **The lab:** a write counts as crashed only if it is still open when the log is taken. The round-trip analysis is told more than before. Users connect gradually, so a run no longer has a burst of handshakes before its load.
+- **Known issues:** each removed row has a passing test, except that of slow newcomers in all 9 seats, which is tested with 4. Two rows that were out of date are corrected.
+- **Stored formats:** no change alters what a release stored. Seals are not stored, and check-ins, wallets, ledgers and the release index keep their earlier encodings. Two cases were only read, since no fixture has them: an unfinished handoff, upload or download, and a log of version 4 whose activation defers all newcomers.
+- **One fault, found by reading:** a seized device has the read key of a locked release. By repeating one read number it could raise the record's [debt](hot-records.md) without limit, and members then refused its recipients too.
