@@ -75,9 +75,10 @@ The [runs on 400 and 4,000 peers](relay-core-at-4000-peers.md) had machines that
 
 The wrong assumption was that a replacement is free. It moves 200 Mbit/s to another machine and opens 160 links, while avoiding a relay costs only capacity: with a tenth avoided, 19% of the core's links (computed).
 A dead relay is therefore replaced after 7 s, as before, but circuits have avoided it since the first second. With that design the 28 peers had a p99 of 1.18 to 1.20 s, on three seeds, and reads in flight took up to 1.8 s.
-The 232 peers had 1.41 s on `9a9fa1d`. Once guards limited large batches after losses, they refused 2 of that scenario's 89 reads in the first second, so the ignored measurement now fails its check for refusals.
+The 232 peers had 1.41 s on `9a9fa1d`. A later build refused 2 of that scenario's 89 reads in the first second, so the ignored measurement now fails its check for refusals. The probable cause is the new limit on one record's rate, since it reads only 15 records; that was not isolated.
+On 1,600 real peers, that design made 17 changes of relays in a whole run, and a machine's power loss raised the median read from 0.98 to 1.1 s. That is one run, with other changes too.
 
-Exempting a starting peer from all reports was a mistake too: two relays that stopped within a minute of their start gave a p99 of 3.55 s.
+Exempting a starting peer from all reports was a mistake too: two relays that stopped within a minute of their start gave a p99 of 3.55 s at peak on 16 peers with 100 ms ticks. Reporting their silence gives 2.61 s.
 
 ## Privacy
 
