@@ -31,8 +31,8 @@ const PRESSURE_LIMIT_S: f64 = 6.0;
 const LOSSY_PRESSURE_LIMIT_S: f64 = 2.0;
 /// On a small network the limit still allows more than one of the largest operations.
 const MIN_PRESSURE_LIMIT: f64 = 2.0 * MAX_OPERATION_CELLS as f64;
-/// The debt falls this much faster while clients ask for less than the budget and nothing waits. The
-/// network has then carried the burst that the debt stands for.
+/// The debt falls this much faster while clients ask for less than the budget. The
+/// window and the backlog rule then limit what is left of a burst.
 const IDLE_DRAIN_FACTOR: f64 = 6.0;
 /// That starts at most this long after an overload.
 const MAX_BUSY_PERIOD: Duration = Duration::from_secs(2);
@@ -116,7 +116,9 @@ impl Admission {
     /// Advances the ledgers to `now`. It precedes [`Self::admit_batch`].
     pub fn drain_ledgers(&mut self, capacity: GuardCapacity, has_queue: bool, now: MonotonicTime) {
         self.capacity = capacity;
-        let factor = if has_queue || now < self.busy_until { 1.0 } else { IDLE_DRAIN_FACTOR };
+        // One large batch alone does not keep the guard busy, unless requests wait.
+        let tolerance = if has_queue { Duration::ZERO } else { MAX_BUSY_PERIOD / 2 };
+        let factor = if now + tolerance < self.busy_until { 1.0 } else { IDLE_DRAIN_FACTOR };
         self.general.drain_cells(factor * self.get_rate(Account::General), now);
         self.reserve.drain_cells(self.get_rate(Account::Reserve), now);
     }
