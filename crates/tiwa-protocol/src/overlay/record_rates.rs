@@ -9,8 +9,7 @@ use std::{
     time::Duration,
 };
 
-use tiwa_crypto::keys::RecordId;
-
+use super::reply_queue::Flow;
 use crate::time::MonotonicTime;
 
 /// One record gets this share of the cells that the member's links send. Refusals need some too.
@@ -18,8 +17,10 @@ const RECORD_SHARE: f64 = 0.55;
 /// Up to this debt every read is accepted: a time at the record's rate, and a least number of cells
 /// for each link. One read of the largest record leaves less at a leaf.
 const FREE_DEBT: (f64, f64) = (0.4, 75.0);
-/// Over this much more, the share of accepted reads falls to none.
+/// Over this much more, the share of accepted reads falls to its least.
 const DEBT_RANGE: (f64, f64) = (0.6, 50.0);
+/// One reader that repeats an accepted number therefore cannot exclude the others.
+const MAX_REFUSED_SHARE: f64 = 0.95;
 /// A new debt may be this many times larger for this long, in which the link rate follows a surge.
 const SURGE_FACTOR: f64 = 2.0;
 const SURGE_DURATION: Duration = Duration::from_millis(1500);
@@ -29,7 +30,7 @@ const MAX_ACCEPTED_READS: usize = 512;
 
 #[derive(Default)]
 pub(super) struct RecordRates {
-    records: BTreeMap<RecordId, RecordUsage>,
+    records: BTreeMap<Flow, RecordUsage>,
 }
 
 #[derive(Default)]
@@ -47,7 +48,7 @@ impl RecordRates {
     /// second of each link that carries the member's replies.
     pub fn accept_reply(
         &mut self,
-        (record_id, read_number): (RecordId, u16),
+        (flow, read_number): (Flow, u16),
         cell_count: usize,
         link_rates: impl Iterator<Item = u32>,
         now: MonotonicTime,
@@ -55,7 +56,7 @@ impl RecordRates {
         let (link_count, cells_per_s) =
             link_rates.fold((0.0, 0), |(count, sum), rate| (count + 1.0, sum + rate));
         let (usage, rate) =
-            (self.records.entry(record_id).or_default(), RECORD_SHARE * f64::from(cells_per_s));
+            (self.records.entry(flow).or_default(), RECORD_SHARE * f64::from(cells_per_s));
         let now = now.max(usage.updated_at);
         let elapsed = now.duration_since(std::mem::replace(&mut usage.updated_at, now));
         usage.debt_cells = (usage.debt_cells - rate * elapsed.as_secs_f64()).max(0.0);
@@ -67,7 +68,8 @@ impl RecordRates {
             usage.low_at = now;
         }
         let factor = if now < usage.low_at + SURGE_DURATION { SURGE_FACTOR } else { 1.0 };
-        let refused_share = (usage.debt_cells - factor * free_debt) / debt_range;
+        let refused_share =
+            ((usage.debt_cells - factor * free_debt) / debt_range).min(MAX_REFUSED_SHARE);
         match reads.iter().rposition(|&(number, _)| number == read_number) {
             Some(index) => _ = reads.remove(index),
             None if f64::from(u16::MAX - read_number) < refused_share * f64::from(u16::MAX) => {
@@ -77,7 +79,8 @@ impl RecordRates {
             None => {}
         }
         reads.push_back((read_number, now));
-        usage.debt_cells += cell_count as f64;
+        usage.debt_cells =
+            (usage.debt_cells + cell_count as f64).min(factor * free_debt + debt_range);
         true
     }
 
@@ -94,13 +97,15 @@ mod tests {
 
     use super::*;
 
-    fn create_record_id() -> RecordId {
-        RecordKeys::derive(&Secret::from_bytes([1; 32]), &Digest([0; 32]), 0).record_id()
+    fn create_flow() -> Flow {
+        Flow::Record(
+            RecordKeys::derive(&Secret::from_bytes([1; 32]), &Digest([0; 32]), 0).record_id(),
+        )
     }
 
     #[test]
     fn members_accept_the_same_reads_at_5_times_the_rate() {
-        let (rng, record_id) = (&mut ChaCha8Rng::seed_from_u64(1), create_record_id());
+        let (rng, flow) = (&mut ChaCha8Rng::seed_from_u64(1), create_flow());
         // The rate is 55 reads a second. Each member gets a read after its own delay of up to 60 ms.
         let reads =
             Vec::from_iter((0..2750).map(|index| (index * 1000 / 275, rng.random::<u16>())));
@@ -113,7 +118,7 @@ mod tests {
             let mut rates = RecordRates::default();
             for (time_ms, index) in arrivals {
                 let (read, now) =
-                    ((record_id, reads[index].1), MonotonicTime(Duration::from_millis(time_ms)));
+                    ((flow, reads[index].1), MonotonicTime(Duration::from_millis(time_ms)));
                 acceptance_counts[index] +=
                     usize::from(rates.accept_reply(read, 10, [250; 4].into_iter(), now));
             }
@@ -123,18 +128,26 @@ mod tests {
     }
 
     #[test]
-    fn accepted_read_gets_all_its_pieces_while_new_ones_are_refused() {
-        let (mut rates, record_id, now) =
-            (RecordRates::default(), create_record_id(), MonotonicTime::default());
+    fn accepted_read_gets_all_its_pieces_while_most_new_ones_but_no_collections_are_refused() {
+        let (mut rates, flow, now) =
+            (RecordRates::default(), create_flow(), MonotonicTime::default());
         assert!((0..60).all(|_| rates.accept_reply(
-            (record_id, u16::MAX),
+            (flow, u16::MAX),
             14,
             [50; 4].into_iter(),
             now
         )));
-        assert!(!rates.accept_reply((record_id, 0), 14, [50; 4].into_iter(), now));
+        assert!(!rates.accept_reply((flow, 9000), 14, [50; 4].into_iter(), now));
+        assert!(rates.accept_reply((flow, 100), 14, [50; 4].into_iter(), now));
+        let Flow::Record(record_id) = flow else { unreachable!() };
         assert!(rates.accept_reply(
-            (record_id, 0),
+            (Flow::Collection(record_id), 9000),
+            14,
+            [50; 4].into_iter(),
+            now
+        ));
+        assert!(rates.accept_reply(
+            (flow, 9000),
             14,
             [50; 4].into_iter(),
             now + Duration::from_secs(5)

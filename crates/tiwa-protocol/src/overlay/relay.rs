@@ -274,10 +274,10 @@ impl Relay {
         };
         let key =
             MessageKey { cell_count: class.count_cells(), circuit: handle, is_request: false };
-        if let Flow::Record(record_id) = flow {
+        if let Flow::Record(_) | Flow::Collection(_) = flow {
             let link_rates = self.links.values().filter_map(Link::get_reply_cells_per_s);
             if !self.record_rates.accept_reply(
-                (record_id, read_number),
+                (flow, read_number),
                 key.cell_count,
                 link_rates,
                 opened_at,

@@ -23,9 +23,11 @@ const MIN_WAITING_CELLS: usize = 180;
 const RELEASED_FRAME_COUNT: usize = 3;
 
 /// The replies that have one share of a link.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Flow {
     Record(RecordId),
+    /// Recipients have their own, or whoever has seized the read key could block a release.
+    Collection(RecordId),
     /// Anyone can ask for such replies.
     Cover,
     Other,
@@ -36,7 +38,10 @@ impl Flow {
     pub fn for_request(request: &[u8]) -> (Self, u16) {
         // Only a longer request can be a write, whose decoding takes time.
         match (request.len() <= 2 * CREATE_PAYLOAD_BYTES).then(|| decode(request)) {
-            Some(Ok(Request::Read { request, .. } | Request::Collect { request, .. })) => {
+            Some(Ok(Request::Collect { request, .. })) => {
+                (Self::Collection(request.record_id), request.read_number)
+            }
+            Some(Ok(Request::Read { request, .. })) => {
                 (Self::Record(request.record_id), request.read_number)
             }
             _ => (Self::Other, 0),

@@ -41,7 +41,8 @@ struct SharedState {
     seats: ReadableSeats,
     /// The seats whose rows may not be durable yet.
     unpublished_seats: BTreeSet<ConfigurationId>,
-    rate_limits: BTreeMap<RecordId, TokenBucket>,
+    /// By record, and by whether its recipients use the bucket.
+    rate_limits: BTreeMap<(RecordId, bool), TokenBucket>,
 }
 
 /// Why a read has no [`ReplyBody`].
@@ -150,9 +151,18 @@ impl ReadServer {
         part: Option<&Part>,
         now: MonotonicTime,
     ) -> Result<(), Refusal> {
+        self.charge_part((record_id, false), part, now)
+    }
+
+    fn charge_part(
+        &self,
+        bucket_key: (RecordId, bool),
+        part: Option<&Part>,
+        now: MonotonicTime,
+    ) -> Result<(), Refusal> {
         let Some(part) = part else { return Ok(()) };
         let mut state = self.lock_state();
-        let bucket = state.rate_limits.entry(record_id).or_default();
+        let bucket = state.rate_limits.entry(bucket_key).or_default();
         if bucket.is_empty(RECORD_RATE_LIMIT, now) {
             return Err(Refusal::RateLimited);
         }
@@ -179,6 +189,7 @@ impl OpenRecord {
         server: &ReadServer,
         now: MonotonicTime,
     ) -> Result<ReplyBody, ReadError> {
+        let is_collection = matches!(request, Request::Collect { .. });
         let request = match request {
             Request::Read { request, proof } => {
                 self.verify_read_proof(ReadKind::Read, request, proof, binding)?;
@@ -192,13 +203,14 @@ impl OpenRecord {
             }
             _ => return Err(Refusal::Malformed.into()),
         };
-        self.build_state_reply(rows, request, server, now)
+        self.build_state_reply(rows, request, is_collection, server, now)
     }
 
     fn build_state_reply(
         &self,
         rows: &mut (impl RowReader + ?Sized),
         request: &ReadRequest,
+        is_collection: bool,
         server: &ReadServer,
         now: MonotonicTime,
     ) -> Result<ReplyBody, ReadError> {
@@ -216,7 +228,7 @@ impl OpenRecord {
                 .map_err(|error| ReadError::UnreadablePiece(self.key, error))?,
             None => None,
         };
-        server.apply_rate_limit(self.key.record_id, part.as_ref(), now)?;
+        server.charge_part((self.key.record_id, is_collection), part.as_ref(), now)?;
         if fired.is_some() {
             return Ok(build_fired_reply(state, part)?);
         }
