@@ -76,4 +76,5 @@ This too is model-reviewed, by a model that wrote none of the changes. A script 
 - **The lab:** a write counts as crashed only if it is still open when the log is taken. The round-trip analysis is told more than before. Users connect gradually, so a run no longer has a burst of handshakes before its load.
 - **Known issues:** each removed row has a passing test, except that of slow newcomers in all 9 seats, which is tested with 4. Two rows that were out of date are corrected.
 - **Stored formats:** no change alters what a release stored. Seals are not stored, and check-ins, wallets, ledgers and the release index keep their earlier encodings. Two cases were only read, since no fixture has them: an unfinished handoff, upload or download, and a log of version 4 whose activation defers all newcomers.
-- **One fault, found by reading:** a seized device has the read key of a locked release. By repeating one read number it could raise the record's [debt](hot-records.md) without limit, and members then refused its recipients too.
+- **A lost edit, found by reading and fixed:** `get --update --exclude` counted the excluded paths as downloaded, so the next save reverted another device's changes to them.
+- **A blocked collection, found by reading:** a seized device has the read key of a locked release. By repeating one read number it could raise the record's [debt](hot-records.md) without limit, and members then refused its recipients too.

@@ -222,18 +222,20 @@ impl Vault {
         let scan = (directory.clone(), keys.clone(), is_excluded.clone());
         let copy =
             run_blocking(move || LocalCopy::scan_directory(&scan.0, &scan.1, scan.2)).await?;
-        let baseline =
-            self.state.load_baseline(self.derive_copy_id(&content.name, Some(&directory)));
+        let copy_id = self.derive_copy_id(&content.name, Some(&directory));
+        let baseline = self.state.load_baseline(copy_id);
         // An empty directory is a new copy, and not one whose files were all removed.
         let baseline = baseline
             .filter(|it| it.has_keys(&keys) && !copy.entries.is_empty())
             .unwrap_or_else(|| Baseline::new(&keys, &[]));
-        let is_included = |entry: &&Entry| {
+        let is_included = |entry: &Entry| {
             !Path::new(&entry.path)
                 .ancestors()
                 .any(|it| !it.as_os_str().is_empty() && is_excluded(it))
         };
-        let included = Vec::from_iter(manifest.entries.iter().filter(is_included).cloned());
+        let (included, excluded): (Vec<_>, Vec<_>) =
+            manifest.entries.iter().cloned().partition(is_included);
+        let partial_baseline = baseline.apply_partial_update(&keys, &included, &excluded);
         let merged = baseline.merge_entries(&keys, &copy.entries, &included)?;
         let kept_paths = Vec::from_iter(merged.changed_paths.iter().map(|&path| path.to_owned()));
         if !keeps_local_changes && !kept_paths.is_empty() {
@@ -283,7 +285,11 @@ impl Vault {
             fs::remove_file(&file.path)
         });
         update.await.map_err(VaultError::for_path(&directory))?;
-        self.mark_downloaded(content, &[Some(&directory)])?;
+        match partial_baseline {
+            // The version stays unread, so the next save merges the excluded changes.
+            Some(baseline) => self.state.store_baseline(copy_id, &baseline)?,
+            None => self.mark_downloaded(content, &[Some(&directory)])?,
+        }
         Ok(CopyUpdate { written_paths, removed_paths, kept_paths })
     }
 }

@@ -11,7 +11,7 @@ use futures_util::FutureExt;
 use tiwa_client::{
     Plaintext, Precondition, Secret, Vault,
     vault::{
-        DirectoryEntry, PutMode, PutOptions, VaultError,
+        DirectoryEntry, PutMode, PutOptions, UpdateOptions, VaultError,
         index::hash_content,
         root::{CHUNK_BYTES, ChunkSecret, Root},
         stream_root::StreamRoot,
@@ -306,6 +306,36 @@ fn update_downloads_only_the_changed_bytes_and_keeps_local_changes() {
             matches!(&result, Err(VaultError::ConflictingPaths(paths)) if paths == &["notes/002.txt"])
         );
         assert!(read_files(copy) == expected);
+    });
+}
+
+#[test]
+fn save_after_an_update_keeps_the_changes_that_the_update_excluded() {
+    run_scenario(12, 1, async |cluster| {
+        let ((owner, laptop), directory) =
+            (cluster.create_owner(), &cluster.root.path().join("case"));
+        let (desktop, copy) = (cluster.add_device(&owner), &cluster.root.path().join("copy"));
+        ["memo", "drafts/edited"].iter().for_each(|path| write_file(directory, path, b"first"));
+        save_copy(&laptop, directory).await.unwrap();
+        download_copy(&desktop, NAME, copy).await;
+        for path in ["memo", "drafts/edited", "drafts/added"] {
+            write_file(directory, path, b"remote");
+        }
+        save_copy(&laptop, directory).await.unwrap();
+        let update_copy = async |options| {
+            let (_, content) = desktop.open_record(NAME).await.unwrap();
+            Box::pin(desktop.update_copy(&content, copy, options, &|_| {})).await.unwrap()
+        };
+        let is_excluded = std::sync::Arc::new(|path: &std::path::Path| path.starts_with("drafts"));
+        let update = update_copy(UpdateOptions { is_excluded, ..Default::default() }).await;
+        assert_eq!(update.written_paths, ["memo"]);
+        write_file(copy, "memo", b"local");
+        save_copy(&desktop, copy).await.unwrap();
+        let mut expected = read_files(directory);
+        expected.insert("memo".into(), b"local".into());
+        assert_eq!(download_files(&laptop).await, expected);
+        update_copy(UpdateOptions::default()).await;
+        assert_eq!(read_files(copy), expected);
     });
 }
 

@@ -52,13 +52,13 @@ fn hash_content(keys: &TreeKeys, entry: &Entry) -> u128 {
     truncate_digest(keys.hash_value("tiwa/2/baseline-content", &content))
 }
 
+fn hash_entries(keys: &TreeKeys, entries: &[Entry]) -> EntryHashes {
+    entries.iter().map(|entry| (hash_path(keys, &entry.path), hash_content(keys, entry))).collect()
+}
+
 impl Baseline {
     pub fn new(keys: &TreeKeys, entries: &[Entry]) -> Self {
-        let hash_entry = |entry: &Entry| (hash_path(keys, &entry.path), hash_content(keys, entry));
-        Self {
-            keys_id: keys.derive_id(),
-            candidates: vec![entries.iter().map(hash_entry).collect()],
-        }
+        Self { keys_id: keys.derive_id(), candidates: vec![hash_entries(keys, entries)] }
     }
 
     pub fn has_keys(&self, keys: &TreeKeys) -> bool {
@@ -72,6 +72,26 @@ impl Baseline {
             self.candidates.extend(next.candidates.iter().cloned());
         }
         self
+    }
+
+    /// Returns the baseline after an update that has applied `included` and not `excluded`, or `None`
+    /// if this one already has each of `excluded` as it is.
+    pub fn apply_partial_update(
+        &self,
+        keys: &TreeKeys,
+        included: &[Entry],
+        excluded: &[Entry],
+    ) -> Option<Self> {
+        let [included, excluded] = [included, excluded].map(|entries| hash_entries(keys, entries));
+        let keep_excluded = |earlier: &EntryHashes| -> EntryHashes {
+            excluded.keys().filter_map(|path| Some((*path, *earlier.get(path)?))).collect()
+        };
+        let mut candidates = Vec::from_iter(self.candidates.iter().map(keep_excluded));
+        if candidates.iter().all(|candidate| *candidate == excluded) {
+            return None;
+        }
+        candidates.iter_mut().for_each(|candidate| candidate.extend(&included));
+        Some(Self { keys_id: self.keys_id, candidates })
     }
 
     /// Takes each path from the side that has changed it. It fails if both have, differently.
