@@ -56,9 +56,9 @@ Of 859 names, 16 are gone: the generator of the checkpoint fixture, and 15 that 
 | `every_churn_scenario_keeps_the_promises` | `ef984fe` | One test a seed, with the same seeds and assertions |
 | Seven expected failures that now pass, among them the renamed `ledger_forgets_void_vouchers` | Several | The same faults and limits. The sealed shard's case of a join stays an expected failure |
 
-## Second review: from `b3826db` to `fe18a6d`
+## Second review: from `b3826db` to `e74f20f`
 
-This too is model-reviewed, by a model that wrote none of the changes. A script compared the bodies of the Rust tests, and the diffs of their helpers were read. Only the restored checks were run.
+This too is model-reviewed, by a model that wrote none of the changes. A script compared the bodies of the Rust tests, and the diffs of their helpers were read. Only the restored checks and the tests of incremental saves were run.
 
 | Looser test | Commit | State |
 |---|---|---|
@@ -77,4 +77,4 @@ This too is model-reviewed, by a model that wrote none of the changes. A script 
 - **Known issues:** each removed row has a passing test, except that of slow newcomers in all 9 seats, which is tested with 4. Two rows that were out of date are corrected.
 - **Stored formats:** no change alters what a release stored. Seals are not stored, and check-ins, wallets, ledgers and the release index keep their earlier encodings. Two cases were only read, since no fixture has them: an unfinished handoff, upload or download, and a log of version 4 whose activation defers all newcomers.
 - **A lost edit, found by reading and fixed:** `get --update --exclude` counted the excluded paths as downloaded, so the next save reverted another device's changes to them.
-- **A blocked collection, found by reading:** a seized device has the read key of a locked release. By repeating one read number it could raise the record's [debt](hot-records.md) without limit, and members then refused its recipients too.
+- **A blocked collection, found by reading and fixed in `742f6aa`:** a seized device has the read key of a locked release. By repeating one read number it could raise the record's [debt](hot-records.md) without limit, and members then refused its recipients too.
