@@ -76,6 +76,5 @@ On the core, with the final rules: one run each of a development build, on a bus
 ## What remains
 
 - A guard cannot use the share of an idle guard. That needs a certified signal that the network is below its ceiling. So `reads_of_a_surge_end_within_3_s`, which sends 30 reads through one guard at a fixed rate, takes about 6.5 s.
-- After an overload the debt drains only with the unused budget, so a few reads can be refused for over 5 s.
-- A guard cannot see destinations, so a flood within its budget can still fill one member's links. A record's own rate limit is above what a leaf's links carry.
+- [Later work](delivered-capacity.md) let a guard borrow two shares, which made that 4.6 s, and [limited busy records](hot-records.md). Those reads need about 2.9 s at that rate (computed).
 - No run had 3 times the capacity on real peers, half the CPU time that its load needs, or repair under overload.

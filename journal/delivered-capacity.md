@@ -52,3 +52,19 @@ Both were found on the first build, and corrected without a run of their own at 
   A relay now votes only while its frames have room, the ceiling falls once in 30 s, and lossy connections count when the guards vote on a lower rate.
 - **On 4,000 peers with saturated machines, guards refused every new operation,** while the core's frames were 10% used. Retries have priority, and those of older operations probably took the whole lowered budget. The machines stayed saturated, so
   refusing did not help. Small batches, which are most operations and few of the cells, now keep their limit. The floor had already been raised from 10 to 40% of the share for that reason, which was not enough.
+
+## Each mechanism by itself
+
+Virtual time, 16 peers, one run a cell, with temporary switches.
+
+| Switched off | Load | Without it | With it |
+|---|---|---|---|
+| Admission | 3 times the capacity | p50 / p99 10.2 / 36.7 s; refusals take up to 40 s. From 5 s after the load: p99 30 s, 12% refused. | 1.2 / 4.1 s; 81 ms. Then 2.7 s, none refused. |
+| The guards' votes on the rate | A step to twice the capacity | The test had not ended after 7 minutes on a busy machine, where the others took 5. It gave no figure. | p99 1.5 to 1.7 s |
+| The relays' votes on congestion | Each machine limited to 2,300 packets a second | p99 2.22 s | 2.25 s |
+
+Without admission more reads were answered in the end, from a backlog that outlasted the load. **Lowering the ceiling gained no latency** there, because the links already throttle themselves. It only saves packets, and tells handoffs to slow down.
+The lowered budget and the larger window were not measured by themselves.
+
+Two later changes of timing broke seeded tests, and showed rules that had passed by chance. One large read stopped the fast drain for up to 2 s, so a guard refused a read over 5 s after an overload.
+And after 3 of 13 relays stopped, most circuits failed before their exit, so a read without a quorum got its second report of an unreachable member only after 5.6 s. One report now suffices beside two failed attempts.

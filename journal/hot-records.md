@@ -42,6 +42,36 @@ Two faults of the first version:
 
 The number also lets a member finish what it has started: an accepted read's second round trip, retries and hedges are never refused by the rate. A reader can choose a low number, which takes capacity only from the same record's readers.
 
+## Each part by itself
+
+The same test, with temporary switches:
+
+| Members have | Its reads served (a second); their p50 (s) | Other records' p99 (s) |
+|---|---|---|
+| Neither | All 50, from a growing backlog; 7.5 | 10.2 |
+| Only the turns on each link | 2.9; 4.4 | 1.8 |
+| Also the rate, by the read's number | 13.4; 1.2 | 1.7 |
+
+On 64 real peers, one client's 96 reads a second of a large record took all its 64 operation permits. They waited 31 s at the median, and check-in p99 was 10.6 s. Reads beyond 16 now share the result of one that started
+after their calls. Read p99 was then 11.6 s and check-in p99 0.7 s, but on an idle machine and with a release build, so the gain is not isolated.
+
+A model's review found that the first version let whoever holds the read key block a release's collection, by repeating one accepted number. Recipients now have their own rate, and 5% of new reads are always accepted.
+
+## Queued saves
+
+A member signs a receipt only if every higher version names this one as the one that it replaces, so a client has one save staging and one committing. A queueing model gave save p99 for deeper pipelines,
+at Zipf exponent 0.9, with round trips of 0.6 s and 50 Mbit/s, for 180 s. It is one seed, and was not built.
+
+| Saves in each phase at once | 1 | 2 | 8 | 32 |
+|---|---|---|---|---|
+| 64 peers: the busiest record gets 1.5 a second | 4.9 s | 1.8 s | 1.7 s | 1.7 s |
+| 4,000 peers: 32 a second | 1,480 s | 932 s | 241 s | 32 s |
+
+At full size that record's saves exceed its client's link, so no depth reaches 2.5 s. A depth of 2 would on 64 peers. It needs receipts for any ancestor of a held version, also of a committed one, and a way to stage
+the successors again when one is preempted. That changes the rule that prevents lost updates, so the model checker needs a third version first.
+
 ## What remains
+
+In `hot-read` other records still have p99 3.5 s. The link rate stays at its lowest, because one connection counts for little, and a read of 2 MiB needs 1.7 s there for its pieces alone (computed).
 
 A flood towards a member cannot be shared by client, because no hop knows both. A limit for each address at the guard would have to be below a leaf's 750 cells a second, or 7 Mbit/s, and an attacker can use every guard.
