@@ -1,6 +1,7 @@
 """Runs users' commands on their devices, and records each one."""
 
 from dataclasses import dataclass, replace
+from datetime import UTC, datetime
 from pathlib import Path
 
 from .history import Command, ExitCode, Recorder, get_time
@@ -31,9 +32,11 @@ class Device:
     def get_scratch_path(self, file_name: str) -> Path:
         return self.executable.ensure_directory(self.name) / file_name
 
-    def run_command(self, action: str, name: str, arguments: list[str]) -> Command:
+    def run_command(
+        self, action: str, name: str, arguments: list[str], input_text: str = ""
+    ) -> Command:
         start_s = get_time()
-        result = self.executable.run_command(self.name, arguments)
+        result = self.executable.run_command(self.name, arguments, input_text)
         return Command(
             user=self.user.name,
             device=self.name,
@@ -82,17 +85,36 @@ class Device:
     def list_records(self) -> Command:
         return self.record_command(self.run_command("ls", "", ["ls", "--long"]))
 
-    def set_release(self, name: str, recipients: list[User], interval_s: int) -> Command:
+    def set_release(
+        self,
+        name: str,
+        recipients: list[User],
+        interval_s: int,
+        final_deadline_s: int | None = None,
+    ) -> Command:
         # `--yes` skips the confirmation of the recovery phrase.
         arguments = ["release", "set", name, "--yes", "--after", f"{interval_s}s"]
         for recipient in recipients:
             arguments += ["--to", recipient.address]
+        if final_deadline_s is not None:
+            final_deadline = datetime.fromtimestamp(final_deadline_s, UTC)
+            arguments += ["--lock", "--final-deadline", f"{final_deadline:%Y-%m-%dT%H:%M:%SZ}"]
         command = self.run_command("set", name, arguments)
+        if command.error_kind == "no_tokens":
+            self.fetch_tokens()
         names = [recipient.name for recipient in recipients]
-        return self.record_command(replace(command, recipients=names, interval_s=interval_s))
+        return self.record_command(
+            replace(
+                command, recipients=names, interval_s=interval_s, final_deadline_s=final_deadline_s
+            )
+        )
 
     def cancel_release(self, name: str) -> Command:
         return self.record_command(self.run_command("cancel", name, ["release", "cancel", name]))
+
+    def cancel_locked_release(self, name: str, release_code: str) -> Command:
+        arguments = ["release", "cancel", name, "--code"]
+        return self.record_command(self.run_command("cancel", name, arguments, release_code))
 
     def list_releases(self) -> Command:
         return self.record_command(self.run_command("list", "", ["release", "list"]))

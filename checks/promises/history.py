@@ -17,6 +17,7 @@ REJECTION_KINDS = ("already_exists", "conflict", "needs_consent", "no_tokens")
 class ExitCode(IntEnum):
     DONE = 0
     ERROR = 1
+    USAGE = 2
     NOT_FOUND = 3
     REFUSED = 4
     FIRED = 5
@@ -50,6 +51,8 @@ class Command:
     # The terms that `release set` was given. Recipients are user names.
     recipients: list[str] = field(default_factory=list)
     interval_s: float = 0
+    # `None` unless the release is locked.
+    final_deadline_s: int | None = None
     is_final: bool = False
     arguments: list[str] = field(default_factory=list)
     stderr: str = ""
@@ -67,6 +70,9 @@ class Command:
         """Whether the command reported that it changed nothing."""
         if self.exit_code == ExitCode.ERROR:
             return self.error_kind in REJECTION_KINDS
+        if self.exit_code == ExitCode.USAGE and self.final_deadline_s is not None:
+            # An outage can delay a lock until its first deadline would follow its final one.
+            return self.end_s + self.interval_s > self.final_deadline_s
         return self.exit_code in (ExitCode.NOT_FOUND, ExitCode.FIRED)
 
 

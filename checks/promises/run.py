@@ -26,6 +26,7 @@ RECIPIENT_NAMES = ("recipient-a", "recipient-b")
 OWNER_SCENARIOS = {
     "owner-a": ["cancel", "expire", "remove", "overwrite", "race-cancel"],
     "owner-b": ["postpone", "race-check-in"],
+    "owner-c": ["lock-cancel", "lock-postpone", "lock-expire"],
 }
 DEVICE_COUNTS = (
     {WRITER_NAME: 3} | dict.fromkeys(RECIPIENT_NAMES, 1) | dict.fromkeys(OWNER_SCENARIOS, 2)

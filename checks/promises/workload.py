@@ -27,6 +27,8 @@ MAX_INTERVAL_S = 90
 # A racing command starts at most this long before the deadline.
 MAX_RACE_LEAD_S = 2
 INBOX_POLL_INTERVAL_S = 2
+# How far a final deadline is beyond the first one.
+MAX_POSTPONEMENT_S = 30
 
 
 def run_record_client(device: Device, random: Random, stop_event: Event) -> None:
@@ -95,7 +97,7 @@ class ReleaseOwner:
         recipients = self.recipients
         if scenario != "expire":
             recipients = random.sample(recipients, random.randint(1, len(recipients)))
-        data = generate_content(random, is_chunked=scenario == "expire")
+        data = generate_content(random, is_chunked=scenario in ("expire", "lock-expire"))
         write = self.device.put_record(name, data)
         if not write.is_successful:
             return
@@ -103,6 +105,9 @@ class ReleaseOwner:
             random.randint(*RELEASE_INTERVAL_RANGE_S),
             min(int(WRITE_DURATIONS_PER_INTERVAL * (write.end_s - write.start_s)), MAX_INTERVAL_S),
         )
+        if scenario.startswith("lock-"):
+            self.run_locked_scenario(scenario, name, recipients, interval_s)
+            return
         if not self.device.set_release(name, recipients, interval_s).is_successful:
             return
         deadline_s = get_time() + interval_s
@@ -128,3 +133,26 @@ class ReleaseOwner:
                 elif self.device.check_in().is_successful:
                     deadline_s = get_time() + interval_s
         self.stop_event.wait(deadline_s - get_time())
+
+    def run_locked_scenario(
+        self, scenario: str, name: str, recipients: list[User], interval_s: int
+    ) -> None:
+        final_deadline_s = int(get_time()) + interval_s + MAX_POSTPONEMENT_S
+        lock = self.device.set_release(name, recipients, interval_s, final_deadline_s)
+        if not lock.is_successful:
+            # Check-ins fail until the first deadline of an interrupted lock.
+            self.stop_event.wait(interval_s)
+            return
+        match scenario:
+            case "lock-cancel":
+                self.second_device.cancel_locked_release(name, lock.output["release_code"])
+                return
+            case "lock-postpone":
+                self.device.put_record(
+                    name, generate_content(self.random, False), is_overwrite=True
+                )
+                while get_time() < final_deadline_s and not self.stop_event.wait(interval_s * 0.3):
+                    self.second_device.check_in()
+            case "lock-expire":
+                self.device.remove_record(name)
+                self.stop_event.wait(interval_s)

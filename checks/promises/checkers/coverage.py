@@ -19,6 +19,7 @@ LOAD_MINIMUMS = FAULT_MINIMUMS | {
     "chunked write": 1,
     "postponed release": 1,
     "cancelled release": 1,
+    "locked release": 1,
 }
 RUN_MINIMUMS = LOAD_MINIMUMS | {
     "delivered release": 1,
@@ -43,6 +44,9 @@ def count_successes(history: History) -> Counter[str]:
             outage.start_s < command.start_s and command.end_s < outage.end_s for outage in outages
         )
     for release in build_releases(history):
+        if release.is_locked:
+            counts["locked release"] += release.set_command.is_successful
+            continue
         counts["postponed release"] += bool(release.select_reports("saved"))
         counts["delivered release"] += bool(release.collections)
         if any(command.is_successful for command in release.list_cancellations()):

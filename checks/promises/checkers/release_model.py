@@ -1,5 +1,6 @@
 """Collects what a history says about each release. A name has at most one `release set`."""
 
+import math
 from dataclasses import dataclass
 from typing import Any
 
@@ -37,6 +38,14 @@ class Release:
         return self.set_command.name
 
     @property
+    def is_locked(self) -> bool:
+        return self.set_command.final_deadline_s is not None
+
+    @property
+    def final_deadline_s(self) -> float:
+        return self.set_command.final_deadline_s or math.inf
+
+    @property
     def first_deadline_s(self) -> float:
         """The reported deadline, or its lower bound if `release set` reported none."""
         command = self.set_command
@@ -58,9 +67,8 @@ class Release:
 
     def list_cancellations(self) -> list[Command]:
         """Returns the saved cancellations and those of unknown outcome."""
-        return [
-            command for command in self.select_commands("cancel", "rm") if not command.is_rejected
-        ]
+        actions = ["cancel"] if self.is_locked else ["cancel", "rm"]
+        return [command for command in self.select_commands(*actions) if not command.is_rejected]
 
     def find_first_firing_evidence(self) -> Command | None:
         commands = [report.command for report in self.collections + self.select_reports("fired")]
@@ -72,9 +80,14 @@ class Release:
         return min(commands, key=lambda command: command.end_s, default=None)
 
     def list_possible_contents(self) -> list[Content]:
-        """Returns the last saved content, and those of later writes of unknown outcome."""
+        """Returns the last saved content, and those of later writes of unknown outcome.
+
+        Writes after a lock do not count.
+        """
         contents: list[Content] = []
         for write in self.select_commands("put", "overwrite"):
+            if self.is_locked and write.start_s > self.set_command.end_s:
+                break
             if write.is_successful:
                 contents.clear()
             if not write.is_rejected:
@@ -92,7 +105,7 @@ class Release:
             for command in self.select_commands("check-in")
             if not command.is_successful and command not in answered
         ]
-        deadline_s = max(deadlines)
+        deadline_s = min(max(deadlines), self.final_deadline_s)
         outage_s = sum(
             fault.end_s - fault.start_s
             for fault in history.select_faults()

@@ -98,7 +98,8 @@ def check_deadlines(release: Release) -> Iterator[Violation]:
         return
     saved_reports = [Report(set_command, set_command.output), *release.select_reports("saved")]
     for saved in saved_reports:
-        if saved.deadline_s < saved.command.start_s + set_command.interval_s - NETWORK_TIME_ERROR_S:
+        expected_s = min(saved.command.start_s + set_command.interval_s, release.final_deadline_s)
+        if saved.deadline_s < expected_s - NETWORK_TIME_ERROR_S:
             message = f"the deadline of {name} is less than {set_command.interval_s} s away"
             yield Violation("P4", "short_deadline", message, [saved.command])
         for listed in release.select_reports("pending"):
@@ -106,6 +107,10 @@ def check_deadlines(release: Release) -> Iterator[Violation]:
             if is_later and listed.deadline_s < saved.deadline_s:
                 message = f"{name} is listed with a deadline before the saved one"
                 yield Violation("P4", "stale_deadline", message, [saved.command, listed.command])
+    for report in saved_reports + release.select_reports("pending"):
+        if report.deadline_s > release.final_deadline_s:
+            message = f"the deadline of {name} is after its final one, {release.final_deadline_s}"
+            yield Violation("P4", "exceeded_final_deadline", message, [set_command, report.command])
     reports = release.select_reports("saved", "pending", "fired")
     for command in release.select_commands("check-in", "list"):
         is_pending = (

@@ -22,6 +22,7 @@ from .builders import (
 CREATION = build_write(0, FIRST, "put")
 SETUP = [CREATION, build_set(10, deadline_s=110)]
 CHECK_IN = build_release_report("check-in", 50, "saved", deadline_s=150)
+LOCKED_SETUP = [CREATION, replace(build_set(10, deadline_s=110), final_deadline_s=160)]
 
 
 def build_delivery(
@@ -41,6 +42,35 @@ class ReleaseTest(CheckerTestCase):
         self.assert_kinds([*SETUP, *build_delivery(112)])
         self.assert_kinds([*SETUP, CHECK_IN, *build_delivery(152)])
         self.assert_kinds([*SETUP, build_cancel(50), build_scan("alice", 800)])
+
+    def test_locked_release_ignores_later_writes(self) -> None:
+        events = [*LOCKED_SETUP, build_write(20, SECOND), build_rm(30)]
+        self.assert_kinds([*events, *build_delivery(112)])
+        self.assert_kinds([*events, *build_delivery(112, SECOND)], "wrong_released_content")
+        self.assert_kinds(events, "missed_release")
+
+    def test_locked_release_obeys_its_deadline_check_ins_and_code(self) -> None:
+        self.assert_kinds([*LOCKED_SETUP, *build_delivery(100)], "early_release")
+        self.assert_kinds([*LOCKED_SETUP, CHECK_IN, *build_delivery(112)], "fired_after_check_in")
+        self.assert_kinds([*LOCKED_SETUP, build_cancel(50)])
+        self.assert_kinds(
+            [*LOCKED_SETUP, build_cancel(50), *build_delivery(112)], "fired_after_cancel"
+        )
+
+    def test_no_check_in_postpones_the_final_deadline(self) -> None:
+        capped = build_release_report("check-in", 100, "saved", deadline_s=160)
+        self.assert_kinds([*LOCKED_SETUP, capped, *build_delivery(162)])
+        uncapped = build_release_report("check-in", 100, "saved", deadline_s=200)
+        self.assert_kinds(
+            [*LOCKED_SETUP, uncapped, *build_delivery(202)], "exceeded_final_deadline"
+        )
+        events = [*LOCKED_SETUP, fail_command(capped), build_scan("alice", 770)]
+        self.assert_kinds([*events, *build_delivery(780)], "late_release")
+
+    def test_lock_may_be_rejected_only_if_its_final_deadline_is_too_near(self) -> None:
+        lock = fail_command(LOCKED_SETUP[1], 2, "usage")
+        self.assertFalse(lock.is_rejected)
+        self.assertTrue(replace(lock, end_s=61).is_rejected)
 
     def test_unknown_cancellation_allows_both_outcomes(self) -> None:
         cancellation = fail_command(build_cancel(50))
