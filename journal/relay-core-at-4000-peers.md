@@ -244,4 +244,102 @@ After a power loss, which there takes 4% of the peers, read p50 was 2.8 s and 1 
 
 ## The second run
 
-Its 254 machines did not start, and the attempt cost 107 core-hours.
+A first attempt's 254 machines did not start, which cost 107 core-hours. Then `753cbb6` ran `workloads/full-size-storm.json` on 250 machines, with 300,000 users and 4 million records. The peak lasted from second 40 to 220.
+At second 100 a machine with a relay and 2 guards lost its power, and from 150 to 210 s 10,000 releases fell due. A partition of a fifth of the peers was omitted, and 20 million records did not fit the budget.
+The columns cover the seconds 10 to 20, 50 to 100, 100 to 150, 150 to 220 and 250 to 270. **It misses every latency target, degraded steadily, and did not recover when the load fell.**
+
+**The set-up was flawed.** Five machines ended their preload after the start, one after 90 s, so 34 peers were removed and 2,800 handoffs began before the load. Most machines wrote their releases into the timed part, and the users of three stopped with an error.
+
+|  | Limit | A third of peak | Peak | A machine lost | A storm too | A third again |
+|---|---|---|---|---|---|---|
+| Peers / reads / saves a second |  | 4000 / 1943 / 637 | 4000 / 5906 / 1967 | 4000 / 5881 / 1973 | 4000 / 5893 / 1976 | 4000 / 1923 / 636 |
+| **Read p50 / p90 / p99** | 500 / / 836 | 1261 / 25779 / refused | 1510 / refused / refused | 2399 / refused / refused | 12739 / refused / refused | 26469 / refused / refused |
+| Save p50 / p99 | 1000 / 1604 | 3485 / refused | 4126 / refused | 6657 / refused | 30621 / refused | refused / refused |
+| Reads / saves refused (%) | 0 | 3.56 / 6.27 | 10.39 / 12.57 | 19.13 / 24.03 | 28.10 / 37.64 | 36.23 / 68.06 |
+| *Answered reads: a typical one; the slowest 1%* |  |  |  |  |  |  |
+| Waiting for the directory | 0 | 13; 76169 | 27; 46606 | 112; 89253 | 1311; 84747 | 1676; 23155 |
+| Until the first request | 0 | 0; 0 | 0; 1 | 1; 1 | 1; 1 | 1; 1 |
+| Until the first member's reply | 500 | 1040; 10422 | 1109; 14631 | 1236; 13070 | 2189; 10113 | 2113; 8856 |
+| From then until the seventh | 0 | 179; 5487 | 289; 12460 | 511; 11494 | 2261; 14528 | 11481; 16552 |
+| From then until the end | 0; 336 | 12; 1045 | 27; 1452 | 97; 3868 | 594; 8745 | 1770; 4481 |
+| Circuits sent, for each one planned | 1 | 1.01; 1.13 | 1.01; 1.43 | 1.02; 1.66 | 1.20; 2.19 | 2.28; 2.53 |
+| Record size (KiB) |  | 97; 35 | 56; 37 | 88; 58 | 107; 101 | 80; 85 |
+| *The slowest 1% of reads, by the first cause that applies (%)* |  |  |  |  |  |  |
+| Waited for a connection or the directory |  | 100 | 98 | 99 | 99 | 92 |
+| Met a handoff |  | 0 | 0 | 0 | 0 | 1 |
+| A guard or a relay had no capacity |  | 0 | 0 | 0 | 0 | 7 |
+| A circuit failed |  | 0 | 1 | 0 | 0 | 0 |
+| A record over 256 KiB |  | 0 | 1 | 0 | 0 | 0 |
+| A circuit was overdue |  | 0 | 0 | 0 | 0 | 0 |
+| Needed a second round trip |  | 0 | 0 | 0 | 0 | 0 |
+| None of these |  | 0 | 0 | 0 | 0 | 0 |
+| *Reads by size: p50 / p99; p50 with the guard on the client's machine* |  |  |  |  |  |  |
+| Up to 16 KiB | 503 | 1104 / -; 789 | 1430 / -; 1203 | 2195 / -; 1942 | 11487 / -; 9217 | 24573 / -; 18808 |
+| Up to 256 KiB | 542 | 1302 / -; 1123 | 1547 / -; 1358 | 2394 / -; 2055 | 12941 / -; 8517 | 27964 / -; 23265 |
+| Up to 1024 KiB | 668 | 1594 / -; 1252 | 2193 / -; 1714 | 3724 / -; 2737 | 24596 / -; 19881 | 39419 / -; 16448 |
+| Up to 2048 KiB | 836 | 2061 / -; 1705 | 3002 / -; 2833 | 4626 / -; 4551 | - / -; - | - / -; 19020 |
+| *Answered saves: a typical one; the slowest 1%* |  |  |  |  |  |  |
+| Waiting for the directory | 0 | 68; 51129 | 44; 24997 | 184; 51563 | 1376; 65618 | 1835; 12998 |
+| Until the first request | 0 | 873; 1786 | 676; 2088 | 566; 3281 | 940; 2844 | 984; 1479 |
+| Until the first member's reply | 500 | 1156; 7853 | 1239; 10545 | 1349; 13608 | 2248; 10259 | 2302; 6276 |
+| From then until the seventh | 0 | 73; 3065 | 237; 5949 | 567; 9772 | 2132; 13094 | 10263; 15074 |
+| From then until the end | 500; 1104 | 1240; 21214 | 1653; 27100 | 2501; 28618 | 6226; 22257 | 16679; 19678 |
+| Circuits sent, for each one planned | 1 | 1.07; 1.19 | 1.15; 1.49 | 1.21; 1.60 | 1.31; 2.36 | 2.58; 2.70 |
+| Record size (KiB) |  | 56; 57 | 30; 56 | 42; 31 | 94; 23 | 30; 25 |
+| *Inside a circuit: mean / p50 / p99* |  |  |  |  |  |  |
+| Entry relay to member and back, short messages | 300 | 553 / 441 / 2966 | 843 / 572 / 4988 | 1015 / 623 / 5209 | 1549 / 882 / 6755 | 3103 / 3234 / 8389 |
+| The same from the middle relay | 200 | 376 / 299 / 2190 | 558 / 371 / 4380 | 660 / 387 / 4776 | 961 / 502 / 5209 | 2109 / 1483 / 6755 |
+| The same from the exit relay | 100 | 210 / 163 / 1194 | 290 / 185 / 3683 | 324 / 185 / 4016 | 394 / 211 / 4194 | 834 / 240 / 4988 |
+| Waiting for the reply slot | 0 | 244 / 185 / 524 | 232 / 240 / 460 | 234 / 240 / 481 | 202 / 202 / 460 | 167 / 163 / 502 |
+| One link's queue, long messages |  | 47 / 8 / 441 | 68 / 13 / 1143 | 70 / 13 / 1360 | 109 / 15 / 2008 | 136 / 14 / 2494 |
+| A member's read |  | 87 / 2 / 1143 | 58 / 2 / 882 | 57 / 2 / 962 | 57 / 2 / 1247 | 51 / 2 / 1247 |
+| *Machines and peers* |  |  |  |  |  |  |
+| The median machine: computing / kernel / disk / idle / stolen (%) |  | 26 / 27 / 2 / 40 / 3 | 39 / 31 / 2 / 24 / 2 | 42 / 31 / 1 / 22 / 2 | 46 / 32 / 1 / 17 / 2 | 42 / 33 / 1 / 19 / 2 |
+| A leaf: CPU (%) / sent Mbit/s / frames used (%) |  | 8.6 / 4.7 / 30.0 | 10.1 / 8.5 / 33.8 | 11.4 / 9.3 / 29.6 | 13.2 / 9.8 / 26.8 | 16.2 / 12.0 / 13.6 |
+| Its link thread: running / waiting for a core (%) |  | 1.8 / 3.1 | 2.2 / 4.8 | 2.1 / 5.0 | 1.9 / 5.1 | 1.7 / 4.6 |
+| A relay: CPU (%) / sent Mbit/s / frames used (%) |  | 40.2 / 121.2 / 39.2 | 52.1 / 239.6 / 44.1 | 48.0 / 233.8 / 39.6 | 43.0 / 209.0 / 34.1 | 38.2 / 194.5 / 17.6 |
+| Its link thread: running / waiting for a core (%) |  | 31.8 / 11.7 | 45.3 / 23.2 | 43.5 / 24.9 | 39.9 / 27.7 | 36.4 / 24.1 |
+| A guard: CPU (%) / sent Mbit/s / frames used (%) |  | 20.0 / 19.8 / - | 24.8 / 35.6 / - | 23.6 / 31.5 / 0.0 | 23.2 / 25.2 / - | 22.4 / 15.2 / - |
+| Its link thread: running / waiting for a core (%) |  | 5.3 / 7.4 | 6.2 / 11.6 | 5.9 / 12.1 | 5.4 / 13.4 | 5.1 / 12.7 |
+
+Times are in ms. The limit is 5 links a round trip at 100 ms each, two round trips a save, and for the slowest 1% the largest record at 50 Mbit/s.
+
+| Phase of Peak (s) | Half of the machines | 90% | The last | The last host |
+|---|---|---|---|---|
+| Preloading | 27.6 | 33.6 | 90.1 | 230 |
+| Starting the peers | 26.7 | 26.9 | 51.5 | 230 |
+| Signing the vouchers | 1.8 | 2.4 | 9.2 | 29 |
+| Connecting the users | 18.7 | 24.9 | never | 230 |
+| Writing the releases | 31.8 | 54.4 | never | 230 |
+| Ending the last operations | never | never | never | 248 |
+| A machine's own read p99 | 8.7 | never | never | 246 |
+
+| Latest ticks and reads of Peak | Cores for peers | Relays | Own reads | Their p99 (ms) | Computing (%) | Kernel (%) | Stolen (%) | Idle (%) | The lab (%) | Sent Mbit/s | Packets/s | Dropped/s | Link threads waiting (%) | Tick lag p99 (ms) | Long queue (ms) | Store sync (ms) |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| The median machine | - | 1 | 1203 | 7799 | 39 | 31 | 2 | 24 | 17 | 499 | 25620 | 0 | 7 | 9 | 66 | 3.3 |
+| Host 230 | - | 0 | 0 | - | - | - | - | - | - | - | - | - | - | - | - | - |
+| Host 21 | - | 1 | 1304 | - | 29 | 29 | 26 | 12 | 9 | 419 | 20737 | 5 | 17 | 48 | 87 | 44.3 |
+| Host 62 | - | 1 | 1151 | - | 31 | 36 | 25 | 7 | 8 | 271 | 22065 | 6 | 17 | 46 | 225 | 37.0 |
+| Host 246 | - | 1 | 1212 | - | 30 | 27 | 30 | 9 | 12 | 389 | 14529 | 0 | 13 | 39 | 111 | 28.2 |
+
+### Why the last ones were last
+
+1. **Some machines' clients fell behind, and stayed behind.** At peak, 38 of the 245 machines with reads had over a tenth of them refused, and 97% of all refusals. Their median was 14% idle and lost 12% of its CPU time, against 26 and 1% for the others, which had 0.35% refused.
+   Nearly all of the refused reads had waited for a connection or the directory, and the load generator's own scheduler ran 58 s late at p99 over the run. The probable cause is that a machine's 1,200 clients each verify every epoch while they have an operation open, so a backlog
+   adds work. That was not profiled. [An earlier run](scale.md#the-second-4000-peer-run) failed alike, and the guess that the compact view had removed this was wrong.
+2. **Handoffs never stopped.** There were 17,752, against about 8,000 for the run's 30 departures and their joins (computed). The directory marked 144 peers as silent and removed 104, of which 47 at most had left. A member's read took 0.9 s at p99, which was not explained.
+3. **The directory slowed** from 2.3 epochs a second to 0.3 after the power loss, and to under 0.1 after the storm. An authority had 3,000 connections. Repairs then stalled: 1,590 of 4,325 shards that lost a member were unrepaired at the end.
+4. **The tunnels were near their limit throughout.** The median one used 81% of a core at peak, and 92% after the storm, although the load had fallen to a third. The link rate stayed at 200 cells a second or below.
+
+No read returned a wrong or stale version, and no record had under 5 live shares. The stores held all 2.9 million unread records on at least 7 members. The run was stopped 40 s after its load, before it had read the other 1.2 million back.
+By then 5,091 of 9,064 due releases had not reached all their recipients, 100 s after the last deadline, and the last attempt to collect 650 had failed. **The run therefore confirms neither the durability of those records nor the 10 minutes of P4.**
+
+New `tiwa` processes took 11 s for `init`, 3.0 to 4.3 s for `get`, 6.1 to 8.0 s for an overwrite and 6.2 to 10.4 s for a new name, in four runs each at peak.
+
+## What stands in the way
+
+1. The load generator: clients that share a machine should share the epochs that they verify, or have machines of their own.
+2. The directory's speed under thousands of handoffs and connections, and false silences on saturated machines.
+3. A start that waits for every machine's preload, instead of a fixed time.
+
+Nothing here supports an estimate for ten times the peers. All runs on this page took 966 core-hours.
