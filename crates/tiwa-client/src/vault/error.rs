@@ -68,6 +68,9 @@ pub enum VaultError {
     /// The name has a locked release, and no other.
     #[error("the release is locked, so only its release code cancels it")]
     Locked,
+    /// A rename would separate a record from its locked release.
+    #[error("the record has a locked release, whose name cannot change; cancel that first")]
+    LockedName,
     /// The code has a valid checksum, and a quorum confirmed that its record has no release.
     #[error("no locked release has this release code; it is mistyped, or was already cancelled")]
     UnknownReleaseCode,

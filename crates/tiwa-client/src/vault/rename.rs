@@ -19,7 +19,7 @@ use crate::{Plaintext, ReadHint, Version, stopwatch::Stopwatch};
 
 impl Vault {
     /// Renames the record `name` to `new_name`, which must not exist. It uploads no chunk, and a pending
-    /// release keeps its recipients and its deadline.
+    /// release keeps its recipients and its deadline. It fails if `name` has a locked release.
     ///
     /// After an interruption both names may exist, each with the release. The same call then completes it.
     pub async fn rename(&self, name: &str, new_name: &str) -> Result<RecordInfo, VaultError> {
@@ -27,7 +27,15 @@ impl Vault {
         let intent = self.build_rename_intent(name, new_name);
         let target_index = intent.record_index;
         let is_repeat = self.state.load_index()?.intents.contains(&intent);
-        let source = match Box::pin(self.read_unfired_content(name)).await {
+        let (source, is_locked) = tokio::join!(
+            Box::pin(self.read_unfired_content(name)),
+            Box::pin(self.has_locked_release(name))
+        );
+        // Its copy keeps the old name, so the new one would seem to have no release.
+        if !is_repeat && is_locked? {
+            return Err(VaultError::LockedName);
+        }
+        let source = match source {
             Err(VaultError::NotFound) if is_repeat => None,
             source => Some(source?),
         };

@@ -81,7 +81,7 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             "not_set",
             "end the attempt with `tiwa release cancel NAME --code`, and set the release again",
         ),
-        Some(VaultError::Locked) => (
+        Some(VaultError::Locked | VaultError::LockedName) => (
             EXIT_ERROR,
             "locked",
             "run `tiwa release cancel NAME --code`, and type the release code",

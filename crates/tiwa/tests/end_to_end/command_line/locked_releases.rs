@@ -24,6 +24,7 @@ fn only_the_release_code_cancels_or_extends_a_locked_release() {
     let terms = owner.build_command(&lock(30)).expect_json(0);
     let code = terms["release_code"].as_str().unwrap();
 
+    owner.build_command("mv notes renamed").expect_error(1, "whose name cannot change");
     let recovered = network.recover_device(&phrase);
     recovered.build_command("release cancel notes").expect_error(1, "only its release code");
     let listing = recovered.build_command("check-in").expect_json(0);
