@@ -93,7 +93,7 @@ pub struct StoredRelease {
 /// returns it when it is rebuilt and 7 members hold it or a higher commit, writing it back if
 /// necessary, so no later read returns an older version. It returns a lower version instead if some
 /// 7 of the replies would have decided on that one with no further request, or if sealed members
-/// prevent the write-back. [`FirstReplies`] decides which sets of 7 replies count.
+/// prevent the write-back. `FirstReplies` decides which sets of 7 replies count.
 pub struct ReadOperation {
     reader: Reader,
     hint: ReadHint,

@@ -141,7 +141,7 @@ impl<'a> TreeReader<'a> {
     }
 }
 
-/// What [`Vault::read_tree`] found.
+/// What `Vault::read_tree` found.
 pub enum TreeRead {
     Complete(Manifest),
     /// Both copies of some nodes are deleted or lost. The manifest has only the packs that the others
