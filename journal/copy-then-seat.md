@@ -82,3 +82,5 @@ A peer whose syncs took 2 s was skipped, got its penalty, and said so in `peer s
 ## Memory
 
 Five of 16 real peers restarted in turn, 72 times in 21 minutes. Most of the others grew from 16 to 20 MB in the first 5 minutes, and then by about 50 kB a minute. A heap profile after 150 s showed only bounded caches growing: SQLite's pages, and the directory's verified signatures, which reach about 4 MB. A run long enough to show a plateau was not made.
+
+Commit `1bef44b` lets the erasures of one iteration share their syncs. It is not in the product: it has passed only its crates' unit tests.

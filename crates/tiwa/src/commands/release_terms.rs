@@ -83,7 +83,7 @@ pub async fn set_release(arguments: SetArguments, session: &mut Session) -> Resu
         if anonymous { "unverified".to_owned() } else { vault.get_fingerprint().to_string() };
     print_progress(&describe_plan(&plan, &sender, &Profile::load(vault).unwrap_or_default()));
     if !is_confirmed && final_deadline.is_none() {
-        let question = format!("{LOCK_CHOICE}\nSet this release? [y/N, or lock]");
+        let question = format!("{LOCK_CHOICE}\nTo lock it, type lock. Set this release? [y/N]");
         match ask_question(&question)?.as_deref() {
             None => {}
             Some("l" | "lock") => final_deadline = Some(ask_final_deadline()?),
